@@ -1,0 +1,1 @@
+"""Real-time scheduling of quantum programs on simulated, linked processors."""

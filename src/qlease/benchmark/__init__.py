@@ -1,0 +1,1 @@
+"""Workloads, their bounds and the load generator."""

@@ -1,0 +1,1 @@
+"""The replicated record of users, admissions and placements."""

@@ -1,0 +1,1 @@
+"""Cluster files, node entry points and process supervision."""

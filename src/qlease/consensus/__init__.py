@@ -1,0 +1,1 @@
+"""Raft replication with durable logs, snapshots and restart recovery."""

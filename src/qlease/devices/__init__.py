@@ -1,0 +1,1 @@
+"""Simulated processors and link generators, and the relay between them."""

@@ -1,0 +1,1 @@
+"""Data types and formulas that every role shares."""

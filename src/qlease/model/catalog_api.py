@@ -1,0 +1,92 @@
+"""Requests that the catalog answers. Each docstring names the response. Every request is idempotent."""
+
+from typing import Literal
+
+import msgspec
+
+from qlease.model.program import Demand, Placement
+
+
+class User(msgspec.Struct, frozen=True):
+    """`weight` is the user's fair share. `max_active_programs` limits queued plus running programs."""
+
+    name: str
+    role: Literal["admin", "user"] = "user"
+    weight: float = 1.0
+    max_active_programs: int | None = None
+
+
+class CatalogRequest(msgspec.Struct, frozen=True, tag=True):
+    pass
+
+
+class CreateUser(CatalogRequest, frozen=True):
+    """-> User. A name that is taken with another `token_hash` is a conflict."""
+
+    user: User
+    token_hash: bytes
+
+
+class UpdateUser(CatalogRequest, frozen=True):
+    """Replace the role, weight and quota -> User."""
+
+    user: User
+
+
+class SetToken(CatalogRequest, frozen=True):
+    """Replace a user's token, or revoke it if `token_hash` is None -> User."""
+
+    name: str
+    token_hash: bytes | None
+
+
+class Authenticate(CatalogRequest, frozen=True):
+    """-> User."""
+
+    token_hash: bytes
+
+
+class ListUsers(CatalogRequest, frozen=True):
+    """-> list[User]."""
+
+
+class CheckAdmission(CatalogRequest, frozen=True):
+    """Refuse before compilation if no program of `user` would be admitted now -> None."""
+
+    user: str
+
+
+class AdmitProgram(CatalogRequest, frozen=True):
+    """Reserve capacity, or refuse -> None. The reservation lapses unless the program then appears in its shard."""
+
+    program_id: str
+    user: str
+    demand: Demand
+
+
+class EstimateProgram(CatalogRequest, frozen=True):
+    """Place a program under the present load without admitting it -> Estimate."""
+
+    demand: Demand
+
+
+class Estimate(msgspec.Struct, frozen=True):
+    placement: Placement
+    remote_operation_count: int
+    mean_hop_count: float
+    pair_count: float
+    queue_wait_s: float
+    duration_s: float
+    mean_remote_fidelity: float
+
+
+class SetDrained(CatalogRequest, frozen=True):
+    """Take a processor or a link out of service, or return it -> None."""
+
+    is_drained: bool
+    processor: int | None = None
+    link: tuple[int, int] | None = None
+
+
+class GetClusterStatus(CatalogRequest, frozen=True):
+    """-> `catalog.status.ClusterStatus`."""

@@ -1,0 +1,104 @@
+"""Errors that cross process boundaries, each with a stable code, an HTTP status and an exit status."""
+
+import msgspec
+
+
+class ErrorDetail(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The serialized form of a `QleaseError`."""
+
+    code: str
+    message: str
+    retry_after_s: float | None = None
+
+
+class QleaseError(Exception):
+    """Base class of every error that qlease reports to its user."""
+
+    code = "internal"
+    http_status = 500
+    exit_status = 1
+
+    def __init__(self, message: str, retry_after_s: float | None = None) -> None:
+        super().__init__(message)
+        self.message = message
+        self.retry_after_s = retry_after_s
+
+    def to_detail(self) -> ErrorDetail:
+        return ErrorDetail(self.code, self.message, self.retry_after_s)
+
+
+class InvalidInputError(QleaseError, ValueError):
+    """A circuit, file, option or request is malformed or unsupported."""
+
+    code = "invalid_input"
+    http_status = 400
+    exit_status = 2
+
+
+class LimitExceededError(InvalidInputError):
+    """An input is larger than a documented limit."""
+
+    code = "limit_exceeded"
+    http_status = 413
+
+
+class ProgramRefusedError(QleaseError):
+    """The program is valid but was not accepted. `retry_after_s` is set when a later attempt may succeed."""
+
+    code = "infeasible"
+    http_status = 422
+    exit_status = 3
+
+
+class OverloadedError(ProgramRefusedError):
+    """A resource is exhausted for now. Nothing was accepted."""
+
+    code = "overloaded"
+    http_status = 429
+
+
+class AuthenticationError(QleaseError):
+    """The token is missing, unknown or revoked."""
+
+    code = "unauthenticated"
+    http_status = 401
+
+
+class PermissionDeniedError(QleaseError):
+    """The request needs the admin role."""
+
+    code = "permission_denied"
+    http_status = 403
+
+
+class NotFoundError(QleaseError):
+    """The program or user does not exist, or belongs to another user."""
+
+    code = "not_found"
+    http_status = 404
+
+
+class ConflictError(QleaseError):
+    """The request contradicts stored state, such as a user name that is taken."""
+
+    code = "conflict"
+    http_status = 409
+
+
+class UnavailableError(QleaseError):
+    """The outcome is unknown. The request can be retried with the same idempotency key."""
+
+    code = "unavailable"
+    http_status = 503
+
+
+def _list_subclasses(base: type[QleaseError]) -> list[type[QleaseError]]:
+    return [base, *(error for child in base.__subclasses__() for error in _list_subclasses(child))]
+
+
+_ERRORS_BY_CODE = {error.code: error for error in _list_subclasses(QleaseError)}
+
+
+def build_error(detail: ErrorDetail) -> QleaseError:
+    """Return the exception that `detail` serializes."""
+    return _ERRORS_BY_CODE.get(detail.code, QleaseError)(detail.message, detail.retry_after_s)

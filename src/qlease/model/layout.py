@@ -1,0 +1,102 @@
+"""The logical shape of a cluster: which nodes exist and which devices each worker hosts."""
+
+import msgspec
+
+from qlease.model.settings import Settings
+from qlease.model.testbed import Testbed, TestbedSpec
+
+
+class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """What every node knows about the cluster, apart from addresses and credentials.
+
+    `processor_workers` and `link_workers` give each device's worker index. The `*_count` fields of gateways, relays
+    and samplers are per coordinator.
+    """
+
+    testbed: TestbedSpec
+    processor_workers: tuple[int, ...]
+    link_workers: tuple[int, ...]
+    coordinator_count: int = 5
+    shard_count: int = 1
+    gateway_count: int = 1
+    relay_count: int = 1
+    sampler_count: int = 1
+    settings: Settings = Settings()
+
+    @property
+    def worker_count(self) -> int:
+        return 1 + max(self.processor_workers + self.link_workers)
+
+    def list_workers(self) -> list[str]:
+        return [get_worker_name(index) for index in range(self.worker_count)]
+
+    def list_catalog_replicas(self) -> list[str]:
+        return [f"catalog-c{coordinator}" for coordinator in range(self.coordinator_count)]
+
+    def list_ledger_replicas(self, shard: int) -> list[str]:
+        return [f"ledger-{shard}-c{coordinator}" for coordinator in range(self.coordinator_count)]
+
+    def list_gateways(self) -> list[str]:
+        return self._list_per_coordinator("gateway", self.gateway_count)
+
+    def list_relays(self) -> list[str]:
+        """Return the relays, ordered so that consecutive ones are on different coordinators."""
+        return self._list_per_coordinator("relay", self.relay_count)
+
+    def list_samplers(self) -> list[str]:
+        return self._list_per_coordinator("sampler", self.sampler_count)
+
+    def get_shard(self, program_id: str) -> int:
+        """Return the shard that stores the program with this hexadecimal ID."""
+        return int(program_id, 16) % self.shard_count
+
+    def _list_per_coordinator(self, role: str, count: int) -> list[str]:
+        coordinators = range(self.coordinator_count)
+        return [f"{role}-{index}-c{coordinator}" for index in range(count) for coordinator in coordinators]
+
+
+def get_worker_name(index: int) -> str:
+    return f"worker-{index}"
+
+
+def get_role(node_name: str) -> str:
+    """Return `gateway`, `relay`, `catalog`, `ledger`, `sampler` or `worker`."""
+    return node_name.partition("-")[0]
+
+
+def get_node_index(node_name: str) -> int:
+    """Return the index of a worker, the shard of a ledger replica, or a node's index within its coordinator."""
+    return int(node_name.split("-")[1])
+
+
+def get_coordinator(node_name: str) -> int | None:
+    """Return the coordinator that a node belongs to, or None for a worker."""
+    return None if get_role(node_name) == "worker" else int(node_name.rpartition("-c")[2])
+
+
+def assign_devices(testbed: Testbed, worker_count: int | None) -> tuple[tuple[int, ...], tuple[int, ...]]:
+    """Return `processor_workers` and `link_workers`. A `worker_count` of None gives each device its own worker.
+
+    Workers get compact groups of processors, because a link inside one worker needs no socket.
+    """
+    processor_count = len(testbed.processors)
+    if worker_count is None:
+        return tuple(range(processor_count)), tuple(range(processor_count, processor_count + len(testbed.links)))
+    worker_count = min(worker_count, processor_count)
+    workers: dict[int, int] = {}
+    for worker in range(worker_count):
+        scores = {p: sum(n in workers for n in testbed.neighbors[p]) / 100 for p in range(processor_count)}
+        distances: dict[int, int] = {}
+        while len(workers) < (worker + 1) * processor_count // worker_count:
+            unassigned = (p for p in scores if p not in workers)
+            chosen = max(unassigned, key=lambda p: (int(scores[p]), -distances.get(p, 0), scores[p], -p))
+            workers[chosen] = worker
+            for neighbor in testbed.neighbors[chosen]:
+                scores[neighbor] += 1
+                distances.setdefault(neighbor, distances.get(chosen, 0) + 1)
+    link_counts = [0] * worker_count
+    link_workers = []
+    for link in testbed.links:
+        link_workers.append(min((workers[end] for end in link.ends), key=link_counts.__getitem__))
+        link_counts[link_workers[-1]] += 1
+    return tuple(workers[index] for index in range(processor_count)), tuple(link_workers)

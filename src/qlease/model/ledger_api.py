@@ -1,0 +1,195 @@
+"""Requests that a ledger shard answers. Each docstring names the response.
+
+In a request, `user` restricts access to that user's programs; None is an admin. Every request is idempotent, and every
+read is linearizable. `wait_ms` lets the shard hold the response until there is something new.
+"""
+
+import msgspec
+
+from qlease.model.program import Demand, Placement
+
+
+class LedgerRequest(msgspec.Struct, frozen=True, tag=True):
+    pass
+
+
+class CreateProgram(LedgerRequest, frozen=True):
+    """Store an encoded `CompiledProgram` as queued -> ProgramStatus. Another `digest` for the same ID is a conflict."""
+
+    program_id: str
+    user: str
+    digest: bytes
+    program: bytes
+
+
+class GetProgram(LedgerRequest, frozen=True):
+    """-> ProgramStatus. Waits for a final state. A `digest` that differs from the stored one is a conflict."""
+
+    program_id: str
+    user: str | None
+    wait_ms: int = 0
+    digest: bytes | None = None
+
+
+class ListPrograms(LedgerRequest, frozen=True):
+    """-> list[ProgramStatus] without counts, newest first, submitted before `before` (Unix seconds)."""
+
+    user: str | None
+    limit: int
+    before: float | None = None
+
+
+class ReadResults(LedgerRequest, frozen=True):
+    """-> `ledger.pages.ResultPage`. Waits for sequence `start`, or for the last result."""
+
+    program_id: str
+    user: str | None
+    start: int
+    limit: int = 20_000
+    wait_ms: int = 0
+
+
+class ReadPairs(LedgerRequest, frozen=True):
+    """-> `ledger.pages.PairPage`. Final pairs are paged in commit order; live pairs follow on the last page."""
+
+    program_id: str
+    user: str | None
+    start: int
+    limit: int = 20_000
+
+
+class CancelProgram(LedgerRequest, frozen=True):
+    """-> ProgramStatus."""
+
+    program_id: str
+    user: str | None
+
+
+class DeleteProgram(LedgerRequest, frozen=True):
+    """Delete a finished program -> None."""
+
+    program_id: str
+    user: str | None
+
+
+class PlaceProgram(LedgerRequest, frozen=True):
+    """Start or move a program, or suspend it if `placement` is None -> None.
+
+    The shard ignores a `version` that is not above the last. `delay_allowance_ns` is added to the deadlines of the
+    program's operations, so on a contended link they yield to those of a program with a smaller allowance.
+    """
+
+    program_id: str
+    version: int
+    placement: Placement | None
+    delay_allowance_ns: int = 0
+
+
+class FailProgram(LedgerRequest, frozen=True):
+    """-> None."""
+
+    program_id: str
+    reason: str
+
+
+class SetRetention(LedgerRequest, frozen=True):
+    """Delete programs `retention_s` after their submission, once finished; None keeps them -> None."""
+
+    retention_s: float | None
+
+
+class ClaimSamplingJob(LedgerRequest, frozen=True):
+    """-> SamplingJob | None. A claim lapses unless `RenewSamplingClaim` arrives every second."""
+
+    wait_ms: int = 0
+
+
+class RenewSamplingClaim(LedgerRequest, frozen=True):
+    """-> bool, False once the counts are no longer needed."""
+
+    program_id: str
+
+
+class CommitCounts(LedgerRequest, frozen=True):
+    """-> None. The first counts to commit are final."""
+
+    program_id: str
+    counts: dict[str, int]
+
+
+class GetShardStatus(LedgerRequest, frozen=True):
+    """-> ShardStatus. Waits until `ShardStatus.revision` differs from `revision`."""
+
+    revision: int = -1
+    wait_ms: int = 0
+
+
+class GetDemand(LedgerRequest, frozen=True):
+    """-> ProgramDemand, for a catalog that finds a program which it does not know."""
+
+    program_id: str
+
+
+class ProgramDemand(msgspec.Struct, frozen=True):
+    user: str
+    demand: Demand
+
+
+class ProgramProgress(msgspec.Struct, frozen=True, array_like=True):
+    """An unfinished program. One whose `is_sampling` is set no longer uses the testbed."""
+
+    program_id: str
+    placement_version: int
+    acknowledged_operation_count: int
+    acknowledged_remote_operation_count: int
+    rollback_count: int
+    is_sampling: bool
+
+
+class WorkerStatus(msgspec.Struct, frozen=True, array_like=True):
+    """What a worker measures about itself. Counters start at 0 with each process.
+
+    `lag_ns` is the recent mean lateness of its events, and `busy_fraction` the recent share of time spent on them.
+    `unreachable_workers` are neighbors that it has not heard from. `link_herald_counts` and `occupied_slots` are keyed
+    by device index. Bucket i of `added_latency_counts` counts corrections whose latency exceeded the declared path
+    delay by at most `LATENCY_BUCKETS_MS[i]`.
+    """
+
+    incarnation: int
+    lag_ns: int
+    busy_fraction: float
+    relay_round_trip_ns: int
+    unreachable_workers: list[int]
+    on_time_count: int
+    late_count: int
+    added_latency_counts: list[int]
+    link_herald_counts: dict[int, int]
+    occupied_slots: dict[int, int]
+    sent_frame_count: int
+
+
+LATENCY_BUCKETS_MS = (0.25, 0.5, 0.75, 1, 1.5, 2, 2.5, 3, 4, 5, 7.5, 10, 15, 25, 50, float("inf"))
+
+
+class GetWorkerStatus(msgspec.Struct, frozen=True, tag=True):
+    """Sent to a worker -> WorkerStatus."""
+
+
+class ShardStatus(msgspec.Struct, frozen=True):
+    """A shard leader's view. `revision` changes when a program is created or stops, or a worker falls silent.
+
+    `counters` are replicated and cumulative: `operations`, `remote_operations`, `reservations`, `rollbacks`,
+    `pairs_heralded`, `pairs_consumed`, `pairs_expired`, `pairs_discarded`, `programs_completed`, `programs_failed`,
+    `programs_cancelled`, `deadlines_met`, `deadlines_missed`. `workers` covers the workers that its programs use.
+    """
+
+    leader: str
+    revision: int
+    time_ns: int
+    programs: list[ProgramProgress]
+    workers: dict[int, WorkerStatus]
+    silent_workers: list[int]
+    counters: dict[str, int]
+    commit_latency_ns: int
+    free_disk_bytes: int
+    retention_s: float | None

@@ -1,0 +1,65 @@
+"""The boundary between protocol logic and I/O. Sockets and the simulator both drive a `Node`."""
+
+from random import Random
+from typing import Final, Protocol
+
+import msgspec
+
+MICROSECOND: Final = 1_000
+MILLISECOND: Final = 1_000_000
+SECOND: Final = 1_000_000_000
+
+# Safety holds while any two monotonic clocks differ in rate by at most 1 / CLOCK_DRIFT_DIVISOR.
+CLOCK_DRIFT_DIVISOR: Final = 1_000
+
+
+class Kind:
+    """The first byte of every payload, which selects its decoder."""
+
+    CONSENSUS: Final = 0
+    REQUEST: Final = 1
+    RESPONSE: Final = 2
+    LINK_FRAME: Final = 3
+    RELAY_INPUT: Final = 4
+    RELAY_OUTPUT: Final = 5
+    REPORT: Final = 6
+    GRANT: Final = 7
+    HEARTBEAT: Final = 8
+
+
+_encoder = msgspec.msgpack.Encoder()
+_PREFIXES = [bytes([kind]) for kind in range(256)]
+
+
+def encode_payload(kind: int, message: object) -> bytes:
+    """Return `kind` followed by `message` in MessagePack."""
+    return _PREFIXES[kind] + _encoder.encode(message)
+
+
+class Environment(Protocol):
+    """Everything that a node may learn from, or do to, the outside."""
+
+    name: str
+    random: Random
+
+    def read_clock(self) -> int:
+        """Return monotonic nanoseconds. The origin differs between processes."""
+
+    def read_wall_clock(self) -> int:
+        """Return Unix nanoseconds. This clock may be wrong and may jump."""
+
+    def send(self, destination: str, payload: bytes) -> None:
+        """Queue `payload` for the named node. It may be lost, delayed, duplicated or reordered."""
+
+
+class Node(Protocol):
+    """A protocol participant without I/O of its own."""
+
+    def handle_message(self, sender: str, payload: bytes) -> None:
+        """Accept one payload from the authenticated node `sender`."""
+
+    def advance(self) -> int:
+        """Run due work and return the monotonic time of the next.
+
+        The driver calls this at start, after each batch of messages or disk completions, and at the returned time.
+        """

@@ -1,0 +1,112 @@
+"""A program as it is submitted, compiled, placed and reported."""
+
+import hashlib
+from typing import Literal
+
+import msgspec
+
+from qlease.model.circuit import Circuit
+from qlease.model.graph import ProgramGraph
+
+ProgramState = Literal["queued", "running", "completed", "failed", "cancelled"]
+FINAL_STATES = frozenset({"completed", "failed", "cancelled"})
+
+# Operations over all executions of one program. An operation's number must fit `OPERATION_BITS`.
+MAX_TOTAL_OPERATIONS = 2_000_000
+
+
+class Submission(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """The body of `POST /v1/programs`."""
+
+    source: str
+    partition: tuple[int, ...] | None = None
+    processor_count: int | None = None
+    pinned: bool = False
+    executions: int = 1
+    shots: int | None = None
+    ideal: bool = False
+    deadline_s: float | None = None
+    seed: int | None = None
+    name: str | None = None
+
+
+class Demand(msgspec.Struct, frozen=True):
+    """What admission and placement need to know. Counts and durations cover every execution.
+
+    A part is a virtual processor. `edges` lists (part, higher part, remote operations between them).
+    `remote_depth` counts the remote operations on the longest dependency chain, and `local_path_ns` is the duration
+    of the longest chain if remote operations took no time.
+    """
+
+    qubit_counts: tuple[int, ...]
+    pinned_processors: tuple[int, ...] | None
+    edges: tuple[tuple[int, int, int], ...]
+    operation_count: int
+    remote_operation_count: int
+    remote_depth: int
+    local_path_ns: int
+    sampling_cost_s: float = 0.0
+    deadline_s: float | None = None
+
+
+class CompiledProgram(msgspec.Struct, frozen=True):
+    """The compiler's output. `parts[qubit]` numbers the virtual processors from 0 without gaps."""
+
+    circuit: Circuit
+    parts: tuple[int, ...]
+    graph: ProgramGraph
+    demand: Demand
+    executions: int
+    shots: int
+    ideal: bool
+    seed: int | None
+    sampling_note: str | None = None
+    name: str | None = None
+
+
+class Placement(msgspec.Struct, frozen=True):
+    """Where a program runs.
+
+    `routes[i]` lists routes for `Demand.edges[i]`, each a sequence of processors from the lower part's processor to
+    the higher part's. Operations take them in turn, so a repeated route gets a larger share.
+    """
+
+    processors: tuple[int, ...]
+    routes: tuple[tuple[tuple[int, ...], ...], ...]
+
+
+class ProgramStatus(msgspec.Struct, frozen=True, kw_only=True):
+    """The public program object. Times are Unix seconds.
+
+    `operations_finished_at` is when the last operation result committed; `finished_at` also includes sampling.
+    `estimated_fidelity` is the probability that no acknowledged remote operation of an execution had an error.
+    """
+
+    id: str
+    user: str
+    name: str | None
+    state: ProgramState
+    error: str | None
+    submitted_at: float
+    started_at: float | None
+    operations_finished_at: float | None
+    finished_at: float | None
+    deadline_s: float | None
+    executions: int
+    operation_count: int
+    remote_operation_count: int
+    acknowledged_operation_count: int
+    acknowledged_remote_operation_count: int
+    rollback_count: int
+    heralded_pair_count: int
+    consumed_pair_count: int
+    processors: tuple[int, ...] | None
+    estimated_fidelity: float
+    shots: int
+    sampling_note: str | None
+    counts: dict[str, int] | None
+
+
+def derive_program_id(user: str, idempotency_key: str) -> str:
+    """Return the ID that every retry of one submission shares."""
+    return hashlib.blake2b(msgspec.msgpack.encode((user, idempotency_key)), digest_size=12).hexdigest()

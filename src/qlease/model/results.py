@@ -1,0 +1,69 @@
+"""The public result and pair lines, and the sampler's input."""
+
+from typing import Literal
+
+import msgspec
+
+from qlease.model.circuit import Circuit
+
+
+class OperationResult(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+    """One acknowledged operation. The fields from `pairs` on are set for remote operations only.
+
+    `route` runs from the first qubit's processor to the second's, and `pairs` follows it. `measured_bits` follows it
+    too: the first end's Z-basis bit, the (X-basis, Z-basis) bits of each swap, then the second end's X-basis bit.
+    `corrections` is (Z on the first qubit, X for CX or Z for CZ on the second).
+    `ready_at` is when both ends were ready, and `measured_at` when the later end measured.
+    """
+
+    sequence: int
+    execution: int
+    operation: int
+    name: str
+    qubits: tuple[int, ...]
+    clbits: tuple[int, ...]
+    processors: tuple[int, ...]
+    finished_at: float
+    epoch: int
+    pairs: tuple[str, ...] | None = None
+    route: tuple[int, ...] | None = None
+    pair_age_ms: float | None = None
+    storage_ms: float | None = None
+    fidelity: float | None = None
+    measured_bits: tuple[int, ...] | None = None
+    corrections: tuple[int, int] | None = None
+    ready_at: float | None = None
+    measured_at: float | None = None
+
+
+class PairRecord(msgspec.Struct, frozen=True, gc=False):
+    """One heralded pair. Its ID is `program-epoch-execution-operation-attempt-hop-sequence`."""
+
+    id: str
+    link: tuple[int, int]
+    heralded_at: float
+    expires_at: float
+    state: Literal["live", "consumed", "expired", "discarded"]
+    reason: str | None
+    finalized_at: float | None
+    execution: int | None
+    operation: int | None
+
+
+class SamplingJob(msgspec.Struct, frozen=True):
+    """A finished program's circuit and what happened at its remote operations.
+
+    The three columns have one row per remote operation of every execution, in ascending `operation_numbers`
+    (int32, execution * operation_count + operation). `residuals` (uint8) is the Pauli error that the corrections left
+    after the gate: bit 0 is Z on the first qubit, bit 1 is X (CX) or Z (CZ) on the second. `fidelities` is float64.
+    """
+
+    program_id: str
+    circuit: Circuit
+    executions: int
+    shots: int
+    ideal: bool
+    seed: int | None
+    operation_numbers: bytes
+    residuals: bytes
+    fidelities: bytes

@@ -1,0 +1,40 @@
+"""Runtime policies and tuning values. Unlike the testbed, they describe no physics."""
+
+from typing import Literal
+
+import msgspec
+
+
+class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Cluster-wide settings. `time_scale` stretches every duration here too."""
+
+    # Devices
+    policy: Literal["reserve-ahead", "greedy"] = "reserve-ahead"
+    swapping: Literal["parallel", "sequential"] = "parallel"
+    # `ledger` sends corrections through a ledger replica's event loop. It gains nothing; it is the control of the
+    # queueing-delay experiment.
+    feed_forward: Literal["relay", "ledger"] = "relay"
+    # Calendar spacing, as a multiple of the mean generation time.
+    calendar_slack: float = 1.6
+    # The part of a pair's lifetime that is left for the runtime's own latency.
+    latency_margin_ms: float = 4.0
+    # The shortest sleep of a worker. Longer sleeps save wakeups and add latency.
+    worker_tick_us: float = 150.0
+    relay_batch_us: float = 700.0
+    report_interval_ms: float = 15.0
+
+    # Ledger
+    lease_window: int = 2048
+    lease_duration_ms: float = 1500.0
+    worker_timeout_ms: float = 450.0
+    election_timeout_ms: float = 150.0
+
+    # Admission
+    max_running_programs: int = 400
+    max_queued_programs: int = 200
+    # How long a program waits for a pinned processor or a cut link before it fails.
+    unavailable_timeout_s: float = 60.0
+    min_free_disk_mib: int = 512
+
+    # Devices and gateways record what they did in their data directories, for the audit.
+    trace: bool = False

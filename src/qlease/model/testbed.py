@@ -1,0 +1,175 @@
+"""The declared physical parameters of a testbed, and the per-device values that follow from them."""
+
+import itertools
+import random
+from collections.abc import Sequence
+from typing import Annotated, NamedTuple
+
+import msgspec
+from msgspec import Meta
+
+from qlease.model.node import MICROSECOND, MILLISECOND
+
+Count = Annotated[int, Meta(ge=1, le=100_000)]
+Index = Annotated[int, Meta(ge=0)]
+Duration = Annotated[float, Meta(ge=0, le=1e12)]
+PositiveDuration = Annotated[float, Meta(gt=0, le=1e12)]
+SuccessProbability = Annotated[float, Meta(gt=0, le=1)]
+LossProbability = Annotated[float, Meta(ge=0, lt=1)]
+Fidelity = Annotated[float, Meta(ge=0.25, le=1)]
+
+
+def build_grid_links(row_count: int, column_count: int) -> tuple[tuple[int, int], ...]:
+    """Return the links of a grid whose rows wrap around."""
+    count = row_count * column_count
+    across = {tuple(sorted((i, i - i % column_count + (i + 1) % column_count))) for i in range(count)}
+    down = {(i, i + column_count) for i in range(count - column_count)}
+    return tuple(sorted((a, b) for a, b in across | down if a != b))
+
+
+class LinkOverride(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    link: tuple[Index, Index]
+    link_delay_us: Duration | None = None
+    attempt_period_us: PositiveDuration | None = None
+    success_probability: SuccessProbability | None = None
+    memory_loss_probability: LossProbability | None = None
+    initial_fidelity: Fidelity | None = None
+
+
+class ProcessorOverride(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    processor: Index
+    communication_qubits: Count | None = None
+    data_qubits: Annotated[int, Meta(ge=0, le=100_000)] | None = None
+    coordinator_round_trip_ms: Duration | None = None
+    swap_success_probability: SuccessProbability | None = None
+    gate_duration_us: Duration | None = None
+    measurement_duration_us: Duration | None = None
+
+
+class TestbedSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The keys of a testbed file. The defaults are the `reference` testbed."""
+
+    __test__ = False
+
+    processor_count: Annotated[int, Meta(ge=1, le=4096)] = 96
+    links: tuple[tuple[Index, Index], ...] = build_grid_links(8, 12)
+    communication_qubits: Count = 8
+    data_qubits: Count = 256
+    pair_lifetime_ms: PositiveDuration = 40
+    coordinator_round_trip_ms: tuple[Duration, Duration] = (5, 25)
+    link_delay_us: Duration = 250
+    attempt_period_us: PositiveDuration = 100
+    success_probability: SuccessProbability = 0.05
+    memory_loss_probability: LossProbability = 0.001
+    swap_success_probability: SuccessProbability = 1.0
+    initial_fidelity: Fidelity = 0.99
+    memory_coherence_ms: PositiveDuration = 800
+    gate_duration_us: Duration = 10
+    measurement_duration_us: Duration = 100
+    time_scale: Annotated[float, Meta(gt=0, le=10_000)] = 1.0
+    seed: int = 1
+    link_overrides: tuple[LinkOverride, ...] = ()
+    processor_overrides: tuple[ProcessorOverride, ...] = ()
+
+
+class ProcessorSpec(NamedTuple):
+    """One processor. Durations include `time_scale`."""
+
+    communication_qubits: int
+    data_qubits: int
+    one_way_delay_ns: int
+    swap_success_probability: float
+    gate_duration_ns: int
+    measurement_duration_ns: int
+
+
+class LinkSpec(NamedTuple):
+    """One link, with `ends` in ascending order. Durations include `time_scale`."""
+
+    ends: tuple[int, int]
+    delay_ns: int
+    attempt_period_ns: int
+    success_probability: float
+    memory_loss_probability: float
+    initial_fidelity: float
+
+    @property
+    def mean_generation_ns(self) -> float:
+        """Mean time to one pair that is not lost."""
+        return self.attempt_period_ns / self.success_probability / (1 - self.memory_loss_probability)
+
+
+class Testbed:
+    """A valid `TestbedSpec` with overrides and `time_scale` applied."""
+
+    __test__ = False
+
+    def __init__(self, spec: TestbedSpec) -> None:
+        self.spec = spec
+        self.lifetime_ns = self.scale(spec.pair_lifetime_ms * MILLISECOND)
+        self.coherence_ns = self.scale(spec.memory_coherence_ms * MILLISECOND)
+        self.processors = self._build_processors()
+        self.links = self._build_links()
+        # neighbors[a][b] is the index of the link between processors a and b.
+        self.neighbors: list[dict[int, int]] = [{} for _ in self.processors]
+        for index, link in enumerate(self.links):
+            first, second = link.ends
+            self.neighbors[first][second] = self.neighbors[second][first] = index
+
+    def scale(self, duration_ns: float) -> int:
+        """Return `duration_ns` stretched by `time_scale`."""
+        return round(duration_ns * self.spec.time_scale)
+
+    def list_route_links(self, route: Sequence[int]) -> list[int]:
+        """Return the link index of each hop of `route`, a sequence of processors."""
+        return [self.neighbors[first][second] for first, second in itertools.pairwise(route)]
+
+    def get_relay_delay_ns(self, source: int, destination: int) -> int:
+        """Return the declared time of a message from one processor through a coordinator to another."""
+        return self.processors[source].one_way_delay_ns + self.processors[destination].one_way_delay_ns
+
+    def _build_processors(self) -> list[ProcessorSpec]:
+        spec = self.spec
+        low, high = spec.coordinator_round_trip_ms
+        round_trips = [low + (high - low) * i / max(spec.processor_count - 1, 1) for i in range(spec.processor_count)]
+        random.Random(spec.seed).shuffle(round_trips)
+        overrides = {override.processor: override for override in spec.processor_overrides}
+        processors = []
+        for index, round_trip_ms in enumerate(round_trips):
+            values = msgspec.structs.asdict(spec) | {"coordinator_round_trip_ms": round_trip_ms}
+            values |= msgspec.to_builtins(overrides.get(index, {}))
+            processors.append(
+                ProcessorSpec(
+                    values["communication_qubits"],
+                    values["data_qubits"],
+                    self.scale(values["coordinator_round_trip_ms"] * MILLISECOND / 2),
+                    values["swap_success_probability"],
+                    self.scale(values["gate_duration_us"] * MICROSECOND),
+                    self.scale(values["measurement_duration_us"] * MICROSECOND),
+                )
+            )
+        return processors
+
+    def _build_links(self) -> list[LinkSpec]:
+        overrides = {frozenset(override.link): override for override in self.spec.link_overrides}
+        links = []
+        for ends in self.spec.links:
+            values = msgspec.structs.asdict(self.spec) | msgspec.to_builtins(overrides.get(frozenset(ends), {}))
+            links.append(
+                LinkSpec(
+                    (min(ends), max(ends)),
+                    self.scale(values["link_delay_us"] * MICROSECOND),
+                    max(1, self.scale(values["attempt_period_us"] * MICROSECOND)),
+                    values["success_probability"],
+                    values["memory_loss_probability"],
+                    values["initial_fidelity"],
+                )
+            )
+        return links
+
+
+BUILT_IN_TESTBEDS = {
+    "reference": TestbedSpec(),
+    "small": TestbedSpec(processor_count=8, links=build_grid_links(2, 4)),
+    "large": TestbedSpec(processor_count=320, links=build_grid_links(8, 40)),
+}

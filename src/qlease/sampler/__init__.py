@@ -1,0 +1,1 @@
+"""Measured bits from committed results."""

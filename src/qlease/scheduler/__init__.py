@@ -1,0 +1,1 @@
+"""Admission, placement and routing policies."""

@@ -1,0 +1,1 @@
+"""Framing, timers, authentication and requests between nodes."""
