@@ -30,6 +30,8 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     election_timeout_ms: float = 150.0
 
     # Admission
+    # `load-aware`, `shortest-path`, or "module:Class" naming a subclass of `scheduler.policy.PlacementPolicy`.
+    placement: str = "load-aware"
     max_running_programs: int = 400
     max_queued_programs: int = 200
     # How long a program waits for a pinned processor or a cut link before it fails.
