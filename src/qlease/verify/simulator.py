@@ -1,0 +1,254 @@
+"""A deterministic event simulator for sans-I/O nodes: virtual clocks, a faulty network, crashes and pauses.
+
+Nodes take no virtual time to compute. Every random choice derives from the seed, so a seed replays a run exactly.
+"""
+
+import heapq
+import itertools
+from collections import Counter
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from random import Random
+from typing import Any, Final
+
+from qlease.model.node import MICROSECOND, MILLISECOND, SECOND, Node
+
+START_UNIX_NS: Final = 1_800_000_000 * SECOND
+PARTS_PER_MILLION: Final = 1_000_000
+# A node that asks to run again immediately waits this long, so that virtual time always advances.
+MIN_SLEEP_NS: Final = MICROSECOND
+NEVER: Final = 1 << 100
+
+NodeFactory = Callable[["Process"], Node]
+# Receives (source, destination, payload) and returns the payload to deliver, or None to drop it.
+Interceptor = Callable[[str, str, bytes], bytes | None]
+
+
+@dataclass(frozen=True)
+class NetworkFaults:
+    """Per-message fault probabilities. A delayed message takes up to `max_delay_ns` longer, so others overtake it."""
+
+    loss_probability: float = 0.0
+    duplicate_probability: float = 0.0
+    delay_probability: float = 0.0
+    max_delay_ns: int = 20 * MILLISECOND
+
+
+class Host:
+    """What outlives a node's process: its clocks, its factory and its message statistics.
+
+    A change of `drift_ppm` takes effect at the next start, so that a process's monotonic clock never jumps.
+    """
+
+    def __init__(self, name: str, create_node: NodeFactory) -> None:
+        self.name = name
+        self.create_node = create_node
+        self.process: Process | None = None
+        self.start_count = 0
+        self.wall_clock_offset_ns = 0
+        self.drift_ppm = 0
+        self.sent_counts: Counter[str] = Counter()
+        self.sent_bytes = 0
+
+
+class Process:
+    """One incarnation of a node. It is that node's `Environment`."""
+
+    node: Node
+
+    def __init__(self, simulator: "Simulator", host: Host) -> None:
+        self.name = host.name
+        self.random = Random(f"{simulator.seed}/{host.name}/{host.start_count}")
+        self.host = host
+        self.is_alive = True
+        # The simulator's time as this process experiences it. It is in the future while the process is paused.
+        self.local_time_ns = simulator.time_ns
+        self._simulator = simulator
+        self._clock_origin_ns = self.random.randrange(SECOND, 1_000_000 * SECOND)
+        self._clock_rate = PARTS_PER_MILLION + host.drift_ppm
+        self._inbox: list[tuple[str | None, Any]] = []
+        self._turn_time_ns = NEVER
+        self._reads_until_pause = 0
+        self._pause_duration_ns = 0
+
+    def read_clock(self) -> int:
+        if self._reads_until_pause:
+            self._reads_until_pause -= 1
+            if not self._reads_until_pause:
+                self.local_time_ns += self._pause_duration_ns
+        return self._clock_origin_ns + self.local_time_ns * self._clock_rate // PARTS_PER_MILLION
+
+    def read_wall_clock(self) -> int:
+        return START_UNIX_NS + self.local_time_ns + self.host.wall_clock_offset_ns
+
+    def send(self, destination: str, payload: bytes) -> None:
+        self._simulator.transmit(self, destination, payload)
+
+    def call_later(self, delay_ns: int, callback: Callable[[], None]) -> None:
+        """Run `callback` in a turn of this process after `delay_ns`, unless the process crashes first."""
+        time_ns = max(self.local_time_ns, self._simulator.time_ns) + delay_ns
+        self._simulator.schedule(time_ns, self.enqueue, None, callback)
+
+    def convert_to_simulator_time(self, clock_ns: int) -> int:
+        """Return the first simulator time at which this process's monotonic clock reads at least `clock_ns`."""
+        return -((self._clock_origin_ns - clock_ns) * PARTS_PER_MILLION // self._clock_rate)
+
+    def pause(self, duration_ns: int, after_clock_reads: int = 0) -> None:
+        """Stop for `duration_ns`: now, or within a turn, just before clock read number `after_clock_reads`."""
+        if after_clock_reads:
+            self._reads_until_pause, self._pause_duration_ns = after_clock_reads, duration_ns
+        else:
+            self.local_time_ns = max(self.local_time_ns, self._simulator.time_ns + duration_ns)
+
+    def enqueue(self, sender: str | None, item: Any) -> None:
+        """Add a payload from `sender`, or a callback if `sender` is None, to the next turn."""
+        self._inbox.append((sender, item))
+        self.request_turn(self._simulator.time_ns)
+
+    def request_turn(self, time_ns: int) -> None:
+        if time_ns < self._turn_time_ns:
+            self._turn_time_ns = time_ns
+            self._simulator.schedule(time_ns, self._run_turn)
+
+    def _run_turn(self) -> None:
+        time_ns = self._simulator.time_ns
+        if time_ns != self._turn_time_ns or not self.is_alive:
+            return
+        self._turn_time_ns = NEVER
+        if self.local_time_ns > time_ns:
+            self.request_turn(self.local_time_ns)
+            return
+        self.local_time_ns = time_ns
+        if self._inbox:
+            inbox, self._inbox = self._inbox, []
+            for sender, item in inbox:
+                if sender is None:
+                    item()
+                else:
+                    self.node.handle_message(sender, item)
+        wake_time_ns = self.convert_to_simulator_time(self.node.advance())
+        self.request_turn(max(wake_time_ns, self.local_time_ns + MIN_SLEEP_NS))
+
+
+class Simulator:
+    """Runs nodes on a virtual clock. `time_ns` starts at 0, which is `START_UNIX_NS` on a correct wall clock."""
+
+    def __init__(self, seed: int = 0, latency_ns: int = 100 * MICROSECOND) -> None:
+        self.seed = seed
+        self.latency_ns = latency_ns
+        self.time_ns = 0
+        self.event_count = 0
+        self.hosts: dict[str, Host] = {}
+        self.network_faults: NetworkFaults | None = None
+        self.interceptor: Interceptor | None = None
+        self._random = Random(f"{seed}/network")
+        self._events: list[tuple[int, int, Callable[..., None], tuple[Any, ...]]] = []
+        self._sequence = itertools.count()
+        self._blocked_paths: Counter[tuple[str, str]] = Counter()
+
+    def schedule(self, time_ns: int, callback: Callable[..., None], *arguments: Any) -> None:
+        """Call `callback(*arguments)` at `time_ns`, which must not be past. Equal times run in scheduling order."""
+        heapq.heappush(self._events, (time_ns, next(self._sequence), callback, arguments))
+
+    def run_until(self, time_ns: int) -> None:
+        """Run every event up to and including `time_ns`."""
+        events, pop_event = self._events, heapq.heappop
+        event_count = 0
+        while events and events[0][0] <= time_ns:
+            self.time_ns, _, callback, arguments = pop_event(events)
+            callback(*arguments)
+            event_count += 1
+        self.event_count += event_count
+        self.time_ns = max(self.time_ns, time_ns)
+
+    def run_for(self, duration_ns: int) -> None:
+        self.run_until(self.time_ns + duration_ns)
+
+    def wait_until(self, condition: Callable[[], object], timeout_ns: int, interval_ns: int = MILLISECOND) -> bool:
+        """Run until `condition()` is true, testing it every `interval_ns`. Return False after `timeout_ns`."""
+        deadline_ns = self.time_ns + timeout_ns
+        while not condition():
+            if self.time_ns >= deadline_ns:
+                return False
+            self.run_for(interval_ns)
+        return True
+
+    def add_node(self, name: str, create_node: NodeFactory) -> Process:
+        """Register and start a node. `create_node` is called again at every restart."""
+        self.hosts[name] = Host(name, create_node)
+        return self.start_node(name)
+
+    def start_node(self, name: str) -> Process:
+        """Start the node, unless it is running, and return its process."""
+        host = self.hosts[name]
+        if host.process is None:
+            host.start_count += 1
+            process = Process(self, host)
+            process.node = host.create_node(process)
+            host.process = process
+            process.request_turn(self.time_ns)
+        return host.process
+
+    def crash_node(self, name: str) -> None:
+        """End the node's process, with its unread messages and pending callbacks."""
+        host = self.hosts[name]
+        if host.process is not None:
+            host.process.is_alive = False
+            host.process = None
+
+    def pause_node(self, name: str, duration_ns: int, after_clock_reads: int = 0) -> None:
+        """Pause a running node as `Process.pause` does. Its messages are queued meanwhile."""
+        if process := self.hosts[name].process:
+            process.pause(duration_ns, after_clock_reads)
+
+    def get_node(self, name: str) -> Any:
+        """Return the running node object, or None if the node is down."""
+        process = self.hosts[name].process
+        return process and process.node
+
+    def partition_network(
+        self, sources: Iterable[str], destinations: Iterable[str], is_one_way: bool = False
+    ) -> Callable[[], None]:
+        """Drop messages from `sources` to `destinations`, and back unless `is_one_way`. Return the healing function."""
+        paths = Counter(itertools.product(sources, destinations))
+        if not is_one_way:
+            paths.update([(destination, source) for source, destination in paths])
+        self._blocked_paths += paths
+
+        def heal_partition() -> None:
+            self._blocked_paths -= paths
+
+        return heal_partition
+
+    def transmit(self, process: Process, destination: str, payload: bytes) -> None:
+        """Send `payload` over the network, applying its faults."""
+        source = process.name
+        process.host.sent_counts[destination] += 1
+        process.host.sent_bytes += len(payload)
+        if self._blocked_paths and (source, destination) in self._blocked_paths:
+            return
+        if self.interceptor is not None:
+            if (replacement := self.interceptor(source, destination, payload)) is None:
+                return
+            payload = replacement
+        arrival_ns = max(process.local_time_ns, self.time_ns) + self.latency_ns
+        if self.network_faults is None:
+            self.schedule(arrival_ns, self._deliver, source, destination, payload)
+            return
+        for delay_ns in self._draw_delays(self.network_faults):
+            self.schedule(arrival_ns + delay_ns, self._deliver, source, destination, payload)
+
+    def _draw_delays(self, faults: NetworkFaults) -> list[int]:
+        """Return the extra delay of each copy of one message."""
+        random = self._random
+        if random.random() < faults.loss_probability:
+            return []
+        delays = [random.randint(0, faults.max_delay_ns) if random.random() < faults.delay_probability else 0]
+        if random.random() < faults.duplicate_probability:
+            delays.append(random.randint(0, faults.max_delay_ns))
+        return delays
+
+    def _deliver(self, source: str, destination: str, payload: bytes) -> None:
+        host = self.hosts.get(destination)
+        if host is not None and host.process is not None:
+            host.process.enqueue(source, payload)
