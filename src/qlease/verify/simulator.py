@@ -68,6 +68,7 @@ class Process:
         self._clock_rate = PARTS_PER_MILLION + host.drift_ppm
         self._inbox: list[tuple[str | None, Any]] = []
         self._turn_time_ns = NEVER
+        self._scheduled_times: set[int] = set()
         self._reads_until_pause = 0
         self._pause_duration_ns = 0
 
@@ -108,10 +109,13 @@ class Process:
     def request_turn(self, time_ns: int) -> None:
         if time_ns < self._turn_time_ns:
             self._turn_time_ns = time_ns
-            self._simulator.schedule(time_ns, self._run_turn)
+            if time_ns not in self._scheduled_times:
+                self._scheduled_times.add(time_ns)
+                self._simulator.schedule(time_ns, self._run_turn)
 
     def _run_turn(self) -> None:
         time_ns = self._simulator.time_ns
+        self._scheduled_times.remove(time_ns)
         if time_ns != self._turn_time_ns or not self.is_alive:
             return
         self._turn_time_ns = NEVER
@@ -127,7 +131,7 @@ class Process:
                 else:
                     self.node.handle_message(sender, item)
         wake_time_ns = self.convert_to_simulator_time(self.node.advance())
-        self.request_turn(max(wake_time_ns, self.local_time_ns + MIN_SLEEP_NS))
+        self.request_turn(wake_time_ns if wake_time_ns > self.local_time_ns else self.local_time_ns + MIN_SLEEP_NS)
 
 
 class Simulator:
