@@ -1,0 +1,112 @@
+"""Collects lowered operations and turns them into the columns of a `Circuit`."""
+
+from array import array
+
+import numpy as np
+
+from qlease.compiler import limits
+from qlease.model.circuit import Circuit, Condition, Gate, NoiseChannel
+from qlease.model.errors import LimitExceededError
+
+# A row packs one operation into an integer: the gate, the first qubit, and the second qubit or the classical bit.
+FIRST_SHIFT = 8
+SECOND_SHIFT = 32
+_MEASURE = int(Gate.MEASURE)
+
+
+def pack_row(gate: int, first: int, second: int = 0) -> int:
+    """Return the row of one operation. `second` is the second qubit, or the classical bit of a measurement."""
+    return gate | first << FIRST_SHIFT | second << SECOND_SHIFT
+
+
+def check_limit(count: float, limit: int, description: str) -> None:
+    """Raise `LimitExceededError` if `count` is above `limit`."""
+    if count > limit:
+        raise LimitExceededError(f"the circuit exceeds the limit of {limit:,} {description}")
+
+
+class CircuitBuilder:
+    """The output of a parser. Hot loops append to `rows` and `parameters` directly, then call `reserve(0)`."""
+
+    def __init__(self) -> None:
+        self.qubit_count = 0
+        self.clbit_count = 0
+        self.registers: list[tuple[str, int]] = []
+        self.rows: list[int] = []
+        self.parameters: list[float] = []
+        self.noise_channels: list[NoiseChannel] = []
+        self.condition: Condition | None = None
+        self._condition_start = 0
+        self._condition_indices: dict[Condition, int] = {}
+        self._conditioned_ranges: list[tuple[int, int, int]] = []
+        self._condition_read_count = 0
+        self._step_count = 0
+
+    def add_qubits(self, count: int) -> range:
+        """Allocate `count` qubits."""
+        check_limit(self.qubit_count + count, limits.MAX_QUBITS, "qubits")
+        self.qubit_count += count
+        return range(self.qubit_count - count, self.qubit_count)
+
+    def add_register(self, name: str, size: int) -> range:
+        """Allocate a classical register."""
+        check_limit(self.clbit_count + size, limits.MAX_CLBITS, "classical bits")
+        self.registers.append((name, size))
+        self.clbit_count += size
+        return range(self.clbit_count - size, self.clbit_count)
+
+    def reserve(self, operation_count: float) -> None:
+        """Check that `operation_count` more operations fit the limit."""
+        check_limit(len(self.rows) + operation_count, limits.MAX_OPERATIONS, "operations after expansion")
+
+    def count_steps(self, step_count: int) -> None:
+        """Account for work that may emit no operation, which bounds the compile time of any source."""
+        self._step_count += step_count
+        check_limit(self._step_count, limits.MAX_EXPANSION_STEPS, "expansion steps")
+
+    def add(self, gate: int, first: int, second: int = 0, parameters: tuple[float, ...] = ()) -> None:
+        """Append one operation under the current condition."""
+        if len(self.rows) >= limits.MAX_OPERATIONS:
+            self.reserve(1)
+        self.rows.append(gate | first << FIRST_SHIFT | second << SECOND_SHIFT)
+        self.parameters += parameters
+
+    def add_noise(self, qubits: tuple[int, ...], probabilities: tuple[float, ...]) -> None:
+        """Append a Pauli channel before the next operation."""
+        check_limit(len(self.noise_channels) + 1, limits.MAX_NOISE_CHANNELS, "noise channels")
+        self.noise_channels.append(NoiseChannel(len(self.rows), qubits, probabilities))
+
+    def set_condition(self, condition: Condition | None) -> None:
+        """Make `condition` the condition of the operations that follow."""
+        end = len(self.rows)
+        if self.condition is not None and end > self._condition_start:
+            self._condition_read_count += (end - self._condition_start) * len(self.condition.list_clbits())
+            check_limit(self._condition_read_count, limits.MAX_CONDITION_READS, "classical bits read by conditions")
+            index = self._condition_indices.setdefault(self.condition, len(self._condition_indices))
+            self._conditioned_ranges.append((self._condition_start, end, index))
+        self.condition = condition
+        self._condition_start = end
+
+    def build(self) -> Circuit:
+        """Return the finished circuit."""
+        self.reserve(0)
+        self.set_condition(None)
+        rows = np.frombuffer(array("q", self.rows), dtype=np.int64)
+        gates = rows.astype(np.uint8)
+        seconds = (rows >> SECOND_SHIFT).astype(np.int32)
+        condition_indices = np.full(len(rows), -1, dtype=np.int32)
+        for start, end, index in self._conditioned_ranges:
+            condition_indices[start:end] = index
+        return Circuit(
+            qubit_count=self.qubit_count,
+            clbit_count=self.clbit_count,
+            registers=tuple(self.registers),
+            gates=gates.tobytes(),
+            first_qubits=(rows.astype(np.int32) >> FIRST_SHIFT).tobytes(),
+            second_qubits=np.where((gates == Gate.CX) | (gates == Gate.CZ), seconds, -1).tobytes(),
+            clbits=np.where(gates == _MEASURE, seconds, -1).tobytes(),
+            condition_indices=condition_indices.tobytes(),
+            parameters=array("d", self.parameters).tobytes(),
+            conditions=tuple(self._condition_indices),
+            noise_channels=tuple(self.noise_channels),
+        )

@@ -1,0 +1,24 @@
+"""Limits on the input of the compiler. `docs/circuits.md` lists them."""
+
+from qlease.model.program import MAX_TOTAL_OPERATIONS
+
+MAX_SOURCE_BYTES = 64 * 2**20
+MAX_QUBITS = 100_000
+MAX_CLBITS = 1_000_000
+MAX_OPERATIONS = MAX_TOTAL_OPERATIONS
+MAX_NOISE_CHANNELS = 2_000_000
+MAX_EXECUTIONS = 100_000
+MAX_SHOTS = 10_000_000
+MAX_NAME_LENGTH = 256
+MAX_DEADLINE_S = 30 * 86_400
+MAX_SEED = 2**63 - 1
+# Depth of blocks, of parentheses and of gate definitions, each on its own.
+MAX_NESTING = 64
+# Iterations of all loops together.
+MAX_LOOP_ITERATIONS = 2_000_000
+# Work that may emit no operation: gate expansions, statements in loops and evaluated expression terms.
+MAX_EXPANSION_STEPS = 20_000_000
+# Classical bits that the conditions of all operations read together. Each is an edge of the dependency graph.
+MAX_CONDITION_READS = 4_000_000
+MAX_INTEGER_BITS = 4096
+MAX_CONTROLS = 64

@@ -1,0 +1,32 @@
+"""The messages between a gateway and its compiler processes, both in MessagePack."""
+
+import msgspec
+
+from qlease.model.program import Demand
+from qlease.model.testbed import TestbedSpec
+
+COMPILE_TARGET = "qlease.compiler.pipeline:compile_payload"
+
+
+class CompileRequest(msgspec.Struct, frozen=True, array_like=True):
+    """`body` is a `Submission` in JSON, as the client sent it. `testbed` is an encoded `TestbedSpec`."""
+
+    body: bytes
+    testbed: bytes
+
+
+class CompileResponse(msgspec.Struct, frozen=True, array_like=True):
+    """`program` is an encoded `CompiledProgram`, which a gateway forwards without decoding it."""
+
+    demand: Demand
+    program: bytes
+
+
+def encode_compile_request(body: bytes, testbed: TestbedSpec) -> bytes:
+    """Return the input of `compile_payload`."""
+    return msgspec.msgpack.encode(CompileRequest(body, msgspec.msgpack.encode(testbed)))
+
+
+def decode_compile_response(payload: bytes) -> CompileResponse:
+    """Decode the output of `compile_payload`."""
+    return msgspec.msgpack.decode(payload, type=CompileResponse)

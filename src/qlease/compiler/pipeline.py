@@ -1,0 +1,61 @@
+"""Compiles a submission: parse, lower, partition, build the dependency graph and plan the sampling."""
+
+import functools
+
+import msgspec
+
+from qlease.compiler.builder import check_limit
+from qlease.compiler.graph import build_graph
+from qlease.compiler.partition import choose_partition
+from qlease.compiler.payload import CompileRequest, CompileResponse
+from qlease.compiler.source import parse_source
+from qlease.compiler.submission import decode_submission, validate_submission
+from qlease.model.errors import InvalidInputError
+from qlease.model.program import MAX_TOTAL_OPERATIONS, CompiledProgram, Submission
+from qlease.model.testbed import Testbed, TestbedSpec
+from qlease.sampler.plan import plan_sampling
+
+__all__ = ["compile_payload", "compile_submission", "parse_source"]
+
+
+def compile_submission(submission: Submission, testbed: Testbed) -> CompiledProgram:
+    """Return the compiled program, or raise `InvalidInputError`, `LimitExceededError` or `ProgramRefusedError`."""
+    validate_submission(submission)
+    circuit = parse_source(submission.source)
+    if not circuit.operation_count:
+        raise InvalidInputError("the circuit has no operations")
+    executions = submission.executions
+    check_limit(circuit.operation_count * executions, MAX_TOTAL_OPERATIONS, f"operations over {executions} executions")
+    parts, pinned_processors = choose_partition(circuit, submission, testbed)
+    graph, demand = build_graph(circuit, parts, executions, testbed)
+    plan = plan_sampling(circuit, executions, submission.shots, submission.ideal, demand.remote_operation_count)
+    return CompiledProgram(
+        circuit=circuit,
+        parts=parts,
+        graph=graph,
+        demand=msgspec.structs.replace(
+            demand, pinned_processors=pinned_processors, sampling_cost_s=plan.cost_s, deadline_s=submission.deadline_s
+        ),
+        executions=executions,
+        shots=plan.shots,
+        ideal=submission.ideal,
+        seed=submission.seed,
+        sampling_note=plan.note,
+        name=submission.name,
+    )
+
+
+def compile_payload(payload: bytes) -> bytes:
+    """The target of the gateway's process pool. It raises what `compile_submission` raises.
+
+    `payload` is `payload.encode_compile_request(body, testbed_spec)`, where `body` is the raw JSON request body.
+    `payload.decode_compile_response(result)` gives `.demand` and `.program`, the encoded `CompiledProgram`.
+    """
+    request = msgspec.msgpack.decode(payload, type=CompileRequest)
+    program = compile_submission(decode_submission(request.body), _decode_testbed(request.testbed))
+    return msgspec.msgpack.encode(CompileResponse(program.demand, msgspec.msgpack.encode(program)))
+
+
+@functools.lru_cache(maxsize=4)
+def _decode_testbed(encoded_spec: bytes) -> Testbed:
+    return Testbed(msgspec.msgpack.decode(encoded_spec, type=TestbedSpec))
