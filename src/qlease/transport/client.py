@@ -1,0 +1,277 @@
+"""The client side of a call: leader discovery, redirects, retries and timeouts."""
+
+import asyncio
+import functools
+import heapq
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from typing import Any, Final, TypeVar, overload
+
+import msgspec
+
+from qlease.model.errors import QleaseError, UnavailableError, build_error
+from qlease.model.node import MILLISECOND, SECOND, Environment, Kind
+from qlease.transport.requests import Response, decode_response, encode_request
+
+Value = TypeVar("Value")
+
+# A leader with pending calls is probed after this much silence. It is below the election timeout, so the client is
+# already probing every replica when a new leader is elected.
+LEADER_PROBE_INTERVAL_NS: Final = 100 * MILLISECOND
+SEARCH_INTERVAL_NS: Final = 40 * MILLISECOND
+FIRST_RETRY_NS: Final = 400 * MILLISECOND
+MAX_RETRY_NS: Final = 2 * SECOND
+RETRY_NS_PER_BYTE: Final = 100
+IDLE_WAKE_NS: Final = 60 * SECOND
+
+
+class _Probe(msgspec.Struct, tag="GetReplicaStatus"):
+    """The wire form of the status request that every replica answers."""
+
+
+class _ProbeResult(msgspec.Struct):
+    term: int
+    is_leader: bool
+
+
+@dataclass(slots=True, eq=False)
+class _Group:
+    """A replica group. `target` is the presumed leader, and `term` the last term in which it confirmed that."""
+
+    replicas: tuple[str, ...]
+    target: str
+    probe_id: int
+    term: int | None = None
+    probe_at_ns: int = 0
+    is_searching: bool = False
+    calls: dict[int, "_Call"] = field(default_factory=dict)
+
+
+@dataclass(slots=True, eq=False)
+class _Call:
+    id: int
+    group: _Group
+    request: Any
+    response_type: Any
+    callback: Callable[[Any], None]
+    started_ns: int
+    timeout_ns: int
+    retry_interval_ns: int = FIRST_RETRY_NS
+    wake_ns: int = 0
+    is_redirected: bool = False
+
+
+@functools.cache
+def _get_decoder(response_type: Any) -> msgspec.msgpack.Decoder[Any]:
+    return msgspec.msgpack.Decoder(response_type)
+
+
+class RequestClient:
+    """Calls replica groups and single nodes, without I/O. Requests must be idempotent, because they are retried."""
+
+    def __init__(self, environment: Environment) -> None:
+        self._environment = environment
+        # A random origin keeps responses to an earlier process of the same name from matching.
+        self._last_id = environment.random.getrandbits(62)
+        self._groups: dict[tuple[str, ...], _Group] = {}
+        self._probed_groups: dict[int, _Group] = {}
+        self._calls: dict[int, _Call] = {}
+        self._timers: list[tuple[int, int]] = []
+
+    def call(
+        self,
+        replicas: Sequence[str],
+        request: object,
+        response_type: Any,
+        callback: Callable[[Any], None],
+        timeout_ns: int,
+    ) -> int:
+        """Send `request` to the leader of `replicas` and return the call's ID. `advance` must run afterwards.
+
+        `callback` receives a `response_type` or a `QleaseError`, once. `timeout_ns` includes the request's `wait_ms`.
+        """
+        now_ns = self._environment.read_clock()
+        group = self._get_group(tuple(replicas))
+        if not group.calls:
+            group.probe_at_ns = now_ns + (LEADER_PROBE_INTERVAL_NS if group.term is not None else 0)
+        call = _Call(self._allocate_id(), group, request, response_type, callback, now_ns, timeout_ns)
+        self._send_call(call, now_ns)
+        self._calls[call.id] = group.calls[call.id] = call
+        return call.id
+
+    def cancel(self, call_id: int) -> None:
+        """Forget a call without running its callback. The server may still execute it."""
+        if call := self._calls.pop(call_id, None):
+            del call.group.calls[call_id]
+
+    def get_leader(self, replicas: Sequence[str]) -> str:
+        """Return the replica that the next call to `replicas` would go to."""
+        return self._get_group(tuple(replicas)).target
+
+    def handle_message(self, sender: str, payload: bytes) -> None:
+        """Accept a payload. Kinds other than `Kind.RESPONSE` are ignored."""
+        if payload[0] != Kind.RESPONSE:
+            return
+        response = decode_response(payload)
+        if call := self._calls.get(response.id):
+            if response.is_redirect:
+                self._handle_redirect(call, sender, response.leader)
+            else:
+                self._handle_result(call, sender, response)
+        elif (group := self._probed_groups.get(response.id)) and not response.is_redirect and not response.error:
+            self._handle_probe_result(group, sender, _get_decoder(_ProbeResult).decode(response.body))
+
+    def advance(self) -> int:
+        """Retry, probe and time out what is due. Return the monotonic time of the next such work."""
+        now_ns = self._environment.read_clock()
+        while self._timers:
+            wake_ns, call_id = self._timers[0]
+            call = self._calls.get(call_id)
+            is_current = call is not None and call.wake_ns == wake_ns
+            if is_current and wake_ns > now_ns:
+                break
+            heapq.heappop(self._timers)
+            if call and is_current:
+                self._retry_call(call, now_ns)
+        next_ns = self._timers[0][0] if self._timers else now_ns + IDLE_WAKE_NS
+        for group in self._probed_groups.values():
+            if group.calls:
+                if group.probe_at_ns <= now_ns:
+                    self._probe_group(group, now_ns)
+                next_ns = min(next_ns, group.probe_at_ns)
+        return next_ns
+
+    def _allocate_id(self) -> int:
+        self._last_id += 1
+        return self._last_id
+
+    def _get_group(self, replicas: tuple[str, ...]) -> _Group:
+        group = self._groups.get(replicas)
+        if group is None:
+            group = self._groups[replicas] = _Group(replicas, replicas[0], self._allocate_id(), is_searching=True)
+            if len(replicas) > 1:
+                self._probed_groups[group.probe_id] = group
+        return group
+
+    def _send_call(self, call: _Call, now_ns: int) -> None:
+        request = call.request
+        wait_ms = getattr(request, "wait_ms", 0)
+        if wait_ms and now_ns > call.started_ns:
+            # A retried long poll waits only for the remainder, so that it still ends before the call's timeout.
+            wait_ms = max(0, wait_ms - (now_ns - call.started_ns) // MILLISECOND)
+            request = msgspec.structs.replace(request, wait_ms=wait_ms)
+        payload = encode_request(call.id, request)
+        self._environment.send(call.group.target, payload)
+        call.is_redirected = False
+        delay_ns = wait_ms * MILLISECOND + call.retry_interval_ns + len(payload) * RETRY_NS_PER_BYTE
+        self._schedule_retry(call, now_ns + delay_ns)
+
+    def _schedule_retry(self, call: _Call, retry_ns: int) -> None:
+        call.wake_ns = min(retry_ns, call.started_ns + call.timeout_ns)
+        heapq.heappush(self._timers, (call.wake_ns, call.id))
+
+    def _retry_call(self, call: _Call, now_ns: int) -> None:
+        if now_ns < call.started_ns + call.timeout_ns:
+            call.retry_interval_ns = min(2 * call.retry_interval_ns, MAX_RETRY_NS)
+            self._send_call(call, now_ns)
+            return
+        self.cancel(call.id)
+        nodes = ", ".join(call.group.replicas)
+        timeout_s = call.timeout_ns / SECOND
+        call.callback(UnavailableError(f"{type(call.request).__name__} to {nodes} timed out after {timeout_s:g} s"))
+
+    def _probe_group(self, group: _Group, now_ns: int) -> None:
+        payload = encode_request(group.probe_id, _Probe())
+        for replica in group.replicas if group.is_searching else (group.target,):
+            self._environment.send(replica, payload)
+        group.is_searching = True
+        group.probe_at_ns = now_ns + SEARCH_INTERVAL_NS
+
+    def _confirm_target(self, group: _Group) -> None:
+        group.is_searching = False
+        group.probe_at_ns = self._environment.read_clock() + LEADER_PROBE_INTERVAL_NS
+
+    def _handle_result(self, call: _Call, sender: str, response: Response) -> None:
+        result = build_error(response.error) if response.error else _decode_result(call, response)
+        if sender == call.group.target:
+            self._confirm_target(call.group)
+        self.cancel(call.id)
+        call.callback(result)
+
+    def _handle_redirect(self, call: _Call, sender: str, leader: str | None) -> None:
+        group = call.group
+        if sender != group.target:
+            return
+        now_ns = self._environment.read_clock()
+        call.is_redirected = True
+        if len(group.replicas) == 1:
+            self._schedule_retry(call, now_ns + SEARCH_INTERVAL_NS)
+            return
+        # The named leader may be dead, or not ready. Calls move only once it confirms, so redirects cannot loop.
+        if not group.is_searching and leader is not None and leader != sender and leader in group.replicas:
+            self._environment.send(leader, encode_request(group.probe_id, _Probe()))
+        group.is_searching = True
+        group.probe_at_ns = min(group.probe_at_ns, now_ns + SEARCH_INTERVAL_NS)
+
+    def _handle_probe_result(self, group: _Group, sender: str, result: _ProbeResult) -> None:
+        if not result.is_leader or sender not in group.replicas:
+            return
+        if group.term is not None and result.term < group.term and not group.is_searching:
+            return
+        has_changed = sender != group.target or group.term not in (None, result.term)
+        group.target, group.term = sender, result.term
+        self._confirm_target(group)
+        now_ns = self._environment.read_clock()
+        for call in group.calls.values():
+            if has_changed or call.is_redirected:
+                self._send_call(call, now_ns)
+
+
+def _decode_result(call: _Call, response: Response) -> Any:
+    try:
+        return _get_decoder(call.response_type).decode(response.body)
+    except msgspec.ValidationError as error:
+        return QleaseError(f"invalid response to {type(call.request).__name__}: {error}")
+
+
+class AsyncRequestClient:
+    """A `RequestClient` for asyncio programs. It is the `Node` of its runner; `wake` makes the runner advance it."""
+
+    def __init__(self, environment: Environment, wake: Callable[[], None]) -> None:
+        self.name = environment.name
+        self._client = RequestClient(environment)
+        self._wake = wake
+        self.handle_message = self._client.handle_message
+        self.advance = self._client.advance
+        self.get_leader = self._client.get_leader
+
+    @overload
+    async def call(
+        self, replicas: Sequence[str], request: object, response_type: type[Value], timeout_s: float = ...
+    ) -> Value: ...
+
+    @overload
+    async def call(
+        self, replicas: Sequence[str], request: object, response_type: Any, timeout_s: float = ...
+    ) -> Any: ...
+
+    async def call(self, replicas: Sequence[str], request: object, response_type: Any, timeout_s: float = 10.0) -> Any:
+        """Return the response of the leader of `replicas`, or raise its `QleaseError`.
+
+        `timeout_s` includes the request's `wait_ms`. `UnavailableError` means that the outcome is unknown.
+        """
+        future: asyncio.Future[Any] = asyncio.get_running_loop().create_future()
+
+        def set_result(result: Any) -> None:
+            if not future.done():
+                future.set_result(result)
+
+        call_id = self._client.call(replicas, request, response_type, set_result, round(timeout_s * SECOND))
+        self._wake()
+        try:
+            result = await future
+        finally:
+            self._client.cancel(call_id)
+        if isinstance(result, QleaseError):
+            raise result
+        return result

@@ -1,0 +1,68 @@
+"""A child process of `ProcessPool`, and the framing of its standard input and output."""
+
+import importlib
+import os
+import resource
+import signal
+import struct
+import sys
+import traceback
+from collections.abc import Callable
+from typing import Final
+
+import msgspec
+
+from qlease.model.errors import LimitExceededError, QleaseError
+from qlease.transport.process import exit_with_parent
+
+HEADER: Final = struct.Struct("!BQ")
+STATUS_VALUE: Final = 0
+STATUS_ERROR: Final = 1
+# The child exits after this error, because its state is unknown.
+STATUS_FATAL: Final = 2
+
+
+class ChildOptions(msgspec.Struct, frozen=True):
+    target: str
+    memory_limit_bytes: int
+    niceness: int
+    parent_pid: int
+
+
+def run_job(function: Callable[[bytes], bytes], payload: bytes, memory_limit_bytes: int) -> tuple[int, bytes]:
+    """Return the status and the body of the response to `payload`."""
+    try:
+        return STATUS_VALUE, function(payload)
+    except QleaseError as error:
+        return STATUS_ERROR, msgspec.msgpack.encode(error.to_detail())
+    except MemoryError:
+        detail = LimitExceededError(f"the job needs more than {memory_limit_bytes >> 20} MiB of memory").to_detail()
+    except BaseException as error:  # A Rust panic is not an Exception.
+        traceback.print_exc()
+        detail = QleaseError(f"the job failed with {type(error).__name__}").to_detail()
+    return STATUS_FATAL, msgspec.msgpack.encode(detail)
+
+
+def serve_jobs(options: ChildOptions) -> None:
+    """Import the target, report readiness with an empty response, and run jobs until standard input closes."""
+    exit_with_parent(options.parent_pid)
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    requests, responses = sys.stdin.buffer, os.fdopen(os.dup(1), "wb")
+    os.dup2(2, 1)
+    os.nice(options.niceness)
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    module_name, _, function_name = options.target.partition(":")
+    function = getattr(importlib.import_module(module_name), function_name)
+    resource.setrlimit(resource.RLIMIT_DATA, (options.memory_limit_bytes, resource.getrlimit(resource.RLIMIT_DATA)[1]))
+    status, body = STATUS_VALUE, b""
+    while True:
+        responses.write(HEADER.pack(status, len(body)))
+        responses.write(body)
+        responses.flush()
+        if status == STATUS_FATAL or len(header := requests.read(HEADER.size)) < HEADER.size:
+            return
+        status, body = run_job(function, requests.read(HEADER.unpack(header)[1]), options.memory_limit_bytes)
+
+
+if __name__ == "__main__":
+    serve_jobs(msgspec.json.decode(sys.argv[1], type=ChildOptions))

@@ -1,0 +1,78 @@
+"""Request and response envelopes, and the server side of a call."""
+
+from typing import TypeVar
+
+import msgspec
+
+from qlease.model.errors import ErrorDetail, QleaseError
+from qlease.model.node import Environment, Kind, encode_payload
+
+Body = TypeVar("Body")
+
+_NIL = msgspec.Raw(b"\xc0")
+_encoder = msgspec.msgpack.Encoder()
+
+
+class Request(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A call. Every retry of the call has the same `id`."""
+
+    id: int
+    body: msgspec.Raw
+
+
+class Response(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A value in `body`, an `error`, or a redirect to `leader`, which is None during an election."""
+
+    id: int
+    body: msgspec.Raw = _NIL
+    error: ErrorDetail | None = None
+    is_redirect: bool = False
+    leader: str | None = None
+
+
+_request_decoder = msgspec.msgpack.Decoder(Request)
+_response_decoder = msgspec.msgpack.Decoder(Response)
+
+
+class Reply:
+    """Sends the response to one request."""
+
+    __slots__ = ("_environment", "request_id", "sender")
+
+    def __init__(self, environment: Environment, sender: str, request_id: int) -> None:
+        self._environment = environment
+        self.sender = sender
+        self.request_id = request_id
+
+    def send(self, value: object) -> None:
+        self._send_response(Response(self.request_id, msgspec.Raw(_encoder.encode(value))))
+
+    def fail(self, error: QleaseError) -> None:
+        self._send_response(Response(self.request_id, error=error.to_detail()))
+
+    def redirect(self, leader: str | None) -> None:
+        self._send_response(Response(self.request_id, is_redirect=True, leader=leader))
+
+    def _send_response(self, response: Response) -> None:
+        self._environment.send(self.sender, encode_payload(Kind.RESPONSE, response))
+
+
+def encode_request(request_id: int, body: object) -> bytes:
+    """Return the payload of a request."""
+    return encode_payload(Kind.REQUEST, Request(request_id, msgspec.Raw(_encoder.encode(body))))
+
+
+def decode_request(
+    environment: Environment, sender: str, payload: bytes, decoder: msgspec.msgpack.Decoder[Body]
+) -> tuple[Body, Reply]:
+    """Return the body of a `Kind.REQUEST` payload and its `Reply`.
+
+    A malformed payload raises `msgspec.DecodeError`, on which the socket runner closes the connection.
+    """
+    request = _request_decoder.decode(memoryview(payload)[1:])
+    return decoder.decode(request.body), Reply(environment, sender, request.id)
+
+
+def decode_response(payload: bytes) -> Response:
+    """Return the envelope of a `Kind.RESPONSE` payload."""
+    return _response_decoder.decode(memoryview(payload)[1:])
