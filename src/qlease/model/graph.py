@@ -1,45 +1,51 @@
 """The dependency graph of a program, in the form that the ledger and the processors execute.
 
 Executions follow one another on the same qubits, so the graph wraps around: an operation's *number* is
-`execution * operation_count + operation`, and an edge is stored as the difference between two numbers.
+`execution * operation_count + operation`, and an edge is stored as the step from one number to another. The edges of
+operation i are rows `successor_starts[i]` to `successor_starts[i + 1]` of the `successor_*` columns.
 """
+
+from typing import Final
 
 import msgspec
 
+GATE: Final = 0
+MEASUREMENT: Final = 1
+REMOTE: Final = 2
+
+# The `successor_parts` value of an edge through a classical bit, which every part of the successor waits for.
+EVERY_PART: Final = -1
+
 
 class PartGraph(msgspec.Struct, frozen=True, array_like=True):
-    """The operations of one part, in source order. Every column is int32, with one row per operation of the part.
+    """The operations of one part, one row each, in source order. Its steps count rows.
 
-    `kinds` holds `GATE`, `MEASUREMENT`, or for a remote operation `REMOTE + 2 * edge + side`, where side is 0 at the
-    first qubit. Rows `successor_starts[i]` to `successor_starts[i + 1]` of `successor_steps` lead to successors in
-    this part. `signals` maps a row to (part, step in operation numbers) of successors in other parts, and
-    `signal_sources` lists (step back in operation numbers, row) for the edges that arrive from other parts.
+    `kinds` holds `GATE`, `MEASUREMENT`, or for a remote operation `REMOTE + 2 * edge + side`, where edge indexes
+    `Demand.edges` and side is 0 at the first qubit. `signals` maps a row to (part, step in operation numbers) of its
+    successors in other parts. `remaining_path_ns` is int64 and the other columns are int32.
     """
 
     operations: bytes
     kinds: bytes
     ranks: bytes
-    remaining_path_us: bytes
+    remaining_path_ns: bytes
+    predecessor_counts: bytes
     successor_starts: bytes
     successor_steps: bytes
     signals: dict[int, list[tuple[int, int]]]
-    signal_sources: list[tuple[int, int]]
-
-
-GATE = 0
-MEASUREMENT = 1
-REMOTE = 2
 
 
 class ProgramGraph(msgspec.Struct, frozen=True):
-    """The whole graph. Columns are int32, and `parts` holds one encoded `PartGraph` per part.
+    """The whole graph. `parts` holds one encoded `PartGraph` per part.
 
-    Leases are granted by rank: the longest remaining path, and so the earliest deadline, comes first.
-    `rank_path_us[rank]` is that remaining path within one execution.
+    Leases are granted by rank: the longest remaining path, and so the earliest deadline, comes first. Within one
+    execution, `rank_path_ns[rank]` (int64) is that path and `rank_remote_counts[rank]` counts the remote operations of
+    lower rank. The other columns are int32.
     """
 
     successor_starts: bytes
     successor_steps: bytes
-    ranks: bytes
-    rank_path_us: bytes
+    successor_parts: bytes
+    rank_path_ns: bytes
+    rank_remote_counts: bytes
     parts: tuple[bytes, ...]

@@ -11,7 +11,7 @@ from qlease.model.graph import ProgramGraph
 ProgramState = Literal["queued", "running", "completed", "failed", "cancelled"]
 FINAL_STATES = frozenset({"completed", "failed", "cancelled"})
 
-# Operations over all executions of one program. An operation's number must fit `OPERATION_BITS`.
+# Operations over all executions of one program.
 MAX_TOTAL_OPERATIONS = 2_000_000
 
 
@@ -34,8 +34,8 @@ class Demand(msgspec.Struct, frozen=True):
     """What admission and placement need to know. Counts and durations cover every execution.
 
     A part is a virtual processor. `edges` lists (part, higher part, remote operations between them).
-    `remote_depth` counts the remote operations on the longest dependency chain, and `local_path_ns` is the duration
-    of the longest chain if remote operations took no time.
+    On the longest dependency chain, `remote_depth` counts the steps that cross processors and `local_path_ns` is
+    the duration of the others.
     """
 
     qubit_counts: tuple[int, ...]

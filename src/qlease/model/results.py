@@ -10,6 +10,7 @@ from qlease.model.circuit import Circuit
 class OperationResult(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """One acknowledged operation. The fields from `pairs` on are set for remote operations only.
 
+    `clbits` are the bits that it writes, and `condition_clbits` those that it reads.
     `route` runs from the first qubit's processor to the second's, and `pairs` follows it. `measured_bits` follows it
     too: the first end's Z-basis bit, the (X-basis, Z-basis) bits of each swap, then the second end's X-basis bit.
     `corrections` is (Z on the first qubit, X for CX or Z for CZ on the second).
@@ -25,6 +26,7 @@ class OperationResult(msgspec.Struct, frozen=True, omit_defaults=True, gc=False)
     processors: tuple[int, ...]
     finished_at: float
     epoch: int
+    condition_clbits: tuple[int, ...] | None = None
     pairs: tuple[str, ...] | None = None
     route: tuple[int, ...] | None = None
     pair_age_ms: float | None = None

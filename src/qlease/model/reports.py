@@ -1,0 +1,153 @@
+"""Messages between workers and ledger shards.
+
+A *run* is one epoch of one program, numbered `count * shard_count + shard`. Within a run, an attempt's *key* is
+`operation number << ATTEMPT_BITS | attempt`. The lease of a remote operation reserves the pair entries
+(attempt, hop, sequence) for every attempt below `ATTEMPT_COUNT` and every sequence below `SEQUENCE_COUNT`.
+"""
+
+from enum import IntEnum
+from typing import Final
+
+import msgspec
+
+from qlease.model.ledger_api import WorkerStatus
+from qlease.model.program import Placement
+
+ATTEMPT_BITS: Final = 16
+ATTEMPT_COUNT: Final = 1 << ATTEMPT_BITS
+SEQUENCE_COUNT: Final = 1 << 16
+
+
+class Outcome(IntEnum):
+    """How a pair ended. The values are stored, so they are never reassigned."""
+
+    LIVE = 0
+    CONSUMED = 1
+    TIMEOUT = 2
+    TOO_OLD = 3
+    MEMORY_LOSS = 4
+    SWAP_FAILURE = 5
+    ROUTE_TIMEOUT = 6
+    BOOKING_CONFLICT = 7
+    LEASE_REVOKED = 8
+
+
+def format_pair_id(program_id: str, epoch: int, operation_count: int, key: int, hop: int, sequence: int) -> str:
+    execution, operation = divmod(key >> ATTEMPT_BITS, operation_count)
+    return f"{program_id}-{epoch}-{execution}-{operation}-{key % ATTEMPT_COUNT}-{hop}-{sequence}"
+
+
+class HeraldReport(msgspec.Struct, array_like=True, gc=False):
+    """From a link generator. A pair whose `is_lost` is set was never offered to the processors."""
+
+    run: int
+    key: int
+    hop: int
+    sequence: int
+    link: int
+    birth_us: int
+    is_lost: bool
+
+
+class EndReport(msgspec.Struct, array_like=True, gc=False):
+    """From an end of a remote operation, after it applied its correction. `age_us` bounds the oldest pair's age."""
+
+    run: int
+    key: int
+    side: int
+    hop_count: int
+    measured_bit: int
+    correction: int
+    storage_us: int
+    age_us: int
+    ready_us: int
+    measured_us: int
+    finished_us: int
+
+
+class SwapReport(msgspec.Struct, array_like=True, gc=False):
+    """From the processor at `position` of a route. `storage_us` covers both of its halves."""
+
+    run: int
+    key: int
+    position: int
+    x_basis_bit: int
+    z_basis_bit: int
+    storage_us: int
+
+
+class Report(msgspec.Struct, array_like=True):
+    """A batch of what a worker's devices did, resent until acknowledged. Its times plus `offset_us` are log time.
+
+    `local_operations` lists (run, [number, finish time, number, finish time, ...]). `aborts` lists
+    (run, key, `Outcome`), and `faulted_runs` the runs that need a rollback.
+    """
+
+    worker: int
+    incarnation: int
+    sequence: int = 0
+    offset_us: int = 0
+    heralds: list[HeraldReport] = []
+    ends: list[EndReport] = []
+    swaps: list[SwapReport] = []
+    local_operations: list[tuple[int, list[int]]] = []
+    aborts: list[tuple[int, int, int]] = []
+    faulted_runs: list[int] = []
+
+
+class Heartbeat(msgspec.Struct, array_like=True):
+    """`missing_runs` were leased to the worker, but their `RunPlan` has not arrived."""
+
+    sent_ns: int
+    missing_runs: list[int]
+    status: WorkerStatus
+
+
+class PartPlan(msgspec.Struct, array_like=True):
+    """An encoded `PartGraph`. `arrivals` has an operation's number once for each predecessor that is committed."""
+
+    part: int
+    graph: bytes
+    arrivals: list[int]
+
+
+class RunPlan(msgspec.Struct, array_like=True):
+    """What one worker needs for a run. `edges` lists the two parts of each of `placement.routes`."""
+
+    run: int
+    program_id: str
+    epoch: int
+    operation_count: int
+    executions: int
+    edges: list[tuple[int, int]]
+    placement: Placement
+    parts: list[PartPlan]
+
+
+class Lease(msgspec.Struct, array_like=True, gc=False):
+    """Permits every operation of `run` whose rank is below `rank_limit`.
+
+    An operation whose remaining path is `frontier_path_ns` is due in `delay_allowance_ns`.
+    """
+
+    run: int
+    rank_limit: int
+    frontier_path_ns: int
+    delay_allowance_ns: int
+
+
+class Grant(msgspec.Struct, array_like=True):
+    """Every committed lease of one shard that involves one worker, as of log entry `index`.
+
+    A run below `next_run` that is absent is over. The leases hold only for `incarnation`, until `expires_ns` on that
+    worker's clock. `time_ns` is the log time of sending.
+    """
+
+    index: int
+    incarnation: int
+    time_ns: int
+    expires_ns: int
+    acknowledged_sequence: int
+    next_run: int
+    leases: list[Lease]
+    plans: list[RunPlan]
