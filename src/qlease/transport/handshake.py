@@ -1,0 +1,77 @@
+"""Mutual authentication with the cluster secret, without I/O.
+
+The dialer sends `Hello`, the acceptor answers `Challenge`, and the dialer sends its proof. Each proof is an HMAC of
+both names and both nonces, so it reveals nothing about the secret and is valid on no other connection.
+"""
+
+import hmac
+import secrets
+from typing import Annotated, Final
+
+import msgspec
+
+from qlease.transport.framing import ProtocolError
+
+PROTOCOL_VERSION: Final = 1
+MAX_HANDSHAKE_BYTES: Final = 512
+NONCE_BYTES: Final = 16
+
+NodeName = Annotated[str, msgspec.Meta(pattern=r"^[a-z0-9-]{1,100}\Z")]
+
+
+class Hello(msgspec.Struct, frozen=True, array_like=True):
+    version: int
+    source: NodeName
+    destination: NodeName
+    nonce: bytes
+
+
+class Challenge(msgspec.Struct, frozen=True, array_like=True):
+    nonce: bytes
+    proof: bytes
+
+
+class Handshake:
+    """One side of a handshake. `peer_name` is given for the dialer and learned by the acceptor."""
+
+    def __init__(self, secret: bytes, local_name: str, peer_name: str = "") -> None:
+        self.peer_name = peer_name
+        self.is_dialer = bool(peer_name)
+        self.is_complete = False
+        self._secret = secret
+        self._local_name = local_name
+        self._nonce = secrets.token_bytes(NONCE_BYTES)
+        self._transcript = b""
+
+    def create_hello(self) -> bytes:
+        """Return the dialer's first payload."""
+        hello = Hello(PROTOCOL_VERSION, self._local_name, self.peer_name, self._nonce)
+        self._transcript = msgspec.msgpack.encode(hello)
+        return self._transcript
+
+    def handle_payload(self, payload: bytes) -> bytes | None:
+        """Return the payload to send next, if any. Raises `ProtocolError` or `msgspec.DecodeError`."""
+        if self.is_dialer:
+            challenge = msgspec.msgpack.decode(payload, type=Challenge)
+            self._transcript += challenge.nonce
+            self._verify_proof(b"acceptor", challenge.proof)
+            return self._compute_proof(b"dialer")
+        if self._transcript:
+            self._verify_proof(b"dialer", payload)
+            return None
+        hello = msgspec.msgpack.decode(payload, type=Hello)
+        if hello.version != PROTOCOL_VERSION:
+            raise ProtocolError(f"protocol version {hello.version} is not {PROTOCOL_VERSION}")
+        if hello.destination != self._local_name:
+            raise ProtocolError(f"the connection is addressed to {hello.destination}")
+        self.peer_name = hello.source
+        self._transcript = payload + self._nonce
+        return msgspec.msgpack.encode(Challenge(self._nonce, self._compute_proof(b"acceptor")))
+
+    def _compute_proof(self, role: bytes) -> bytes:
+        return hmac.digest(self._secret, role + self._transcript, "sha256")
+
+    def _verify_proof(self, role: bytes, proof: bytes) -> None:
+        if not hmac.compare_digest(proof, self._compute_proof(role)):
+            raise ProtocolError("the peer does not hold the cluster secret")
+        self.is_complete = True

@@ -1,0 +1,194 @@
+"""A node's connections, by peer name: listening, lazy dialing, reconnection and idle timeouts."""
+
+import asyncio
+import contextlib
+import logging
+import socket
+import ssl
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Final
+
+from qlease.transport.connection import HANDSHAKE_TIMEOUT_S, Connection, MessageHandler, configure_socket
+from qlease.transport.handshake import Handshake
+
+# The name in the certificate that all nodes share. The handshake then authenticates the individual node name.
+TLS_SERVER_NAME: Final = "node.qlease.invalid"
+# Below the kernel's first SYN retransmission at 1 s, so a healed partition is noticed sooner.
+CONNECT_TIMEOUT_S: Final = 0.7
+MIN_REDIAL_DELAY_S: Final = 0.01
+MAX_REDIAL_DELAY_S: Final = 0.2
+MAX_PENDING_BYTES: Final = 4 << 20
+IDLE_TIMEOUT_S: Final = 120.0
+SIMULTANEOUS_DIAL_S: Final = 0.5
+LISTEN_BACKLOG: Final = 2048
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class Credentials:
+    """The cluster secret, and the TLS contexts if node traffic is encrypted."""
+
+    secret: bytes = field(repr=False)
+    server_context: ssl.SSLContext | None = None
+    client_context: ssl.SSLContext | None = None
+
+
+# Returns the host and port of a node, or None for a client, which is reachable only over its own connection.
+AddressResolver = Callable[[str], tuple[str, int] | None]
+
+
+class Network:
+    """Best-effort delivery of encoded frames. Data for a dead, paused or unknown peer is dropped."""
+
+    def __init__(
+        self,
+        name: str,
+        credentials: Credentials,
+        resolve_address: AddressResolver,
+        get_handler: Callable[[str], MessageHandler],
+        wake: Callable[[], None],
+        fail: Callable[[Exception], None],
+    ) -> None:
+        self.wake = wake
+        self.fail = fail
+        self.dropped_write_count = 0
+        self.connections: set[Connection] = set()
+        self._name = name
+        self._credentials = credentials
+        self._resolve_address = resolve_address
+        self._get_handler = get_handler
+        self._loop = asyncio.get_running_loop()
+        self._routes: dict[str, Connection] = {}
+        self._connected_at: dict[str, float] = {}
+        self._pending: dict[str, bytearray] = {}
+        self._dial_tasks: dict[str, asyncio.Task[None]] = {}
+        self._server: asyncio.Server | None = None
+        self._is_closed = False
+        self._idle_timer = self._loop.call_later(IDLE_TIMEOUT_S, self._close_idle_connections)
+
+    async def listen(self, host: str | None, port: int) -> int:
+        """Accept connections on `host`, or on every interface if it is None. Return the bound port."""
+        self._server = await self._loop.create_server(
+            lambda: Connection(self, Handshake(self._credentials.secret, self._name)),
+            host,
+            port,
+            backlog=LISTEN_BACKLOG,
+            reuse_address=True,
+            ssl=self._credentials.server_context,
+            ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S if self._credentials.server_context else None,
+        )
+        return int(self._server.sockets[0].getsockname()[1])
+
+    def write(self, peer_name: str, data: bytes) -> None:
+        """Send whole frames to a peer, dialing it first if necessary."""
+        connection = self._routes.get(peer_name)
+        if connection is None or connection.transport.is_closing():
+            self._write_when_connected(peer_name, data)
+        elif connection.is_congested:
+            self.dropped_write_count += 1
+        else:
+            connection.is_active = True
+            connection.transport.write(data)
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._idle_timer.cancel()
+        if self._server is not None:
+            self._server.close()
+        for task in self._dial_tasks.values():
+            task.cancel()
+        for connection in list(self.connections):
+            connection.transport.abort()
+
+    def register_connection(self, connection: Connection) -> MessageHandler:
+        peer_name = connection.peer_name
+        self.connections.add(connection)
+        if self._is_closed:
+            connection.transport.abort()
+        elif self._should_route_through(connection):
+            self._routes[peer_name] = connection
+            self._connected_at[peer_name] = time.monotonic()
+            if pending := self._pending.pop(peer_name, None):
+                self.write(peer_name, bytes(pending))
+        return self._get_handler(peer_name)
+
+    def unregister_connection(self, connection: Connection) -> None:
+        self.connections.discard(connection)
+        if self._routes.get(connection.peer_name) is connection:
+            del self._routes[connection.peer_name], self._connected_at[connection.peer_name]
+
+    def _should_route_through(self, connection: Connection) -> bool:
+        """Prefer the newest connection, because an older one may be half-open.
+
+        After simultaneous dials both peers choose the same connection, so that data carries the TCP acknowledgements.
+        """
+        current = self._routes.get(connection.peer_name)
+        if current is None or current.transport.is_closing() or current.is_dialer == connection.is_dialer:
+            return True
+        if time.monotonic() - self._connected_at[connection.peer_name] > SIMULTANEOUS_DIAL_S:
+            return True
+        return connection.is_dialer == (self._name < connection.peer_name)
+
+    def _write_when_connected(self, peer_name: str, data: bytes) -> None:
+        pending = self._pending.setdefault(peer_name, bytearray())
+        if len(pending) < MAX_PENDING_BYTES:
+            pending += data
+        else:
+            self.dropped_write_count += 1
+        if peer_name not in self._dial_tasks and not self._is_closed:
+            self._dial_tasks[peer_name] = self._loop.create_task(self._dial_while_pending(peer_name))
+
+    async def _dial_while_pending(self, peer_name: str) -> None:
+        delay_s = MIN_REDIAL_DELAY_S
+        try:
+            while peer_name in self._pending:
+                if address := self._resolve_address(peer_name):
+                    with contextlib.suppress(OSError):
+                        await self._dial(peer_name, *address)
+                if self._pending.pop(peer_name, None) is not None:
+                    self.dropped_write_count += 1
+                    await asyncio.sleep(delay_s)
+                    delay_s = min(2 * delay_s, MAX_REDIAL_DELAY_S)
+        finally:
+            del self._dial_tasks[peer_name]
+
+    async def _dial(self, peer_name: str, host: str, port: int) -> None:
+        """Return when the handshake has succeeded or failed. Every dial resolves `host` again."""
+        context = self._credentials.client_context
+        connection = Connection(self, Handshake(self._credentials.secret, self._name, peer_name))
+        tcp_socket = await self._connect_socket(host, port)
+        try:
+            async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
+                transport, _ = await self._loop.create_connection(
+                    lambda: connection, sock=tcp_socket, ssl=context, server_hostname=context and TLS_SERVER_NAME
+                )
+        except ssl.SSLError as error:
+            logger.warning("TLS handshake failed", extra={"peer": peer_name, "reason": str(error)})
+            raise
+        try:
+            await connection.handshake_finished.wait()
+        except asyncio.CancelledError:
+            transport.abort()
+            raise
+
+    async def _connect_socket(self, host: str, port: int) -> socket.socket:
+        for family, kind, protocol, _, address in await self._loop.getaddrinfo(host, port, type=socket.SOCK_STREAM):
+            with contextlib.suppress(OSError), contextlib.ExitStack() as cleanup:
+                tcp_socket = cleanup.enter_context(socket.socket(family, kind, protocol))
+                tcp_socket.setblocking(False)
+                configure_socket(tcp_socket)
+                async with asyncio.timeout(CONNECT_TIMEOUT_S):
+                    await self._loop.sock_connect(tcp_socket, address)
+                cleanup.pop_all()
+                return tcp_socket
+        raise ConnectionError(f"cannot connect to {host}:{port}")
+
+    def _close_idle_connections(self) -> None:
+        for connection in list(self.connections):
+            if not connection.is_active:
+                connection.transport.abort()
+            connection.is_active = False
+        self._idle_timer = self._loop.call_later(IDLE_TIMEOUT_S, self._close_idle_connections)
