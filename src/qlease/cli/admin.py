@@ -1,0 +1,160 @@
+"""Commands that need the admin role: users, draining and retention."""
+
+import re
+from enum import StrEnum
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from qlease.cli import options, output
+from qlease.model.errors import InvalidInputError
+
+if TYPE_CHECKING:
+    from qlease.client.client import UserOptions
+    from qlease.model.catalog_api import User
+
+_SECONDS_PER_UNIT = {"": 1, "s": 1, "m": 60, "h": 3600, "d": 86_400}
+
+
+class Role(StrEnum):
+    USER = "user"
+    ADMIN = "admin"
+
+
+NameArgument = Annotated[str, typer.Argument(metavar="NAME")]
+RoleOption = Annotated[Role | None, typer.Option("--role")]
+WeightOption = Annotated[float | None, typer.Option("--weight", help="Fair share relative to other users.")]
+QuotaOption = Annotated[
+    str | None, typer.Option("--max-active-programs", metavar="N|none", help="Quota of queued plus running programs.")
+]
+
+
+def register_commands(app: typer.Typer) -> None:
+    users = typer.Typer(help="Manage users and their tokens (admin).", no_args_is_help=True)
+    users.command("create")(create_user)
+    users.command("list")(list_users)
+    users.command("update")(update_user)
+    users.command("rotate")(rotate_token)
+    users.command("revoke")(revoke_token)
+    app.add_typer(users, name="user")
+    app.command("drain")(drain_device)
+    app.command("retention")(set_retention)
+
+
+def create_user(
+    name: NameArgument,
+    url: options.UrlOption = None,
+    role: RoleOption = None,
+    weight: WeightOption = None,
+    quota: QuotaOption = None,
+    as_json: options.JsonOption = False,
+) -> None:
+    """Create a user and print their token. It cannot be read again."""
+    with options.connect(url) as client:
+        _print_token(name, client.create_user(name, **_build_user_options(role, weight, quota)), as_json)
+
+
+def list_users(url: options.UrlOption = None, as_json: options.JsonOption = False) -> None:
+    """List the users."""
+    with options.connect(url) as client:
+        (output.print_json if as_json else _print_users)(client.list_users())
+
+
+def update_user(
+    name: NameArgument,
+    url: options.UrlOption = None,
+    role: RoleOption = None,
+    weight: WeightOption = None,
+    quota: QuotaOption = None,
+    as_json: options.JsonOption = False,
+) -> None:
+    """Change a user's role, weight or quota."""
+    changes = _build_user_options(role, weight, quota)
+    if not changes:
+        raise InvalidInputError("pass at least one of --role, --weight and --max-active-programs")
+    with options.connect(url) as client:
+        user = client.update_user(name, **changes)
+    if as_json:
+        output.print_json(user)
+    else:
+        _print_users([user])
+
+
+def rotate_token(name: NameArgument, url: options.UrlOption = None, as_json: options.JsonOption = False) -> None:
+    """Replace a user's token and print the new one."""
+    with options.connect(url) as client:
+        _print_token(name, client.rotate_token(name), as_json)
+
+
+def revoke_token(name: NameArgument, url: options.UrlOption = None) -> None:
+    """Invalidate a user's token. Their programs stay."""
+    with options.connect(url) as client:
+        client.revoke_token(name)
+    print(f"Revoked the token of {name}")
+
+
+def drain_device(
+    url: options.UrlOption = None,
+    processor: Annotated[int | None, typer.Option(min=0, metavar="INDEX")] = None,
+    link: Annotated[tuple[int, int] | None, typer.Option(metavar="A B", help="The link's two processors.")] = None,
+    undo: Annotated[bool, typer.Option("--undo", help="Return the device to service.")] = False,
+) -> None:
+    """Take a processor or a link out of service (admin)."""
+    if (processor is None) == (link is None):
+        raise InvalidInputError("pass either --processor INDEX or --link A B")
+    with options.connect(url) as client:
+        if link is not None:
+            client.drain_link(link, drained=not undo)
+        elif processor is not None:
+            client.drain_processor(processor, drained=not undo)
+    device = f"Processor {processor}" if link is None else f"Link {link[0]}-{link[1]}"
+    print(f"{device} is {'in service' if undo else 'drained'}")
+
+
+def set_retention(
+    period: Annotated[str | None, typer.Argument(metavar="[PERIOD]", help="Such as 3600s, 12h, 90d, or none.")] = None,
+    url: options.UrlOption = None,
+) -> None:
+    """Print or set how long finished programs are kept (admin)."""
+    with options.connect(url) as client:
+        if period is None:
+            retention_s = client.get_cluster_status()["retention_s"]
+        else:
+            retention_s = _parse_period(period)
+            client.set_retention(retention_s)
+    limit = "until their owner deletes them" if retention_s is None else f"for {retention_s:,.0f} s after submission"
+    print(f"Finished programs are kept {limit}")
+
+
+def _parse_period(period: str) -> float | None:
+    if period.lower() == "none":
+        return None
+    match = re.fullmatch(r"([0-9]+(?:\.[0-9]+)?)([smhd]?)", period)
+    if match is None:
+        raise InvalidInputError(f"period {period!r} is not a number followed by s, m, h or d, nor `none`")
+    return float(match[1]) * _SECONDS_PER_UNIT[match[2]]
+
+
+def _build_user_options(role: Role | None, weight: float | None, quota: str | None) -> "UserOptions":
+    changes: UserOptions = {}
+    if role is not None:
+        changes["role"] = "admin" if role is Role.ADMIN else "user"
+    if weight is not None:
+        changes["weight"] = weight
+    if quota is not None:
+        if not (quota.isdecimal() or quota.lower() == "none"):
+            raise InvalidInputError(f"--max-active-programs must be a non-negative integer or `none`, not {quota!r}")
+        changes["max_active_programs"] = int(quota) if quota.isdecimal() else None
+    return changes
+
+
+def _print_token(name: str, token: str, as_json: bool) -> None:
+    if as_json:
+        output.print_json({"name": name, "token": token})
+    else:
+        print(token)
+
+
+def _print_users(users: "list[User]") -> None:
+    rows = [(user.name, user.role, f"{user.weight:g}", str(user.max_active_programs).lower()) for user in users]
+    output.print_table([("NAME", "ROLE", "WEIGHT", "MAX ACTIVE PROGRAMS"), *rows])

@@ -1,0 +1,111 @@
+"""Text and JSON output of the client commands. Users' text is printed as text, never as markup or control codes."""
+
+import time
+from collections.abc import Iterable, Sequence
+from typing import TYPE_CHECKING
+
+import msgspec
+
+if TYPE_CHECKING:
+    from qlease.client.client import ProgramEstimate
+    from qlease.model.program import ProgramStatus
+    from qlease.model.results import OperationResult, PairRecord
+
+_MAX_OUTCOME_COUNT = 16
+_BAR_WIDTH = 30
+
+
+def print_json(value: object) -> None:
+    print(msgspec.json.encode(value).decode())
+
+
+def print_table(rows: Iterable[Sequence[object]]) -> None:
+    """Print `rows` in left-aligned columns."""
+    cells = [[_escape_control_characters(str(cell)) for cell in row] for row in rows]
+    widths = [max(map(len, column)) for column in zip(*cells, strict=True)]
+    for row in cells:
+        print("  ".join(cell.ljust(width) for cell, width in zip(row, widths, strict=True)).rstrip())
+
+
+def _escape_control_characters(text: str) -> str:
+    return "".join(character if character.isprintable() else repr(character)[1:-1] for character in text)
+
+
+def print_program(status: "ProgramStatus") -> None:
+    """Print a readable summary of a program, with its most frequent outcomes."""
+    remote = f"{status.acknowledged_remote_operation_count:,} of {status.remote_operation_count:,} remote"
+    rows = [
+        ("Program", status.id + (f" ({status.name})" if status.name else "")),
+        ("State", status.state + (f": {status.error}" if status.error else "")),
+        ("Processors", _join(status.processors) if status.processors else "not placed"),
+        ("Operations", f"{status.acknowledged_operation_count:,} of {status.operation_count:,} acknowledged; {remote}"),
+        ("Pairs", f"{status.consumed_pair_count:,} consumed of {status.heralded_pair_count:,} heralded"),
+        ("Rollbacks", str(status.rollback_count)),
+        ("Fidelity", f"{status.estimated_fidelity:.4g} (probability that an execution has no pair error)"),
+    ]
+    if status.operations_finished_at is not None:
+        rows.append(("Turnaround", f"{status.operations_finished_at - status.submitted_at:.3f} s"))
+        if status.finished_at is not None and status.counts:
+            rows.append(("Sampling", f"{status.finished_at - status.operations_finished_at:.3f} s"))
+    if status.sampling_note:
+        rows.append(("Note", status.sampling_note))
+    print_table(rows)
+    if status.counts:
+        _print_counts(status.counts)
+
+
+def _print_counts(counts: dict[str, int]) -> None:
+    shot_count = sum(counts.values())
+    ranked = sorted(counts.items(), key=lambda item: (-item[1], item[0]))
+    print(f"\nCounts ({shot_count:,} shots)")
+    print_table(
+        ("", outcome, f"{count:>7,}", f"{count / shot_count:6.1%}", "#" * round(_BAR_WIDTH * count / ranked[0][1]))
+        for outcome, count in ranked[:_MAX_OUTCOME_COUNT]
+    )
+    if len(ranked) > _MAX_OUTCOME_COUNT:
+        print(f"  and {len(ranked) - _MAX_OUTCOME_COUNT:,} more outcomes; --json lists them all")
+
+
+def print_programs(programs: Iterable["ProgramStatus"]) -> None:
+    rows = [
+        (
+            status.id,
+            status.user,
+            status.state,
+            time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(status.submitted_at)),
+            f"{status.acknowledged_operation_count:,}/{status.operation_count:,}",
+            status.name or "",
+        )
+        for status in programs
+    ]
+    print_table([("ID", "USER", "STATE", "SUBMITTED", "OPERATIONS", "NAME"), *rows])
+
+
+def print_estimate(estimate: "ProgramEstimate") -> None:
+    rows = [
+        ("Processors", _join(estimate.placement.processors)),
+        ("Operations", f"{estimate.operation_count:,}, of which {estimate.remote_operation_count:,} remote"),
+        ("Hops", f"{estimate.mean_hop_count:.2f} per remote operation"),
+        ("Pairs", f"{estimate.pair_count:,.0f}"),
+        ("Queue wait", f"{estimate.queue_wait_s:.3f} s"),
+        ("Duration", f"{estimate.duration_s:.3f} s"),
+        ("Fidelity", f"{estimate.mean_remote_fidelity:.4f} per remote operation"),
+        ("Shots", f"{estimate.shots:,}"),
+    ]
+    print_table([*rows, ("Note", estimate.sampling_note)] if estimate.sampling_note else rows)
+
+
+def format_result(result: "OperationResult") -> str:
+    line = f"{result.sequence:>7}  execution {result.execution}  operation {result.operation:<6}  {result.name:<7}"
+    line += f"  qubits {_join(result.qubits):<8}  processors {_join(result.processors):<7}"
+    if result.pairs is None:
+        return line.rstrip()
+    return f"{line}  hops {len(result.pairs)}  pair age {result.pair_age_ms:.1f} ms  fidelity {result.fidelity:.4f}"
+
+
+def format_pair(pair: "PairRecord") -> str:
+    return f"{pair.id}  link {pair.link[0]}-{pair.link[1]}  {pair.state}" + (f" ({pair.reason})" if pair.reason else "")
+
+
+def _join(values: Iterable[int]) -> str:
+    return ", ".join(map(str, values))

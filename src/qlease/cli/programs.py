@@ -1,0 +1,190 @@
+"""Commands that run, submit and inspect programs."""
+
+from typing import Annotated
+
+import typer
+
+from qlease.cli import options, output
+
+
+def register_commands(app: typer.Typer) -> None:
+    app.command("run")(run_program)
+    app.command("submit")(submit_program)
+    app.command("estimate")(estimate_program)
+    app.command("status")(print_status)
+    app.command("results")(print_results)
+    app.command("cancel")(cancel_program)
+    app.command("delete")(delete_program)
+    app.command("list")(list_programs)
+
+
+def run_program(
+    circuit: options.CircuitArgument,
+    url: options.UrlOption = None,
+    testbed: options.TestbedOption = None,
+    processors: options.ProcessorsOption = None,
+    partition: options.PartitionOption = None,
+    pinned: options.PinnedOption = False,
+    shots: options.ShotsOption = None,
+    executions: options.ExecutionsOption = 1,
+    ideal: options.IdealOption = False,
+    seed: options.SeedOption = None,
+    deadline: options.DeadlineOption = None,
+    name: options.NameOption = None,
+    admission_timeout: options.AdmissionTimeoutOption = 0.0,
+    as_json: options.JsonOption = False,
+) -> None:
+    """Run a circuit and print its counts.
+
+    Without --url or QLEASE_URL it runs on a temporary embedded cluster. Ctrl-C cancels the program.
+    """
+    from qlease.cli.submission import interrupt_on_termination, open_cluster, read_submission, wait_or_cancel
+    from qlease.client.job import ProgramFailedError
+
+    submission = read_submission(
+        circuit,
+        processor_count=processors,
+        partition=partition,
+        pinned=pinned,
+        shots=shots,
+        executions=executions,
+        ideal=ideal,
+        seed=seed,
+        deadline_s=deadline,
+        name=name,
+    )
+    with interrupt_on_termination(), open_cluster(url, testbed, submission) as client:
+        status = wait_or_cancel(client.submit(submission, admission_timeout_s=admission_timeout))
+        (output.print_json if as_json else output.print_program)(status)
+    if status.state != "completed":
+        raise ProgramFailedError(status)
+
+
+def submit_program(
+    circuit: options.CircuitArgument,
+    url: options.UrlOption = None,
+    processors: options.ProcessorsOption = None,
+    partition: options.PartitionOption = None,
+    pinned: options.PinnedOption = False,
+    shots: options.ShotsOption = None,
+    executions: options.ExecutionsOption = 1,
+    ideal: options.IdealOption = False,
+    seed: options.SeedOption = None,
+    deadline: options.DeadlineOption = None,
+    name: options.NameOption = None,
+    admission_timeout: options.AdmissionTimeoutOption = 0.0,
+    idempotency_key: Annotated[
+        str | None, typer.Option(metavar="KEY", help="Repeating the command with this key returns the same program.")
+    ] = None,
+    as_json: options.JsonOption = False,
+) -> None:
+    """Submit a circuit and print its program ID, without waiting."""
+    from qlease.cli.submission import read_submission
+
+    submission = read_submission(
+        circuit,
+        processor_count=processors,
+        partition=partition,
+        pinned=pinned,
+        shots=shots,
+        executions=executions,
+        ideal=ideal,
+        seed=seed,
+        deadline_s=deadline,
+        name=name,
+    )
+    with options.connect(url) as client:
+        job = client.submit(submission, idempotency_key=idempotency_key, admission_timeout_s=admission_timeout)
+    if as_json:
+        output.print_json(job.last_status)
+    else:
+        print(job.id)
+
+
+def estimate_program(
+    circuit: options.CircuitArgument,
+    url: options.UrlOption = None,
+    testbed: options.TestbedOption = None,
+    processors: options.ProcessorsOption = None,
+    partition: options.PartitionOption = None,
+    pinned: options.PinnedOption = False,
+    shots: options.ShotsOption = None,
+    executions: options.ExecutionsOption = 1,
+    ideal: options.IdealOption = False,
+    as_json: options.JsonOption = False,
+) -> None:
+    """Predict a circuit's placement, pairs, duration and fidelity."""
+    from qlease.cli.submission import interrupt_on_termination, open_cluster, read_submission
+
+    submission = read_submission(
+        circuit,
+        processor_count=processors,
+        partition=partition,
+        pinned=pinned,
+        shots=shots,
+        executions=executions,
+        ideal=ideal,
+    )
+    with interrupt_on_termination(), open_cluster(url, testbed, submission) as client:
+        (output.print_json if as_json else output.print_estimate)(client.estimate(submission))
+
+
+def print_status(
+    program_id: options.ProgramIdArgument,
+    url: options.UrlOption = None,
+    wait: Annotated[bool, typer.Option("--wait", help="Wait for a final state.")] = False,
+    as_json: options.JsonOption = False,
+) -> None:
+    """Print a program's state, progress and counts."""
+    with options.connect(url) as client:
+        job = client.get_job(program_id)
+        (output.print_json if as_json else output.print_program)(job.wait() if wait else job.last_status)
+
+
+def print_results(
+    program_id: options.ProgramIdArgument,
+    url: options.UrlOption = None,
+    start: Annotated[int, typer.Option(min=0, metavar="SEQUENCE", help="First result to print.")] = 0,
+    follow: Annotated[bool, typer.Option("--follow", "-f", help="Keep printing until the program ends.")] = False,
+    pairs: Annotated[bool, typer.Option("--pairs", help="Print the heralded pairs instead.")] = False,
+    as_json: options.JsonOption = False,
+) -> None:
+    """Print a program's acknowledged results, one per line."""
+    import msgspec
+
+    if pairs and (follow or start):
+        raise typer.BadParameter("--pairs cannot be combined with --start or --follow")
+    with options.connect(url) as client:
+        job = client.get_job(program_id)
+        if pairs:
+            for pair in job.list_pairs():
+                print(msgspec.json.encode(pair).decode() if as_json else output.format_pair(pair))
+            return
+        for result in job.stream_results(start, follow=follow):
+            print(msgspec.json.encode(result).decode() if as_json else output.format_result(result), flush=follow)
+
+
+def cancel_program(
+    program_id: options.ProgramIdArgument, url: options.UrlOption = None, as_json: options.JsonOption = False
+) -> None:
+    """Cancel a program. Its acknowledged results stay."""
+    with options.connect(url) as client:
+        (output.print_json if as_json else output.print_program)(client.get_job(program_id).cancel())
+
+
+def delete_program(program_id: options.ProgramIdArgument, url: options.UrlOption = None) -> None:
+    """Delete a finished program with its results and pairs."""
+    with options.connect(url) as client:
+        client.get_job(program_id).delete()
+    print(f"Deleted program {program_id}")
+
+
+def list_programs(
+    url: options.UrlOption = None,
+    limit: Annotated[int, typer.Option(min=1, metavar="N", help="Number of programs to list.")] = 50,
+    before: Annotated[float | None, typer.Option(metavar="UNIX_SECONDS", help="List earlier submissions only.")] = None,
+    as_json: options.JsonOption = False,
+) -> None:
+    """List your programs, newest first. An admin sees everyone's."""
+    with options.connect(url) as client:
+        (output.print_json if as_json else output.print_programs)(client.list_programs(limit, before=before))

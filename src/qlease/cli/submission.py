@@ -1,0 +1,88 @@
+"""Builds a submission from command-line arguments, and follows it until it ends."""
+
+import signal
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Unpack
+
+from qlease.client.client import Client, SubmissionOptions, build_submission
+from qlease.client.job import Job
+from qlease.client.sources import decode_text, read_text_file
+from qlease.model.errors import InvalidInputError, QleaseError
+from qlease.model.program import FINAL_STATES, ProgramStatus, Submission
+
+_PROGRESS_INTERVAL_S = 0.1
+
+
+def read_submission(circuit_path: Path, **options: Unpack[SubmissionOptions]) -> Submission:
+    """Return the submission of the circuit in `circuit_path`, or on standard input if that is `-`."""
+    if options.get("partition") is not None and options.get("processor_count") is not None:
+        raise InvalidInputError("--processors and --partition exclude each other")
+    if options.get("pinned") and options.get("partition") is None:
+        raise InvalidInputError("--pinned needs --partition FILE with one physical processor index per qubit")
+    if str(circuit_path) == "-":
+        source = decode_text(sys.stdin.buffer.read(), "standard input")
+    else:
+        source = read_text_file(circuit_path)
+        if options.get("name") is None and circuit_path.name.isprintable():
+            options["name"] = circuit_path.name
+    return build_submission(Submission(source), **options)
+
+
+@contextmanager
+def open_cluster(url: str | None, testbed: str | None, submission: Submission) -> Iterator[Client]:
+    """Yield a client of the cluster at `url`, or of an embedded one, which is started only for a valid submission."""
+    from qlease.model.testbed_file import load_testbed
+
+    spec = load_testbed(testbed or "reference")
+    if url:
+        with Client(url) as client:
+            if testbed is not None and client.get_testbed() != spec:
+                raise InvalidInputError(f"the cluster at {url} has another testbed than --testbed {testbed}")
+            yield client
+        return
+
+    from qlease.client.local_cluster import LocalCluster
+    from qlease.compiler.pipeline import compile_submission
+    from qlease.model.testbed import Testbed
+
+    compile_submission(submission, Testbed(spec))
+    with LocalCluster(spec) as client:
+        yield client
+
+
+@contextmanager
+def interrupt_on_termination() -> Iterator[None]:
+    """Treat SIGTERM like Ctrl-C, so that the same cleanup runs."""
+    previous_handler = signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        yield
+    finally:
+        signal.signal(signal.SIGTERM, previous_handler)
+
+
+def wait_or_cancel(job: Job) -> ProgramStatus:
+    """Return the program in its final state, with a progress bar if stderr is a terminal. Ctrl-C cancels it."""
+    try:
+        return _wait_with_progress(job) if sys.stderr.isatty() else job.wait()
+    except KeyboardInterrupt:
+        with suppress(QleaseError):
+            return job.cancel()
+        raise QleaseError(f"interrupted, and program {job.id} could not be cancelled") from None
+
+
+def _wait_with_progress(job: Job) -> ProgramStatus:
+    from rich.console import Console
+    from rich.progress import BarColumn, MofNCompleteColumn, Progress, TimeElapsedColumn
+
+    columns = ("{task.description:<8}", BarColumn(), MofNCompleteColumn(), "operations", TimeElapsedColumn())
+    status = job.last_status
+    with Progress(*columns, console=Console(stderr=True), transient=True) as progress:
+        task = progress.add_task(status.state, total=status.operation_count)
+        while status.state not in FINAL_STATES:
+            status = job.get_status(wait_s=_PROGRESS_INTERVAL_S)
+            stage = status.state if status.operations_finished_at is None else "sampling"
+            progress.update(task, description=stage, completed=status.acknowledged_operation_count)
+    return status

@@ -1,0 +1,228 @@
+"""The Python client of a qlease cluster."""
+
+import math
+import os
+import secrets
+import time
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any, Literal, Self, TypedDict, Unpack
+from urllib.parse import quote
+
+import msgspec
+
+from qlease.client import protocol
+from qlease.client.connection import Connection, compute_backoff_s
+from qlease.client.job import Job, get_program_path
+from qlease.client.sources import CircuitInput, convert_number, load_partition, load_source
+from qlease.model.catalog_api import Estimate, User
+from qlease.model.errors import InvalidInputError, OverloadedError
+from qlease.model.program import ProgramStatus, Submission
+from qlease.model.testbed import TestbedSpec
+
+_MAX_OVERLOAD_BACKOFF_S = 10.0
+_PAGE_SIZE = 500
+
+
+class SubmissionOptions(TypedDict, total=False):
+    """The fields of a submission besides its source. `partition` may also be the path of a partition file."""
+
+    partition: Sequence[int] | str | os.PathLike[str] | None
+    processor_count: int | None
+    pinned: bool
+    executions: int
+    shots: int | None
+    ideal: bool
+    deadline_s: float | None
+    seed: int | None
+    name: str | None
+
+
+class UserOptions(TypedDict, total=False):
+    """`weight` is the user's fair share. A `max_active_programs` of None removes the quota."""
+
+    role: Literal["admin", "user"]
+    weight: float
+    max_active_programs: int | None
+
+
+class ProgramEstimate(Estimate, frozen=True):
+    """What a program would need and how long it would take under the present load."""
+
+    operation_count: int
+    shots: int
+    sampling_note: str | None
+    partition: tuple[int, ...]
+
+
+class _ProgramPage(msgspec.Struct):
+    programs: list[ProgramStatus]
+
+
+class _UserPage(msgspec.Struct):
+    users: list[User]
+
+
+class _IssuedToken(msgspec.Struct):
+    token: str
+
+
+def build_submission(circuit: "CircuitInput | Submission", **options: Unpack[SubmissionOptions]) -> Submission:
+    """Return the request body for `circuit`. `options` replace the fields of a `Submission`."""
+    if isinstance(partition := options.get("partition"), str | os.PathLike):
+        options["partition"] = load_partition(partition)
+    if isinstance(deadline_s := options.get("deadline_s"), float) and not math.isfinite(deadline_s):
+        raise InvalidInputError(f"deadline_s must be finite, not {deadline_s}")
+    base = circuit if isinstance(circuit, Submission) else Submission(load_source(circuit))
+    try:
+        fields = msgspec.structs.asdict(base) | msgspec.to_builtins(options, enc_hook=convert_number)
+        return msgspec.convert(fields, Submission)
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(f"invalid submission: {error}") from error
+
+
+class Client:
+    """A thread-safe client that fails over between a cluster's gateways.
+
+    `url` is one URL, several separated by commas, or a list; the client learns the other gateways from the first
+    that answers. `url`, `token` and `ca_file` default to `QLEASE_URL`, `QLEASE_TOKEN` and `QLEASE_CA_FILE`.
+    A request moves to the next gateway after `attempt_timeout_s`, and raises `UnavailableError` after
+    `retry_timeout_s`.
+    """
+
+    def __init__(
+        self,
+        url: str | Sequence[str] | None = None,
+        token: str | None = None,
+        *,
+        ca_file: str | Path | None = None,
+        attempt_timeout_s: float = 3.0,
+        retry_timeout_s: float = 60.0,
+    ) -> None:
+        self.token = protocol.resolve_token(token)
+        self.ca_file = ca_file
+        self._connection = Connection(protocol.parse_urls(url), self.token, ca_file, attempt_timeout_s, retry_timeout_s)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._connection.close()
+
+    @property
+    def urls(self) -> list[str]:
+        """The gateways that the client knows."""
+        return list(self._connection.urls)
+
+    def submit(
+        self,
+        circuit: "CircuitInput | Submission",
+        *,
+        idempotency_key: str | None = None,
+        admission_timeout_s: float = 0.0,
+        **options: Unpack[SubmissionOptions],
+    ) -> Job:
+        """Submit a `QuantumCircuit`, a `stim.Circuit`, a path or source text, and return once it is replicated.
+
+        Retries share one idempotency key, so the program runs once. Pass `idempotency_key` to extend that to later
+        calls. A refusal raises `ProgramRefusedError`; one for overload is first retried with backoff for up to
+        `admission_timeout_s`, which may be `math.inf`.
+        """
+        submission = build_submission(circuit, **options)
+        key = _resolve_idempotency_key(idempotency_key)
+        deadline = time.monotonic() + admission_timeout_s
+        refusal_count = 0
+        while True:
+            try:
+                status = self._connection.call(
+                    "POST", "/v1/programs", ProgramStatus, body=submission, idempotency_key=key
+                )
+                return Job(self._connection, status)
+            except OverloadedError as error:
+                remaining_s = deadline - time.monotonic()
+                if remaining_s <= 0:
+                    raise
+                backoff_s = compute_backoff_s(refusal_count, 0.1, _MAX_OVERLOAD_BACKOFF_S)
+                time.sleep(min((error.retry_after_s or 0.0) + backoff_s, remaining_s))
+                refusal_count += 1
+
+    def estimate(self, circuit: "CircuitInput | Submission", **options: Unpack[SubmissionOptions]) -> ProgramEstimate:
+        """Compile and place a circuit under the present load, without running it."""
+        submission = build_submission(circuit, **options)
+        return self._connection.call("POST", "/v1/estimates", ProgramEstimate, body=submission)
+
+    def get_job(self, program_id: str) -> Job:
+        """Return the handle of a program that was submitted earlier."""
+        return Job(self._connection, self._connection.call("GET", get_program_path(program_id), ProgramStatus))
+
+    def list_programs(self, limit: int = 100, *, before: float | None = None) -> list[ProgramStatus]:
+        """Return up to `limit` programs submitted before `before` (Unix seconds), newest first and without counts."""
+        programs: list[ProgramStatus] = []
+        while len(programs) < limit:
+            page_size = min(limit - len(programs), _PAGE_SIZE)
+            query = {"limit": page_size, "before": programs[-1].submitted_at if programs else before}
+            page = self._connection.call("GET", "/v1/programs", _ProgramPage, query=query).programs
+            programs += page
+            if len(page) < page_size:
+                break
+        return programs
+
+    def get_testbed(self) -> TestbedSpec:
+        return self._connection.call("GET", "/v1/testbed", TestbedSpec)
+
+    def get_cluster_status(self) -> dict[str, Any]:
+        """Return the body of `GET /v1/cluster`."""
+        return self._connection.call("GET", "/v1/cluster", dict)
+
+    def get_current_user(self) -> User:
+        return self._connection.call("GET", "/v1/me", User)
+
+    def create_user(self, name: str, **options: Unpack[UserOptions]) -> str:
+        """Create a user and return their token, which cannot be read again. Needs the admin role."""
+        body = {"name": name, **options}
+        key = _resolve_idempotency_key(None)
+        return self._connection.call("POST", "/v1/users", _IssuedToken, body=body, idempotency_key=key).token
+
+    def list_users(self) -> list[User]:
+        """Needs the admin role."""
+        return self._connection.call("GET", "/v1/users", _UserPage).users
+
+    def update_user(self, name: str, **options: Unpack[UserOptions]) -> User:
+        """Change the given fields of a user. Needs the admin role."""
+        return self._connection.call("PATCH", _get_user_path(name), User, body=options)
+
+    def rotate_token(self, name: str) -> str:
+        """Replace a user's token and return the new one."""
+        key = _resolve_idempotency_key(None)
+        return self._connection.call("POST", f"{_get_user_path(name)}/token", _IssuedToken, idempotency_key=key).token
+
+    def revoke_token(self, name: str) -> None:
+        """Invalidate a user's token. Their programs stay."""
+        self._connection.send("DELETE", f"{_get_user_path(name)}/token")
+
+    def drain_processor(self, processor: int, *, drained: bool = True) -> None:
+        """Take a processor out of service, or return it with `drained=False`. Needs the admin role."""
+        self._connection.send("POST", "/v1/drain", body={"processor": processor, "drained": drained})
+
+    def drain_link(self, link: tuple[int, int], *, drained: bool = True) -> None:
+        """Take a link out of service, or return it with `drained=False`. Needs the admin role."""
+        self._connection.send("POST", "/v1/drain", body={"link": link, "drained": drained})
+
+    def set_retention(self, retention_s: float | None) -> None:
+        """Delete finished programs `retention_s` after their submission; None keeps them. Needs the admin role."""
+        self._connection.send("PUT", "/v1/retention", body={"retention_s": retention_s})
+
+
+def _resolve_idempotency_key(key: str | None) -> str:
+    if key is None:
+        return secrets.token_hex(16)
+    if not (key and key == key.strip() and key.isascii() and key.isprintable()):
+        raise InvalidInputError(f"idempotency_key must be printable ASCII without surrounding spaces, not {key!r}")
+    return key
+
+
+def _get_user_path(name: str) -> str:
+    return f"/v1/users/{quote(name, safe='')}"

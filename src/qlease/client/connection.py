@@ -1,0 +1,177 @@
+"""HTTP requests that fail over between gateways."""
+
+import random
+import ssl
+import time
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any, TypeVar
+
+import httpx
+import msgspec
+
+from qlease.client import protocol
+from qlease.model.errors import AuthenticationError, OverloadedError, QleaseError, UnavailableError
+
+T = TypeVar("T")
+
+_CONNECT_TIMEOUT_S = 2.0
+_MAX_ATTEMPT_TIMEOUT_S = 120.0
+_MAX_BACKOFF_S = 1.0
+# A URL that has never answered is more probably wrong than failing over, so it is retried only this long.
+_FIRST_CONTACT_TIMEOUT_S = 2.0
+# Compilation precedes the response, so a request's timeout grows with its body.
+_BODY_BYTES_PER_SECOND = 200_000
+
+
+class _AdvertisedUrls(msgspec.Struct):
+    urls: list[str] = []
+
+
+class Connection:
+    """Sends each request to the gateway that answered last, and to the next one when its outcome is unknown.
+
+    A paused gateway accepts connections and never answers, so an attempt times out after `attempt_timeout_s`. The
+    timeout doubles each time, so that a slow cluster still gets to answer. Instances are thread-safe.
+    """
+
+    def __init__(
+        self,
+        urls: Sequence[str],
+        token: str,
+        ca_file: str | Path | None,
+        attempt_timeout_s: float,
+        retry_timeout_s: float,
+    ) -> None:
+        self.urls = list(urls)
+        self._token = token
+        self._attempt_timeout_s = attempt_timeout_s
+        self._retry_timeout_s = retry_timeout_s
+        self._gateway_index = 0
+        self._has_connected = False
+        self._has_discovered = False
+        self._http = httpx.Client(
+            headers={"Authorization": f"Bearer {token}"} if token else {},
+            verify=protocol.create_ssl_context(urls, ca_file),
+            limits=httpx.Limits(max_connections=None),
+            trust_env=not all(map(protocol.is_loopback, urls)),
+        )
+
+    def close(self) -> None:
+        self._http.close()
+
+    def call(
+        self,
+        method: str,
+        path: str,
+        response_type: type[T],
+        *,
+        body: object = None,
+        query: Mapping[str, Any] | None = None,
+        idempotency_key: str | None = None,
+        wait_s: float = 0.0,
+    ) -> T:
+        """Return the decoded response. `wait_s` is how long the request lets the gateway hold it."""
+        response = self.send(method, path, body=body, query=query, idempotency_key=idempotency_key, wait_s=wait_s)
+        try:
+            return msgspec.json.decode(response.content, type=response_type)
+        except msgspec.DecodeError as error:
+            raise QleaseError(f"unexpected response from {response.url}: {error}") from error
+
+    def send(
+        self,
+        method: str,
+        path: str,
+        *,
+        body: object = None,
+        query: Mapping[str, Any] | None = None,
+        idempotency_key: str | None = None,
+        wait_s: float = 0.0,
+        is_stream: bool = False,
+    ) -> httpx.Response:
+        """Return the first successful response. With `is_stream` its body is unread, and the caller closes it."""
+        content = None if body is None else msgspec.json.encode(body)
+        headers = {"Content-Type": "application/json"} if content else {}
+        if idempotency_key is not None:
+            headers["Idempotency-Key"] = idempotency_key
+        parameters = {name: value for name, value in (query or {}).items() if value is not None}
+        timeout_s = self._attempt_timeout_s + len(content or b"") / _BODY_BYTES_PER_SECOND
+        started_at = time.monotonic()
+        attempt_count = 0
+        may_have_applied = False
+        while True:
+            url = self.urls[self._gateway_index]
+            timeout = httpx.Timeout(timeout_s + wait_s, connect=_CONNECT_TIMEOUT_S)
+            request = self._http.build_request(
+                method, url + path, content=content, params=parameters, headers=headers, timeout=timeout
+            )
+            try:
+                return self._send_once(url, request, is_stream)
+            except (httpx.ConnectError, httpx.ConnectTimeout) as error:
+                _raise_if_untrusted(url, error)
+                reason = f"cannot connect: {error}"
+            except httpx.TimeoutException:
+                reason = f"no response within {timeout_s + wait_s:.3g} s"
+                timeout_s = min(2 * timeout_s, _MAX_ATTEMPT_TIMEOUT_S)
+                may_have_applied = True
+            except (httpx.TransportError, UnavailableError) as error:
+                reason = str(error)
+                may_have_applied = True
+            except OverloadedError as error:
+                # A refusal promises that nothing was accepted, but an earlier attempt may still be.
+                if not may_have_applied:
+                    raise
+                reason = error.message
+            attempt_count += 1
+            self.skip_gateway(url)
+            if attempt_count >= len(self.urls):
+                limit_s = self._retry_timeout_s
+                if not (self._has_connected or may_have_applied):
+                    limit_s = min(limit_s, _FIRST_CONTACT_TIMEOUT_S)
+                if time.monotonic() - started_at >= limit_s:
+                    raise UnavailableError(f"{method} {path} failed {attempt_count} times, last at {url}: {reason}")
+                time.sleep(compute_backoff_s(attempt_count // len(self.urls), 0.025, _MAX_BACKOFF_S))
+
+    def skip_gateway(self, url: str) -> None:
+        """Prefer the next gateway, unless `url` no longer belongs to the preferred one."""
+        preferred = self.urls[self._gateway_index]
+        if f"{url}/".startswith(f"{preferred}/"):
+            self._gateway_index = (self._gateway_index + 1) % len(self.urls)
+
+    def _send_once(self, url: str, request: httpx.Request, is_stream: bool) -> httpx.Response:
+        response = self._http.send(request, stream=is_stream)
+        self._has_connected = True
+        if response.is_success:
+            self._discover_gateways(url)
+            return response
+        error = protocol.decode_error(response.status_code, response.read(), response.headers.get("Retry-After"))
+        if isinstance(error, AuthenticationError) and not self._token:
+            raise AuthenticationError(f"no token: pass one or set {protocol.TOKEN_VARIABLE}")
+        raise error
+
+    def _discover_gateways(self, url: str) -> None:
+        """Learn the cluster's other gateways. After a failure the next successful request tries again."""
+        if self._has_discovered:
+            return
+        try:
+            response = self._http.get(f"{url}/v1/cluster", timeout=_CONNECT_TIMEOUT_S).raise_for_status()
+            advertised = msgspec.json.decode(response.content, type=_AdvertisedUrls).urls
+        except (httpx.HTTPError, msgspec.DecodeError):
+            return
+        self.urls = list(dict.fromkeys([*self.urls, *protocol.select_peer_urls(url, advertised)]))
+        self._has_discovered = True
+
+
+def compute_backoff_s(retry_count: int, initial_s: float, limit_s: float) -> float:
+    """Return an exponential delay with jitter, so that clients which failed together do not retry together."""
+    return min(initial_s * 2.0 ** min(retry_count, 30), limit_s) * random.uniform(0.5, 1.0)
+
+
+def _raise_if_untrusted(url: str, error: BaseException | None) -> None:
+    while error is not None:
+        if isinstance(error, ssl.SSLCertVerificationError):
+            raise QleaseError(
+                f"the certificate of {url} is not trusted ({error.verify_message}); "
+                f"pass the cluster's CA file or set {protocol.CA_FILE_VARIABLE}"
+            ) from error
+        error = error.__cause__ or error.__context__

@@ -1,0 +1,52 @@
+"""Exports a Qiskit circuit as OpenQASM 3."""
+
+from qiskit import ClassicalRegister, QuantumCircuit, QuantumRegister, qasm3, transpile
+from qiskit.circuit.library import get_standard_gate_name_mapping
+from qiskit.exceptions import QiskitError
+from qiskit.transpiler.passes import UnrollForLoops
+
+from qlease.model.errors import InvalidInputError
+
+_STANDARD_NAMES = tuple(get_standard_gate_name_mapping())
+_NON_GATE_NAMES = frozenset({"measure", "reset", "barrier", "delay", "store"})
+_CONTROL_FLOW_NAMES = ("if_else", "for_loop", "while_loop", "switch_case", "box")
+
+
+def export_circuit(circuit: QuantumCircuit) -> str:
+    """Return OpenQASM 3 with the qubits in the order of `circuit.qubits`. No gate is optimized away."""
+    if circuit.parameters:
+        names = ", ".join(parameter.name for parameter in circuit.parameters)
+        raise InvalidInputError(f"the circuit has unbound parameters ({names[:200]}); call assign_parameters first")
+    try:
+        circuit = _normalize_registers(circuit)
+        if _needs_synthesis(circuit):
+            basis_gates = [*_STANDARD_NAMES, *_CONTROL_FLOW_NAMES]
+            circuit = transpile(
+                UnrollForLoops()(circuit), basis_gates=basis_gates, optimization_level=0, qubits_initially_zero=False
+            )
+        source: str = qasm3.dumps(circuit, disable_constants=True)
+    except QiskitError as error:
+        raise InvalidInputError(f"cannot export circuit {circuit.name!r} as OpenQASM 3: {error.message}") from error
+    return source
+
+
+def _normalize_registers(circuit: QuantumCircuit) -> QuantumCircuit:
+    """Return a copy with one quantum register and no layout, because the exporter would reorder or drop qubits."""
+    taken_names = {register.name for register in circuit.cregs}
+    name = next(name for index in range(len(taken_names) + 1) if (name := f"q{index or ''}") not in taken_names)
+    normalized = QuantumCircuit(QuantumRegister(circuit.num_qubits, name), circuit.clbits, name=circuit.name)
+    # Without any register, Qiskit reports all classical bits as one string.
+    for register in circuit.cregs or ([ClassicalRegister(name="c", bits=circuit.clbits)] if circuit.clbits else []):
+        normalized.add_register(register)
+    normalized.compose(circuit, inplace=True, copy=False)
+    return normalized
+
+
+def _needs_synthesis(circuit: QuantumCircuit) -> bool:
+    """Return whether `circuit` has an instruction outside the standard library, such as a unitary or `initialize`."""
+    return any(
+        any(map(_needs_synthesis, instruction.operation.blocks))
+        if instruction.is_control_flow()
+        else not instruction.is_standard_gate() and instruction.name not in _NON_GATE_NAMES
+        for instruction in circuit.data
+    )
