@@ -1,0 +1,149 @@
+"""Election timers, pre-votes and votes."""
+
+from typing import Final
+
+from qlease.consensus.encoding import Vote
+from qlease.consensus.job_queue import NEVER
+from qlease.consensus.member import Member
+from qlease.consensus.messages import VoteReply, VoteRequest
+
+_MAX_BACKOFF_EXPONENT: Final = 5
+
+
+class Election:
+    """Both sides of an election, for a replica that does not lead."""
+
+    def __init__(self, member: Member) -> None:
+        self.grants: dict[str, VoteReply] = {}
+        self._member = member
+        self._request: VoteRequest | None = None
+        self._undelivered_grant: tuple[str, VoteRequest] | None = None
+        self._failure_count = 0
+        self._may_drain_inbox = True
+        self._leader_valid_ns = self._grace_ns = self._grace_end_ns = 0
+        # Timeouts increase with rank, to avoid split votes. The preferred leader has rank 0.
+        first = member.members.index(member.preferred_leader or member.members[0])
+        self._ranking = member.members[first:] + member.members[:first]
+        now_ns = member.environment.read_clock()
+        self._deadline_ns = now_ns if self._ranking[0] == member.name else now_ns + self._draw_timeout()
+
+    def record_leader_contact(self, leader: str, grace_ns: int = 0) -> None:
+        now_ns = self._member.environment.read_clock()
+        self._request, self._failure_count, self._may_drain_inbox = None, 0, True
+        self._leader_valid_ns = now_ns + self._member.election_timeout_ns * 2 // 3
+        if grace_ns:
+            # Appends sent between the warning and the stall must not cancel it.
+            self._grace_ns, self._grace_end_ns = grace_ns, now_ns + self._member.heartbeat_interval_ns
+        self._deadline_ns = now_ns + self._draw_timeout(leader) + (self._grace_ns if now_ns < self._grace_end_ns else 0)
+
+    def abandon_campaign(self) -> None:
+        """Forget the campaign and the leader of an earlier term. The timer keeps running."""
+        self._request, self._leader_valid_ns = None, 0
+
+    def has_live_leader(self) -> bool:
+        return self._member.environment.read_clock() < self._leader_valid_ns
+
+    def is_campaigning(self) -> bool:
+        return self._request is not None
+
+    def has_won(self) -> bool:
+        request = self._request
+        if request is None or request.is_pre_vote:
+            return False
+        return self._member.log.is_vote_durable and self._has_enough_grants()
+
+    def advance(self, now_ns: int) -> int:
+        member = self._member
+        if not member.log.is_vote_durable:
+            # The disk's latency does not count against the election. Its completion triggers the next call.
+            self._may_drain_inbox = False
+            return NEVER
+        self._deliver_grant(now_ns)
+        if now_ns < self._deadline_ns:
+            return self._deadline_ns
+        was_stalled = now_ns - self._deadline_ns > member.heartbeat_interval_ns // 3
+        if (was_stalled and self._may_drain_inbox) or not member.log.jobs.is_idle:
+            self._may_drain_inbox = False
+            self._deadline_ns = now_ns + member.heartbeat_interval_ns
+        else:
+            self._start_pre_vote(now_ns)
+        return self._deadline_ns
+
+    def start_vote(self) -> None:
+        member = self._member
+        member.log.save_vote(Vote(member.term + 1, member.name))
+        self._leader_valid_ns = 0
+        self._send_requests(member.generate_id(), is_pre_vote=False)
+        self._restart_vote_timer(member.environment.read_clock())
+
+    def handle_request(self, sender: str, request: VoteRequest, is_leading: bool) -> None:
+        member, log = self._member, self._member.log
+        own_log, candidate_log = (log.get_term(log.last_index), log.last_index), (request.last_term, request.last_index)
+        is_eligible = request.term >= member.term and candidate_log >= own_log and not is_leading
+        if request.is_pre_vote:
+            # At a cold start every vote is needed, so the preferred leader can insist on an equally good log.
+            has_priority = member.name == member.preferred_leader and not (member.is_voter or request.is_voter)
+            is_refused = self.has_live_leader() or (has_priority and candidate_log == own_log)
+            self._send_reply(sender, request, is_eligible and not is_refused)
+        elif is_eligible and (request.term > member.term or log.vote.candidate is None):
+            # A vote is never repeated, even for the same name: that candidate may be a new incarnation.
+            log.save_vote(Vote(request.term, sender))
+            self._request, self._undelivered_grant = None, (sender, request)
+        else:
+            if request.term > member.term:
+                log.save_vote(Vote(request.term))
+            self._send_reply(sender, request, False)
+
+    def handle_reply(self, sender: str, reply: VoteReply) -> None:
+        if self._request is not None and reply.election_id == self._request.election_id and reply.is_granted:
+            self.grants[sender] = reply
+            if self._request.is_pre_vote and self._has_enough_grants():
+                self.start_vote()
+
+    def _start_pre_vote(self, now_ns: int) -> None:
+        member, previous = self._member, self._request
+        # A retry keeps its ID, so that replies slower than the retry interval still count.
+        is_retry = previous is not None and previous.is_pre_vote
+        self._send_requests(previous.election_id if previous and is_retry else member.generate_id(), is_pre_vote=True)
+        self._deadline_ns = now_ns + self._draw_timeout() - member.election_timeout_ns + member.heartbeat_interval_ns
+        if self._has_enough_grants():
+            self.start_vote()
+
+    def _send_requests(self, election_id: int, is_pre_vote: bool) -> None:
+        member, log = self._member, self._member.log
+        last_term = log.get_term(log.last_index)
+        self._request = VoteRequest(member.term, election_id, is_pre_vote, member.is_voter, last_term, log.last_index)
+        self.grants = {}
+        for peer in member.peers:
+            member.send(peer, self._request)
+
+    def _has_enough_grants(self) -> bool:
+        member = self._member
+        voters = [name for name, reply in self.grants.items() if reply.is_voter]
+        return member.has_won_election([member.name, *self.grants], [member.name, *voters])
+
+    def _deliver_grant(self, now_ns: int) -> None:
+        if self._undelivered_grant is not None:
+            (candidate, request), self._undelivered_grant = self._undelivered_grant, None
+            if request.term == self._member.term:
+                self._send_reply(candidate, request, True)
+                self._restart_vote_timer(now_ns)
+
+    def _restart_vote_timer(self, now_ns: int) -> None:
+        """Wait longer after each election without a winner, so that slow disks and networks still elect one."""
+        self._deadline_ns = now_ns + (self._draw_timeout() << min(self._failure_count, _MAX_BACKOFF_EXPONENT))
+        self._failure_count += 1
+
+    def _send_reply(self, candidate: str, request: VoteRequest, is_granted: bool) -> None:
+        member = self._member
+        log_time_ns = member.clock.read_time()
+        reply = VoteReply(
+            member.term, request.election_id, is_granted, member.is_voter, member.incarnation, log_time_ns
+        )
+        member.send(candidate, reply)
+
+    def _draw_timeout(self, leader: str | None = None) -> int:
+        member = self._member
+        rank = [name for name in self._ranking if name != leader or name == member.name].index(member.name)
+        step_ns = member.election_timeout_ns // 6
+        return member.election_timeout_ns + rank * step_ns + member.environment.random.randrange(step_ns // 4 + 1)

@@ -1,0 +1,117 @@
+"""The stored format: each file is a versioned header followed by checksummed frames of MessagePack."""
+
+import struct
+import zlib
+from collections.abc import Iterator
+from typing import Final
+
+import msgspec
+
+from qlease.model.errors import QleaseError
+
+FORMAT_VERSION: Final = 1
+
+_FRAME_PREFIX: Final = struct.Struct("<QI")
+_ENTRY_OVERHEAD_BYTES: Final = 256
+_COMMAND_OVERHEAD_BYTES: Final = 40
+
+
+class StorageError(QleaseError):
+    """A replica's directory cannot be used as it is."""
+
+
+class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A batch of commands. If `is_partial`, the last one continues in the next entry of the same term."""
+
+    term: int
+    time_ns: int
+    commands: list[bytes]
+    is_partial: bool = False
+
+    def estimate_size(self) -> int:
+        """Return the approximate bytes that the entry occupies in memory."""
+        return _ENTRY_OVERHEAD_BYTES + _COMMAND_OVERHEAD_BYTES * len(self.commands) + sum(map(len, self.commands))
+
+
+class LogFrame(msgspec.Struct, frozen=True, array_like=True):
+    """Entries that replace everything from `first_index` on, and the commit index when they were written."""
+
+    first_index: int
+    commit_index: int
+    entries: list[Entry]
+
+
+class Vote(msgspec.Struct, frozen=True, array_like=True):
+    term: int = 0
+    candidate: str | None = None
+
+
+class Position(msgspec.Struct, frozen=True, array_like=True):
+    """The index, term and log time of an entry."""
+
+    index: int = 0
+    term: int = 0
+    time_ns: int = 0
+
+
+class Snapshot(msgspec.Struct, frozen=True):
+    position: Position
+    state: bytes
+
+
+def _compute_checksum(payload: bytes | memoryview) -> int:
+    # The seed is odd so that a region of zeros is not a valid empty frame.
+    return zlib.crc32(payload, (2 * len(payload) + 1) & 0xFFFFFFFF)
+
+
+def _encode_prefix(payload: bytes) -> bytes:
+    return _FRAME_PREFIX.pack(len(payload), _compute_checksum(payload))
+
+
+def encode_frame(value: object) -> bytes:
+    payload = msgspec.msgpack.encode(value)
+    return _encode_prefix(payload) + payload
+
+
+FILE_HEADER: Final = encode_frame(("qlease", FORMAT_VERSION))
+
+
+def check_version(version: int, file_name: str) -> None:
+    if version != FORMAT_VERSION:
+        raise StorageError(f"{file_name} has format version {version}; this release reads version {FORMAT_VERSION}")
+
+
+def iterate_frames(content: bytes, file_name: str) -> Iterator[tuple[memoryview, int]]:
+    """Yield the payload and end offset of each frame after the header, up to the first torn or corrupt one."""
+    view, offset = memoryview(content), 0
+    while offset + _FRAME_PREFIX.size <= len(view):
+        length, checksum = _FRAME_PREFIX.unpack_from(view, offset)
+        start = offset + _FRAME_PREFIX.size
+        payload = view[start : start + length]
+        if len(payload) != length or _compute_checksum(payload) != checksum:
+            return
+        if offset == 0:
+            check_version(msgspec.msgpack.decode(payload, type=tuple[str, int])[1], file_name)
+        else:
+            yield payload, start + length
+        offset = start + length
+
+
+def decode_vote(content: bytes) -> Vote | None:
+    """Return the content of a vote file, or None if it is corrupt."""
+    for payload, _ in iterate_frames(content, "vote"):
+        return msgspec.msgpack.decode(payload, type=Vote)
+    return None
+
+
+def encode_snapshot(snapshot: Snapshot) -> list[bytes]:
+    """Return the consecutive parts of a snapshot file, without copying the state."""
+    return [FILE_HEADER + encode_frame(snapshot.position) + _encode_prefix(snapshot.state), snapshot.state]
+
+
+def decode_snapshot(content: bytes) -> Snapshot | None:
+    """Return the content of a snapshot file, or None if it is partial or corrupt."""
+    payloads = [payload for payload, _ in iterate_frames(content, "snapshot")]
+    if len(payloads) != 2:
+        return None
+    return Snapshot(msgspec.msgpack.decode(payloads[0], type=Position), bytes(payloads[1]))

@@ -1,0 +1,88 @@
+"""The receiving side of replication."""
+
+from qlease.consensus.encoding import StorageError
+from qlease.consensus.member import Member
+from qlease.consensus.messages import Append, AppendReply
+from qlease.consensus.snapshots import Snapshotter
+from qlease.consensus.transfer import TransferReceiver
+
+
+class Follower:
+    """Follows one leader in one term."""
+
+    def __init__(self, member: Member, leader: str, term: int, snapshotter: Snapshotter) -> None:
+        self.leader = leader
+        self.term = term
+        self.receiver = TransferReceiver(member, leader, snapshotter)
+        self._member = member
+        # The log is known to equal this leader's up to here.
+        self._verified_index = 0
+        self._acknowledged_index = 0
+        self._generation = 0
+        self._recovery_index = 0
+        self._is_reply_due = False
+
+    def handle_append(self, append: Append) -> None:
+        member, log = self._member, self._member.log
+        member.clock.follow_leader(append.log_time_ns)
+        self._generation = append.generation
+        if append.incarnation == member.incarnation:
+            self._recovery_index = self._recovery_index or append.recovery_index
+        index = append.previous_index
+        if index > log.last_index or (index >= log.base.index and log.get_term(index) != append.previous_term):
+            self._send_reply(self._find_retry_index(index))
+            return
+        for entry in append.entries:
+            index += 1
+            if log.base.index < index <= log.last_index and log.get_term(index) != entry.term:
+                self._check_uncommitted(index)
+                log.truncate(index - 1)
+            if index > log.last_index:
+                log.append(entry)
+        self._verified_index = max(self._verified_index, index)
+        log.commit_index = max(log.commit_index, min(append.commit_index, self._verified_index))
+        # New entries are acknowledged when they are durable. Behind a slow write, the reply shows liveness instead.
+        self._is_reply_due |= not append.entries or not log.jobs.is_idle or index <= log.durable_index
+
+    def advance(self) -> None:
+        member = self._member
+        if not member.is_voter:
+            member.finish_recovery(self._recovery_index)
+            self._is_reply_due |= member.is_voter
+        if self._is_reply_due or self._get_match_index() > self._acknowledged_index:
+            self._send_reply(None)
+
+    def _get_match_index(self) -> int:
+        return min(self._verified_index, self._member.log.durable_index)
+
+    def _find_retry_index(self, previous_index: int) -> int:
+        """Return the last index that may match, skipping the whole conflicting term."""
+        log = self._member.log
+        if previous_index > log.last_index:
+            return log.last_index
+        self._check_uncommitted(previous_index)
+        index, conflicting_term = previous_index, log.get_term(previous_index)
+        while index > log.commit_index and log.get_term(index) == conflicting_term:
+            index -= 1
+        return index
+
+    def _check_uncommitted(self, index: int) -> None:
+        if index <= self._member.log.commit_index:
+            raise StorageError(
+                f"leader {self.leader} lacks entry {index}, which {self._member.name} has committed. After a forced "
+                "recovery or a restore, start this replica with an empty directory"
+            )
+
+    def _send_reply(self, retry_index: int | None) -> None:
+        member = self._member
+        self._is_reply_due, self._acknowledged_index = False, self._get_match_index()
+        reply = AppendReply(
+            member.term,
+            member.incarnation,
+            member.is_voter,
+            self._generation,
+            self._acknowledged_index,
+            member.applied_index,
+            retry_index,
+        )
+        member.send(self.leader, reply)

@@ -1,0 +1,156 @@
+"""What a replica does during one term as leader: batch, replicate, commit, and give up leadership."""
+
+from typing import Final
+
+from qlease.consensus.encoding import Entry
+from qlease.consensus.job_queue import NEVER
+from qlease.consensus.member import Member
+from qlease.consensus.messages import AppendReply, TimeoutNow, TransferReply, VoteReply
+from qlease.consensus.progress import Progress
+from qlease.consensus.proposals import ProposalQueue
+from qlease.consensus.snapshots import Snapshotter
+
+# Durations as multiples of the election timeout.
+_QUORUM_TIMEOUT_FACTOR: Final = 2
+_APPLY_TIMEOUT_FACTOR: Final = 10
+_HANDOVER_STABILITY_FACTOR: Final = 20
+_MAX_SNAPSHOT_GRACE_FACTOR: Final = 10
+# The preferred leader may be this many entries behind in applying when a handover starts.
+_HANDOVER_MAX_LAG: Final = 16
+
+
+class Leader:
+    """Created on winning an election, from the `grants` that won it."""
+
+    def __init__(
+        self, member: Member, snapshotter: Snapshotter, grants: dict[str, VoteReply], batch_interval_ns: int
+    ) -> None:
+        now_ns, log = member.environment.read_clock(), member.log
+        self.proposals = ProposalQueue()
+        self.first_index = log.last_index + 1
+        self._member = member
+        self._snapshotter = snapshotter
+        self._batch_interval_ns = batch_interval_ns
+        self._progress = {peer: Progress(member, snapshotter, peer, now_ns) for peer in member.peers}
+        self._required_index = self.first_index
+        self._batch_ns = self._advanced_ns = self._resumed_ns = self._applying_ns = now_ns
+        self._applied_index = member.applied_index
+        self._handover_deadline_ns: int | None = None
+        self._snapshot_ns: int | None = None
+        if len(grants) == len(member.peers):
+            # Every replica compared logs and left all earlier terms, so what these incarnations forgot is irrelevant.
+            for peer, grant in grants.items():
+                progress = self._progress[peer]
+                progress.incarnation, progress.is_counted = grant.incarnation, True
+                progress.recovery_index = self.first_index
+        estimates = [grant.log_time_ns for grant in grants.values()]
+        member.clock.start_leading(estimates, log.get_position(log.last_index).time_ns)
+
+    @property
+    def is_ready(self) -> bool:
+        return self._member.applied_index >= self.first_index
+
+    def handle_reply(self, sender: str, reply: AppendReply | TransferReply) -> None:
+        progress, now_ns = self._progress[sender], self._member.environment.read_clock()
+        if isinstance(reply, TransferReply):
+            progress.handle_transfer_reply(reply, now_ns)
+        else:
+            progress.handle_reply(reply, now_ns)
+            self._required_index = max(self._required_index, progress.recovery_index)
+
+    def update_commit_index(self) -> None:
+        member, log = self._member, self._member.log
+        matches = [(progress.match_index, peer) for peer, progress in self._progress.items() if progress.is_counted]
+        holders = []
+        for index, name in sorted([(log.durable_index, member.name), *matches], reverse=True):
+            if index <= log.commit_index:
+                return
+            holders.append(name)
+            if member.has_quorum(holders) and member.may_commit(index):
+                log.commit_index = index
+
+    def replicate(self, now_ns: int) -> int:
+        """Append a batch if one is due, send entries and heartbeats, and return the time of the next of these."""
+        if self._has_batch() and now_ns >= self._batch_ns:
+            self._append_batch(now_ns)
+        due_ns = self._batch_ns if self._has_batch() else NEVER
+        is_ready, is_transfer_active = self.is_ready, False
+        for progress in self._progress.values():
+            due_ns = min(due_ns, progress.advance(now_ns, may_transfer=is_ready))
+            is_transfer_active |= progress.transfer is not None
+        self._snapshotter.is_transfer_active = is_transfer_active
+        return min(due_ns, self._snapshot_ns or NEVER, self._handover_deadline_ns or NEVER)
+
+    def prepare_snapshot(self, now_ns: int) -> bool:
+        """Warn the followers that creating a snapshot will stall this process. Return True once the warning is out."""
+        timeout_ns = self._member.election_timeout_ns
+        if self._snapshot_ns is None:
+            duration_ns = self._snapshotter.last_duration_ns
+            grace_ns = 2 * timeout_ns if duration_ns is None else 2 * duration_ns
+            for progress in self._progress.values():
+                progress.send_heartbeat(now_ns, min(grace_ns, _MAX_SNAPSHOT_GRACE_FACTOR * timeout_ns))
+            # The driver transmits between calls to `advance`.
+            self._snapshot_ns = now_ns + timeout_ns // 100
+        if now_ns < self._snapshot_ns:
+            return False
+        self._snapshot_ns = None
+        return True
+
+    def cancel_snapshot(self) -> None:
+        self._snapshot_ns = None
+
+    def find_resignation_reason(self, now_ns: int) -> str | None:
+        """Return why this replica can no longer lead, if so."""
+        member, log, timeout_ns = self._member, self._member.log, self._member.election_timeout_ns
+        if now_ns - self._advanced_ns > timeout_ns // 2:
+            # This process was stalled, so replies may be waiting in its inbox.
+            self._resumed_ns = now_ns
+        self._advanced_ns = now_ns
+        if member.applied_index != self._applied_index or member.applied_index == log.commit_index:
+            self._applied_index, self._applying_ns = member.applied_index, now_ns
+        if log.jobs.is_blocked:
+            return "its disk rejects writes"
+        if now_ns - max(self._applying_ns, self._resumed_ns) > _APPLY_TIMEOUT_FACTOR * timeout_ns:
+            return "its disk is too slow to apply committed entries"
+        oldest_ns = now_ns - _QUORUM_TIMEOUT_FACTOR * timeout_ns
+        if self._resumed_ns >= oldest_ns:
+            return None
+        reachable = [peer for peer, item in self._progress.items() if item.is_counted and item.contact_ns >= oldest_ns]
+        return None if member.has_quorum([member.name, *reachable]) else "it cannot reach a majority of voters"
+
+    def try_handover(self, now_ns: int) -> bool:
+        """Step toward a handover to the preferred leader. Return True once that replica has been told to take over."""
+        member, log, timeout_ns = self._member, self._member.log, self._member.election_timeout_ns
+        target = self._progress.get(member.preferred_leader or "")
+        if target is None or not target.is_counted:
+            self._handover_deadline_ns = None
+            return False
+        if self._handover_deadline_ns is None:
+            is_stable = target.contact_ns - target.stable_since_ns >= _HANDOVER_STABILITY_FACTOR * timeout_ns
+            is_current = now_ns - target.contact_ns < member.heartbeat_interval_ns
+            is_caught_up = target.applied_index + _HANDOVER_MAX_LAG >= log.commit_index
+            if not (is_stable and is_current and is_caught_up) or self.proposals.split_offset:
+                return False
+            self._handover_deadline_ns = now_ns + timeout_ns // 2
+        if target.match_index == member.applied_index == log.last_index:
+            member.send(target.peer, TimeoutNow(member.term))
+            return True
+        if now_ns >= self._handover_deadline_ns:
+            self._handover_deadline_ns, target.stable_since_ns = None, now_ns
+        return False
+
+    def _has_batch(self) -> bool:
+        member, log = self._member, self._member.log
+        if log.last_index < self.first_index:
+            return True
+        if self._handover_deadline_ns is not None or not (
+            self.proposals.waiting or log.last_index < self._required_index
+        ):
+            return False
+        return log.count_bytes(min(log.commit_index, log.durable_index), log.last_index) < member.limits.window_bytes
+
+    def _append_batch(self, now_ns: int) -> None:
+        member, log, proposals = self._member, self._member.log, self.proposals
+        commands = proposals.take_batch(log.last_index + 1, member.limits.message_bytes)
+        log.append(Entry(member.term, member.clock.read_leader_time(), commands, proposals.split_offset > 0))
+        self._batch_ns = now_ns + self._batch_interval_ns

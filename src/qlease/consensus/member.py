@@ -1,0 +1,81 @@
+"""The state that every role of a replica shares, and the decisions on which safety depends."""
+
+from collections.abc import Collection, Sequence
+
+from qlease.consensus.log_clock import LogClock
+from qlease.consensus.messages import Message
+from qlease.consensus.state_machine import Applier, StateMachine
+from qlease.consensus.storage import Storage
+from qlease.model.node import Environment, Kind, encode_payload
+
+
+class Member:
+    """One incarnation of a group member. It starts as a non-voter, because its disk may be old."""
+
+    def __init__(
+        self,
+        environment: Environment,
+        members: Sequence[str],
+        storage: Storage,
+        state_machine: StateMachine,
+        election_timeout_ns: int,
+        preferred_leader: str | None,
+    ) -> None:
+        if environment.name not in members or len(set(members)) != len(members):
+            raise ValueError(f"members {list(members)} must be distinct and include {environment.name!r}")
+        if preferred_leader is not None and preferred_leader not in members:
+            raise ValueError(f"preferred_leader {preferred_leader!r} is not one of members {list(members)}")
+        self.environment = environment
+        self.name = environment.name
+        self.members = list(members)
+        self.peers = [name for name in members if name != self.name]
+        self.preferred_leader = preferred_leader
+        self.election_timeout_ns = election_timeout_ns
+        self.heartbeat_interval_ns = election_timeout_ns // 5
+        self.storage = storage
+        self.limits = storage.limits
+        self.log = storage.log
+        self.applier = Applier(state_machine, storage.records)
+        self.clock = LogClock(environment)
+        self.incarnation = self.generate_id()
+        self._has_recovered = storage.force_recovery
+
+    @property
+    def term(self) -> int:
+        return self.log.vote.term
+
+    @property
+    def applied_index(self) -> int:
+        return self.applier.applied_index
+
+    @property
+    def is_voter(self) -> bool:
+        return self.may_vote()
+
+    def may_vote(self) -> bool:
+        """Return whether this replica's votes and acknowledgements count toward a majority."""
+        return self._has_recovered
+
+    def has_quorum(self, names: Collection[str]) -> bool:
+        """Return whether the members `names` suffice to commit an entry."""
+        return 2 * len(names) > len(self.members)
+
+    def has_won_election(self, supporters: Collection[str], voters: Collection[str]) -> bool:
+        """Return whether `supporters`, of which `voters` may vote, elect this replica."""
+        return len(supporters) == len(self.members) or (self.is_voter and 2 * len(voters) > len(self.members))
+
+    def may_commit(self, index: int) -> bool:
+        """Return whether counting copies can commit the entry at `index`: only one of the current term."""
+        return self.log.get_term(index) == self.term
+
+    def finish_recovery(self, recovery_index: int) -> None:
+        """Become a voter if `recovery_index`, proposed after this incarnation started, is applied."""
+        if 0 < recovery_index <= self.applied_index:
+            self._has_recovered = True
+
+    def generate_id(self) -> int:
+        """Return a nonce. The wall clock keeps it distinct even if a restart repeats the random seed."""
+        return (self.environment.random.getrandbits(62) ^ self.environment.read_wall_clock()) % (1 << 62) + 1
+
+    def send(self, destination: str, message: Message) -> None:
+        self.environment.send(destination, encode_payload(Kind.CONSENSUS, message))

@@ -1,0 +1,102 @@
+"""What replicas send each other. An `incarnation` is a random number that identifies one process lifetime."""
+
+import msgspec
+
+from qlease.consensus.encoding import Entry, Position
+from qlease.consensus.record_table import Row
+
+
+class Message(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """`term` is the sender's current term."""
+
+    term: int
+
+
+class VoteRequest(Message, frozen=True, tag=0):
+    """A pre-vote asks about `term + 1` and changes no state."""
+
+    election_id: int
+    is_pre_vote: bool
+    is_voter: bool
+    last_term: int
+    last_index: int
+
+
+class VoteReply(Message, frozen=True, tag=1):
+    election_id: int
+    is_granted: bool
+    is_voter: bool
+    incarnation: int
+    log_time_ns: int | None
+
+
+class Append(Message, frozen=True, tag=2):
+    """Entries or a heartbeat.
+
+    The follower with `incarnation` becomes a voter when it has applied a nonzero `recovery_index`. `generation` counts
+    the leader's retransmissions. `grace_ns` extends the election timeout once, ahead of an expected stall.
+    """
+
+    previous_index: int
+    previous_term: int
+    entries: list[Entry]
+    commit_index: int
+    log_time_ns: int
+    generation: int
+    incarnation: int
+    recovery_index: int
+    grace_ns: int
+
+
+class AppendReply(Message, frozen=True, tag=3):
+    """`match_index` is durable. After a rejection, `retry_index` is the index after which the leader should resend."""
+
+    incarnation: int
+    is_voter: bool
+    generation: int
+    match_index: int
+    applied_index: int
+    retry_index: int | None
+
+
+class TimeoutNow(Message, frozen=True, tag=4):
+    """Tells a follower with the whole log to start an election without a pre-vote."""
+
+
+class TransferChunk(Message, frozen=True, tag=5):
+    """A piece of an encoded list of rows or, if `position` is set, of the snapshot's state."""
+
+    incarnation: int
+    transfer_id: int
+    sequence: int
+    content: bytes
+    is_last: bool
+    position: Position | None
+
+
+class TransferReply(Message, frozen=True, tag=6):
+    """Acknowledges the chunk `sequence`. None tells the leader to start the transfer again."""
+
+    transfer_id: int
+    sequence: int | None
+
+
+class RowRequest(Message, frozen=True, tag=7):
+    """Asks for a copy of a corrupt row."""
+
+    key: str
+    min_version: int
+
+
+class RowReply(Message, frozen=True, tag=8):
+    row: Row
+
+
+_decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
+    VoteRequest | VoteReply | Append | AppendReply | TimeoutNow | TransferChunk | TransferReply | RowRequest | RowReply
+)
+
+
+def decode_message(payload: bytes) -> Message:
+    """Return the message in a `Kind.CONSENSUS` payload."""
+    return _decoder.decode(memoryview(payload)[1:])

@@ -1,0 +1,103 @@
+"""The leader's view of one follower, and the sending side of replication."""
+
+from qlease.consensus.encoding import Entry
+from qlease.consensus.member import Member
+from qlease.consensus.messages import Append, AppendReply, TransferReply
+from qlease.consensus.snapshots import Snapshotter
+from qlease.consensus.transfer import TransferSender
+
+
+class Progress:
+    """Pipelines entries to `peer`. Everything known about the peer belongs to one of its incarnations."""
+
+    def __init__(self, member: Member, snapshotter: Snapshotter, peer: str, now_ns: int) -> None:
+        self.peer = peer
+        self.incarnation = 0
+        # Whether its acknowledgements count toward a quorum, and since when they have arrived without a gap.
+        self.is_counted = False
+        self.stable_since_ns = self.contact_ns = now_ns
+        self.match_index = 0
+        self.applied_index = 0
+        self.recovery_index = 0
+        self.transfer: TransferSender | None = None
+        self._member = member
+        self._snapshotter = snapshotter
+        self._sent_index = self._window_start_index = member.log.last_index
+        self._generation = 0
+        self._heartbeat_ns = now_ns
+
+    def handle_reply(self, reply: AppendReply, now_ns: int) -> None:
+        log = self._member.log
+        if reply.incarnation != self.incarnation:
+            self.incarnation, self.is_counted, self.transfer = reply.incarnation, False, None
+            self.match_index = self.applied_index = 0
+            # The next entry is certainly proposed after this incarnation started.
+            self.recovery_index = 0 if reply.is_voter else log.last_index + 1
+        if not self.is_counted or now_ns - self.contact_ns > self._member.election_timeout_ns:
+            self.stable_since_ns = now_ns
+        self.contact_ns = now_ns
+        self.is_counted |= reply.is_voter
+        self.applied_index = max(self.applied_index, reply.applied_index)
+        self.match_index = max(self.match_index, reply.match_index)
+        self._sent_index = max(self._sent_index, self.match_index)
+        self._window_start_index = max(self._window_start_index, self.match_index)
+        if self.match_index >= log.base.index:
+            self.transfer = None
+        # One lost append makes the follower reject all that follow it. Only the first rejection rewinds.
+        if reply.retry_index is not None and reply.generation == self._generation and self.transfer is None:
+            self._rewind(reply.retry_index, now_ns)
+
+    def handle_transfer_reply(self, reply: TransferReply, now_ns: int) -> None:
+        if self.transfer is not None:
+            self.transfer.handle_reply(reply)
+            if self.transfer.resume_index is not None:
+                self._rewind(self.transfer.resume_index, now_ns)
+                self.transfer = None
+
+    def advance(self, now_ns: int, may_transfer: bool) -> int:
+        member, log = self._member, self._member.log
+        while (
+            log.base.index <= self._sent_index < log.last_index
+            and log.count_bytes(self._window_start_index, self._sent_index) < member.limits.window_bytes
+        ):
+            entries = log.list_entries(self._sent_index + 1, member.limits.message_bytes)
+            self._send_append(entries, now_ns)
+            self._sent_index += len(entries)
+        if now_ns >= self._heartbeat_ns:
+            self.send_heartbeat(now_ns)
+        silence_ns = now_ns - self.contact_ns
+        if self.transfer is None:
+            if self._sent_index < log.base.index and may_transfer and silence_ns < member.election_timeout_ns:
+                self.transfer = TransferSender(
+                    member, self._snapshotter, self.peer, self.incarnation, self.applied_index
+                )
+        elif silence_ns > 100 * member.election_timeout_ns:
+            self.transfer = None
+        return self._heartbeat_ns if self.transfer is None else min(self._heartbeat_ns, self.transfer.advance(now_ns))
+
+    def send_heartbeat(self, now_ns: int, grace_ns: int = 0) -> None:
+        self._send_append([], now_ns, grace_ns)
+
+    def _rewind(self, index: int, now_ns: int) -> None:
+        self._generation += 1
+        self._sent_index = self._window_start_index = min(max(index, self.match_index), self._member.log.last_index)
+        if self._sent_index >= self._member.log.base.index:
+            self._heartbeat_ns = now_ns
+
+    def _send_append(self, entries: list[Entry], now_ns: int, grace_ns: int = 0) -> None:
+        member, log = self._member, self._member.log
+        previous_index = max(self._sent_index, log.base.index)
+        append = Append(
+            member.term,
+            previous_index,
+            log.get_term(previous_index),
+            entries,
+            log.commit_index,
+            member.clock.read_leader_time(),
+            self._generation,
+            self.incarnation,
+            self.recovery_index,
+            grace_ns,
+        )
+        member.send(self.peer, append)
+        self._heartbeat_ns = now_ns + member.heartbeat_interval_ns

@@ -1,0 +1,110 @@
+"""Large, cold replicated data, kept outside memory and outside the snapshot."""
+
+import zlib
+from collections.abc import Callable
+from typing import NamedTuple
+
+from qlease.consensus.job_queue import JobQueue
+from qlease.consensus.record_table import RecordTable, Row, build_row
+from qlease.model.errors import UnavailableError
+
+
+class _Write(NamedTuple):
+    owner: str
+    order: int
+    version: int
+    value: bytes | None
+
+
+class RecordStore:
+    """A key-value table that the state machine writes and request handlers read.
+
+    Call `put` and `delete` only from `apply` or `finish_entry`. Call `get` and `scan` only outside them, because the
+    table may be ahead of the log while a replica replays it. Both raise `UnavailableError` for a corrupt row, and
+    the replica then fetches that row from a peer.
+    """
+
+    def __init__(self, reader: RecordTable, writer: RecordTable, jobs: JobQueue) -> None:
+        self.reader = reader
+        self.writer = writer
+        self.version = 0
+        self.unwritten_bytes = 0
+        self.corrupt_versions: dict[str, int] = {}
+        self._jobs = jobs
+        self._unwritten: dict[str, _Write] = {}
+        self._write_count = 0
+
+    def put(self, key: str, value: bytes, owner: str = "", order: int = 0) -> None:
+        self._replace_write(key, _Write(owner, order, self.version, value))
+
+    def delete(self, key: str) -> None:
+        self._replace_write(key, _Write("", 0, self.version, None))
+
+    def get(self, key: str) -> bytes | None:
+        if key in self._unwritten:
+            return self._unwritten[key].value
+        row = self.reader.get_row(key)
+        if row is None:
+            return None
+        if not self.verify_row(row):
+            raise UnavailableError(f"record {key!r} failed its checksum and is being repaired", retry_after_s=1.0)
+        return None if row.compressed_value is None else zlib.decompress(row.compressed_value)
+
+    def scan(
+        self, prefix: str, owner: str | None, before_order: int | None, limit: int, oldest_first: bool = False
+    ) -> list[tuple[str, int, bytes]]:
+        """Return up to `limit` (key, order, value) with order below `before_order`, by order and then key.
+
+        The scan is indexed if `prefix` ends at the key's first `/` or `:`. Otherwise it sorts every matching key.
+        """
+        unwritten = {key: write for key, write in self._unwritten.items() if key.startswith(prefix)}
+        stored = self.reader.list_keys(prefix, owner, before_order, limit + len(unwritten), oldest_first)
+        matches = [(order, key) for order, key in stored if key not in unwritten]
+        matches += [
+            (write.order, key)
+            for key, write in unwritten.items()
+            if write.value is not None
+            and owner in (None, write.owner)
+            and (before_order is None or write.order < before_order)
+        ]
+        matches.sort(reverse=not oldest_first)
+        return [(key, order, value) for order, key in matches[:limit] if (value := self.get(key)) is not None]
+
+    def verify_row(self, row: Row) -> bool:
+        """Return whether `row` matches its checksum, and schedule its repair if not."""
+        if row.is_intact():
+            return True
+        self.corrupt_versions[row.key] = row.version
+        return False
+
+    def write(self) -> None:
+        """Start writing the unwritten records, unless a write is in progress."""
+        if self._unwritten and not self._write_count:
+            self.write_through(0)
+
+    def write_through(self, covered_index: int) -> None:
+        """Queue a write of all unwritten records, which marks the table complete up to `covered_index`."""
+        writes = dict(self._unwritten)
+
+        def write_rows() -> None:
+            self.writer.write_rows((build_row(key, *write) for key, write in writes.items()), covered_index)
+
+        def release_writes(_: None) -> None:
+            self._write_count -= 1
+            for key, write in writes.items():
+                if self._unwritten.get(key) is write:
+                    self._replace_write(key, None)
+
+        self._write_count += 1
+        self._jobs.submit(write_rows, release_writes)
+
+    def import_rows(self, rows: list[Row], on_done: Callable[[None], None] | None = None) -> None:
+        """Store committed rows from a peer."""
+        self._jobs.submit(lambda: self.writer.write_rows(rows), on_done)
+
+    def _replace_write(self, key: str, write: _Write | None) -> None:
+        if (previous := self._unwritten.pop(key, None)) is not None:
+            self.unwritten_bytes -= len(key) + len(previous.value or b"")
+        if write is not None:
+            self._unwritten[key] = write
+            self.unwritten_bytes += len(key) + len(write.value or b"")

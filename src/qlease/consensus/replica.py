@@ -1,0 +1,213 @@
+"""A Raft replica without I/O of its own. docs/consensus.md describes the protocol."""
+
+import logging
+from collections.abc import Callable, Sequence
+from typing import Final
+
+from qlease.consensus import messages
+from qlease.consensus.election import Election
+from qlease.consensus.encoding import Vote
+from qlease.consensus.follower import Follower
+from qlease.consensus.job_queue import NEVER
+from qlease.consensus.leader import Leader
+from qlease.consensus.member import Member
+from qlease.consensus.proposals import Proposal
+from qlease.consensus.repair import RowRepairer
+from qlease.consensus.snapshots import Snapshotter
+from qlease.consensus.state_machine import StateMachine
+from qlease.consensus.storage import Storage
+from qlease.model.node import MILLISECOND, Environment
+
+__all__ = ["DEFAULT_BATCH_INTERVAL_NS", "DEFAULT_ELECTION_TIMEOUT_NS", "Replica", "StateMachine"]
+
+DEFAULT_ELECTION_TIMEOUT_NS: Final = 150 * MILLISECOND
+DEFAULT_BATCH_INTERVAL_NS: Final = 4 * MILLISECOND
+_APPLY_SLICE_NS: Final = 3 * MILLISECOND
+
+_logger = logging.getLogger(__name__)
+
+
+class Replica(Member):
+    """A `Node` that replicates `state_machine` over `members`. The constructor restores the stored snapshot."""
+
+    def __init__(
+        self,
+        environment: Environment,
+        members: Sequence[str],
+        storage: Storage,
+        state_machine: StateMachine,
+        *,
+        election_timeout_ns: int = DEFAULT_ELECTION_TIMEOUT_NS,
+        preferred_leader: str | None = None,
+        batch_interval_ns: int = DEFAULT_BATCH_INTERVAL_NS,
+    ) -> None:
+        super().__init__(environment, members, storage, state_machine, election_timeout_ns, preferred_leader)
+        if (snapshot := storage.take_recovered_snapshot()) is not None:
+            self.applier.restore_snapshot(snapshot)
+        self._batch_interval_ns = batch_interval_ns
+        self._election = Election(self)
+        self._snapshotter = Snapshotter(self)
+        self._repairer = RowRepairer(self)
+        self._leader: Leader | None = None
+        self._follower: Follower | None = None
+
+    @property
+    def is_leader(self) -> bool:
+        """Whether this replica leads and has applied an entry of its own term."""
+        return self._leader is not None and self._leader.is_ready
+
+    @property
+    def leader(self) -> str | None:
+        """The member that is believed to lead."""
+        if self._leader is not None:
+            return self.name
+        return self._follower.leader if self._follower and not self._election.is_campaigning() else None
+
+    @property
+    def backlog_bytes(self) -> int:
+        """The size of the commands that were proposed here and are not yet applied."""
+        return self._leader.proposals.backlog_bytes if self._leader else 0
+
+    def read_log_time(self) -> int:
+        """Return the present log time. Elsewhere than on the leader, this is an estimate."""
+        if self._leader is not None:
+            return self.clock.read_leader_time()
+        return self.clock.read_time() or self.log.get_position(self.log.last_index).time_ns
+
+    def propose(
+        self,
+        command: bytes,
+        on_applied: Callable[[object], None] | None = None,
+        on_abort: Callable[[], None] | None = None,
+    ) -> None:
+        """Replicate `command` and call exactly one of the callbacks.
+
+        `on_applied` gets the result of `apply`, after the entry has finished. `on_abort` means that this replica does
+        not lead, or has stopped leading; the command may still commit.
+        """
+        self._submit(Proposal(command, on_applied, on_abort))
+
+    def read(self, on_ready: Callable[[], None], on_abort: Callable[[], None] | None = None) -> None:
+        """Call `on_ready` after applying an entry that is proposed after this call: a linearizable read barrier."""
+        self._submit(Proposal(None, lambda _: on_ready(), on_abort))
+
+    def handle_message(self, sender: str, payload: bytes) -> None:
+        if sender not in self.peers:
+            return
+        message = messages.decode_message(payload)
+        if isinstance(message, messages.Append | messages.TransferChunk | messages.TimeoutNow):
+            self._handle_leader_message(sender, message)
+        elif isinstance(message, messages.VoteRequest):
+            if message.term > self.term and not message.is_pre_vote:
+                self._leave_role("a later term has started")
+            self._election.handle_request(sender, message, self._leader is not None)
+        elif isinstance(message, messages.RowRequest):
+            self._repairer.handle_request(sender, message)
+        elif isinstance(message, messages.RowReply):
+            self._repairer.handle_reply(message)
+        elif message.term > self.term:
+            self._leave_role("a later term has started")
+            self.log.save_vote(Vote(message.term))
+        elif isinstance(message, messages.VoteReply):
+            self._election.handle_reply(sender, message)
+        elif self._leader and message.term == self.term:
+            assert isinstance(message, messages.AppendReply | messages.TransferReply)
+            self._leader.handle_reply(sender, message)
+
+    def advance(self) -> int:
+        now_ns = self.environment.read_clock()
+        due_ns = self.storage.advance(now_ns)
+        if self._leader is not None:
+            self._advance_leader(self._leader, now_ns)
+        if self._leader is None:
+            due_ns = min(due_ns, self._advance_election(now_ns))
+        self.log.write()
+        if self._apply_entries(now_ns):
+            due_ns = now_ns
+        if self._follower is not None and self._follower.term != self.term:
+            self._follower = None
+        if self._follower is not None:
+            self._follower.advance()
+        elif self._leader is not None:
+            self.finish_recovery(self._leader.first_index)
+        self._advance_snapshot(now_ns)
+        self.storage.records.write()
+        return min(due_ns, self.flush())
+
+    def flush(self) -> int:
+        """Send what has become due since `advance`, and return the time at which more will be."""
+        now_ns = self.environment.read_clock()
+        due_ns = self._leader.replicate(now_ns) if self._leader else NEVER
+        self.log.write()
+        return min(due_ns, self._repairer.advance(now_ns), now_ns + self.election_timeout_ns)
+
+    def _submit(self, proposal: Proposal) -> None:
+        if self._leader is not None and self._leader.is_ready:
+            self._leader.proposals.add(proposal)
+        elif proposal.on_abort is not None:
+            proposal.on_abort()
+
+    def _handle_leader_message(
+        self, sender: str, message: messages.Append | messages.TransferChunk | messages.TimeoutNow
+    ) -> None:
+        if message.term < self.term:
+            self.send(sender, messages.AppendReply(self.term, self.incarnation, False, 0, 0, 0, None))
+            return
+        if self._follower is None or message.term > self._follower.term:
+            self._leave_role("another replica leads", Follower(self, sender, message.term, self._snapshotter))
+        assert self._follower is not None
+        if message.term > self.term or self.log.vote.candidate is None:
+            # An earlier incarnation may have voted in this term, so the vote counts as spent.
+            self.log.save_vote(Vote(message.term, sender))
+        if isinstance(message, messages.Append):
+            self._election.record_leader_contact(sender, message.grace_ns)
+            self._follower.handle_append(message)
+        elif isinstance(message, messages.TransferChunk):
+            self._follower.receiver.handle_chunk(message)
+        elif self.is_voter:
+            self._election.start_vote()
+
+    def _leave_role(self, reason: str, follower: Follower | None = None) -> None:
+        leader, self._leader, self._follower = self._leader, None, follower
+        if leader is not None:
+            _logger.info("%s stops leading term %d: %s", self.name, self.term, reason)
+            self._election.record_leader_contact(self.name)
+            self._snapshotter.is_transfer_active = False
+            leader.proposals.abort()
+        self._election.abandon_campaign()
+
+    def _advance_leader(self, leader: Leader, now_ns: int) -> None:
+        leader.update_commit_index()
+        if (reason := leader.find_resignation_reason(now_ns)) is not None:
+            self._leave_role(reason)
+        elif leader.try_handover(now_ns):
+            self._leave_role("the preferred leader takes over")
+
+    def _advance_election(self, now_ns: int) -> int:
+        if not self._election.has_won():
+            return self._election.advance(now_ns)
+        self._follower = None
+        self._leader = Leader(self, self._snapshotter, self._election.grants, self._batch_interval_ns)
+        self._election.abandon_campaign()
+        _logger.info("%s leads term %d", self.name, self.term)
+        return NEVER
+
+    def _apply_entries(self, start_ns: int) -> bool:
+        """Apply committed, durable entries for one time slice. Return whether more are ready."""
+        log, applier, records = self.log, self.applier, self.storage.records
+        while applier.applied_index < min(log.commit_index, log.durable_index):
+            if records.unwritten_bytes > self.limits.unwritten_record_bytes:
+                return False
+            results = applier.apply_entry(log.get_entry(applier.applied_index + 1))
+            if self._leader is not None:
+                self._leader.proposals.complete(applier.applied_index, results)
+            if self.environment.read_clock() - start_ns > _APPLY_SLICE_NS:
+                return True
+        return False
+
+    def _advance_snapshot(self, now_ns: int) -> None:
+        if not self._snapshotter.is_due():
+            if self._leader is not None:
+                self._leader.cancel_snapshot()
+        elif self._leader is None or self._leader.prepare_snapshot(now_ns):
+            self._snapshotter.create_snapshot()

@@ -1,0 +1,148 @@
+"""The base class of nodes that serve requests from a replicated state machine."""
+
+from collections.abc import Callable, Sequence
+from typing import Any, Union
+
+import msgspec
+
+from qlease.consensus.replica import DEFAULT_BATCH_INTERVAL_NS, DEFAULT_ELECTION_TIMEOUT_NS, Replica
+from qlease.consensus.state_machine import StateMachine
+from qlease.consensus.storage import Storage
+from qlease.model.errors import QleaseError
+from qlease.model.node import SECOND, Environment, Kind
+from qlease.transport.requests import Reply, decode_request
+
+
+class GetReplicaStatus(msgspec.Struct, frozen=True, tag=True):
+    """Answered by any replica -> ReplicaStatus."""
+
+
+class ReplicaStatus(msgspec.Struct, frozen=True):
+    """One replica's view of its group. `is_voter` is false from a restart until the replica has caught up."""
+
+    leader: str | None
+    term: int
+    is_leader: bool
+    is_voter: bool
+    applied_index: int
+    free_disk_bytes: int
+
+
+class ReplicatedService:
+    """A `Node` that owns a `Replica` and passes requests to its subclass only while it leads.
+
+    `request_type` is the union of the tagged structs that `handle_request` accepts.
+    """
+
+    def __init__(
+        self,
+        environment: Environment,
+        members: Sequence[str],
+        storage: Storage,
+        state_machine: StateMachine,
+        request_type: Any,
+        *,
+        election_timeout_ns: int = DEFAULT_ELECTION_TIMEOUT_NS,
+        preferred_leader: str | None = None,
+        batch_interval_ns: int = DEFAULT_BATCH_INTERVAL_NS,
+    ) -> None:
+        self.environment = environment
+        self.storage = storage
+        self.replica = Replica(
+            environment,
+            members,
+            storage,
+            state_machine,
+            election_timeout_ns=election_timeout_ns,
+            preferred_leader=preferred_leader,
+            batch_interval_ns=batch_interval_ns,
+        )
+        self._request_decoder = msgspec.msgpack.Decoder(Union[request_type, GetReplicaStatus])  # noqa: UP007
+        self._leading_term: int | None = None
+
+    def handle_request(self, request: Any, reply: Reply) -> None:
+        """Serve one request on the leader. A raised `QleaseError` fails the reply."""
+        raise NotImplementedError
+
+    def handle_payload(self, sender: str, payload: bytes) -> None:
+        """Accept a payload that is neither consensus traffic nor a request, on any replica."""
+
+    def advance_leader(self) -> int:
+        """Run the leader's due work and return the monotonic time of the next."""
+        return self.environment.read_clock() + 60 * SECOND
+
+    def handle_leadership_change(self, is_leader: bool) -> None:
+        """React to gaining or losing leadership. Calls alternate, starting with True."""
+
+    def commit(self, command: bytes, reply: Reply) -> None:
+        """Replicate `command` and reply with the result of `apply`. A returned `QleaseError` fails the reply."""
+        self.replica.propose(command, lambda result: _send_result(reply, result), lambda: self.redirect(reply))
+
+    def read(self, reply: Reply, compute: Callable[[], object]) -> None:
+        """Reply with `compute()` after a read barrier. A raised or returned `QleaseError` fails the reply."""
+
+        def send_value() -> None:
+            try:
+                result = compute()
+            except QleaseError as error:
+                result = error
+            _send_result(reply, result)
+
+        self.replica.read(send_value, lambda: self.redirect(reply))
+
+    def redirect(self, reply: Reply) -> None:
+        """Tell the caller to retry, at the leader if another replica is known to lead."""
+        leader = self.replica.leader
+        reply.redirect(None if leader == self.environment.name else leader)
+
+    def handle_message(self, sender: str, payload: bytes) -> None:
+        if payload[0] == Kind.CONSENSUS:
+            self.replica.handle_message(sender, payload)
+            self._report_leadership()
+        elif payload[0] == Kind.REQUEST:
+            self._route_request(*decode_request(self.environment, sender, payload, self._request_decoder))
+        else:
+            self.handle_payload(sender, payload)
+
+    def advance(self) -> int:
+        due_ns = self.replica.advance()
+        self._report_leadership()
+        if self._leading_term is not None:
+            due_ns = min(due_ns, self.advance_leader())
+        # The subclass may have proposed a command or read a corrupt record since `Replica.advance` returned.
+        return min(due_ns, self.replica.flush())
+
+    def _route_request(self, request: object, reply: Reply) -> None:
+        replica = self.replica
+        if isinstance(request, GetReplicaStatus):
+            free_bytes = self.storage.get_free_bytes()
+            reply.send(
+                ReplicaStatus(
+                    replica.leader, replica.term, replica.is_leader, replica.is_voter, replica.applied_index, free_bytes
+                )
+            )
+        elif not replica.is_leader:
+            self.redirect(reply)
+        else:
+            try:
+                self.handle_request(request, reply)
+            except QleaseError as error:
+                reply.fail(error)
+
+    def _report_leadership(self) -> None:
+        term = self.replica.term if self.replica.is_leader else None
+        if term == self._leading_term:
+            return
+        if self._leading_term is not None:
+            self._leading_term = None
+            self.handle_leadership_change(False)
+        if term is not None:
+            self._leading_term = term
+            self.handle_leadership_change(True)
+
+
+def _send_result(reply: Reply, result: object) -> None:
+    if isinstance(result, QleaseError):
+        reply.fail(result)
+    else:
+        reply.send(result)

@@ -1,0 +1,70 @@
+"""Decides when to snapshot, and installs snapshots that the leader sends."""
+
+from collections.abc import Callable
+from typing import Final
+
+from qlease.consensus.encoding import Snapshot
+from qlease.consensus.member import Member
+
+# While a follower receives a transfer, the leader keeps this many snapshot intervals of entries for it.
+_TRANSFER_RETENTION_FACTOR: Final = 8
+
+
+class Snapshotter:
+    """Keeps the snapshot file's index increasing, with at most one local snapshot in progress."""
+
+    def __init__(self, member: Member) -> None:
+        self.is_transfer_active = False
+        self.last_duration_ns: int | None = None
+        self._member = member
+        self._index = member.storage.snapshot_position.index
+        self._save_count = 0
+        self._is_requested = False
+        # The first interval depends on the member's rank, so that replicas snapshot at different times.
+        rank = member.members.index(member.name)
+        self._interval_bytes = member.limits.snapshot_interval_bytes * (rank + 1) // len(member.members)
+
+    def request_snapshot(self) -> None:
+        """Replace the snapshot file soon, because it is corrupt."""
+        self._is_requested = True
+
+    def is_due(self) -> bool:
+        member = self._member
+        if self._save_count or member.applier.has_partial_command:
+            return False
+        return self._is_requested or member.log.count_bytes(self._index, member.applied_index) > self._interval_bytes
+
+    def create_snapshot(self) -> None:
+        member = self._member
+        start_ns = member.environment.read_clock()
+        snapshot = Snapshot(
+            member.log.get_position(member.applied_index), member.applier.state_machine.create_snapshot()
+        )
+        self.last_duration_ns = member.environment.read_clock() - start_ns
+        self._is_requested = False
+        self._save_snapshot(snapshot, None)
+
+    def install_snapshot(self, snapshot: Snapshot, on_installed: Callable[[], None]) -> None:
+        """Adopt the leader's snapshot. The records that it covers must already be stored."""
+        if snapshot.position.index > max(self._index, self._member.applied_index):
+            self._save_snapshot(snapshot, on_installed)
+        else:
+            self._member.storage.bulk_jobs.submit(lambda: None, lambda _: on_installed())
+
+    def _save_snapshot(self, snapshot: Snapshot, on_saved: Callable[[], None] | None) -> None:
+        member = self._member
+
+        def finish_saving() -> None:
+            self._save_count -= 1
+            if snapshot.position.index > member.applied_index:
+                member.applier.restore_snapshot(snapshot)
+            factor = _TRANSFER_RETENTION_FACTOR if self.is_transfer_active else 1
+            member.log.release_entries(snapshot.position.index, factor * member.limits.snapshot_interval_bytes)
+            if on_saved is not None:
+                on_saved()
+
+        self._save_count += 1
+        self._index = snapshot.position.index
+        # A large state is written less often, which bounds write amplification.
+        self._interval_bytes = max(member.limits.snapshot_interval_bytes, len(snapshot.state) // 2)
+        member.storage.save_snapshot(snapshot, finish_saving)

@@ -1,0 +1,58 @@
+"""The interface of a replicated state machine, and the code that feeds entries to one."""
+
+from typing import Protocol
+
+from qlease.consensus.encoding import Entry, Snapshot
+from qlease.consensus.records import RecordStore
+
+
+class StateMachine(Protocol):
+    """Deterministic: equal entries give equal states and equal record writes on every replica."""
+
+    def apply(self, command: bytes, time_ns: int) -> object:
+        """Execute `command` at log time `time_ns`. The result goes to the proposer's callback."""
+
+    def finish_entry(self, index: int, time_ns: int) -> None:
+        """Run log-time timers. Called after the commands of every entry, including an empty one."""
+
+    def create_snapshot(self) -> bytes:
+        """Return the whole state, apart from the record store."""
+
+    def restore_snapshot(self, data: bytes) -> None:
+        """Replace the whole state."""
+
+
+class Applier:
+    """Applies consecutive entries and reassembles commands that span several of them."""
+
+    def __init__(self, state_machine: StateMachine, records: RecordStore) -> None:
+        self.state_machine = state_machine
+        self.applied_index = 0
+        self._records = records
+        self._fragments: list[bytes] = []
+        self._term = 0
+
+    @property
+    def has_partial_command(self) -> bool:
+        return bool(self._fragments)
+
+    def restore_snapshot(self, snapshot: Snapshot) -> None:
+        self.state_machine.restore_snapshot(snapshot.state)
+        self.applied_index = snapshot.position.index
+        self._fragments = []
+
+    def apply_entry(self, entry: Entry) -> list[object]:
+        """Apply the next entry and return the result of each command that it completes."""
+        if entry.term != self._term:
+            self._term, self._fragments = entry.term, []
+        self._records.version = index = self.applied_index + 1
+        commands = entry.commands[:-1] if entry.is_partial else entry.commands
+        if commands and self._fragments:
+            commands = [b"".join([*self._fragments, commands[0]]), *commands[1:]]
+            self._fragments = []
+        if entry.is_partial:
+            self._fragments.append(entry.commands[-1])
+        results = [self.state_machine.apply(command, entry.time_ns) for command in commands]
+        self.state_machine.finish_entry(index, entry.time_ns)
+        self.applied_index = index
+        return results

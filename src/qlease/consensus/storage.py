@@ -1,0 +1,124 @@
+"""A replica's durable state. Disk and simulated storage differ only in what they pass to `Storage`."""
+
+import logging
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Final
+
+from qlease.consensus.encoding import Position, Snapshot, encode_snapshot
+from qlease.consensus.file_system import FileSystem, replace_file
+from qlease.consensus.job_queue import Executor, JobQueue
+from qlease.consensus.log import Log
+from qlease.consensus.record_table import RecordTable
+from qlease.consensus.records import RecordStore
+from qlease.consensus.recovery import SNAPSHOT_FILE, StoredLog, list_segments, read_log, read_snapshot, read_vote
+
+_logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class Limits:
+    """Sizes that bound memory, messages and replay time. Tests shrink them to reach every path with little data."""
+
+    # A longer command is split over several entries. This also bounds an append and a transfer chunk.
+    message_bytes: int = 1 << 20
+    # Unacknowledged entries per follower, and uncommitted entries on the leader.
+    window_bytes: int = 8 << 20
+    segment_bytes: int = 16 << 20
+    # Log growth between snapshots. As much again stays in memory for slow followers.
+    snapshot_interval_bytes: int = 32 << 20
+    transfer_bytes_per_second: int = 64 << 20
+    # Applying pauses while more record data than this awaits the disk.
+    unwritten_record_bytes: int = 256 << 20
+
+
+DEFAULT_LIMITS: Final = Limits()
+
+
+@dataclass(frozen=True)
+class Channel:
+    """A file system and the executor that runs its jobs."""
+
+    files: FileSystem
+    executor: Executor
+
+
+class Storage:
+    """Recovers the stored state on construction. The log and the bulk data (records, snapshots) are written apart.
+
+    `force_recovery` makes the replica vote at once, trusting a disk that may be old. It gains availability when a
+    majority has restarted and another replica cannot return. It is off by default because it MAY LOSE ACKNOWLEDGED
+    DATA; see journal/restart-rule.md.
+    """
+
+    def __init__(
+        self,
+        log_channel: Channel,
+        bulk_channel: Channel,
+        record_reader: RecordTable,
+        record_writer: RecordTable,
+        limits: Limits,
+        force_recovery: bool,
+    ) -> None:
+        self.limits = limits
+        self.force_recovery = force_recovery
+        self.bulk_jobs = JobQueue(bulk_channel.executor)
+        self.records = RecordStore(record_reader, record_writer, self.bulk_jobs)
+        self._bulk_files = bulk_channel.files
+        files = log_channel.files
+        self._recovered_snapshot = self._recover_snapshot(files)
+        self.snapshot_position = self._recovered_snapshot.position if self._recovered_snapshot else Position()
+        stored = read_log(files, self.snapshot_position)
+        _remove_invalid_frames(files, stored)
+        self.log = Log(files, JobQueue(log_channel.executor), stored, read_vote(files), limits.segment_bytes)
+        if force_recovery:
+            _logger.warning("force_recovery is set: this replica votes without catching up, which may lose data")
+            record_writer.discard_after(self.log.last_index)
+
+    def get_free_bytes(self) -> int:
+        return self._bulk_files.get_free_bytes()
+
+    def take_recovered_snapshot(self) -> Snapshot | None:
+        """Return the snapshot found at startup, once."""
+        snapshot, self._recovered_snapshot = self._recovered_snapshot, None
+        return snapshot
+
+    def save_snapshot(self, snapshot: Snapshot, on_saved: Callable[[], None]) -> None:
+        """Write the records, then the snapshot that covers them, and then compact the log."""
+
+        def compact_log(_: None) -> None:
+            self.snapshot_position = snapshot.position
+            self.log.adopt_snapshot(snapshot.position)
+            on_saved()
+
+        self.records.write_through(snapshot.position.index)
+        self.bulk_jobs.submit(
+            lambda: replace_file(self._bulk_files, SNAPSHOT_FILE, encode_snapshot(snapshot)), compact_log
+        )
+
+    def load_snapshot(self, on_loaded: Callable[[Snapshot | None], None]) -> None:
+        """Read the latest snapshot. `on_loaded` gets None if the file is corrupt."""
+        self.bulk_jobs.submit(lambda: read_snapshot(self._bulk_files), on_loaded)
+
+    def advance(self, now_ns: int) -> int:
+        """Run completion callbacks and return the time of the next retry."""
+        return min(self.log.jobs.advance(now_ns), self.bulk_jobs.advance(now_ns))
+
+    def _recover_snapshot(self, files: FileSystem) -> Snapshot | None:
+        snapshot = read_snapshot(files)
+        if snapshot is not None and snapshot.position.index <= self.records.reader.get_covered_index():
+            return snapshot
+        if SNAPSHOT_FILE in files.list_files():
+            _logger.error("the snapshot is corrupt or its records are missing; the leader will send both")
+            files.rename_file(SNAPSHOT_FILE, f"{SNAPSHOT_FILE}.damaged")
+        return None
+
+
+def _remove_invalid_frames(files: FileSystem, stored: StoredLog) -> None:
+    valid_names = {segment.name for segment in stored.segments}
+    for name in reversed(list_segments(files)):
+        if name not in valid_names:
+            _logger.warning("removing %s, which is corrupt or does not continue the snapshot", name)
+            files.remove_file(name)
+    if stored.segments:
+        files.truncate_file(stored.segments[-1].name, stored.segments[-1].size)
