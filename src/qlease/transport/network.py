@@ -158,12 +158,13 @@ class Network:
     async def _dial(self, peer_name: str, host: str, port: int) -> None:
         """Return when the handshake has succeeded or failed. Every dial resolves `host` again."""
         context = self._credentials.client_context
+        server_name = TLS_SERVER_NAME if context else None
         connection = Connection(self, Handshake(self._credentials.secret, self._name, peer_name))
         tcp_socket = await self._connect_socket(host, port)
         try:
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
                 transport, _ = await self._loop.create_connection(
-                    lambda: connection, sock=tcp_socket, ssl=context, server_hostname=context and TLS_SERVER_NAME
+                    lambda: connection, sock=tcp_socket, ssl=context, server_hostname=server_name
                 )
         except ssl.SSLError as error:
             logger.warning("TLS handshake failed", extra={"peer": peer_name, "reason": str(error)})

@@ -6,6 +6,7 @@ import signal
 from typing import Final
 
 _PR_SET_PDEATHSIG: Final = 1
+_PR_SET_CHILD_SUBREAPER: Final = 36
 
 # Numerical libraries otherwise start one thread per core in every process.
 SINGLE_THREAD_ENVIRONMENT: Final = dict.fromkeys(
@@ -17,7 +18,16 @@ libc = ctypes.CDLL(None, use_errno=True)
 
 def exit_with_parent(parent_pid: int) -> None:
     """Have the kernel kill this process, even while it is stopped, when the thread that started it exits."""
-    if libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0) != 0:
-        raise OSError(ctypes.get_errno(), "prctl(PR_SET_PDEATHSIG) failed")
+    _call_prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
     if os.getppid() != parent_pid:
         os._exit(1)
+
+
+def adopt_orphans() -> None:
+    """Become the parent of every descendant whose own parent exits, so that this process can wait for it."""
+    _call_prctl(_PR_SET_CHILD_SUBREAPER, 1)
+
+
+def _call_prctl(option: int, value: int) -> None:
+    if libc.prctl(option, *map(ctypes.c_ulong, (value, 0, 0, 0))) != 0:
+        raise OSError(ctypes.get_errno(), f"prctl option {option} failed")

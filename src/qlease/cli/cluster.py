@@ -1,0 +1,145 @@
+"""The `cluster` commands for one machine."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any
+
+import typer
+
+from qlease.cli.options import JsonOption
+from qlease.cli.output import print_json, print_table
+from qlease.model.errors import InvalidInputError
+
+if TYPE_CHECKING:
+    from qlease.cluster.handle import ClusterHandle, NodeStatus
+
+
+def _define_count_option(name: str, description: str) -> Any:
+    return typer.Option(name, metavar="N", help=description)
+
+
+DataDirectoryOption = Annotated[Path, typer.Option("--data-dir", metavar="DIR", help="The cluster's data directory.")]
+TestbedOption = Annotated[str | None, typer.Option("--testbed", metavar="NAME|FILE", help="Testbed [reference].")]
+CoordinatorsOption = Annotated[int | None, _define_count_option("--coordinators", "Coordinators: 3, 5 or 7 [5].")]
+WorkersOption = Annotated[str | None, typer.Option("--workers", metavar="N|per-device", help="Worker processes.")]
+ShardsOption = Annotated[int | None, _define_count_option("--shards", "Ledger shards.")]
+RelaysOption = Annotated[int | None, _define_count_option("--relays", "Relays per coordinator.")]
+GatewaysOption = Annotated[int | None, _define_count_option("--gateways", "Gateways per coordinator.")]
+CompilersOption = Annotated[int | None, _define_count_option("--compilers", "Compiler processes per gateway.")]
+SamplersOption = Annotated[int | None, _define_count_option("--samplers", "Sampler processes per coordinator.")]
+SettingsOption = Annotated[
+    list[str] | None, typer.Option("--set", metavar="KEY=VALUE", help="A runtime setting; repeatable.")
+]
+NoRestartOption = Annotated[bool, typer.Option("--no-restart", help="Leave crashed nodes down.")]
+
+
+def parse_worker_count(text: str | None) -> Any:
+    """Return None, an integer or `per-device`."""
+    try:
+        return text if text in (None, "per-device") else int(str(text))
+    except ValueError:
+        raise InvalidInputError(f"--workers is {text!r}; it must be a positive integer or per-device") from None
+
+
+def open_handle(data_directory: Path) -> "ClusterHandle":
+    from qlease.cluster.launcher import open_cluster
+
+    return open_cluster(data_directory)
+
+
+def start_local_cluster(
+    data_directory: DataDirectoryOption,
+    testbed: TestbedOption = None,
+    coordinator_count: CoordinatorsOption = None,
+    workers: WorkersOption = None,
+    shard_count: ShardsOption = None,
+    relay_count: RelaysOption = None,
+    gateway_count: GatewaysOption = None,
+    compiler_process_count: CompilersOption = None,
+    sampler_process_count: SamplersOption = None,
+    settings: SettingsOption = None,
+    use_tls: Annotated[bool | None, typer.Option("--tls/--no-tls", help="Encrypt loopback traffic too.")] = None,
+    no_restart: NoRestartOption = False,
+) -> None:
+    """Start a cluster on loopback, or reopen the one in DIR, and return when it serves requests.
+
+    Sizes default to those of the existing cluster, and otherwise follow from the number of cores.
+    """
+    import shlex
+
+    from qlease.cluster.launcher import ClusterOptions, start_cluster
+    from qlease.cluster.options import parse_setting_overrides
+    from qlease.model.testbed_file import load_testbed
+
+    options = ClusterOptions(
+        testbed=None if testbed is None else load_testbed(testbed),
+        coordinator_count=coordinator_count,
+        worker_count=parse_worker_count(workers),
+        shard_count=shard_count,
+        relay_count=relay_count,
+        gateway_count=gateway_count,
+        compiler_process_count=compiler_process_count,
+        sampler_process_count=sampler_process_count,
+        setting_overrides=parse_setting_overrides(settings or ()),
+        use_tls=use_tls,
+        restart=not no_restart,
+    )
+    cluster = start_cluster(data_directory, options)
+    layout = cluster.layout
+    sizes = f"coordinators: {layout.coordinator_count}, shards: {layout.shard_count}, workers: {layout.worker_count}"
+    print(f"# The cluster is up ({sizes}). Dashboard: {cluster.urls[0]}/")
+    print(f"export QLEASE_URL={','.join(cluster.urls)}")
+    print(f'export QLEASE_TOKEN="$(cat {shlex.quote(str(cluster.directory.admin_token_file))})"')
+    if cluster.ca_file is not None:
+        print(f"export QLEASE_CA_FILE={shlex.quote(str(cluster.ca_file))}")
+
+
+def print_cluster_status(data_directory: DataDirectoryOption, as_json: JsonOption = False) -> None:
+    """Print the gateway URLs and every node."""
+    cluster = open_handle(data_directory)
+    if cluster.config.is_local:
+        cluster.get_processes()
+    nodes = cluster.list_nodes()
+    if as_json:
+        print_json({"urls": cluster.urls, "ca_file": cluster.ca_file and str(cluster.ca_file), "nodes": nodes})
+        return
+    print(f"URLs: {','.join(cluster.urls)}\n")
+    is_local = cluster.config.is_local
+    rows = [(node.name, node.host, node.pid or "-", _describe_node(node, is_local), node.crash_count) for node in nodes]
+    print_table([("NODE", "HOST", "PID", "STATE", "CRASHES"), *rows])
+
+
+def _describe_node(node: "NodeStatus", is_local: bool) -> str:
+    if node.is_leader or node.is_voter:
+        return "leader" if node.is_leader else "follower"
+    if node.pid is None:
+        return "down" if is_local else "-"
+    return "running" if node.is_voter is None else "not voting"
+
+
+def start_cluster_node(
+    name: Annotated[str, typer.Argument(metavar="NAME")], data_directory: DataDirectoryOption
+) -> None:
+    """Start a node that is down, with whatever is in its data directory."""
+    open_handle(data_directory).start_node(name)
+
+
+def stop_cluster_node(
+    name: Annotated[str, typer.Argument(metavar="NAME")], data_directory: DataDirectoryOption
+) -> None:
+    """Stop a node until `start-node`."""
+    open_handle(data_directory).stop_node(name)
+
+
+def stop_local_cluster(data_directory: DataDirectoryOption) -> None:
+    """Stop every process of the cluster on this machine. The data stays."""
+    open_handle(data_directory).stop()
+
+
+def register_commands(app: typer.Typer) -> None:
+    group = typer.Typer(help="Start, inspect, back up and deploy clusters.", no_args_is_help=True)
+    group.command("up")(start_local_cluster)
+    group.command("status")(print_cluster_status)
+    group.command("start-node")(start_cluster_node)
+    group.command("stop-node")(stop_cluster_node)
+    group.command("down")(stop_local_cluster)
+    app.add_typer(group, name="cluster")

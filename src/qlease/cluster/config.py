@@ -1,0 +1,113 @@
+"""The cluster file: the layout, every node's address and the pool sizes. It contains no secret."""
+
+import contextlib
+from pathlib import Path
+from typing import Final
+
+import msgspec
+
+from qlease.cluster.directory import write_file_atomically
+from qlease.model.errors import InvalidInputError
+from qlease.model.layout import Layout
+
+CLUSTER_FILE_VERSION: Final = 1
+LOOPBACK_HOST: Final = "127.0.0.1"
+
+
+class Address(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+    """`port` carries node traffic. Only gateways have an `http_port`."""
+
+    host: str
+    port: int
+    http_port: int | None = None
+
+
+class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True):
+    """A cluster that `is_local` listens on loopback only; any other listens on every interface of its hosts.
+
+    The pool sizes are per gateway and per sampler node.
+    """
+
+    version: int = CLUSTER_FILE_VERSION
+    is_local: bool
+    use_tls: bool
+    admin_token_hash: bytes
+    compiler_process_count: int
+    sampler_process_count: int
+    layout: Layout
+    addresses: dict[str, Address]
+
+    def list_urls(self) -> list[str]:
+        scheme = "https" if self.use_tls else "http"
+        gateways = (self.addresses[name] for name in self.layout.list_gateways())
+        return [f"{scheme}://{address.host}:{address.http_port}" for address in gateways]
+
+    def group_nodes_by_host(self) -> dict[str, list[str]]:
+        nodes: dict[str, list[str]] = {}
+        for name in list_node_names(self.layout):
+            nodes.setdefault(self.addresses[name].host, []).append(name)
+        return nodes
+
+
+class _VersionHeader(msgspec.Struct):
+    version: int
+
+
+def list_replica_groups(layout: Layout) -> list[list[str]]:
+    """Return the members of the catalog, then of each ledger shard."""
+    return [layout.list_catalog_replicas(), *map(layout.list_ledger_replicas, range(layout.shard_count))]
+
+
+def list_replicas(layout: Layout) -> list[str]:
+    return [name for group in list_replica_groups(layout) for name in group]
+
+
+def list_node_names(layout: Layout) -> list[str]:
+    """Return every node in start order: the roles that are slowest to start come first."""
+    coordinator_nodes = layout.list_gateways() + list_replicas(layout) + layout.list_samplers() + layout.list_relays()
+    return coordinator_nodes + layout.list_workers()
+
+
+def read_config(path: Path) -> ClusterConfig:
+    try:
+        text = path.read_text(encoding="utf-8-sig")
+        version = msgspec.json.decode(text, type=_VersionHeader).version
+        if version != CLUSTER_FILE_VERSION:
+            raise InvalidInputError(f"{path} has format version {version}; this release reads {CLUSTER_FILE_VERSION}")
+        config = msgspec.json.decode(text, type=ClusterConfig)
+    except (FileNotFoundError, NotADirectoryError):
+        raise InvalidInputError(f"{path.parent} contains no cluster: {path.name} is missing") from None
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise InvalidInputError(f"{path} is not a valid cluster file: {error}") from None
+    if missing_names := [name for name in list_node_names(config.layout) if name not in config.addresses]:
+        raise InvalidInputError(f"{path} has no address for {missing_names[0]}")
+    return config
+
+
+def write_config(config: ClusterConfig, path: Path) -> None:
+    write_file_atomically(path, msgspec.json.encode(config) + b"\n")
+
+
+class AddressBook:
+    """Resolves node names. It rereads a changed cluster file, so a node can move while its peers keep running."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._file_identity = self._read_file_identity()
+        self.config = read_config(path)
+
+    def resolve_address(self, node_name: str) -> tuple[str, int] | None:
+        # A missing or half-copied file leaves the last addresses in use.
+        with contextlib.suppress(OSError, InvalidInputError):
+            identity = self._read_file_identity()
+            if identity != self._file_identity:
+                self._file_identity = identity
+                self.config = msgspec.structs.replace(self.config, addresses=read_config(self._path).addresses)
+        address = self.config.addresses.get(node_name)
+        return None if address is None else (address.host, address.port)
+
+    def _read_file_identity(self) -> tuple[int, int, int] | None:
+        if not self._path.exists():
+            return None
+        status = self._path.stat()
+        return status.st_ino, status.st_mtime_ns, status.st_size

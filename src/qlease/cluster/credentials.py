@@ -1,0 +1,46 @@
+"""Creates and loads the cluster secret and the admin token, and loads the TLS contexts."""
+
+import secrets
+import ssl
+from pathlib import Path
+from typing import Final
+
+from qlease.cluster.directory import ClusterDirectory, write_file_atomically
+from qlease.model.errors import InvalidInputError
+from qlease.model.tokens import generate_token, hash_token
+from qlease.transport.network import Credentials
+
+SECRET_BYTES: Final = 32
+
+
+def create_secrets(directory: ClusterDirectory) -> bytes:
+    """Write a new cluster secret and admin token. Return the token's hash."""
+    directory.credentials.mkdir(mode=0o700, exist_ok=True)
+    write_file_atomically(directory.secret_file, f"{secrets.token_hex(SECRET_BYTES)}\n".encode(), 0o600)
+    token = generate_token()
+    write_file_atomically(directory.admin_token_file, f"{token}\n".encode(), 0o600)
+    return hash_token(token)
+
+
+def load_credentials(directory: ClusterDirectory, use_tls: bool) -> Credentials:
+    secret = directory.secret_file.read_bytes().strip()
+    if len(secret) < SECRET_BYTES:
+        raise InvalidInputError(f"{directory.secret_file} is shorter than {SECRET_BYTES} bytes")
+    if not use_tls:
+        return Credentials(secret)
+    server_context = load_server_context(directory.node_key_file)
+    server_context.minimum_version = ssl.TLSVersion.TLSv1_3
+    server_context.num_tickets = 0
+    return Credentials(secret, server_context, load_client_context(directory))
+
+
+def load_server_context(key_file: Path) -> ssl.SSLContext:
+    """Return a context that presents the key and certificate chain in `key_file`."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(key_file)
+    return context
+
+
+def load_client_context(directory: ClusterDirectory) -> ssl.SSLContext:
+    """Return a context that trusts only the cluster's certificate authority."""
+    return ssl.create_default_context(cafile=directory.ca_certificate_file)

@@ -1,0 +1,187 @@
+"""Inspects and controls a cluster through its data directory."""
+
+import contextlib
+import subprocess
+import time
+from collections.abc import Collection
+from pathlib import Path
+from typing import Final, Self
+
+import msgspec
+
+from qlease.cluster.config import list_node_names, list_replica_groups, list_replicas, read_config
+from qlease.cluster.control import Command, NotRunningError, ProcessStatus, send_command
+from qlease.cluster.directory import ClusterDirectory
+from qlease.cluster.probe import GetNodeStatistics, NodeStatistics
+from qlease.cluster.queries import is_gateway_ready, query_nodes
+from qlease.consensus.service import GetReplicaStatus, ReplicaStatus
+from qlease.model.errors import QleaseError
+from qlease.model.layout import get_coordinator, get_role
+from qlease.model.ledger_api import GetWorkerStatus, WorkerStatus
+from qlease.transport.runner import PROBE_PREFIX
+
+QUERY_TIMEOUT_S: Final = 1.0
+POLL_INTERVAL_S: Final = 0.02
+STOP_TIMEOUT_S: Final = 60.0
+
+
+class NodeStatus(msgspec.Struct, frozen=True):
+    """`pid` is None while the node is down or on another host. `is_leader` and `is_voter` apply to replicas."""
+
+    name: str
+    role: str
+    coordinator: int | None
+    pid: int | None
+    data_directory: str
+    is_leader: bool | None
+    is_voter: bool | None
+    host: str
+    crash_count: int
+
+
+class ClusterHandle:
+    """A cluster, running or not. As a context manager, it stops the cluster on exit."""
+
+    def __init__(self, directory: ClusterDirectory, supervisor: subprocess.Popen[bytes] | None = None) -> None:
+        self.directory = directory
+        self.data_directory = directory.path
+        self.config = read_config(directory.cluster_file)
+        self.layout = self.config.layout
+        self.urls = self.config.list_urls()
+        self.ca_file = directory.ca_certificate_file if self.config.use_tls else None
+        self._supervisor = supervisor
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_exception: object) -> None:
+        self.stop()
+
+    @property
+    def admin_token(self) -> str:
+        return self.directory.admin_token_file.read_text(encoding="utf-8-sig").strip()
+
+    def get_processes(self) -> dict[str, ProcessStatus]:
+        """Return this machine's node processes without contacting them. Raises `NotRunningError`."""
+        return send_command(self.directory, Command("status")).nodes
+
+    def query_replicas(self, names: Collection[str]) -> dict[str, ReplicaStatus]:
+        """Return the status of those replicas in `names` that answer."""
+        return query_nodes(self.directory, dict.fromkeys(names, GetReplicaStatus()), ReplicaStatus, QUERY_TIMEOUT_S)
+
+    def query_statistics(self, names: Collection[str], timeout_s: float = QUERY_TIMEOUT_S) -> dict[str, NodeStatistics]:
+        """Return the transport counters of those nodes in `names` that answer."""
+        requests = dict.fromkeys(names, GetNodeStatistics())
+        return query_nodes(self.directory, requests, NodeStatistics, timeout_s, PROBE_PREFIX)
+
+    def list_nodes(self) -> list[NodeStatus]:
+        """Return every node. In a stopped cluster, no node has a `pid`."""
+        processes = {}
+        with contextlib.suppress(NotRunningError):
+            processes = self.get_processes()
+        pids = {name: process.pid for name, process in processes.items()}
+        replicas = list_replicas(self.layout)
+        statuses = self.query_replicas([name for name in replicas if pids.get(name) or not self.config.is_local])
+        leaders = self._find_leaders(statuses)
+        return [
+            NodeStatus(
+                name=name,
+                role=get_role(name),
+                coordinator=get_coordinator(name),
+                pid=pids.get(name),
+                data_directory=str(self.directory.get_node_directory(name)),
+                is_leader=name in leaders if name in replicas else None,
+                is_voter=name in statuses and statuses[name].is_voter if name in replicas else None,
+                host=self.config.addresses[name].host,
+                crash_count=processes[name].crash_count if name in processes else 0,
+            )
+            for name in list_node_names(self.layout)
+        ]
+
+    def start_node(self, name: str) -> None:
+        """Start a node unless it is running. The call does not wait until the node serves."""
+        send_command(self.directory, Command("start-node", name))
+
+    def stop_node(self, name: str) -> None:
+        """Stop a node and wait for its exit. It stays down until `start_node`."""
+        send_command(self.directory, Command("stop-node", name))
+
+    def stop(self) -> None:
+        """Stop every process of the cluster on this machine, and return when all have exited."""
+        if self._supervisor is not None:
+            self._supervisor.terminate()
+            self._supervisor.wait()
+            return
+        try:
+            pid = send_command(self.directory, Command("stop")).pid
+        except NotRunningError:
+            return
+        deadline = time.monotonic() + STOP_TIMEOUT_S
+        while _is_process_running(pid):
+            if time.monotonic() > deadline:
+                raise QleaseError(f"supervisor process {pid} did not exit within {STOP_TIMEOUT_S:g} s")
+            time.sleep(POLL_INTERVAL_S)
+
+    def find_unready_nodes(self, names: Collection[str]) -> list[str]:
+        """Return some nodes of `names` that do not serve yet, or an empty list if all do.
+
+        A replica serves once it is a voter and its group has a leader.
+        """
+        for name in names:
+            if get_role(name) == "gateway" and not is_gateway_ready(self.directory, self.config, name):
+                return [name]
+        groups = [group for group in list_replica_groups(self.layout) if not set(group).isdisjoint(names)]
+        statuses = self.query_replicas([name for group in groups for name in group]) if groups else {}
+        leaders = self._find_leaders(statuses)
+        led_replicas = [name for group in groups if not leaders.isdisjoint(group) for name in group]
+        ready = {name for name in led_replicas if name in statuses and statuses[name].is_voter}
+        ready.update(name for name in names if get_role(name) == "gateway")
+        workers = {name: GetWorkerStatus() for name in names if get_role(name) == "worker"}
+        ready.update(query_nodes(self.directory, workers, WorkerStatus, QUERY_TIMEOUT_S))
+        ready.update(self.query_statistics([name for name in names if get_role(name) in ("relay", "sampler")]))
+        return [name for name in names if name not in ready]
+
+    def wait_until_ready(self, names: Collection[str] | None = None, timeout_s: float = 120.0) -> None:
+        """Return when the nodes in `names`, by default all, serve. Fail early if one of them crashes meanwhile."""
+        names = list_node_names(self.layout) if names is None else names
+        deadline = time.monotonic() + timeout_s
+        while unready_names := self.find_unready_nodes(names):
+            if self.config.is_local:
+                self._check_processes(names)
+            if time.monotonic() > deadline:
+                raise QleaseError(f"not ready after {timeout_s:g} s: {', '.join(unready_names[:10])}")
+            time.sleep(POLL_INTERVAL_S)
+
+    def _check_processes(self, names: Collection[str]) -> None:
+        try:
+            processes = self.get_processes()
+        except NotRunningError:
+            if self._supervisor is not None and self._supervisor.poll() is None:
+                return
+            raise QleaseError(f"the supervisor is not running: {self._read_last_error('supervisor')}") from None
+        for name in names:
+            if processes[name].pid is None:
+                raise QleaseError(f"node {name} exited: {self._read_last_error(name)}")
+
+    def _find_leaders(self, statuses: dict[str, ReplicaStatus]) -> set[str]:
+        """Return at most one leader per group: a deposed leader may not yet know of its successor."""
+        claimants = (
+            [name for name in group if name in statuses and statuses[name].is_leader]
+            for group in list_replica_groups(self.layout)
+        )
+        return {max(names, key=lambda name: statuses[name].term) for names in claimants if names}
+
+    def _read_last_error(self, name: str) -> str:
+        path = self.directory.get_log_file(name)
+        line = ""
+        with contextlib.suppress(OSError, IndexError, KeyError, TypeError, msgspec.DecodeError):
+            line = path.read_text(errors="replace").splitlines()[-1]
+            line = msgspec.json.decode(line)["exception"].splitlines()[-1]
+        return f"{line[:500]} (log: {path})"
+
+
+def _is_process_running(pid: int) -> bool:
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] not in "ZX"
+    except (FileNotFoundError, ProcessLookupError):
+        return False

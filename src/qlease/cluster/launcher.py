@@ -1,0 +1,82 @@
+"""Creates or reopens a cluster on this machine, and starts its supervisor."""
+
+import contextlib
+import os
+import subprocess
+import threading
+
+import msgspec
+
+from qlease.cluster.config import LOOPBACK_HOST, ClusterConfig, read_config, write_config
+from qlease.cluster.control import SupervisorOptions, build_supervisor_command, lock_directory
+from qlease.cluster.credentials import create_secrets
+from qlease.cluster.directory import ClusterDirectory
+from qlease.cluster.handle import ClusterHandle, NodeStatus
+from qlease.cluster.options import ClusterOptions, build_local_config, count_usable_cores, update_local_config
+from qlease.cluster.ports import PortReservations
+from qlease.model.errors import InvalidInputError
+
+__all__ = ["ClusterHandle", "ClusterOptions", "NodeStatus", "open_cluster", "start_cluster"]
+
+
+def open_cluster(data_directory: str | os.PathLike[str]) -> ClusterHandle:
+    """Return the handle of an existing cluster, running or not."""
+    return ClusterHandle(ClusterDirectory(data_directory))
+
+
+def start_cluster(data_directory: str | os.PathLike[str], options: ClusterOptions | None = None) -> ClusterHandle:
+    """Return when the cluster serves requests. If it fails to start, or on Ctrl-C, no process is left."""
+    options = options or ClusterOptions()
+    directory = ClusterDirectory(data_directory)
+    try:
+        directory.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+    except OSError as error:
+        raise InvalidInputError(f"cannot create the data directory {directory.path}: {error.strerror}") from None
+    handle = ClusterHandle(directory, supervisor := _start_supervisor(directory, options))
+    # A long-lived caller would otherwise keep a zombie after `qlease cluster down`.
+    threading.Thread(target=supervisor.wait, daemon=True).start()
+    try:
+        handle.wait_until_ready(timeout_s=options.startup_timeout_s)
+    except BaseException:
+        handle.stop()
+        raise
+    return handle
+
+
+def _start_supervisor(directory: ClusterDirectory, options: ClusterOptions) -> subprocess.Popen[bytes]:
+    """Write the cluster file and start the supervisor, which inherits the lock and the port reservations."""
+    supervisor_options = SupervisorOptions(
+        str(directory.path),
+        restart=options.restart,
+        owner_pid=os.getpid() if options.is_owned or options.is_embedded else None,
+        is_temporary=options.is_embedded and not any(directory.path.iterdir()),
+    )
+    with lock_directory(directory) as lock, contextlib.closing(PortReservations()) as reservations:
+        config = _load_or_create_config(directory, options)
+        addresses = reservations.reserve_addresses(config.layout, config.addresses)
+        write_config(msgspec.structs.replace(config, addresses=addresses), directory.cluster_file)
+        directory.logs.mkdir(mode=0o700, exist_ok=True)
+        with directory.get_log_file("supervisor").open("ab") as log:
+            return subprocess.Popen(
+                build_supervisor_command(supervisor_options),
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
+                pass_fds=[lock.fileno(), *(reservation.fileno() for reservation in reservations.sockets)],
+            )
+
+
+def _load_or_create_config(directory: ClusterDirectory, options: ClusterOptions) -> ClusterConfig:
+    if directory.cluster_file.exists():
+        config = update_local_config(read_config(directory.cluster_file), options)
+    elif directory.nodes.exists():
+        raise InvalidInputError(f"{directory.nodes} exists without {directory.cluster_file.name}; restore that file")
+    else:
+        config = build_local_config(options, count_usable_cores())
+        config = msgspec.structs.replace(config, admin_token_hash=create_secrets(directory))
+    if config.use_tls and not directory.gateway_key_file.exists():
+        from qlease.cluster.certificates import issue_certificates
+
+        issue_certificates(directory, [LOOPBACK_HOST, "localhost"])
+    return config

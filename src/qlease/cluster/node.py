@@ -1,0 +1,153 @@
+"""The entry point of a node process: `python -m qlease.cluster.node NAME DATA_DIRECTORY`.
+
+Each role imports its packages when it starts, so a worker never loads what a gateway needs.
+"""
+
+import asyncio
+import contextlib
+import gc
+import logging
+import os
+import signal
+import sys
+from collections.abc import Coroutine
+from pathlib import Path
+from typing import Any, Final
+
+import uvloop
+
+from qlease.cluster.config import LOOPBACK_HOST, AddressBook, ClusterConfig
+from qlease.cluster.credentials import load_credentials, load_server_context
+from qlease.cluster.directory import ClusterDirectory
+from qlease.cluster.probe import ProbeService
+from qlease.cluster.trace_file import TraceWriter
+from qlease.model.layout import get_role
+from qlease.model.node import Node
+from qlease.transport.client import AsyncRequestClient
+from qlease.transport.logs import configure_logging
+from qlease.transport.runner import SocketRunner
+
+# Raising a priority needs privileges, so the roles off the feed-forward path lower theirs.
+NICENESS_BY_ROLE: Final = {"worker": 0, "relay": 0, "ledger": 2, "catalog": 3, "gateway": 4, "sampler": 4}
+# Young collections stay short, and full collections, which would stall a worker, become rare.
+GC_THRESHOLDS: Final = (10_000, 20, 100)
+# A replica's storage thread gets the interpreter lock within this time.
+THREAD_SWITCH_INTERVAL_S: Final = 0.001
+
+logger = logging.getLogger("qlease.cluster.node")
+
+
+def build_protocol_node(runner: SocketRunner, config: ClusterConfig, data_directory: Path) -> Node:
+    role, layout = get_role(runner.name), config.layout
+    if role == "worker":
+        from qlease.devices.worker import Worker
+
+        if not layout.settings.trace:
+            return Worker(runner, layout)
+        trace_writer = TraceWriter(data_directory)
+        runner.before_write = trace_writer.flush
+        return Worker(runner, layout, trace=trace_writer.append_record)
+    if role == "relay":
+        from qlease.devices.relay import Relay
+
+        return Relay(runner, layout)
+
+    from qlease.consensus.disk_storage import DiskStorage
+
+    storage = DiskStorage(data_directory, runner.call_soon_threadsafe)
+    if role == "ledger":
+        from qlease.ledger.service import LedgerService
+
+        return LedgerService(runner, layout, storage)
+
+    from qlease.catalog.service import CatalogService
+
+    return CatalogService(runner, layout, storage, config.admin_token_hash)
+
+
+def build_service(
+    client: AsyncRequestClient, config: ClusterConfig, directory: ClusterDirectory
+) -> Coroutine[Any, Any, None]:
+    """Return the main coroutine of a sampler or gateway node."""
+    if get_role(client.name) == "sampler":
+        from qlease.sampler.service import run_sampler
+
+        return run_sampler(config.layout, client, config.sampler_process_count)
+
+    from qlease.gateway.server import GatewayOptions, run_gateway
+
+    http_port = config.addresses[client.name].http_port
+    assert http_port is not None
+    options = GatewayOptions(
+        node_name=client.name,
+        data_directory=directory.get_node_directory(client.name),
+        host=_get_listen_host(config),
+        port=http_port,
+        ssl_context=load_server_context(directory.gateway_key_file) if config.use_tls else None,
+        compiler_process_count=config.compiler_process_count,
+        urls=tuple(config.list_urls()),
+    )
+    return run_gateway(config.layout, client, options)
+
+
+async def serve_node(name: str, directory: ClusterDirectory) -> None:
+    """Run the node until SIGTERM or SIGINT, or raise the exception that stopped it."""
+    addresses = AddressBook(directory.cluster_file)
+    config = addresses.config
+    credentials = load_credentials(directory, config.use_tls)
+    data_directory = directory.get_node_directory(name)
+    data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    runner = SocketRunner(name, credentials, addresses.resolve_address)
+    runner.handle_probe = ProbeService(runner, credentials, addresses.resolve_address, data_directory).handle_message
+    coroutines = [runner.wait_for_failure()]
+    if get_role(name) in ("gateway", "sampler"):
+        client = AsyncRequestClient(runner, runner.wake)
+        runner.start(client)
+        coroutines.append(build_service(client, config, directory))
+    else:
+        runner.start(build_protocol_node(runner, config, data_directory))
+    gc.freeze()
+    gc.enable()
+    await runner.network.listen(_get_listen_host(config), config.addresses[name].port)
+    logger.info("started", extra={"pid": os.getpid()})
+    await _run_until_signal(coroutines)
+
+
+async def _run_until_signal(coroutines: list[Coroutine[Any, Any, None]]) -> None:
+    stop_requested = asyncio.Event()
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(signal_number, stop_requested.set)
+    tasks = [asyncio.create_task(coroutine) for coroutine in (*coroutines, stop_requested.wait())]
+    await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    for task in tasks:
+        task.cancel()
+    for task in tasks:
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+
+
+def _get_listen_host(config: ClusterConfig) -> str:
+    return LOOPBACK_HOST if config.is_local else "0.0.0.0"
+
+
+def run_node(name: str, directory: ClusterDirectory) -> int:
+    """Configure this process, run the node and return the exit status."""
+    gc.disable()
+    gc.set_threshold(*GC_THRESHOLDS)
+    sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
+    configure_logging(name)
+    os.nice(NICENESS_BY_ROLE[get_role(name)])
+    with contextlib.suppress(OSError):
+        Path("/proc/self/comm").write_text(name[:15])
+    try:
+        uvloop.new_event_loop().run_until_complete(serve_node(name, directory))
+    except Exception:
+        logger.exception("node failed")
+        return 1
+    logger.info("stopped")
+    return 0
+
+
+if __name__ == "__main__":
+    # Stored state is crash-safe, so exit does not wait for storage threads or free the heap.
+    os._exit(run_node(sys.argv[1], ClusterDirectory(sys.argv[2])))

@@ -1,0 +1,184 @@
+"""The options of a single-machine cluster, their defaults, and their agreement with stored data."""
+
+import contextlib
+import math
+import os
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Final, Literal
+
+import msgspec
+
+from qlease.cluster.config import ClusterConfig
+from qlease.model.errors import InvalidInputError
+from qlease.model.layout import Layout, assign_devices
+from qlease.model.schema import convert_document
+from qlease.model.settings import Settings
+from qlease.model.testbed import Testbed, TestbedSpec
+from qlease.model.testbed_file import validate_testbed
+
+PER_DEVICE: Final = "per-device"
+COORDINATOR_COUNTS: Final = (3, 5, 7)
+MAX_ROLE_COUNT: Final = 256
+# Replicas replay their logs with the other settings, so changing those could change committed state.
+MUTABLE_SETTINGS: Final = frozenset(
+    (
+        "trace",
+        "worker_tick_us",
+        "relay_batch_us",
+        "report_interval_ms",
+        "election_timeout_ms",
+        "max_running_programs",
+        "max_queued_programs",
+        "min_free_disk_mib",
+    )
+)
+ZERO_ALLOWED_SETTINGS: Final = frozenset(
+    ("latency_margin_ms", "worker_tick_us", "relay_batch_us", "max_queued_programs", "min_free_disk_mib")
+)
+
+
+@dataclass(frozen=True, kw_only=True)
+class ClusterOptions:
+    """None selects the stored value of an existing cluster, and otherwise a default for this machine.
+
+    Relays, gateways and sampler processes are counted per coordinator, and compiler processes per gateway.
+    `setting_overrides` apply on top of `settings`. A cluster that `is_owned` stops when the process that started it
+    exits. One that `is_embedded` is owned, has small defaults, and deletes the data that it created if its owner dies.
+    """
+
+    testbed: TestbedSpec | None = None
+    coordinator_count: int | None = None
+    worker_count: int | Literal["per-device"] | None = None
+    shard_count: int | None = None
+    relay_count: int | None = None
+    gateway_count: int | None = None
+    compiler_process_count: int | None = None
+    sampler_process_count: int | None = None
+    settings: Settings | None = None
+    setting_overrides: Mapping[str, object] = field(default_factory=dict)
+    use_tls: bool | None = None
+    restart: bool = True
+    is_owned: bool = False
+    is_embedded: bool = False
+    startup_timeout_s: float = 300.0
+
+    def __post_init__(self) -> None:
+        if self.coordinator_count not in (None, *COORDINATOR_COUNTS):
+            raise InvalidInputError(f"the coordinator count is {self.coordinator_count}; it must be 3, 5 or 7")
+        if self.worker_count not in (None, PER_DEVICE) and not _is_in_range(self.worker_count, math.inf):
+            raise InvalidInputError(f"the worker count is {self.worker_count!r}; it must be positive or {PER_DEVICE}")
+        for name in ("shard_count", "relay_count", "gateway_count", "compiler_process_count", "sampler_process_count"):
+            count = getattr(self, name)
+            if count is not None and not _is_in_range(count, MAX_ROLE_COUNT):
+                raise InvalidInputError(f"{name} is {count!r}; it must be between 1 and {MAX_ROLE_COUNT}")
+        if self.testbed is not None:
+            validate_testbed(self.testbed)
+        self.resolve_settings(Settings())
+
+    def resolve_settings(self, base: Settings) -> Settings:
+        values = msgspec.structs.asdict(self.settings or base) | dict(self.setting_overrides)
+        settings = convert_document(values, Settings, "settings", strict=False)
+        for key, value in msgspec.structs.asdict(settings).items():
+            if type(value) in (int, float):
+                is_zero_allowed = key in ZERO_ALLOWED_SETTINGS or getattr(Settings(), key) == 0
+                if not math.isfinite(value) or value < 0 or (value == 0 and not is_zero_allowed):
+                    minimum = "at least 0" if is_zero_allowed else "positive"
+                    raise InvalidInputError(f"settings: {key} is {value}; it must be finite and {minimum}")
+        return settings
+
+
+def parse_setting_overrides(assignments: Iterable[str]) -> dict[str, str]:
+    """Return the keys and values of `key=value` strings."""
+    overrides = {}
+    for assignment in assignments:
+        key, separator, value = assignment.partition("=")
+        if not separator:
+            raise InvalidInputError(f"setting {assignment!r} must have the form key=value")
+        overrides[key.strip().replace("-", "_")] = value.strip()
+    return overrides
+
+
+def count_usable_cores() -> int:
+    """Return the cores that this process may use, given its affinity and its container's CPU quota."""
+    core_count = len(os.sched_getaffinity(0))
+    with contextlib.suppress(OSError, ValueError):
+        quota, period = Path("/sys/fs/cgroup/cpu.max").read_text().split()
+        core_count = min(core_count, math.ceil(int(quota) / int(period)))
+    return core_count
+
+
+def build_local_config(options: ClusterOptions, core_count: int) -> ClusterConfig:
+    """Return a new cluster's configuration, without addresses or credentials."""
+    spec = options.testbed or TestbedSpec()
+    if options.is_embedded:
+        core_count = min(core_count, 11)
+    worker_count = options.worker_count or max(1, min(core_count * 3 // 8, math.ceil(spec.processor_count / 4)))
+    layout = Layout(
+        spec,
+        *assign_workers(spec, worker_count),
+        coordinator_count=options.coordinator_count or (3 if options.is_embedded else 5),
+        shard_count=options.shard_count or max(1, min(core_count // 6, len(spec.links) // 36)),
+        gateway_count=options.gateway_count or 1,
+        relay_count=options.relay_count or 1,
+        settings=options.resolve_settings(Settings()),
+    )
+    pool_size = 1 if options.is_embedded or core_count < 8 else 2
+    return ClusterConfig(
+        is_local=True,
+        use_tls=bool(options.use_tls),
+        admin_token_hash=b"",
+        compiler_process_count=options.compiler_process_count or pool_size,
+        sampler_process_count=options.sampler_process_count or pool_size,
+        layout=layout,
+        addresses={},
+    )
+
+
+def update_local_config(stored: ClusterConfig, options: ClusterOptions) -> ClusterConfig:
+    """Return `stored` with the options that may change. An option that contradicts stored data is an error."""
+    layout = stored.layout
+    if not stored.is_local:
+        raise InvalidInputError("the data directory belongs to a multi-host deployment; start it with `qlease node`")
+    if options.testbed is not None:
+        for key, value in msgspec.structs.asdict(options.testbed).items():
+            _check_unchanged(f"testbed key {key}", getattr(layout.testbed, key), value)
+    _check_unchanged("coordinator count", layout.coordinator_count, options.coordinator_count)
+    _check_unchanged("shard count", layout.shard_count, options.shard_count)
+    if options.worker_count is not None:
+        processor_workers, link_workers = assign_workers(layout.testbed, options.worker_count)
+        _check_unchanged("worker count", layout.worker_count, 1 + max(processor_workers + link_workers))
+    settings = options.resolve_settings(layout.settings)
+    for key, value in msgspec.structs.asdict(settings).items():
+        if key not in MUTABLE_SETTINGS:
+            _check_unchanged(f"setting {key}", getattr(layout.settings, key), value)
+    return msgspec.structs.replace(
+        stored,
+        use_tls=stored.use_tls if options.use_tls is None else options.use_tls,
+        compiler_process_count=options.compiler_process_count or stored.compiler_process_count,
+        sampler_process_count=options.sampler_process_count or stored.sampler_process_count,
+        layout=msgspec.structs.replace(
+            layout,
+            gateway_count=options.gateway_count or layout.gateway_count,
+            relay_count=options.relay_count or layout.relay_count,
+            settings=settings,
+        ),
+    )
+
+
+def assign_workers(spec: TestbedSpec, worker_count: int | str) -> tuple[tuple[int, ...], tuple[int, ...]]:
+    """Return each processor's and each link's worker for a count or for `per-device`."""
+    return assign_devices(Testbed(spec), worker_count if isinstance(worker_count, int) else None)
+
+
+def _is_in_range(count: object, maximum: float) -> bool:
+    return isinstance(count, int) and 1 <= count <= maximum
+
+
+def _check_unchanged(description: str, stored: object, requested: object) -> None:
+    if requested is not None and requested != stored:
+        raise InvalidInputError(
+            f"the existing cluster's {description} is {stored!s:.60}, not {requested!s:.60}; "
+            "omit the option or use a new data directory"
+        )

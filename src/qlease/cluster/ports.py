@@ -1,0 +1,61 @@
+"""Chooses loopback ports and reserves them for the lifetime of a cluster."""
+
+import contextlib
+import resource
+import socket
+from collections.abc import Mapping
+
+from qlease.cluster.config import LOOPBACK_HOST, Address, list_node_names
+from qlease.model.layout import Layout, get_role
+
+
+class PortReservations:
+    """Bound sockets that never listen.
+
+    The kernel gives their ports to no other `bind(0)` or `connect`. A node can still listen on its port, because both
+    sockets set SO_REUSEADDR, and connections are refused at once while the node is down.
+    """
+
+    def __init__(self) -> None:
+        self.sockets: list[socket.socket] = []
+
+    def reserve_addresses(self, layout: Layout, previous: Mapping[str, Address]) -> dict[str, Address]:
+        """Return an address for every node. A node keeps its `previous` ports unless they are taken."""
+        names = list_node_names(layout)
+        _raise_open_file_limit(2 * len(names) + 256)
+        # Every free previous port is reserved first, so that the kernel cannot choose one of them for another node.
+        previous_ports = [port for address in previous.values() for port in (address.port, address.http_port) if port]
+        kept_ports: set[int | None] = set()
+        for port in previous_ports:
+            with contextlib.suppress(OSError):
+                kept_ports.add(self._reserve_port(port))
+
+        def choose_port(previous_port: int | None) -> int:
+            return previous_port if previous_port and previous_port in kept_ports else self._reserve_port(0)
+
+        addresses = {}
+        for name in names:
+            old = previous.get(name, Address(LOOPBACK_HOST, 0))
+            http_port = choose_port(old.http_port) if get_role(name) == "gateway" else None
+            addresses[name] = Address(LOOPBACK_HOST, choose_port(old.port), http_port)
+        return addresses
+
+    def close(self) -> None:
+        for reservation in self.sockets:
+            reservation.close()
+
+    def _reserve_port(self, port: int) -> int:
+        reservation = socket.socket()
+        try:
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            reservation.bind((LOOPBACK_HOST, port))
+        except OSError:
+            reservation.close()
+            raise
+        self.sockets.append(reservation)
+        return int(reservation.getsockname()[1])
+
+
+def _raise_open_file_limit(descriptor_count: int) -> None:
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, min(descriptor_count, hard_limit)), hard_limit))

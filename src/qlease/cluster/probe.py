@@ -1,0 +1,178 @@
+"""The measurements that every node makes of its own host for `qlease doctor`."""
+
+import asyncio
+import os
+import tempfile
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Annotated, Final
+
+import msgspec
+
+from qlease.model.errors import QleaseError
+from qlease.model.node import MILLISECOND
+from qlease.transport.client import AsyncRequestClient
+from qlease.transport.network import AddressResolver, Credentials
+from qlease.transport.requests import Reply, decode_request
+from qlease.transport.runner import PROBE_PREFIX, SocketRunner, open_client
+from qlease.transport.timer import PreciseTimer
+
+SAMPLE_COUNT: Final = 200
+FSYNC_SAMPLE_COUNT: Final = 30
+PING_TIMEOUT_S: Final = 2.0
+CPU_SLICE_ITERATIONS: Final = 1000
+
+
+class GetNodeStatistics(msgspec.Struct, frozen=True, tag=True):
+    """-> NodeStatistics. It is also the ping."""
+
+
+class MeasureHost(msgspec.Struct, frozen=True, tag=True):
+    """Measure the host, and the round trips to `peers` -> HostMeasurement."""
+
+    peers: Annotated[tuple[str, ...], msgspec.Meta(max_length=16)]
+
+
+class NodeStatistics(msgspec.Struct, frozen=True):
+    """Counters start at 0 with each process."""
+
+    pid: int
+    cpu_s: float
+    connection_count: int
+    sent_frame_count: int
+    dropped_write_count: int
+    wake_count: int
+
+
+class Latency(msgspec.Struct, frozen=True):
+    p50_ms: float
+    p99_ms: float
+
+
+class HostMeasurement(msgspec.Struct, frozen=True):
+    """`round_trips` has None for a peer that did not answer. `cpu_iteration_ns` times a fixed interpreter loop."""
+
+    core_count: int
+    cpu_iteration_ns: float
+    timer_error: Latency
+    fsync: Latency
+    round_trips: dict[str, Latency | None]
+
+
+_decoder: msgspec.msgpack.Decoder[GetNodeStatistics | MeasureHost] = msgspec.msgpack.Decoder(
+    GetNodeStatistics | MeasureHost
+)
+
+
+class ProbeService:
+    """Answers probes in the node's own event loop, in slices short enough for a node that is serving programs."""
+
+    def __init__(
+        self, runner: SocketRunner, credentials: Credentials, resolve_address: AddressResolver, data_directory: Path
+    ) -> None:
+        self._runner = runner
+        self._credentials = credentials
+        self._resolve_address = resolve_address
+        self._data_directory = data_directory
+        self._measurement: asyncio.Task[None] | None = None
+
+    def handle_message(self, sender: str, payload: bytes) -> None:
+        request, reply = decode_request(self._runner, sender, payload, _decoder)
+        if isinstance(request, GetNodeStatistics):
+            reply.send(self._collect_statistics())
+        elif self._measurement is None or self._measurement.done():
+            # A request that arrives during a measurement is a retry, or will be retried.
+            self._measurement = asyncio.create_task(self._measure_host(request.peers, reply))
+
+    def _collect_statistics(self) -> NodeStatistics:
+        runner, network = self._runner, self._runner.network
+        return NodeStatistics(
+            os.getpid(),
+            time.process_time(),
+            len(network.connections),
+            runner.sent_frame_count,
+            network.dropped_write_count,
+            runner.wake_count,
+        )
+
+    async def _measure_host(self, peers: Sequence[str], reply: Reply) -> None:
+        try:
+            timer_error = summarize_latencies(await _measure_timer_errors())
+            async with open_client(self._credentials, self._resolve_address, PROBE_PREFIX) as client:
+                round_trips = {peer: await _measure_round_trip(client, peer) for peer in peers}
+            fsync = summarize_latencies(await asyncio.to_thread(_measure_fsyncs, self._data_directory))
+            core_count = len(os.sched_getaffinity(0))
+            reply.send(HostMeasurement(core_count, await _measure_cpu(), timer_error, fsync, round_trips))
+        except OSError as error:
+            reply.fail(QleaseError(f"{self._runner.name} cannot measure its host: {error}"))
+
+
+def summarize_latencies(samples_ns: Sequence[int]) -> Latency:
+    ordered = sorted(samples_ns)
+    return Latency(*(ordered[(len(ordered) - 1) * percent // 100] / MILLISECOND for percent in (50, 99)))
+
+
+async def _measure_timer_errors() -> list[int]:
+    errors_ns: list[int] = []
+    finished = asyncio.Event()
+    deadline_ns = time.monotonic_ns() + MILLISECOND
+
+    def record_expiry() -> None:
+        nonlocal deadline_ns
+        now_ns = time.monotonic_ns()
+        errors_ns.append(now_ns - deadline_ns)
+        deadline_ns = now_ns + MILLISECOND
+        timer.set_deadline(deadline_ns)
+        if len(errors_ns) >= SAMPLE_COUNT:
+            finished.set()
+
+    timer = PreciseTimer(record_expiry)
+    try:
+        timer.set_deadline(deadline_ns)
+        await finished.wait()
+    finally:
+        timer.close()
+    return errors_ns
+
+
+async def _measure_round_trip(client: AsyncRequestClient, peer: str) -> Latency | None:
+    samples_ns = []
+    stop_at = time.monotonic() + PING_TIMEOUT_S
+    try:
+        # The first call also connects, so it is not a sample.
+        await client.call([peer], GetNodeStatistics(), NodeStatistics, PING_TIMEOUT_S)
+        for _ in range(SAMPLE_COUNT):
+            await asyncio.sleep(0.002)
+            started_ns = time.monotonic_ns()
+            await client.call([peer], GetNodeStatistics(), NodeStatistics, PING_TIMEOUT_S)
+            samples_ns.append(time.monotonic_ns() - started_ns)
+            if time.monotonic() > stop_at:
+                break
+    except QleaseError:
+        return None
+    return summarize_latencies(samples_ns)
+
+
+def _time_call(function: Callable[[], object]) -> int:
+    started_ns = time.monotonic_ns()
+    function()
+    return time.monotonic_ns() - started_ns
+
+
+def _measure_fsyncs(directory: Path) -> list[int]:
+    with tempfile.TemporaryFile(dir=directory, buffering=0) as file:
+
+        def append_block() -> None:
+            file.write(bytes(4096))
+            os.fdatasync(file.fileno())
+
+        return [_time_call(append_block) for _ in range(FSYNC_SAMPLE_COUNT)]
+
+
+async def _measure_cpu() -> float:
+    durations_ns = []
+    for _ in range(21):
+        await asyncio.sleep(0.002)
+        durations_ns.append(_time_call(lambda: {index: (index, index * 3) for index in range(CPU_SLICE_ITERATIONS)}))
+    return summarize_latencies(durations_ns).p50_ms * MILLISECOND / CPU_SLICE_ITERATIONS
