@@ -1,0 +1,106 @@
+"""The kinds of program that the built-in workloads draw."""
+
+import itertools
+from collections.abc import Mapping, Sequence
+
+import msgspec
+import numpy as np
+
+from qlease.benchmark.bounds import TestbedCapacity
+from qlease.benchmark.circuits import PartLayout, build_mirror_circuit
+from qlease.benchmark.profiles import profile_mirror_circuit
+from qlease.benchmark.workload import WorkloadJob
+from qlease.model.errors import InvalidInputError
+from qlease.model.program import Submission
+
+SHOT_COUNT = 128
+
+_SIZE_TAIL_INDEX = 1.2
+_HOT_PAIR_COUNT = 4
+_HOT_PROGRAM_SHARE = 0.2
+_CONDITION_COUNT = 4
+_DEADLINE_FACTOR = 5.0
+_DEADLINE_SLACK_S = 5.0
+
+# Part graphs on six parts that embed in a grid with one hop per edge. A prefix of the parts is connected too.
+_GRID_SHAPES = (
+    ((0, 1), (1, 2), (2, 3), (3, 4), (4, 5)),  # chain
+    ((0, 1), (1, 2), (2, 3), (3, 4), (4, 5), (0, 5)),  # ring
+    ((0, 1), (0, 2), (1, 3), (2, 3), (2, 4), (3, 5), (4, 5)),  # ladder
+    ((0, 1), (0, 2), (0, 3), (1, 4), (1, 5)),  # tree
+)
+
+
+class ProgramFactory:
+    """Draws programs with `size_range` operations. Each depends on `seed` and its index only."""
+
+    def __init__(
+        self, capacity: TestbedCapacity, kind_weights: Mapping[str, float], size_range: tuple[int, int], seed: int
+    ) -> None:
+        self._capacity = capacity
+        self._kinds = list(kind_weights)
+        self._kind_probabilities = np.array(list(kind_weights.values())) / sum(kind_weights.values())
+        self._size_range = size_range
+        self._seed = seed
+        self._processor_count = len(capacity.testbed.processors)
+        self._data_qubit_count = max(1, min(processor.data_qubits for processor in capacity.testbed.processors))
+        hop_counts = np.where(np.isfinite(capacity.hop_counts), capacity.hop_counts, 0)
+        if not hop_counts.any():
+            raise InvalidInputError("the built-in workloads need a testbed with at least one link")
+        self._distant_pairs = np.argwhere(hop_counts >= min(2, hop_counts.max()))
+        self._hot_pairs = np.random.default_rng([seed, 0]).choice(self._distant_pairs, _HOT_PAIR_COUNT)
+
+    def build_program(self, index: int) -> WorkloadJob:
+        """Return program `index`, without its arrival time and user."""
+        random = np.random.default_rng([self._seed, 1, index])
+        kind = self._kinds[random.choice(len(self._kinds), p=self._kind_probabilities)]
+        layout = self._draw_layout(random, kind)
+        circuit = build_mirror_circuit(
+            random,
+            layout,
+            self._draw_size(random),
+            is_clifford=kind != "deep",
+            condition_count=_CONDITION_COUNT if kind == "conditional" else 0,
+        )
+        parts = layout.list_parts()
+        if kind == "pinned":
+            processors = random.choice(self._hot_pairs if random.random() < _HOT_PROGRAM_SHARE else self._distant_pairs)
+            parts = processors[parts].tolist()
+        submission = Submission(
+            circuit.source,
+            partition=None if kind == "automatic" else tuple(parts),
+            processor_count=layout.part_count if kind == "automatic" else None,
+            pinned=kind == "pinned",
+            shots=SHOT_COUNT,
+            ideal=True,
+            name=f"{kind}-{index}",
+        )
+        if kind in ("automatic", "conditional"):
+            return WorkloadJob(0.0, "", submission, circuit.expected)
+        profile = profile_mirror_circuit(circuit, parts, submission.pinned)
+        if kind == "deadline":
+            deadline_s = _DEADLINE_FACTOR * self._capacity.compute_ideal_turnaround_s(profile) + _DEADLINE_SLACK_S
+            submission = msgspec.structs.replace(submission, deadline_s=round(deadline_s, 3))
+        return WorkloadJob(0.0, "", submission, circuit.expected, profile=profile)
+
+    def _draw_size(self, random: np.random.Generator) -> int:
+        """Return an operation count from a bounded Pareto distribution, above the minimum because it may lose one."""
+        low, high = self._size_range
+        quantile = random.random() * (1 - (low / high) ** _SIZE_TAIL_INDEX)
+        return min(high, int(low * (1 - quantile) ** (-1 / _SIZE_TAIL_INDEX)) + 1)
+
+    def _draw_layout(self, random: np.random.Generator, kind: str) -> PartLayout:
+        edges: Sequence[tuple[int, int]]
+        if kind == "pinned":
+            part_count, part_size, edges = 2, 12, [(0, 1)]
+        elif kind == "deep":
+            part_count, part_size, edges = int(random.integers(2, 4)), 3, _GRID_SHAPES[0]
+        elif kind == "all-pairs":
+            part_count, part_size, edges = 4, 8, list(itertools.combinations(range(4), 2))
+        elif kind == "automatic":
+            part_count, part_size, edges = 4, 12, _GRID_SHAPES[0]
+        else:
+            part_count, part_size, edges = 6, 12, _GRID_SHAPES[random.integers(len(_GRID_SHAPES))]
+        part_count = min(part_count, self._processor_count)
+        edges = [edge for edge in edges if max(edge) < part_count]
+        return PartLayout(part_count, min(part_size, self._data_qubit_count), edges)
