@@ -11,18 +11,19 @@ MIB = 1 << 20
 class GatewayLimits:
     """The limits of one gateway. `docs/http-api.md` lists them."""
 
-    max_submission_bytes: int = 32 * MIB
+    max_submission_bytes: int = 80 * MIB
     max_body_bytes: int = 64 * 1024
-    max_buffered_bytes: int = 1024 * MIB
-    max_buffered_bytes_per_user: int = 256 * MIB
-    requests_per_second: float = 10_000.0
-    request_burst: int = 20_000
+    max_buffered_bytes: int = 1536 * MIB
+    max_buffered_bytes_per_user: int = 384 * MIB
+    requests_per_second: float = 5_000.0
+    request_burst: int = 10_000
     max_open_streams: int = 8192
     max_open_streams_per_user: int = 2048
     max_pending_compilations: int = 2048
     max_pending_compilations_per_user: int = 512
-    compile_queue_timeout_s: float = 20.0
-    compile_timeout_s: float = 30.0
+    compile_queue_timeout_s: float = 60.0
+    compile_timeout_s: float = 120.0
+    compiler_restart_s: float = 2.0
     compiler_memory_bytes: int = 4096 * MIB
     idle_timeout_s: float = 75.0
     read_timeout_s: float = 60.0
@@ -31,6 +32,7 @@ class GatewayLimits:
     follow_timeout_s: float = 60.0
     max_wait_s: float = 60.0
     token_refresh_s: float = 1.0
+    token_refresh_timeout_s: float = 0.5
     token_grace_s: float = 30.0
 
 

@@ -1,22 +1,64 @@
 """The entry point of a gateway node."""
 
 import asyncio
+import logging
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 
 from aiohttp import web
 
+from qlease.compiler.payload import COMPILE_TARGET
+from qlease.gateway.application import build_application
+from qlease.gateway.connection import Connection
+from qlease.gateway.context import Gateway
 from qlease.gateway.options import GatewayOptions
 from qlease.model.layout import Layout
 from qlease.transport.client import AsyncRequestClient
+from qlease.transport.pool import ProcessPool
 
-__all__ = ["GatewayOptions", "run_gateway"]
+__all__ = ["GatewayOptions", "run_gateway", "serve_http"]
+
+logger = logging.getLogger(__name__)
+
+LISTEN_BACKLOG = 4096
+
+# Requests that are still running after this time are aborted, and their clients retry on another gateway.
+SHUTDOWN_TIMEOUT_S = 0.25
 
 
 async def run_gateway(layout: Layout, client: AsyncRequestClient, options: GatewayOptions) -> None:
-    """Serve the HTTP API until cancelled."""
-    runner = web.AppRunner(web.Application(), access_log=None)
-    await runner.setup()
+    """Serve the HTTP API until cancelled. Reads are served while the compiler processes are still starting."""
+    pool = ProcessPool(COMPILE_TARGET, options.compiler_process_count, options.limits.compiler_memory_bytes)
+    gateway = Gateway(layout, client, pool, options)
     try:
-        await web.TCPSite(runner, options.host, options.port, ssl_context=options.ssl_context).start()
-        await asyncio.Event().wait()
+        async with serve_http(gateway) as port:
+            await gateway.start_compilers()
+            logger.info("serving on %s port %d", options.host, port)
+            await asyncio.Event().wait()
+    finally:
+        await pool.close()
+
+
+@asynccontextmanager
+async def serve_http(gateway: Gateway) -> AsyncIterator[int]:
+    """Listen for the duration of the block, and yield the port."""
+    options = gateway.options
+    # A handler outlives its connection, so a disconnect never interrupts a compiler process or a half-done submission.
+    runner = web.AppRunner(build_application(gateway), handler_cancellation=False, shutdown_timeout=SHUTDOWN_TIMEOUT_S)
+    await runner.setup()
+    server = runner.server
+    assert server is not None
+    try:
+        listener = await asyncio.get_running_loop().create_server(
+            lambda: Connection(server, options.limits),
+            options.host,
+            options.port,
+            ssl=options.ssl_context,
+            backlog=LISTEN_BACKLOG,
+        )
+        try:
+            yield listener.sockets[0].getsockname()[1]
+        finally:
+            listener.close()
     finally:
         await runner.cleanup()

@@ -1,0 +1,92 @@
+"""Assembles the HTTP application: routes, authentication, error responses and security headers."""
+
+import functools
+import logging
+import time
+from collections.abc import Awaitable, Callable
+from contextlib import ExitStack
+
+from aiohttp import hdrs, web
+
+from qlease.gateway import cluster_routes, program_routes, stream_routes, user_routes
+from qlease.gateway.context import Call, Gateway, Handler
+from qlease.gateway.public_routes import PublicRoutes
+from qlease.gateway.responses import build_error_response
+from qlease.model.errors import InvalidInputError, NotFoundError, QleaseError
+
+logger = logging.getLogger(__name__)
+
+RequestHandler = Callable[[web.Request], Awaitable[web.StreamResponse]]
+
+GATEWAY_KEY = web.AppKey("gateway", Gateway)
+
+# The status that the metrics record for a request whose client disconnected, as in nginx.
+CLIENT_CLOSED_REQUEST = 499
+
+SECURITY_HEADERS = {
+    "Content-Security-Policy": (
+        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; "
+        "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
+    ),
+    "X-Content-Type-Options": "nosniff",
+    "Referrer-Policy": "no-referrer",
+    "Cache-Control": "no-store",
+    "Server": "qlease",
+}
+
+
+def build_application(gateway: Gateway) -> web.Application:
+    application = web.Application(middlewares=[_handle_request])
+    application[GATEWAY_KEY] = gateway
+    application.add_routes(PublicRoutes(gateway).list_routes())
+    for module in (program_routes, stream_routes, user_routes, cluster_routes):
+        for method, path, handler in module.ROUTES:
+            application.router.add_route(method, path, _require_token(gateway, handler))
+    application.on_response_prepare.append(_add_security_headers)
+    return application
+
+
+def _require_token(gateway: Gateway, handler: Handler) -> RequestHandler:
+    @functools.wraps(handler)
+    async def handle_call(request: web.Request) -> web.StreamResponse:
+        user = await gateway.authenticator.authenticate(request.headers.get(hdrs.AUTHORIZATION))
+        gateway.rate_limiter.count_request(user.name)
+        with ExitStack() as resources:
+            return await handler(Call(gateway, request, user, resources))
+
+    return handle_call
+
+
+@web.middleware
+async def _handle_request(request: web.Request, handler: RequestHandler) -> web.StreamResponse:
+    started_at = time.perf_counter()
+    try:
+        response = await handler(request)
+    except QleaseError as error:
+        response = build_error_response(error)
+    except web.HTTPException as error:
+        response = _convert_http_exception(request, error)
+    except ConnectionError:
+        response = web.Response(status=CLIENT_CLOSED_REQUEST)
+    except Exception:
+        logger.exception("%s %s failed", request.method, request.path)
+        response = build_error_response(QleaseError("internal error; the gateway's log has the details"))
+    handler_name = "unmatched" if request.match_info.http_exception else request.match_info.handler.__name__
+    request.app[GATEWAY_KEY].metrics.record_request(handler_name, response.status, time.perf_counter() - started_at)
+    return response
+
+
+def _convert_http_exception(request: web.Request, error: web.HTTPException) -> web.Response:
+    if isinstance(error, web.HTTPNotFound):
+        return build_error_response(NotFoundError(f"path {request.path!r} does not exist"))
+    if isinstance(error, web.HTTPMethodNotAllowed):
+        allowed = ", ".join(sorted(error.allowed_methods))
+        message = f"path {request.path!r} allows {allowed}, not {request.method}"
+        response = build_error_response(InvalidInputError(message), error.status)
+        response.headers[hdrs.ALLOW] = allowed
+        return response
+    return build_error_response(InvalidInputError(error.reason), error.status)
+
+
+async def _add_security_headers(request: web.Request, response: web.StreamResponse) -> None:
+    response.headers.update(SECURITY_HEADERS)

@@ -1,0 +1,45 @@
+"""Requests from a gateway to the catalog and the ledger shards."""
+
+import asyncio
+from typing import Any, TypeVar
+
+from qlease.model.catalog_api import CatalogRequest
+from qlease.model.layout import Layout
+from qlease.model.ledger_api import LedgerRequest
+from qlease.transport.client import AsyncRequestClient
+
+T = TypeVar("T")
+
+
+class Backend:
+    """Routes each request to its replica group. Every call raises `UnavailableError` after `timeout_s`."""
+
+    def __init__(self, layout: Layout, client: AsyncRequestClient, timeout_s: float) -> None:
+        self.layout = layout
+        self.client = client
+        self._timeout_s = timeout_s
+        self.catalog_replicas = layout.list_catalog_replicas()
+        self.shard_replicas = [layout.list_ledger_replicas(shard) for shard in range(layout.shard_count)]
+
+    async def call_catalog(self, request: CatalogRequest, response_type: type[T]) -> T:
+        return await self.client.call(self.catalog_replicas, request, response_type, timeout_s=self._timeout_s)
+
+    async def call_shard(self, program_id: str, request: LedgerRequest, response_type: type[T]) -> T:
+        """Call the shard that stores `program_id`. A long poll's wait does not count toward the timeout."""
+        replicas = self.shard_replicas[self.layout.get_shard(program_id)]
+        timeout_s = self._timeout_s + getattr(request, "wait_ms", 0) / 1000
+        return await self.client.call(replicas, request, response_type, timeout_s=timeout_s)
+
+    async def call_all_shards(self, request: LedgerRequest, response_type: type[T]) -> list[T]:
+        """Return every shard's response, or raise the first error."""
+        calls = (
+            self.client.call(replicas, request, response_type, timeout_s=self._timeout_s)
+            for replicas in self.shard_replicas
+        )
+        return await asyncio.gather(*calls)
+
+
+def mark_exception_retrieved(future: asyncio.Future[Any]) -> None:
+    """A done callback for a shared task that may outlive its waiters, so that asyncio does not log its error."""
+    if not future.cancelled():
+        future.exception()

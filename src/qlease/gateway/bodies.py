@@ -1,0 +1,94 @@
+"""Reads and decodes request bodies and query values, within the gateway's limits."""
+
+import asyncio
+import codecs
+import zlib
+from collections.abc import Callable, Iterator, Mapping
+from typing import TypeVar
+
+import msgspec
+from aiohttp import hdrs, web
+from aiohttp.http import HttpProcessingError
+
+from qlease.gateway.options import MIB
+from qlease.model.errors import InvalidInputError, LimitExceededError
+from qlease.model.schema import convert_document
+
+T = TypeVar("T")
+
+# Lets zlib detect a gzip or a zlib header.
+_DETECT_HEADER = zlib.MAX_WBITS | 32
+
+
+async def read_body(request: web.Request, max_bytes: int, timeout_s: float, charge: Callable[[int], None]) -> bytes:
+    """Return the decompressed body. `charge` is called with the size of each chunk before it is kept.
+
+    `max_bytes` applies before and after decompression.
+    """
+    _check_size(request.content_length or 0, max_bytes)
+    inflater = _create_inflater(request)
+    chunks = []
+    received_bytes = decoded_bytes = 0
+    try:
+        async with asyncio.timeout(timeout_s):
+            async for received in request.content.iter_any():
+                received_bytes += len(received)
+                for chunk in inflater.inflate(received) if inflater else [received]:
+                    decoded_bytes += len(chunk)
+                    _check_size(max(received_bytes, decoded_bytes), max_bytes)
+                    charge(len(chunk))
+                    chunks.append(chunk)
+                    if inflater:
+                        await asyncio.sleep(0)
+    except TimeoutError:
+        raise web.HTTPRequestTimeout(reason=f"the request body did not arrive within {timeout_s:g} s") from None
+    except (web.RequestPayloadError, HttpProcessingError, zlib.error) as error:
+        raise InvalidInputError(f"the request body is corrupt ({type(error).__name__})") from None
+    if inflater and not inflater.is_finished:
+        raise InvalidInputError("the compressed request body is truncated")
+    return b"".join(chunks)
+
+
+def decode_body(body: bytes, body_type: type[T]) -> T:
+    """Return the JSON document `body` as `body_type`."""
+    try:
+        document = msgspec.json.decode(body.removeprefix(codecs.BOM_UTF8))
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise InvalidInputError(f"the request body is not valid JSON: {error}") from None
+    return convert_document(document, body_type, "request body")
+
+
+def decode_query(query: Mapping[str, str], query_type: type[T]) -> T:
+    """Return the query string's values as `query_type`. An empty value counts as absent."""
+    values = {key: value for key, value in query.items() if value}
+    return convert_document(values, query_type, "query", strict=False) if values else query_type()
+
+
+class _Inflater:
+    """Decompresses one gzip or zlib stream in bounded steps."""
+
+    def __init__(self) -> None:
+        self._stream = zlib.decompressobj(_DETECT_HEADER)
+
+    @property
+    def is_finished(self) -> bool:
+        return self._stream.eof
+
+    def inflate(self, data: bytes) -> Iterator[bytes]:
+        while chunk := self._stream.decompress(data, MIB):
+            yield chunk
+            data = self._stream.unconsumed_tail
+        if self._stream.unused_data:
+            raise InvalidInputError("the compressed request body has trailing bytes")
+
+
+def _create_inflater(request: web.Request) -> _Inflater | None:
+    encoding = request.headers.get(hdrs.CONTENT_ENCODING, "identity").lower()
+    if encoding not in ("identity", "gzip", "deflate"):
+        raise InvalidInputError(f"Content-Encoding must be gzip, deflate or identity, not {encoding[:40]!r}")
+    return None if encoding == "identity" else _Inflater()
+
+
+def _check_size(byte_count: int, max_bytes: int) -> None:
+    if byte_count > max_bytes:
+        raise LimitExceededError(f"the request body exceeds the limit of {max_bytes:,} bytes")

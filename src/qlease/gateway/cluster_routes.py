@@ -1,0 +1,93 @@
+"""Handlers that report on the cluster and administer it."""
+
+import asyncio
+from types import NoneType
+from typing import Annotated
+
+import msgspec
+from aiohttp import web
+from msgspec import Meta
+from prometheus_client import CONTENT_TYPE_LATEST
+
+from qlease.catalog.status import ClusterStatus
+from qlease.gateway.context import Call, Route
+from qlease.gateway.responses import build_json_response
+from qlease.model.catalog_api import SetDrained
+from qlease.model.errors import InvalidInputError, UnavailableError
+from qlease.model.ledger_api import LATENCY_BUCKETS_MS, SetRetention
+
+# A scrape reports `qlease_catalog_up 0` after this time, well before Prometheus's default timeout of 10 s.
+SCRAPE_TIMEOUT_S = 2.0
+
+ProcessorIndex = Annotated[int, Meta(ge=0, le=10**9)]
+
+
+class DrainRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    drained: bool
+    processor: ProcessorIndex | None = None
+    link: tuple[ProcessorIndex, ProcessorIndex] | None = None
+
+
+class RetentionRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    retention_s: Annotated[float, Meta(gt=0, le=4e9)] | None
+
+
+async def get_cluster(call: Call) -> web.Response:
+    health = call.gateway.health
+    status, replicas = await asyncio.gather(health.cluster_status.get_value(), health.replicas.get_value())
+    if call.owner_filter is not None:
+        status = msgspec.structs.replace(
+            status,
+            users=[user for user in status.users if user.name == call.owner_filter],
+            recent_refusals=[refusal for refusal in status.recent_refusals if refusal.user == call.owner_filter],
+        )
+    additions = {
+        "gateway": call.gateway.options.node_name,
+        "urls": call.gateway.options.urls,
+        "replicas": replicas,
+        "latency_buckets_ms": LATENCY_BUCKETS_MS,
+    }
+    return build_json_response(msgspec.structs.asdict(status) | additions)
+
+
+async def get_testbed(call: Call) -> web.Response:
+    return build_json_response(call.gateway.backend.layout.testbed)
+
+
+async def get_metrics(call: Call) -> web.Response:
+    status, replicas = await asyncio.gather(_find_cluster_status(call), call.gateway.health.replicas.get_value())
+    body = call.gateway.metrics.format_metrics(status, replicas)
+    return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
+
+
+async def _find_cluster_status(call: Call) -> ClusterStatus | None:
+    try:
+        return await asyncio.wait_for(call.gateway.health.cluster_status.get_value(), SCRAPE_TIMEOUT_S)
+    except (TimeoutError, UnavailableError):
+        return None
+
+
+async def set_drained(call: Call) -> web.Response:
+    call.require_admin()
+    body = await call.read_json(DrainRequest)
+    if (body.processor is None) == (body.link is None):
+        raise InvalidInputError("the request body needs exactly one of `processor` and `link`")
+    await call.gateway.backend.call_catalog(SetDrained(body.drained, body.processor, body.link), NoneType)
+    call.gateway.health.cluster_status.invalidate()
+    return build_json_response(body)
+
+
+async def set_retention(call: Call) -> web.Response:
+    call.require_admin()
+    body = await call.read_json(RetentionRequest)
+    await call.gateway.backend.call_all_shards(SetRetention(body.retention_s), NoneType)
+    return build_json_response(body)
+
+
+ROUTES: list[Route] = [
+    ("GET", "/v1/cluster", get_cluster),
+    ("GET", "/v1/testbed", get_testbed),
+    ("GET", "/metrics", get_metrics),
+    ("POST", "/v1/drain", set_drained),
+    ("PUT", "/v1/retention", set_retention),
+]

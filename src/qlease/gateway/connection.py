@@ -1,0 +1,61 @@
+"""The HTTP connection protocol: aiohttp's, with a write timeout and JSON for errors below the router."""
+
+import asyncio
+import logging
+
+from aiohttp import web
+
+from qlease.gateway.options import GatewayLimits
+from qlease.gateway.responses import build_error_response
+from qlease.model.errors import InvalidInputError
+
+logger = logging.getLogger(__name__)
+
+
+class Connection(web.RequestHandler):
+    """One client connection. It is aborted once its send buffer has stayed full for `write_timeout_s`."""
+
+    def __init__(self, server: web.Server, limits: GatewayLimits) -> None:
+        super().__init__(
+            server,
+            loop=asyncio.get_running_loop(),
+            keepalive_timeout=limits.idle_timeout_s,
+            access_log=None,  # type: ignore[arg-type]
+            # `bodies.read_body` decompresses, so a refused body is never inflated.
+            auto_decompress=False,
+        )
+        self._write_timeout_s = limits.write_timeout_s
+        self._write_timer: asyncio.TimerHandle | None = None
+
+    def pause_writing(self) -> None:
+        super().pause_writing()
+        if self.transport is not None:
+            self._write_timer = asyncio.get_running_loop().call_later(self._write_timeout_s, self.transport.abort)
+
+    def resume_writing(self) -> None:
+        self._cancel_write_timer()
+        super().resume_writing()
+
+    def connection_lost(self, exc: BaseException | None) -> None:
+        self._cancel_write_timer()
+        super().connection_lost(exc)
+
+    def handle_error(
+        self,
+        request: web.BaseRequest,
+        status: int = 500,
+        exc: BaseException | None = None,
+        message: str | None = None,
+    ) -> web.StreamResponse:
+        if status != 400:
+            return super().handle_error(request, status, exc, message)
+        # The parser's message quotes the offending header line, which may hold a token, so it is not logged.
+        logger.debug("malformed HTTP request from %s: %s", request.remote, type(exc).__name__)
+        response = build_error_response(InvalidInputError(f"malformed HTTP request ({type(exc).__name__})"))
+        response.force_close()
+        return response
+
+    def _cancel_write_timer(self) -> None:
+        if self._write_timer is not None:
+            self._write_timer.cancel()
+            self._write_timer = None

@@ -1,0 +1,107 @@
+"""The state that a gateway's handlers share, and an authenticated request as they see it."""
+
+import re
+from collections.abc import Awaitable, Callable
+from contextlib import ExitStack
+from dataclasses import dataclass
+from typing import TypeVar
+
+from aiohttp import hdrs, web
+
+from qlease.gateway.authentication import Authenticator
+from qlease.gateway.backend import Backend
+from qlease.gateway.bodies import decode_body, read_body
+from qlease.gateway.compile_queue import CompileQueue
+from qlease.gateway.health import HealthMonitor
+from qlease.gateway.metrics import GatewayMetrics
+from qlease.gateway.options import GatewayOptions
+from qlease.gateway.quotas import Quota, RateLimiter
+from qlease.gateway.submission import Submitter
+from qlease.model.catalog_api import User
+from qlease.model.errors import NotFoundError, PermissionDeniedError
+from qlease.model.layout import Layout
+from qlease.transport.client import AsyncRequestClient
+from qlease.transport.pool import JobTimeoutError, ProcessPool
+
+T = TypeVar("T")
+
+# The longest single wait at a shard. Between waits a handler notices a closed connection or a revoked token.
+WAIT_SLICE_MS = 1000
+
+
+class Gateway:
+    """A gateway holds no durable state, so any gateway serves any request."""
+
+    def __init__(self, layout: Layout, client: AsyncRequestClient, pool: ProcessPool, options: GatewayOptions) -> None:
+        self.options = options
+        limits = self.limits = options.limits
+        self.backend = Backend(layout, client, limits.backend_timeout_s)
+        self.authenticator = Authenticator(self.backend, limits)
+        self.health = HealthMonitor(self.backend)
+        self.rate_limiter = RateLimiter(limits.requests_per_second, limits.request_burst)
+        self.streams = Quota("open streams and long polls", limits.max_open_streams_per_user, limits.max_open_streams)
+        self.buffers = Quota("buffered bytes", limits.max_buffered_bytes_per_user, limits.max_buffered_bytes)
+        queue = CompileQueue(options.compiler_process_count, limits)
+        self.metrics = GatewayMetrics([self.streams, self.buffers, queue.pending])
+        self.submitter = Submitter(self.backend, queue, self._run_compiler)
+        self.has_compilers = False
+        self._pool = pool
+
+    async def start_compilers(self) -> None:
+        await self._pool.start()
+        self.has_compilers = True
+
+    async def _run_compiler(self, payload: bytes) -> bytes:
+        with self.metrics.compile_durations.time():
+            try:
+                return await self._pool.run(payload, self.limits.compile_timeout_s)
+            except JobTimeoutError:
+                raise JobTimeoutError(
+                    f"compilation exceeded the limit of {self.limits.compile_timeout_s:g} s"
+                ) from None
+
+
+@dataclass(slots=True)
+class Call:
+    """One authenticated request. `resources` holds its quota until the handler returns."""
+
+    gateway: Gateway
+    request: web.Request
+    user: User
+    resources: ExitStack
+
+    @property
+    def owner_filter(self) -> str | None:
+        """The user whose programs this call may see, or None for all."""
+        return None if self.user.role == "admin" else self.user.name
+
+    def require_admin(self) -> None:
+        if self.user.role != "admin":
+            raise PermissionDeniedError(f"{self.request.method} {self.request.path} needs the admin role")
+
+    def get_program_id(self) -> str:
+        program_id = self.request.match_info["program_id"]
+        if not re.fullmatch("[0-9a-f]{24}", program_id):
+            raise NotFoundError(f"program {program_id[:64]!r} does not exist; an ID has 24 hexadecimal digits")
+        return program_id
+
+    def hold_quota(self, quota: Quota, amount: int = 1) -> None:
+        self.resources.enter_context(quota.hold(self.user.name, amount))
+
+    async def read_body(self, max_bytes: int) -> bytes:
+        """Return the body, charged to the user's buffer quota as it arrives."""
+        charge = self.resources.enter_context(self.gateway.buffers.open_account(self.user.name))
+        return await read_body(self.request, max_bytes, self.gateway.limits.read_timeout_s, charge)
+
+    async def read_json(self, body_type: type[T]) -> T:
+        return decode_body(await self.read_body(self.gateway.limits.max_body_bytes), body_type)
+
+    async def revalidate(self) -> None:
+        """Raise if the client has disconnected or its token was revoked since the request began."""
+        if self.request.transport is None:
+            raise ConnectionResetError("the client disconnected")
+        self.user = await self.gateway.authenticator.authenticate(self.request.headers.get(hdrs.AUTHORIZATION))
+
+
+Handler = Callable[[Call], Awaitable[web.StreamResponse]]
+Route = tuple[str, str, Handler]

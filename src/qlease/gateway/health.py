@@ -1,0 +1,98 @@
+"""The cluster's status and replica health, fetched once for all the requests that ask at about the same time."""
+
+import asyncio
+import time
+from collections.abc import Callable, Coroutine
+from typing import Any, Generic, TypeVar
+
+import msgspec
+
+from qlease.catalog.status import ClusterStatus
+from qlease.consensus.service import GetReplicaStatus, ReplicaStatus
+from qlease.gateway.backend import Backend, mark_exception_retrieved
+from qlease.model.catalog_api import GetClusterStatus
+from qlease.model.errors import QleaseError
+from qlease.model.layout import get_coordinator, get_node_index, get_role
+
+T = TypeVar("T")
+
+MAX_STATUS_AGE_S = 0.1
+PROBE_TIMEOUT_S = 0.5
+
+
+class ReplicaHealth(msgspec.Struct, frozen=True, kw_only=True):
+    """One catalog or ledger replica. The fields after `is_reachable` keep their defaults if it did not answer."""
+
+    name: str
+    role: str
+    shard: int | None
+    coordinator: int | None
+    is_reachable: bool
+    is_leader: bool = False
+    is_voter: bool = False
+    term: int | None = None
+    applied_index: int | None = None
+    free_disk_bytes: int | None = None
+
+
+class SharedFetch(Generic[T]):
+    """Shares one call of `fetch` between concurrent callers, and its outcome for `MAX_STATUS_AGE_S` after that."""
+
+    def __init__(self, fetch: Callable[[], Coroutine[Any, Any, T]]) -> None:
+        self._fetch = fetch
+        self._task: asyncio.Task[T] | None = None
+        self._finished_at = 0.0
+
+    async def get_value(self) -> T:
+        if self._task is None or (self._task.done() and time.monotonic() - self._finished_at > MAX_STATUS_AGE_S):
+            self._task = asyncio.create_task(self._run_fetch())
+            self._task.add_done_callback(mark_exception_retrieved)
+        return await asyncio.shield(self._task)
+
+    def invalidate(self) -> None:
+        self._task = None
+
+    async def _run_fetch(self) -> T:
+        try:
+            return await self._fetch()
+        finally:
+            self._finished_at = time.monotonic()
+
+
+class HealthMonitor:
+    """Asks only on demand, so an idle gateway sends nothing."""
+
+    def __init__(self, backend: Backend) -> None:
+        self._backend = backend
+        self.cluster_status = SharedFetch(lambda: backend.call_catalog(GetClusterStatus(), ClusterStatus))
+        self.replicas = SharedFetch(self._probe_replicas)
+
+    async def list_leaderless_groups(self) -> list[str]:
+        """Return the names of the replica groups in which no reachable replica leads."""
+        leaders = {replica.name for replica in await self.replicas.get_value() if replica.is_leader}
+        groups = {"catalog": self._backend.catalog_replicas}
+        groups |= {f"ledger-{shard}": names for shard, names in enumerate(self._backend.shard_replicas)}
+        return [group for group, names in groups.items() if leaders.isdisjoint(names)]
+
+    async def _probe_replicas(self) -> list[ReplicaHealth]:
+        groups = [self._backend.catalog_replicas, *self._backend.shard_replicas]
+        return await asyncio.gather(*(self._probe_replica(name) for names in groups for name in names))
+
+    async def _probe_replica(self, name: str) -> ReplicaHealth:
+        role = get_role(name)
+        shard = get_node_index(name) if role == "ledger" else None
+        health = ReplicaHealth(name=name, role=role, shard=shard, coordinator=get_coordinator(name), is_reachable=False)
+        try:
+            client = self._backend.client
+            status = await client.call([name], GetReplicaStatus(), ReplicaStatus, timeout_s=PROBE_TIMEOUT_S)
+        except QleaseError:
+            return health
+        return msgspec.structs.replace(
+            health,
+            is_reachable=True,
+            is_leader=status.is_leader,
+            is_voter=status.is_voter,
+            term=status.term,
+            applied_index=status.applied_index,
+            free_disk_bytes=status.free_disk_bytes,
+        )

@@ -1,0 +1,94 @@
+"""Handlers that submit, estimate, read, list, cancel and delete programs."""
+
+import heapq
+import itertools
+import re
+import time
+from types import NoneType
+from typing import Annotated
+
+import msgspec
+from aiohttp import hdrs, web
+from msgspec import Meta
+
+from qlease.gateway.bodies import decode_query
+from qlease.gateway.context import WAIT_SLICE_MS, Call, Route
+from qlease.gateway.responses import build_json_response
+from qlease.model.errors import InvalidInputError
+from qlease.model.ledger_api import CancelProgram, DeleteProgram, GetProgram, ListPrograms
+from qlease.model.program import FINAL_STATES, ProgramStatus
+
+
+class ProgramQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    wait_s: Annotated[float, Meta(ge=0)] = 0.0
+
+
+class ListQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    limit: Annotated[int, Meta(ge=1, le=10_000)] = 100
+    before: Annotated[float, Meta(ge=0, le=1e10)] | None = None
+
+
+async def submit_program(call: Call) -> web.Response:
+    key = call.request.headers.get("Idempotency-Key")
+    if key is not None and not re.fullmatch("[ -~]{1,256}", key):
+        raise InvalidInputError("Idempotency-Key must have 1 to 256 printable ASCII characters")
+    body = await call.read_body(call.gateway.limits.max_submission_bytes)
+    status = await call.gateway.submitter.submit_program(call.user.name, body, key)
+    response = build_json_response(status, 201)
+    response.headers[hdrs.LOCATION] = f"/v1/programs/{status.id}"
+    return response
+
+
+async def estimate_program(call: Call) -> web.Response:
+    body = await call.read_body(call.gateway.limits.max_submission_bytes)
+    return build_json_response(await call.gateway.submitter.estimate_program(call.user.name, body))
+
+
+async def get_program(call: Call) -> web.Response:
+    """Return the program, after waiting up to `wait_s` for a final state."""
+    wait_s = min(decode_query(call.request.query, ProgramQuery).wait_s, call.gateway.limits.max_wait_s)
+    if not wait_s:
+        return build_json_response(await fetch_program(call))
+    call.hold_quota(call.gateway.streams)
+    deadline = time.monotonic() + wait_s
+    while True:
+        remaining_ms = max(0, round((deadline - time.monotonic()) * 1000))
+        status = await fetch_program(call, min(remaining_ms, WAIT_SLICE_MS))
+        await call.revalidate()
+        if status.state in FINAL_STATES or remaining_ms <= WAIT_SLICE_MS:
+            return build_json_response(status)
+
+
+async def fetch_program(call: Call, wait_ms: int = 0) -> ProgramStatus:
+    """Return the program that the request's path names."""
+    request = GetProgram(call.get_program_id(), call.owner_filter, wait_ms)
+    return await call.gateway.backend.call_shard(request.program_id, request, ProgramStatus)
+
+
+async def list_programs(call: Call) -> web.Response:
+    query = decode_query(call.request.query, ListQuery)
+    request = ListPrograms(call.owner_filter, query.limit, query.before)
+    shard_lists = await call.gateway.backend.call_all_shards(request, list[ProgramStatus])
+    merged = heapq.merge(*shard_lists, key=lambda status: status.submitted_at, reverse=True)
+    return build_json_response({"programs": list(itertools.islice(merged, query.limit))})
+
+
+async def cancel_program(call: Call) -> web.Response:
+    request = CancelProgram(call.get_program_id(), call.owner_filter)
+    return build_json_response(await call.gateway.backend.call_shard(request.program_id, request, ProgramStatus))
+
+
+async def delete_program(call: Call) -> web.Response:
+    request = DeleteProgram(call.get_program_id(), call.owner_filter)
+    await call.gateway.backend.call_shard(request.program_id, request, NoneType)
+    return web.Response(status=204)
+
+
+ROUTES: list[Route] = [
+    ("POST", "/v1/programs", submit_program),
+    ("GET", "/v1/programs", list_programs),
+    ("GET", "/v1/programs/{program_id}", get_program),
+    ("DELETE", "/v1/programs/{program_id}", delete_program),
+    ("POST", "/v1/programs/{program_id}/cancel", cancel_program),
+    ("POST", "/v1/estimates", estimate_program),
+]

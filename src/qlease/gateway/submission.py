@@ -1,0 +1,137 @@
+"""The path of a submission: deduplication, admission check, compilation, admission and replication."""
+
+import asyncio
+import hashlib
+import secrets
+import time
+from collections.abc import Awaitable, Callable
+from types import NoneType
+from typing import NamedTuple
+
+import msgspec
+
+from qlease.compiler.payload import CompileResponse, decode_compile_response, encode_compile_request
+from qlease.compiler.submission import decode_submission, validate_submission
+from qlease.gateway.backend import Backend, mark_exception_retrieved
+from qlease.gateway.compile_queue import CompileQueue
+from qlease.gateway.options import MIB
+from qlease.model.catalog_api import AdmitProgram, CheckAdmission, Estimate, EstimateProgram
+from qlease.model.errors import ConflictError, NotFoundError, ProgramRefusedError, UnavailableError
+from qlease.model.ledger_api import CreateProgram, GetProgram
+from qlease.model.program import ProgramStatus, derive_program_id
+
+# A larger body is not decoded on the event loop. Its compiler process validates it.
+MAX_INLINE_DECODE_BYTES = 4 * MIB
+
+# After a longer wait for a compiler, admission is checked again, so that an overloaded cluster compiles little in vain.
+ADMISSION_RECHECK_S = 0.5
+
+
+class _PendingSubmission(NamedTuple):
+    digest: bytes
+    task: asyncio.Task[ProgramStatus]
+
+
+class _CompiledSummary(msgspec.Struct, frozen=True):
+    """The fields of `CompiledProgram` that an estimate reports."""
+
+    parts: tuple[int, ...]
+    shots: int
+    sampling_note: str | None = None
+
+
+class Submitter:
+    """Submits and estimates programs. `run_compiler` runs `compile_payload` in another process."""
+
+    def __init__(self, backend: Backend, queue: CompileQueue, run_compiler: Callable[[bytes], Awaitable[bytes]]):
+        self._backend = backend
+        self._queue = queue
+        self._run_compiler = run_compiler
+        self._pending: dict[str, _PendingSubmission] = {}
+
+    async def submit_program(self, user: str, body: bytes, idempotency_key: str | None) -> ProgramStatus:
+        """Return the program once it is replicated. Concurrent requests with one key share one compilation."""
+        digest = await compute_digest(body)
+        key = idempotency_key or secrets.token_hex(16)
+        program_id = derive_program_id(user, key)
+        if program_id not in self._pending:
+            task = asyncio.create_task(self._run_submission(program_id, user, body, digest, key == idempotency_key))
+            task.add_done_callback(mark_exception_retrieved)
+            self._pending[program_id] = _PendingSubmission(digest, task)
+        pending = self._pending[program_id]
+        if pending.digest != digest:
+            raise ConflictError("the Idempotency-Key is in use for a submission with another body")
+        try:
+            return await asyncio.shield(pending.task)
+        except UnavailableError as error:
+            raise UnavailableError(f"{error.message}; retry with Idempotency-Key {key}", error.retry_after_s) from None
+
+    async def estimate_program(self, user: str, body: bytes) -> dict[str, object]:
+        """Return what the program would use under the present load, without admitting it."""
+        async with self._queue.hold_slot(user):
+            compiled = await self._compile_body(body)
+        estimate = await self._backend.call_catalog(EstimateProgram(compiled.demand), Estimate)
+        summary = msgspec.msgpack.decode(compiled.program, type=_CompiledSummary)
+        return msgspec.structs.asdict(estimate) | {
+            "operation_count": compiled.demand.operation_count,
+            "shots": summary.shots,
+            "sampling_note": summary.sampling_note,
+            "partition": summary.parts,
+        }
+
+    async def _run_submission(
+        self, program_id: str, user: str, body: bytes, digest: bytes, may_be_retry: bool
+    ) -> ProgramStatus:
+        try:
+            if may_be_retry and (status := await self._find_program(program_id, user, digest)):
+                return status
+            try:
+                compiled = await self._admit_program(program_id, user, body)
+            except ProgramRefusedError:
+                # Another gateway may have accepted the same key meanwhile, and with it the last of the capacity.
+                if may_be_retry and (status := await self._find_program(program_id, user, digest)):
+                    return status
+                raise
+            return await self._create_program(CreateProgram(program_id, user, digest, compiled.program))
+        finally:
+            del self._pending[program_id]
+
+    async def _find_program(self, program_id: str, user: str, digest: bytes) -> ProgramStatus | None:
+        try:
+            request = GetProgram(program_id, user, digest=digest)
+            return await self._backend.call_shard(program_id, request, ProgramStatus)
+        except NotFoundError:
+            return None
+
+    async def _admit_program(self, program_id: str, user: str, body: bytes) -> CompileResponse:
+        await self._backend.call_catalog(CheckAdmission(user), NoneType)
+        queued_at = time.monotonic()
+        async with self._queue.hold_slot(user):
+            if time.monotonic() - queued_at > ADMISSION_RECHECK_S:
+                await self._backend.call_catalog(CheckAdmission(user), NoneType)
+            compiled = await self._compile_body(body)
+        await self._backend.call_catalog(AdmitProgram(program_id, user, compiled.demand), NoneType)
+        return compiled
+
+    async def _create_program(self, request: CreateProgram) -> ProgramStatus:
+        try:
+            return await self._backend.call_shard(request.program_id, request, ProgramStatus)
+        except ProgramRefusedError as error:
+            # The refusal may answer a retransmission whose first copy committed, so the outcome is unknown.
+            raise UnavailableError(error.message, error.retry_after_s) from None
+
+    async def _compile_body(self, body: bytes) -> CompileResponse:
+        payload = encode_compile_request(body, self._backend.layout.testbed)
+        return decode_compile_response(await self._run_compiler(payload))
+
+
+async def compute_digest(body: bytes) -> bytes:
+    """Return the digest that tells a retry from another submission, or raise `InvalidInputError`.
+
+    Up to `MAX_INLINE_DECODE_BYTES`, whitespace, key order and explicit defaults do not change the digest.
+    """
+    if len(body) > MAX_INLINE_DECODE_BYTES:
+        return (await asyncio.to_thread(hashlib.sha256, body)).digest()
+    submission = decode_submission(body)
+    validate_submission(submission)
+    return hashlib.sha256(msgspec.json.encode(submission)).digest()

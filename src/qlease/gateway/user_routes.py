@@ -1,0 +1,94 @@
+"""Handlers for users and their tokens."""
+
+from typing import Annotated, Literal
+
+import msgspec
+from aiohttp import web
+from msgspec import UNSET, Meta, UnsetType
+
+from qlease.gateway.context import Call, Route
+from qlease.gateway.responses import build_json_response
+from qlease.model.catalog_api import CreateUser, ListUsers, SetToken, UpdateUser, User
+from qlease.model.errors import NotFoundError
+from qlease.model.tokens import generate_token, hash_token
+
+Role = Literal["admin", "user"]
+ProgramCount = Annotated[int, Meta(ge=0, le=10**9)]
+
+
+class NewUser(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The catalog validates the name and the weight."""
+
+    name: str
+    role: Role = "user"
+    weight: float = 1.0
+    max_active_programs: ProgramCount | None = None
+
+
+class UserChanges(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    role: Role | UnsetType = UNSET
+    weight: float | UnsetType = UNSET
+    max_active_programs: ProgramCount | UnsetType | None = UNSET
+
+
+async def get_current_user(call: Call) -> web.Response:
+    return build_json_response(call.user)
+
+
+async def list_users(call: Call) -> web.Response:
+    call.require_admin()
+    return build_json_response({"users": await call.gateway.backend.call_catalog(ListUsers(), list[User])})
+
+
+async def create_user(call: Call) -> web.Response:
+    call.require_admin()
+    fields = msgspec.structs.asdict(await call.read_json(NewUser))
+    token = generate_token()
+    user = await call.gateway.backend.call_catalog(CreateUser(User(**fields), hash_token(token)), User)
+    return build_json_response(msgspec.structs.asdict(user) | {"token": token}, 201)
+
+
+async def update_user(call: Call) -> web.Response:
+    call.require_admin()
+    name = call.request.match_info["name"]
+    changes = msgspec.to_builtins(await call.read_json(UserChanges))
+    users = {user.name: user for user in await call.gateway.backend.call_catalog(ListUsers(), list[User])}
+    if name not in users:
+        raise NotFoundError(f"user {name!r} does not exist")
+    return build_json_response(await _change_user(call, UpdateUser(msgspec.structs.replace(users[name], **changes))))
+
+
+async def rotate_token(call: Call) -> web.Response:
+    token = generate_token()
+    user = await _set_token(call, hash_token(token))
+    return build_json_response(msgspec.structs.asdict(user) | {"token": token})
+
+
+async def revoke_token(call: Call) -> web.Response:
+    await _set_token(call, None)
+    return web.Response(status=204)
+
+
+async def _set_token(call: Call, token_hash: bytes | None) -> User:
+    """Users may replace or revoke their own token, and admins anyone's."""
+    name = call.request.match_info["name"]
+    if name != call.user.name:
+        call.require_admin()
+    return await _change_user(call, SetToken(name, token_hash))
+
+
+async def _change_user(call: Call, request: UpdateUser | SetToken) -> User:
+    try:
+        return await call.gateway.backend.call_catalog(request, User)
+    finally:
+        call.gateway.authenticator.invalidate_user(call.request.match_info["name"])
+
+
+ROUTES: list[Route] = [
+    ("GET", "/v1/me", get_current_user),
+    ("GET", "/v1/users", list_users),
+    ("POST", "/v1/users", create_user),
+    ("PATCH", "/v1/users/{name:[^/]+}", update_user),
+    ("POST", "/v1/users/{name:[^/]+}/token", rotate_token),
+    ("DELETE", "/v1/users/{name:[^/]+}/token", revoke_token),
+]
