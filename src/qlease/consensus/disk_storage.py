@@ -17,6 +17,7 @@ from qlease.consensus.storage import DEFAULT_LIMITS, Channel, Limits, Storage
 
 RECORDS_FILE: Final = "records.sqlite"
 _CORRUPTION_MARKER_FILE: Final = "records.corrupt"
+_FORCE_RECOVERY_FILE: Final = "force-recovery"
 _WRITER_PRAGMAS: Final = """
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
@@ -71,6 +72,9 @@ class DiskStorage(Storage):
         self._threads = [_WriterThread(name, call_soon_threadsafe) for name in ("log-writer", "bulk-writer")]
         try:
             sync_path(self._directory.parent)
+            if (self._directory / _FORCE_RECOVERY_FILE).exists():
+                force_recovery = True
+                self._file_systems[0].remove_file(_FORCE_RECOVERY_FILE)
             self._open_tables()
             log_channel, bulk_channel = map(Channel, self._file_systems, (thread.submit for thread in self._threads))
             super().__init__(log_channel, bulk_channel, self._tables[0], self._tables[1], limits, force_recovery)
@@ -127,6 +131,16 @@ class DiskStorage(Storage):
     def _mark_table_corrupt(self) -> None:
         self._is_table_corrupt = True
         (self._directory / _CORRUPTION_MARKER_FILE).touch()
+
+
+def request_force_recovery(directory: str | Path) -> None:
+    """Set `force_recovery` for the next start, only, of the stopped replica in `directory`. This may lose data."""
+    descriptor = _lock_directory(Path(directory))
+    try:
+        (Path(directory) / _FORCE_RECOVERY_FILE).touch()
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
 
 
 def _lock_directory(directory: Path) -> int:

@@ -15,7 +15,7 @@ _QUORUM_TIMEOUT_FACTOR: Final = 2
 _APPLY_TIMEOUT_FACTOR: Final = 10
 _HANDOVER_STABILITY_FACTOR: Final = 20
 _MAX_SNAPSHOT_GRACE_FACTOR: Final = 10
-# The preferred leader may be this many entries behind in applying when a handover starts.
+# A successor may be this many entries behind in applying when a handover starts.
 _HANDOVER_MAX_LAG: Final = 16
 
 
@@ -35,7 +35,8 @@ class Leader:
         self._required_index = self.first_index
         self._batch_ns = self._advanced_ns = self._resumed_ns = self._applying_ns = now_ns
         self._applied_index = member.applied_index
-        self._handover_deadline_ns: int | None = None
+        self._successor: Progress | None = None
+        self._handover_deadline_ns = NEVER
         self._snapshot_ns: int | None = None
         if len(grants) == len(member.peers):
             # Every replica compared logs and left all earlier terms, so what these incarnations forgot is irrelevant.
@@ -74,12 +75,12 @@ class Leader:
         if self._has_batch() and now_ns >= self._batch_ns:
             self._append_batch(now_ns)
         due_ns = self._batch_ns if self._has_batch() else NEVER
-        is_ready, is_transfer_active = self.is_ready, False
+        is_transfer_active = False
         for progress in self._progress.values():
-            due_ns = min(due_ns, progress.advance(now_ns, may_transfer=is_ready))
+            due_ns = min(due_ns, progress.advance(now_ns))
             is_transfer_active |= progress.transfer is not None
         self._snapshotter.is_transfer_active = is_transfer_active
-        return min(due_ns, self._snapshot_ns or NEVER, self._handover_deadline_ns or NEVER)
+        return min(due_ns, self._snapshot_ns or NEVER, self._handover_deadline_ns)
 
     def prepare_snapshot(self, now_ns: int) -> bool:
         """Warn the followers that creating a snapshot will stall this process. Return True once the warning is out."""
@@ -118,34 +119,42 @@ class Leader:
         reachable = [peer for peer, item in self._progress.items() if item.is_counted and item.contact_ns >= oldest_ns]
         return None if member.has_quorum([member.name, *reachable]) else "it cannot reach a majority of voters"
 
-    def try_handover(self, now_ns: int) -> bool:
-        """Step toward a handover to the preferred leader. Return True once that replica has been told to take over."""
-        member, log, timeout_ns = self._member, self._member.log, self._member.election_timeout_ns
-        target = self._progress.get(member.preferred_leader or "")
-        if target is None or not target.is_counted:
-            self._handover_deadline_ns = None
+    def request_handover(self, now_ns: int) -> bool:
+        """Start a handover to the most advanced voter. Return False if none is close enough."""
+        successors = sorted(self._progress.values(), key=lambda progress: progress.applied_index, reverse=True)
+        return any(self._start_handover(successor, now_ns) for successor in successors)
+
+    def advance_handover(self, now_ns: int) -> bool:
+        """Drain the log to the successor. Return True once it has been told to take over."""
+        member, preferred = self._member, self._progress.get(self._member.preferred_leader or "")
+        if self._successor is None and preferred is not None:
+            stable_ns = preferred.contact_ns - preferred.stable_since_ns
+            if stable_ns >= _HANDOVER_STABILITY_FACTOR * member.election_timeout_ns:
+                self._start_handover(preferred, now_ns)
+        successor = self._successor
+        if successor is None:
             return False
-        if self._handover_deadline_ns is None:
-            is_stable = target.contact_ns - target.stable_since_ns >= _HANDOVER_STABILITY_FACTOR * timeout_ns
-            is_current = now_ns - target.contact_ns < member.heartbeat_interval_ns
-            is_caught_up = target.applied_index + _HANDOVER_MAX_LAG >= log.commit_index
-            if not (is_stable and is_current and is_caught_up) or self.proposals.split_offset:
-                return False
-            self._handover_deadline_ns = now_ns + timeout_ns // 2
-        if target.match_index == member.applied_index == log.last_index:
-            member.send(target.peer, TimeoutNow(member.term))
+        if successor.is_counted and successor.match_index == member.applied_index == member.log.last_index:
+            member.send(successor.peer, TimeoutNow(member.term))
             return True
         if now_ns >= self._handover_deadline_ns:
-            self._handover_deadline_ns, target.stable_since_ns = None, now_ns
+            self._successor, self._handover_deadline_ns, successor.stable_since_ns = None, NEVER, now_ns
         return False
+
+    def _start_handover(self, successor: Progress, now_ns: int) -> bool:
+        member = self._member
+        is_reachable = now_ns - successor.contact_ns < 2 * member.heartbeat_interval_ns
+        is_caught_up = successor.applied_index + _HANDOVER_MAX_LAG >= member.log.commit_index
+        if not (successor.is_counted and is_reachable and is_caught_up) or self.proposals.split_offset:
+            return False
+        self._successor, self._handover_deadline_ns = successor, now_ns + member.election_timeout_ns // 2
+        return True
 
     def _has_batch(self) -> bool:
         member, log = self._member, self._member.log
         if log.last_index < self.first_index:
             return True
-        if self._handover_deadline_ns is not None or not (
-            self.proposals.waiting or log.last_index < self._required_index
-        ):
+        if self._successor is not None or not (self.proposals.waiting or log.last_index < self._required_index):
             return False
         return log.count_bytes(min(log.commit_index, log.durable_index), log.last_index) < member.limits.window_bytes
 

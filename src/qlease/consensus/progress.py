@@ -54,7 +54,7 @@ class Progress:
                 self._rewind(self.transfer.resume_index, now_ns)
                 self.transfer = None
 
-    def advance(self, now_ns: int, may_transfer: bool) -> int:
+    def advance(self, now_ns: int) -> int:
         member, log = self._member, self._member.log
         while (
             log.base.index <= self._sent_index < log.last_index
@@ -67,7 +67,7 @@ class Progress:
             self.send_heartbeat(now_ns)
         silence_ns = now_ns - self.contact_ns
         if self.transfer is None:
-            if self._sent_index < log.base.index and may_transfer and silence_ns < member.election_timeout_ns:
+            if self._sent_index < log.base.index and silence_ns < member.election_timeout_ns:
                 self.transfer = TransferSender(
                     member, self._snapshotter, self.peer, self.incarnation, self.applied_index
                 )

@@ -91,6 +91,10 @@ class Replica(Member):
         """Call `on_ready` after applying an entry that is proposed after this call: a linearizable read barrier."""
         self._submit(Proposal(None, lambda _: on_ready(), on_abort))
 
+    def transfer_leadership(self) -> bool:
+        """Start handing leadership to another voter, as before a planned stop. Return whether one is eligible."""
+        return self._leader is not None and self._leader.request_handover(self.environment.read_clock())
+
     def handle_message(self, sender: str, payload: bytes) -> None:
         if sender not in self.peers:
             return
@@ -180,8 +184,8 @@ class Replica(Member):
         leader.update_commit_index()
         if (reason := leader.find_resignation_reason(now_ns)) is not None:
             self._leave_role(reason)
-        elif leader.try_handover(now_ns):
-            self._leave_role("the preferred leader takes over")
+        elif leader.advance_handover(now_ns):
+            self._leave_role("it has handed over")
 
     def _advance_election(self, now_ns: int) -> int:
         if not self._election.has_won():

@@ -1,7 +1,7 @@
 """The base class of nodes that serve requests from a replicated state machine."""
 
 from collections.abc import Callable, Sequence
-from typing import Any, Union
+from typing import Any
 
 import msgspec
 
@@ -15,6 +15,10 @@ from qlease.transport.requests import Reply, decode_request
 
 class GetReplicaStatus(msgspec.Struct, frozen=True, tag=True):
     """Answered by any replica -> ReplicaStatus."""
+
+
+class TransferLeadership(msgspec.Struct, frozen=True, tag=True):
+    """Answered by any replica -> bool: whether it leads and has started a handover to another voter."""
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True):
@@ -57,7 +61,7 @@ class ReplicatedService:
             preferred_leader=preferred_leader,
             batch_interval_ns=batch_interval_ns,
         )
-        self._request_decoder = msgspec.msgpack.Decoder(Union[request_type, GetReplicaStatus])  # noqa: UP007
+        self._request_decoder = msgspec.msgpack.Decoder(request_type | GetReplicaStatus | TransferLeadership)
         self._leading_term: int | None = None
 
     def handle_request(self, request: Any, reply: Reply) -> None:
@@ -121,6 +125,8 @@ class ReplicatedService:
                     replica.leader, replica.term, replica.is_leader, replica.is_voter, replica.applied_index, free_bytes
                 )
             )
+        elif isinstance(request, TransferLeadership):
+            reply.send(replica.transfer_leadership())
         elif not replica.is_leader:
             self.redirect(reply)
         else:

@@ -1,0 +1,146 @@
+"""Consistent read-only access to a replica's directory, even while the replica runs: for audits and backups."""
+
+import contextlib
+import sqlite3
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Final, Generic, TypeVar
+
+from qlease.consensus.disk_storage import RECORDS_FILE
+from qlease.consensus.encoding import Position, Snapshot, StorageError
+from qlease.consensus.file_system import DiskFileSystem, sync_path
+from qlease.consensus.job_queue import JobQueue
+from qlease.consensus.memory_storage import MemoryDisk
+from qlease.consensus.record_table import RecordTable
+from qlease.consensus.records import RecordStore
+from qlease.consensus.recovery import SNAPSHOT_FILE, VOTE_FILE, StoredLog, list_segments, read_log, read_snapshot
+from qlease.consensus.state_machine import Applier, StateMachine
+
+_MAX_ATTEMPT_COUNT: Final = 5
+
+Machine = TypeVar("Machine", bound=StateMachine)
+
+
+@dataclass(frozen=True)
+class LoadedReplica(Generic[Machine]):
+    """A replayed replica. `commit_index` is a lower bound, since a commit is stored only with the next write.
+
+    Of the logs of all members, the one with the highest (`last_term`, `last_index`) holds every committed entry.
+    """
+
+    state_machine: Machine
+    records: RecordStore
+    applied_index: int
+    commit_index: int
+    last_term: int
+    last_index: int
+
+    def close(self) -> None:
+        """Release `records`. Until then, a running replica cannot shrink SQLite's write-ahead log."""
+        self.records.reader.connection.close()
+
+
+@dataclass(frozen=True)
+class _Image:
+    files: MemoryDisk
+    table: RecordTable
+    snapshot: Snapshot | None
+    log: StoredLog
+
+
+def load_replica(
+    directory: str | Path, create_state_machine: Callable[[RecordStore], Machine], *, committed_only: bool = False
+) -> LoadedReplica[Machine]:
+    """Restore the snapshot in `directory` and replay the log into `create_state_machine(records)`.
+
+    The whole log is replayed, including a tail that may never commit, unless `committed_only` is set. In that case
+    `records` may be ahead of the state machine.
+    """
+    image = _read_image(Path(directory))
+    return _replay_log(image.table, image.snapshot, image.log, create_state_machine, committed_only)
+
+
+def load_memory_disk(
+    disk: MemoryDisk, create_state_machine: Callable[[RecordStore], Machine], *, committed_only: bool = False
+) -> LoadedReplica[Machine]:
+    """Do what `load_replica` does, for a simulated disk."""
+    disk = disk.clone()
+    snapshot = read_snapshot(disk)
+    log = read_log(disk, snapshot.position if snapshot else Position())
+    return _replay_log(RecordTable(disk.database), snapshot, log, create_state_machine, committed_only)
+
+
+def copy_replica(directory: str | Path, output_directory: str | Path) -> None:
+    """Write a durable copy of `directory`, on which a replica can start, to the new or empty `output_directory`."""
+    output_directory = Path(output_directory)
+    if output_directory.exists() and any(output_directory.iterdir()):
+        raise StorageError(f"output_directory {output_directory} is not empty")
+    image = _read_image(Path(directory))
+    with contextlib.closing(image.table.connection) as source:
+        output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        with contextlib.closing(sqlite3.connect(output_directory / RECORDS_FILE)) as destination:
+            source.backup(destination)
+    with contextlib.closing(DiskFileSystem(output_directory)) as output_files:
+        for name, content in image.files.files.items():
+            output_files.write_file(name, 0, memoryview(content))
+    for path in (output_directory / RECORDS_FILE, output_directory, output_directory.parent):
+        sync_path(path)
+
+
+def _replay_log(
+    table: RecordTable,
+    snapshot: Snapshot | None,
+    log: StoredLog,
+    create_state_machine: Callable[[RecordStore], Machine],
+    committed_only: bool,
+) -> LoadedReplica[Machine]:
+    # Nothing calls `records.write`, so replayed writes stay in memory.
+    records = RecordStore(table, table, JobQueue(lambda job, on_done: None))
+    state_machine = create_state_machine(records)
+    applier = Applier(state_machine, records)
+    if snapshot is not None:
+        applier.restore_snapshot(snapshot)
+    for entry in log.entries[: log.commit_index - log.base.index] if committed_only else log.entries:
+        applier.apply_entry(entry)
+    last_term = log.entries[-1].term if log.entries else log.base.term
+    last_index = log.base.index + len(log.entries)
+    return LoadedReplica(state_machine, records, applier.applied_index, log.commit_index, last_term, last_index)
+
+
+def _read_image(directory: Path) -> _Image:
+    if not (directory / RECORDS_FILE).is_file():
+        raise StorageError(f"{directory} is not a replica's directory: it has no {RECORDS_FILE}")
+    for _ in range(_MAX_ATTEMPT_COUNT):
+        if (image := _try_read_image(directory)) is not None:
+            return image
+    raise StorageError(f"{directory} is corrupt: its snapshot, log and records are inconsistent")
+
+
+def _try_read_image(directory: Path) -> _Image | None:
+    """Read the snapshot, the records and the log, in this order, so that each is at least as new as the one before.
+
+    Return None if a compaction or a snapshot transfer came between them.
+    """
+    source, files = DiskFileSystem(directory), MemoryDisk()
+
+    def copy_file(name: str) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            files.files[name] = bytearray(source.read_file(name))
+
+    copy_file(SNAPSHOT_FILE)
+    snapshot = read_snapshot(files)
+    base = snapshot.position if snapshot else Position()
+    with contextlib.ExitStack() as cleanup:
+        connection = sqlite3.connect(f"{(directory / RECORDS_FILE).resolve().as_uri()}?mode=ro", uri=True)
+        cleanup.callback(connection.close)
+        connection.execute("BEGIN")
+        table = RecordTable(connection)
+        covered_index = table.get_covered_index()
+        for name in [*list_segments(source), VOTE_FILE]:
+            copy_file(name)
+        log = read_log(files, base)
+        if log.has_gap or not base.index <= covered_index <= base.index + len(log.entries):
+            return None
+        cleanup.pop_all()
+    return _Image(files, table, snapshot, log)
