@@ -86,6 +86,7 @@ class Report(msgspec.Struct, array_like=True):
     worker: int
     incarnation: int
     sequence: int = 0
+    acknowledged_sequence: int = 0
     offset_us: int = 0
     heralds: list[HeraldReport] = []
     ends: list[EndReport] = []
@@ -119,6 +120,7 @@ class RunPlan(msgspec.Struct, array_like=True):
     epoch: int
     operation_count: int
     executions: int
+    execution_path_ns: int
     edges: list[tuple[int, int]]
     placement: Placement
     parts: list[PartPlan]
@@ -127,7 +129,8 @@ class RunPlan(msgspec.Struct, array_like=True):
 class Lease(msgspec.Struct, array_like=True, gc=False):
     """Permits every operation of `run` whose rank is below `rank_limit`.
 
-    An operation whose remaining path is `frontier_path_ns` is due in `delay_allowance_ns`.
+    An operation is due in `delay_allowance_ns` if its remaining path, less one `execution_path_ns` for each earlier
+    execution, equals `frontier_path_ns`.
     """
 
     run: int

@@ -1,0 +1,141 @@
+"""Reliable, ordered delivery of link-layer messages between two workers, with a bound on their clock offset."""
+
+from collections import deque
+from collections.abc import Callable
+from itertools import islice
+from typing import Any
+
+from qlease.devices.messages import Frame, Herald, Joined, LinkMessage
+from qlease.devices.timeline import Timeline
+from qlease.model.node import CLOCK_DRIFT_DIVISOR, MILLISECOND, Environment, Kind, encode_payload
+
+KEEPALIVE_INTERVAL_NS = 250 * MILLISECOND
+ACKNOWLEDGEMENT_DELAY_NS = 20 * MILLISECOND
+RESEND_TIMEOUT_NS = 80 * MILLISECOND
+MAX_RESENT_FRAMES = 256
+
+DelayedMessages = list[tuple[int, Any]]
+
+
+class Channel:
+    """One end of the channel to worker `peer`.
+
+    When the peer restarts, messages in flight are lost and `handle_reset` is called, as it is on first contact.
+    """
+
+    def __init__(
+        self,
+        environment: Environment,
+        timeline: Timeline,
+        incarnation: int,
+        peer: str,
+        deliver: Callable[[int, LinkMessage], None],
+        handle_reset: Callable[[], None],
+    ) -> None:
+        self._environment = environment
+        self._timeline = timeline
+        self._incarnation = incarnation
+        self._peer = peer
+        self._deliver = deliver
+        self._handle_reset = handle_reset
+        self.outbox: DelayedMessages = []
+        self.heard_ns = timeline.now_ns
+        self.sent_frame_count = 0
+        self._peer_incarnation = 0
+        self._sent_ns = timeline.now_ns - KEEPALIVE_INTERVAL_NS
+        self._resend_ns = 0
+        self._reset_sequences()
+
+    def _reset_sequences(self) -> None:
+        self._unacknowledged: deque[tuple[int, DelayedMessages]] = deque()
+        self._early_frames: dict[int, Frame] = {}
+        self._sent_sequence = self._received_sequence = 0
+        self._is_acknowledgement_due = False
+        # A lower bound on the peer's clock minus ours, as of `heard_ns`.
+        self._peer_offset_ns = -(1 << 62)
+
+    def flush(self) -> None:
+        """Send the outbox as one frame. Before first contact it keeps the messages."""
+        if self._peer_incarnation:
+            self._sent_sequence += 1
+            messages = self.outbox.copy()
+            self.outbox.clear()
+            if not self._unacknowledged:
+                self._resend_ns = self._timeline.now_ns + RESEND_TIMEOUT_NS
+            self._unacknowledged.append((self._sent_sequence, messages))
+            self._send_frame(self._sent_sequence, messages)
+
+    def run_timers(self) -> None:
+        now_ns = self._timeline.now_ns
+        if self._unacknowledged and now_ns >= self._resend_ns:
+            self._resend_ns = now_ns + RESEND_TIMEOUT_NS
+            is_peer_silent = now_ns - self.heard_ns > 2 * KEEPALIVE_INTERVAL_NS
+            for sequence, messages in islice(self._unacknowledged, 1 if is_peer_silent else MAX_RESENT_FRAMES):
+                self._send_frame(sequence, messages)
+        interval_ns = ACKNOWLEDGEMENT_DELAY_NS if self._is_acknowledgement_due else KEEPALIVE_INTERVAL_NS
+        if now_ns - self._sent_ns >= interval_ns:
+            self._send_frame(0, [])
+
+    def handle_frame(self, frame: Frame) -> None:
+        timeline = self._timeline
+        now_ns = timeline.now_ns
+        is_new_peer = frame.incarnation != self._peer_incarnation
+        # A process that ended before the known one started cannot have seen our clock reach `heard_ns`.
+        if frame.receiver_incarnation != self._incarnation or (is_new_peer and frame.echo_ns < self.heard_ns):
+            self._send(Frame(self._incarnation, frame.incarnation, now_ns, frame.sent_ns, 0, 0, 0, []))
+            return
+        if is_new_peer:
+            self._adopt_peer(frame.incarnation)
+        drift_ns = (now_ns - self.heard_ns) // CLOCK_DRIFT_DIVISOR + 1
+        self._peer_offset_ns = max(self._peer_offset_ns - drift_ns, frame.sent_ns - now_ns)
+        self.heard_ns = now_ns
+        if frame.network_time_ns - now_ns > timeline.network_offset_ns:
+            timeline.network_offset_ns = frame.network_time_ns - now_ns
+        unacknowledged = self._unacknowledged
+        while unacknowledged and unacknowledged[0][0] <= frame.acknowledged_sequence:
+            unacknowledged.popleft()
+            self._resend_ns = now_ns + RESEND_TIMEOUT_NS
+        if frame.sequence:
+            self._is_acknowledgement_due = True
+            if frame.sequence > self._received_sequence:
+                self._early_frames[frame.sequence] = frame
+            while (next_frame := self._early_frames.pop(self._received_sequence + 1, None)) is not None:
+                self._received_sequence += 1
+                self._deliver_frame(next_frame)
+        if is_new_peer:
+            self._send_frame(0, [])
+
+    def _adopt_peer(self, incarnation: int) -> None:
+        if self._peer_incarnation:
+            self.outbox.clear()
+        self._peer_incarnation = incarnation
+        self._reset_sequences()
+        self._handle_reset()
+
+    def _deliver_frame(self, frame: Frame) -> None:
+        for delay_ns, message in frame.messages:
+            if type(message) is Herald or type(message) is Joined:
+                age_ns = frame.sent_ns - message.birth_ns
+                message.birth_ns = frame.echo_ns - age_ns - age_ns // CLOCK_DRIFT_DIVISOR
+            self._deliver(delay_ns, message)
+
+    def _send_frame(self, sequence: int, messages: DelayedMessages) -> None:
+        self._sent_ns = now_ns = self._timeline.now_ns
+        self._is_acknowledgement_due = False
+        echo_ns = now_ns + self._peer_offset_ns - (now_ns - self.heard_ns) // CLOCK_DRIFT_DIVISOR
+        self._send(
+            Frame(
+                self._incarnation,
+                self._peer_incarnation,
+                now_ns,
+                echo_ns,
+                now_ns + self._timeline.network_offset_ns,
+                self._received_sequence,
+                sequence,
+                messages,
+            )
+        )
+
+    def _send(self, frame: Frame) -> None:
+        self.sent_frame_count += 1
+        self._environment.send(self._peer, encode_payload(Kind.LINK_FRAME, frame))

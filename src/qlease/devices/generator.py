@@ -1,0 +1,142 @@
+"""A simulated link generator."""
+
+from functools import partial
+from heapq import heappop, heappush
+from math import log
+
+from qlease.devices.host import KEY_BITS, DeviceHost, Run, Sender
+from qlease.devices.messages import Cancel, Credit, Herald, Request, SlotDemand, SlotReturn
+from qlease.devices.slots import count_dedicated_slots, count_shared_slots
+from qlease.devices.trace import HeraldTrace
+from qlease.model.reports import SEQUENCE_COUNT, HeraldReport
+
+# (priority, attempt ID, hop, next sequence, run)
+_Entry = tuple[int, int, int, int, Run]
+
+
+class LinkGenerator:
+    """Makes one pair at a time, while both ends have requested one and have each set a slot aside.
+
+    Attempts are independent trials, so a pair goes to whichever request is most urgent when it appears.
+    """
+
+    def __init__(self, host: DeviceHost, link: int, senders: tuple[Sender, Sender]) -> None:
+        self._host = host
+        self._timeline = host.timeline
+        self._link = link
+        self._senders = senders
+        self._spec = spec = host.testbed.links[link]
+        self._log_failure = log(1 - spec.success_probability) if spec.success_probability < 1 else float("-inf")
+        self._dedicated_counts = [count_dedicated_slots(host.testbed, end) for end in spec.ends]
+        self._sharing_sides = [side for side, end in enumerate(spec.ends) if count_shared_slots(host.testbed, end)]
+        self._credit_counts = [0, 0]
+        self._is_demanding = [False, False]
+        self._requests: dict[int, Request] = {}
+        self._queue: list[_Entry] = []
+        self._unleased: list[_Entry] = []
+        self._is_generating = False
+        self.herald_count = 0
+
+    def handle_request(self, request: Request) -> None:
+        run = self._host.runs.get(request.run)
+        if run is None:
+            self._host.defer(request.run, partial(self.handle_request, request))
+            return
+        attempt_id = request.run << KEY_BITS | request.key
+        first = self._requests.setdefault(attempt_id, request)
+        if first.side != request.side:
+            heappush(self._queue, (max(first.priority, request.priority), attempt_id, request.hop, 0, run))
+            self._generate_next(self._timeline.now_ns)
+
+    def handle_cancel(self, cancel: Cancel) -> None:
+        if cancel.run not in self._host.runs:
+            self._host.defer(cancel.run, partial(self.handle_cancel, cancel))
+        self._requests.pop(cancel.run << KEY_BITS | cancel.key, None)
+
+    def handle_credit(self, credit: Credit) -> None:
+        self._credit_counts[credit.side] += 1
+        self._is_demanding[credit.side] = False
+        self._generate_next(self._timeline.now_ns)
+
+    def reset_side(self, side: int) -> None:
+        """Forget the credits of a processor that restarted."""
+        self._credit_counts[side] = 0
+        self._is_demanding[side] = False
+        self._generate_next(self._timeline.now_ns)
+
+    def stop_run(self, run: int) -> None:
+        for attempt_id in [attempt_id for attempt_id in self._requests if attempt_id >> KEY_BITS == run]:
+            del self._requests[attempt_id]
+
+    def resume_unleased(self) -> None:
+        """Queue again the requests whose lease had expired, after a renewal."""
+        if self._unleased:
+            while self._unleased:
+                heappush(self._queue, self._unleased.pop())
+            self._generate_next(self._timeline.now_ns)
+
+    def _generate_next(self, start_ns: int) -> None:
+        credit_counts = self._credit_counts
+        if not self._is_generating and self._queue and credit_counts[0] and credit_counts[1]:
+            self._is_generating = True
+            attempt_count = int(log(1 - self._host.random.random()) / self._log_failure) + 1
+            birth_ns = start_ns + attempt_count * self._spec.attempt_period_ns
+            self._timeline.schedule(birth_ns, self._herald_pair, birth_ns)
+        if self._sharing_sides:
+            self._exchange_shared_slots()
+
+    def _exchange_shared_slots(self) -> None:
+        for side in self._sharing_sides:
+            dedicated_count = self._dedicated_counts[side]
+            # An end with dedicated slots can afford one in advance of the next pair.
+            needed_count = min(len(self._queue), 2 if dedicated_count and self._is_generating else 1)
+            if self._credit_counts[side] > max(dedicated_count, needed_count):
+                self._credit_counts[side] -= 1
+                self._senders[side](self._spec.delay_ns, SlotReturn(self._link, side))
+            elif self._credit_counts[side] < needed_count and not self._is_demanding[side]:
+                # Shared slots are acquired in processor order, so waits form no cycle.
+                if side == 1 and not self._credit_counts[0]:
+                    return
+                self._is_demanding[side] = True
+                self._senders[side](self._spec.delay_ns, SlotDemand(self._link, side, self._queue[0][0]))
+
+    def _pop_leased_entry(self) -> _Entry | None:
+        while self._queue:
+            entry = heappop(self._queue)
+            if entry[1] in self._requests:
+                if self._timeline.now_ns < entry[4].session.expires_ns:
+                    return entry
+                self._unleased.append(entry)
+        return None
+
+    def _herald_pair(self, birth_ns: int) -> None:
+        self._is_generating = False
+        credit_counts = self._credit_counts
+        entry = self._pop_leased_entry() if credit_counts[0] and credit_counts[1] else None
+        now_ns = self._timeline.now_ns
+        if entry is not None:
+            priority, attempt_id, hop, sequence, run = entry
+            host, link, spec = self._host, self._link, self._spec
+            key = attempt_id - (run.number << KEY_BITS)
+            is_lost = host.random.random() < spec.memory_loss_probability
+            self.herald_count += 1
+            run.session.report.heralds.append(
+                HeraldReport(run.number, key, hop, sequence, link, birth_ns // 1000, is_lost)
+            )
+            if host.is_tracing:
+                pair_id = run.format_pair_id(key, hop, sequence)
+                host.write_trace(HeraldTrace(birth_ns, birth_ns + run.session.log_offset_ns, pair_id, link, is_lost))
+            if not is_lost:
+                del self._requests[attempt_id]
+                credit_counts[0] -= 1
+                credit_counts[1] -= 1
+                # The herald left at `birth_ns`, so the lateness of this event is part of its delay.
+                delay_ns = birth_ns + spec.delay_ns - now_ns
+                self._senders[0](delay_ns, Herald(link, 0, run.number, key, sequence, birth_ns))
+                self._senders[1](delay_ns, Herald(link, 1, run.number, key, sequence, birth_ns))
+            elif sequence + 1 < SEQUENCE_COUNT:
+                heappush(self._queue, (priority, attempt_id, hop, sequence + 1, run))
+            else:
+                host.fault_run(run)
+        # The link does not wait for this process, but after a long stall it must not make pairs that are already old.
+        self._generate_next(max(birth_ns, now_ns - self._host.testbed.lifetime_ns // 40))

@@ -1,0 +1,89 @@
+"""What a worker provides to the devices that it hosts."""
+
+from collections.abc import Callable
+from random import Random
+from typing import Final
+
+import msgspec
+
+from qlease.devices.messages import LinkMessage
+from qlease.devices.relay_client import RelayClient
+from qlease.devices.shard_session import ShardSession
+from qlease.devices.timeline import Timeline
+from qlease.devices.trace import TraceRecord
+from qlease.model.layout import Layout
+from qlease.model.ledger_api import LATENCY_BUCKETS_MS
+from qlease.model.reports import Lease, RunPlan, format_pair_id
+from qlease.model.testbed import Testbed
+
+# An attempt's ID within a worker is `run << KEY_BITS | key`.
+KEY_BITS: Final = 40
+
+# Sends a message to one device, to arrive after the given nanoseconds.
+Sender = Callable[[int, LinkMessage], None]
+
+
+class Run:
+    """One epoch of one program, as leased to this worker."""
+
+    __slots__ = ("epoch", "is_active", "lease", "number", "operation_count", "program_id", "session")
+
+    def __init__(self, plan: RunPlan, lease: Lease, session: ShardSession) -> None:
+        self.number = plan.run
+        self.program_id = plan.program_id
+        self.epoch = plan.epoch
+        self.operation_count = plan.operation_count
+        self.lease = lease
+        self.session = session
+        self.is_active = True
+
+    def format_pair_id(self, key: int, hop: int, sequence: int) -> str:
+        return format_pair_id(self.program_id, self.epoch, self.operation_count, key, hop, sequence)
+
+
+class DeviceHost:
+    """Clock, leases, relay access and measurements."""
+
+    def __init__(
+        self,
+        layout: Layout,
+        timeline: Timeline,
+        random: Random,
+        relay: RelayClient,
+        trace: Callable[[bytes], None] | None,
+        stop_run: Callable[[Run], None],
+    ) -> None:
+        self.layout = layout
+        self.testbed = Testbed(layout.testbed)
+        self.timeline = timeline
+        self.random = random
+        self.relay = relay
+        self.is_tracing = trace is not None
+        self._trace = trace
+        self._stop_run = stop_run
+        self.runs: dict[int, Run] = {}
+        self.sessions: dict[int, ShardSession] = {}
+        self.deferred: dict[int, list[Callable[[], None]]] = {}
+        self.on_time_count = self.late_count = 0
+        self.added_latency_counts = [0] * len(LATENCY_BUCKETS_MS)
+
+    def is_run_over(self, run: int) -> bool:
+        session = self.sessions.get(run % self.layout.shard_count)
+        is_known = session is not None and run < session.next_run and run not in session.missing_runs
+        return is_known and run not in self.runs
+
+    def defer(self, run: int, action: Callable[[], None]) -> None:
+        """Call `action` when the lease of `run` arrives. Another worker may have received its own lease earlier."""
+        if not self.is_run_over(run):
+            self.deferred.setdefault(run, []).append(action)
+
+    def fault_run(self, run: Run) -> None:
+        """Stop `run` here and ask its shard for a rollback."""
+        if run.is_active:
+            self._stop_run(run)
+            run.session.report.faulted_runs.append(run.number)
+            run.session.seal_report()
+
+    def write_trace(self, record: TraceRecord) -> None:
+        if self._trace is not None:
+            self._trace(msgspec.msgpack.encode(record))

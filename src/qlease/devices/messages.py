@@ -1,0 +1,138 @@
+"""Messages between devices. Link-layer messages never carry a measurement bit; relay messages do."""
+
+import msgspec
+
+
+class LinkMessage(msgspec.Struct, array_like=True, gc=False):
+    """Travels along `link`. `side` names the processor that receives it, or that sends it to the generator."""
+
+    link: int
+    side: int
+
+
+class Request(LinkMessage, tag=0):
+    """To the generator: this end wants a pair. Requests are served in ascending `priority`."""
+
+    run: int
+    key: int
+    hop: int
+    priority: int
+
+
+class Cancel(LinkMessage, tag=1):
+    """To the generator: withdraw a request."""
+
+    run: int
+    key: int
+
+
+class Credit(LinkMessage, tag=2):
+    """To the generator: one slot of this end is empty and set aside for the link."""
+
+
+class Herald(LinkMessage, tag=3):
+    """To a processor: a slot now holds half of a pair. Across workers, `birth_ns` becomes a lower bound."""
+
+    run: int
+    key: int
+    sequence: int
+    birth_ns: int
+
+
+class SlotDemand(LinkMessage, tag=4):
+    """To a processor: the generator has work and needs a shared slot."""
+
+    priority: int
+
+
+class SlotReturn(LinkMessage, tag=5):
+    """To a processor: the generator gives back an unused credit."""
+
+
+class RouteMessage(LinkMessage):
+    """Passed from processor to processor. `position` is the receiver's index in `route`, and `step` is 1 or -1."""
+
+    run: int
+    key: int
+    route: tuple[int, ...]
+    position: int
+    step: int
+
+
+class Probe(RouteMessage, tag=6):
+    """The sending end is ready. Bit i of `busy_mask` is set if a link so far is booked at `first_period + i`."""
+
+    is_receiver_ready: bool
+    first_period: int
+    busy_mask: bytes
+
+
+class Booking(RouteMessage, tag=7):
+    """Every link is to generate from `start_ns` until `cutoff_ns`, in network time."""
+
+    period: int
+    start_ns: int
+    cutoff_ns: int
+    is_refusable: bool
+
+
+class Joined(RouteMessage, tag=8):
+    """Every pair and swap behind the sender is done. `birth_ns` is that of the oldest such pair."""
+
+    birth_ns: int
+
+
+class Abort(RouteMessage, tag=9):
+    """The attempt cannot succeed. The ends start the next."""
+
+    outcome: int
+
+
+class Frame(msgspec.Struct, array_like=True):
+    """Link-layer messages from one worker to another, as (delay, message). A `sequence` of 0 carries none.
+
+    `echo_ns` is a lower bound on the receiver's clock at `sent_ns`, which is on the sender's clock.
+    """
+
+    incarnation: int
+    receiver_incarnation: int
+    sent_ns: int
+    echo_ns: int
+    network_time_ns: int
+    acknowledged_sequence: int
+    sequence: int
+    messages: list[
+        tuple[int, Request | Cancel | Credit | Herald | SlotDemand | SlotReturn | Probe | Booking | Joined | Abort]
+    ]
+
+
+class Correction(msgspec.Struct, array_like=True, gc=False, tag=0):
+    """A measurement bit from `position` of a route. `due_ns` is its network time of arrival without added latency."""
+
+    processor: int
+    run: int
+    key: int
+    position: int
+    bit: int
+    delay_ns: int
+    due_ns: int
+
+
+class Signal(msgspec.Struct, array_like=True, gc=False, tag=1):
+    """Operation `source` is done, and operation `target` depends on it through a classical bit."""
+
+    processor: int
+    run: int
+    source: int
+    target: int
+    delay_ns: int
+
+
+class Ping(msgspec.Struct, array_like=True, gc=False, tag=2):
+    """Sent by a worker to itself to test a relay, or with a `relay` of -1 to open a relay's connection."""
+
+    relay: int
+    sent_ns: int
+
+
+RelayMessage = Correction | Signal | Ping

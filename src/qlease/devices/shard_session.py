@@ -1,0 +1,115 @@
+"""A worker's exchange with one ledger shard: grants come in, reports and heartbeats go out."""
+
+from collections import deque
+from collections.abc import Callable
+from itertools import islice
+
+from qlease.devices.timeline import Timeline
+from qlease.model.ledger_api import WorkerStatus
+from qlease.model.node import CLOCK_DRIFT_DIVISOR, MILLISECOND, Environment, Kind, encode_payload
+from qlease.model.reports import Grant, Heartbeat, Report
+
+HEARTBEAT_INTERVAL_NS = 100 * MILLISECOND
+RESEND_TIMEOUT_NS = 250 * MILLISECOND
+LEADER_TIMEOUT_NS = 600 * MILLISECOND
+MAX_RESENT_REPORTS = 128
+
+
+class ShardSession:
+    """Devices append to `report`. It is sent `delay_ns` after it is sealed, and resent until it has committed."""
+
+    def __init__(
+        self,
+        environment: Environment,
+        timeline: Timeline,
+        worker: int,
+        incarnation: int,
+        replicas: list[str],
+        delay_ns: int,
+        get_status: Callable[[], WorkerStatus],
+    ) -> None:
+        self._environment = environment
+        self._timeline = timeline
+        self._replicas = replicas
+        self._delay_ns = delay_ns
+        self._get_status = get_status
+        self._empty_report = Report(worker, incarnation)
+        self.report = Report(worker, incarnation)
+        self.expires_ns = timeline.now_ns
+        self.log_offset_ns = -(1 << 62)
+        self.next_run = 0
+        self.leased_runs: set[int] = set()
+        self.missing_runs: set[int] = set()
+        self.sent_frame_count = 0
+        self._leader = replicas[0]
+        self._grant_order = (0, 0)
+        self._granted_ns = self._resend_ns = timeline.now_ns
+        self._heartbeat_ns = timeline.now_ns - HEARTBEAT_INTERVAL_NS
+        self._sealed_sequence = self._acknowledged_sequence = 0
+        self._unacknowledged: deque[tuple[int, bytes]] = deque()
+
+    @property
+    def is_idle(self) -> bool:
+        is_reporting = self._acknowledged_sequence < self._sealed_sequence or self.report != self._empty_report
+        return not (self.leased_runs or is_reporting)
+
+    def accept_grant(self, sender: str, grant: Grant) -> bool:
+        """Take the acknowledgement and the time from `grant`, and return whether its leases apply."""
+        now_ns = self._timeline.now_ns
+        if (grant.index, grant.time_ns) <= self._grant_order:
+            return False
+        self._grant_order = (grant.index, grant.time_ns)
+        drift_ns = (now_ns - self._granted_ns) // CLOCK_DRIFT_DIVISOR
+        self.log_offset_ns = max(self.log_offset_ns - drift_ns, grant.time_ns - now_ns)
+        self._granted_ns = now_ns
+        is_new_leader, self._leader = sender != self._leader, sender
+        is_addressee = grant.incarnation == self.report.incarnation
+        is_lapsing = bool(grant.leases) and grant.expires_ns - now_ns < HEARTBEAT_INTERVAL_NS
+        if not is_addressee or is_new_leader or is_lapsing:
+            self.send_heartbeat()
+        if is_addressee:
+            self._acknowledged_sequence = grant.acknowledged_sequence
+            while self._unacknowledged and self._unacknowledged[0][0] <= grant.acknowledged_sequence:
+                self._unacknowledged.popleft()
+                self._resend_ns = now_ns + RESEND_TIMEOUT_NS
+        if is_new_leader:
+            self._resend_reports()
+        return is_addressee
+
+    def send_heartbeat(self) -> None:
+        self._heartbeat_ns = now_ns = self._timeline.now_ns
+        payload = encode_payload(Kind.HEARTBEAT, Heartbeat(now_ns, sorted(self.missing_runs), self._get_status()))
+        for replica in self._replicas if now_ns - self._granted_ns > LEADER_TIMEOUT_NS else [self._leader]:
+            self._send(replica, payload)
+
+    def seal_report(self) -> None:
+        report = self.report
+        if report != self._empty_report:
+            self.report = Report(report.worker, report.incarnation)
+            report.sequence = self._sealed_sequence = self._sealed_sequence + 1
+            report.acknowledged_sequence = self._acknowledged_sequence
+            report.offset_us = self.log_offset_ns // 1000
+            sealed = (report.sequence, encode_payload(Kind.REPORT, report))
+            self._timeline.schedule(self._timeline.now_ns + self._delay_ns, self._send_report, sealed)
+
+    def run_timers(self) -> None:
+        now_ns = self._timeline.now_ns
+        if self._unacknowledged and now_ns >= self._resend_ns and now_ns - self._granted_ns < RESEND_TIMEOUT_NS:
+            self._resend_reports()
+        if now_ns - self._heartbeat_ns >= HEARTBEAT_INTERVAL_NS:
+            self.send_heartbeat()
+
+    def _send_report(self, sealed: tuple[int, bytes]) -> None:
+        if not self._unacknowledged:
+            self._resend_ns = self._timeline.now_ns + RESEND_TIMEOUT_NS
+        self._unacknowledged.append(sealed)
+        self._send(self._leader, sealed[1])
+
+    def _resend_reports(self) -> None:
+        self._resend_ns = self._timeline.now_ns + RESEND_TIMEOUT_NS
+        for _, payload in islice(self._unacknowledged, MAX_RESENT_REPORTS):
+            self._send(self._leader, payload)
+
+    def _send(self, replica: str, payload: bytes) -> None:
+        self.sent_frame_count += 1
+        self._environment.send(replica, payload)

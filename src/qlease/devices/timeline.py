@@ -1,0 +1,47 @@
+"""The pending events of one worker."""
+
+from collections.abc import Callable
+from heapq import heapify, heappop, heappush
+from itertools import count
+from typing import Any, TypeVar
+
+Argument = TypeVar("Argument")
+
+
+class Timeline:
+    """Runs each event once its time has passed on the real clock.
+
+    `now_ns` is the clock at the start of the present event. Adding `network_offset_ns` gives *network time*, which
+    neighbors keep roughly equal by adopting the highest value that they hear. It orders work and never decides expiry.
+    """
+
+    __slots__ = ("_counter", "_events", "network_offset_ns", "now_ns", "read_clock")
+
+    def __init__(self, read_clock: Callable[[], int]) -> None:
+        self.read_clock = read_clock
+        self.now_ns = read_clock()
+        self.network_offset_ns = -self.now_ns
+        self._events: list[tuple[int, int, Callable[[Any], None], Any]] = []
+        self._counter = count()
+
+    def schedule(self, due_ns: int, handler: Callable[[Argument], None], argument: Argument) -> None:
+        heappush(self._events, (due_ns, next(self._counter), handler, argument))
+
+    def cancel_where(self, predicate: Callable[[object], bool]) -> None:
+        """Remove the events whose argument satisfies `predicate`."""
+        self._events[:] = [event for event in self._events if not predicate(event[3])]
+        heapify(self._events)
+
+    def get_next_due_ns(self) -> int:
+        """Return the time of the earliest event. There must be one."""
+        return self._events[0][0]
+
+    def run_due_events(self, max_duration_ns: int) -> None:
+        """Run events until none is due or `max_duration_ns` has passed. An event must always remain."""
+        events, read_clock = self._events, self.read_clock
+        self.now_ns = now_ns = read_clock()
+        end_ns = now_ns + max_duration_ns
+        while events[0][0] <= now_ns < end_ns:
+            _, _, handler, argument = heappop(events)
+            handler(argument)
+            self.now_ns = now_ns = read_clock()

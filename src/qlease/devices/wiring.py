@@ -1,0 +1,114 @@
+"""Connects the devices of one worker to each other and to those of neighboring workers."""
+
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+from qlease.devices import messages
+from qlease.devices.channel import Channel
+from qlease.devices.generator import LinkGenerator
+from qlease.devices.host import DeviceHost, Sender
+from qlease.devices.messages import LinkMessage, RouteMessage
+from qlease.devices.processor import Processor
+from qlease.devices.slots import Port
+from qlease.model.layout import get_worker_name
+from qlease.model.node import Environment
+
+_GENERATOR_INPUTS = (messages.Request, messages.Cancel, messages.Credit)
+
+_Handlers = dict[type[LinkMessage], Callable[[Any], None]]
+
+
+class Wiring:
+    """Builds the devices. A message takes its declared delay whether or not it crosses a socket."""
+
+    def __init__(self, environment: Environment, host: DeviceHost, worker: int, incarnation: int) -> None:
+        self._environment = environment
+        self._host = host
+        self._timeline = host.timeline
+        self._worker = worker
+        self._incarnation = incarnation
+        layout, testbed = host.layout, host.testbed
+        self.channels: dict[int, Channel] = {}
+        self.generators = {
+            link: LinkGenerator(host, link, (self._connect_end(link, 0), self._connect_end(link, 1)))
+            for link, link_worker in enumerate(layout.link_workers)
+            if link_worker == worker
+        }
+        self.processors = {
+            index: Processor(host, index, {link: self._build_port(index, link) for link in neighbors.values()})
+            for index, neighbors in enumerate(testbed.neighbors)
+            if layout.processor_workers[index] == worker
+        }
+        links = {link for index in self.processors for link in testbed.neighbors[index].values()}
+        self._ends = [(link, side) for link in sorted(links | set(self.generators)) for side in (0, 1)]
+        self._handlers = {2 * link + side: self._list_handlers(link, side) for link, side in self._ends}
+        self._reset_links(worker)
+
+    def _get_end_worker(self, link: int, side: int) -> int:
+        return self._host.layout.processor_workers[self._host.testbed.links[link].ends[side]]
+
+    def _build_port(self, processor: int, link: int) -> Port:
+        spec = self._host.testbed.links[link]
+        side = spec.ends.index(processor)
+        to_generator = self._connect(self._host.layout.link_workers[link])
+        return Port(link, side, spec.delay_ns, to_generator, self._connect_end(link, 1 - side))
+
+    def _connect_end(self, link: int, side: int) -> Sender:
+        return self._connect(self._get_end_worker(link, side))
+
+    def _connect(self, worker: int) -> Sender:
+        if worker == self._worker:
+            return self._deliver
+        if worker not in self.channels:
+            name, reset = get_worker_name(worker), partial(self._reset_links, worker)
+            self.channels[worker] = Channel(
+                self._environment, self._timeline, self._incarnation, name, self._deliver, reset
+            )
+        outbox = self.channels[worker].outbox
+        return lambda delay_ns, message: outbox.append((delay_ns, message))
+
+    def _deliver(self, delay_ns: int, message: LinkMessage) -> None:
+        timeline = self._timeline
+        timeline.schedule(
+            timeline.now_ns + delay_ns, self._handlers[2 * message.link + message.side][type(message)], message
+        )
+
+    def _list_handlers(self, link: int, side: int) -> _Handlers:
+        handlers: _Handlers = {}
+        if (generator := self.generators.get(link)) is not None:
+            handlers |= {
+                messages.Request: generator.handle_request,
+                messages.Cancel: generator.handle_cancel,
+                messages.Credit: generator.handle_credit,
+            }
+        if (processor := self.processors.get(self._host.testbed.links[link].ends[side])) is not None:
+            handlers |= {
+                messages.Herald: processor.handle_herald,
+                messages.SlotDemand: processor.table.slots.handle_demand,
+                messages.SlotReturn: processor.table.slots.handle_return,
+                messages.Probe: processor.booking.handle_probe,
+                messages.Booking: processor.booking.handle_booking,
+                messages.Joined: processor.handle_joined,
+                messages.Abort: processor.table.handle_abort,
+            }
+        return handlers
+
+    def _get_source_worker(self, message: LinkMessage) -> int:
+        if isinstance(message, RouteMessage):
+            return self._get_end_worker(message.link, 1 - message.side)
+        if isinstance(message, _GENERATOR_INPUTS):
+            return self._get_end_worker(message.link, message.side)
+        return self._host.layout.link_workers[message.link]
+
+    def _reset_links(self, worker: int) -> None:
+        """Restart the credit accounts with a worker that has just started."""
+        self._timeline.cancel_where(
+            lambda argument: isinstance(argument, LinkMessage) and self._get_source_worker(argument) == worker
+        )
+        for link, side in self._ends:
+            if link in self.generators and self._get_end_worker(link, side) == worker:
+                self.generators[link].reset_side(side)
+            processor = self.processors.get(self._host.testbed.links[link].ends[side])
+            if processor is not None and self._host.layout.link_workers[link] == worker:
+                processor.table.slots.reset_link(link)

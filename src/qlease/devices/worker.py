@@ -1,0 +1,221 @@
+"""The node that hosts simulated processors and link generators."""
+
+from collections.abc import Callable
+from functools import partial
+
+import msgspec
+
+from qlease.devices.execution import LOOKAHEAD_NS
+from qlease.devices.host import DeviceHost, Run
+from qlease.devices.messages import Correction, Frame, RelayMessage, Signal
+from qlease.devices.relay_client import RelayClient
+from qlease.devices.shard_session import ShardSession
+from qlease.devices.timeline import Timeline
+from qlease.devices.wiring import Wiring
+from qlease.model.layout import Layout, get_node_index, get_worker_name
+from qlease.model.ledger_api import GetWorkerStatus, WorkerStatus
+from qlease.model.node import MICROSECOND, MILLISECOND, SECOND, Environment, Kind
+from qlease.model.reports import Grant, Lease, RunPlan
+from qlease.transport.requests import decode_request
+
+IDLE_TIMER_INTERVAL_NS = 125 * MILLISECOND
+UNREACHABLE_TIMEOUT_NS = SECOND
+# A long turn is cut here so that its messages leave and new ones are read.
+MAX_TURN_NS = 400 * MICROSECOND
+LOAD_WINDOW_NS = 500 * MILLISECOND
+
+_frame_decoder = msgspec.msgpack.Decoder(Frame)
+_relay_decoder = msgspec.msgpack.Decoder(list[list[RelayMessage]])
+_grant_decoder = msgspec.msgpack.Decoder(Grant)
+_request_decoder = msgspec.msgpack.Decoder(GetWorkerStatus)
+
+
+class Worker:
+    """Keeps nothing on disk. After a restart it has a new incarnation, and the shards roll back its programs."""
+
+    def __init__(self, environment: Environment, layout: Layout, trace: Callable[[bytes], None] | None = None) -> None:
+        self._environment = environment
+        self._layout = layout
+        self._index = get_node_index(environment.name)
+        self._incarnation = environment.random.getrandbits(62) + 1
+        self._timeline = timeline = Timeline(environment.read_clock)
+        self._relay = RelayClient(environment, timeline, layout, self._index)
+        self._host = host = DeviceHost(layout, timeline, environment.random, self._relay, trace, self._stop_run)
+        self._wiring = Wiring(environment, host, self._index, self._incarnation)
+        self._processors = self._wiring.processors
+        self._channels = list(self._wiring.channels.values())
+        self._channels_by_name = {get_worker_name(worker): channel for worker, channel in self._wiring.channels.items()}
+        testbed = host.testbed
+        self._tick_ns = testbed.scale(layout.settings.worker_tick_us * MICROSECOND)
+        self._timer_interval_ns = testbed.scale(layout.settings.report_interval_ms * MILLISECOND)
+        # One batch serves all devices here, so it takes the longest of their declared coordinator delays.
+        attached = {*self._processors, *(end for link in self._wiring.generators for end in testbed.links[link].ends)}
+        self._coordinator_delay_ns = max(testbed.processors[index].one_way_delay_ns for index in attached)
+        self._timer_due_ns = self._window_start_ns = timeline.now_ns
+        self._is_idle = True
+        self._lag_ns = self._busy_ns = 0
+        self._busy_fraction = 0.0
+        timeline.schedule(timeline.now_ns, self._run_timers, timeline.now_ns)
+
+    def handle_message(self, sender: str, payload: bytes) -> None:
+        timeline = self._timeline
+        timeline.now_ns = timeline.read_clock()
+        kind = payload[0]
+        if kind == Kind.LINK_FRAME:
+            self._channels_by_name[sender].handle_frame(_frame_decoder.decode(payload[1:]))
+        elif kind == Kind.RELAY_OUTPUT:
+            self._handle_relayed(_relay_decoder.decode(payload[1:]))
+        elif kind == Kind.GRANT:
+            self._handle_grant(sender, _grant_decoder.decode(payload[1:]))
+        elif kind == Kind.REQUEST:
+            decode_request(self._environment, sender, payload, _request_decoder)[1].send(self.get_status())
+
+    def advance(self) -> int:
+        timeline, relay = self._timeline, self._relay
+        start_ns = timeline.read_clock()
+        timeline.run_due_events(MAX_TURN_NS)
+        for channel in self._channels:
+            if channel.outbox:
+                channel.flush()
+        now_ns, due_ns = timeline.now_ns, timeline.get_next_due_ns()
+        self._busy_ns += now_ns - start_ns
+        if relay.outbox:
+            if now_ns >= relay.next_flush_ns:
+                relay.flush()
+            elif relay.next_flush_ns < due_ns:
+                due_ns = relay.next_flush_ns
+        return due_ns if due_ns <= now_ns else max(due_ns, start_ns + self._tick_ns)
+
+    def get_status(self) -> WorkerStatus:
+        host, wiring = self._host, self._wiring
+        heard_limit_ns = self._timeline.now_ns - host.testbed.scale(UNREACHABLE_TIMEOUT_NS)
+        senders = (self._relay, *self._channels, *host.sessions.values())
+        return WorkerStatus(
+            incarnation=self._incarnation,
+            lag_ns=self._lag_ns,
+            busy_fraction=self._busy_fraction,
+            relay_round_trip_ns=self._relay.round_trip_ns,
+            unreachable_workers=[
+                peer for peer, channel in wiring.channels.items() if channel.heard_ns < heard_limit_ns
+            ],
+            on_time_count=host.on_time_count,
+            late_count=host.late_count,
+            added_latency_counts=host.added_latency_counts,
+            link_herald_counts={link: generator.herald_count for link, generator in wiring.generators.items()},
+            occupied_slots={
+                index: processor.table.slots.count_occupied() for index, processor in self._processors.items()
+            },
+            sent_frame_count=sum(sender.sent_frame_count for sender in senders),
+        )
+
+    def _handle_relayed(self, batches: list[list[RelayMessage]]) -> None:
+        for batch in batches:
+            for message in batch:
+                if isinstance(message, Correction):
+                    self._processors[message.processor].handle_correction(message)
+                elif isinstance(message, Signal):
+                    self._timeline.schedule(self._timeline.now_ns + message.delay_ns, self._deliver_signal, message)
+                else:
+                    self._relay.handle_ping(message)
+
+    def _deliver_signal(self, signal: Signal) -> None:
+        execution = self._processors[signal.processor].executions.get(signal.run)
+        if execution is not None:
+            execution.handle_signal(signal)
+        elif signal.run not in self._host.runs:
+            self._host.defer(signal.run, partial(self._deliver_signal, signal))
+
+    def _handle_grant(self, sender: str, grant: Grant) -> None:
+        shard, timeline = get_node_index(sender), self._timeline
+        session = self._host.sessions.get(shard)
+        if session is None:
+            session = self._host.sessions[shard] = ShardSession(
+                self._environment,
+                timeline,
+                self._index,
+                self._incarnation,
+                self._layout.list_ledger_replicas(shard),
+                max(self._coordinator_delay_ns, LOOKAHEAD_NS),
+                self.get_status,
+            )
+        if session.accept_grant(sender, grant):
+            timeline.schedule(timeline.now_ns + self._coordinator_delay_ns, self._apply_grant, (session, grant))
+
+    def _apply_grant(self, item: tuple[ShardSession, Grant]) -> None:
+        session, grant = item
+        host = self._host
+        plans = {plan.run: plan for plan in grant.plans}
+        leased_runs = {lease.run for lease in grant.leases}
+        for number in sorted(session.leased_runs - leased_runs):
+            if number in host.runs:
+                self._stop_run(host.runs[number])
+        session.missing_runs = (session.missing_runs & leased_runs) | (leased_runs - session.leased_runs)
+        session.leased_runs, session.next_run = leased_runs, grant.next_run
+        session.expires_ns = max(session.expires_ns, grant.expires_ns)
+        for lease in grant.leases:
+            if lease.run in plans and lease.run in session.missing_runs:
+                self._start_run(plans[lease.run], lease, session)
+            elif (run := host.runs.get(lease.run)) is not None:
+                is_extended, run.lease = lease.rank_limit > run.lease.rank_limit, lease
+                if is_extended:
+                    self._fire_leased_operations(run)
+        for generator in self._wiring.generators.values():
+            generator.resume_unleased()
+        for number in [number for number in host.deferred if host.is_run_over(number)]:
+            del host.deferred[number]
+        if self._is_idle and leased_runs:
+            self._schedule_timers(is_idle=False)
+
+    def _start_run(self, plan: RunPlan, lease: Lease, session: ShardSession) -> None:
+        host = self._host
+        session.missing_runs.remove(plan.run)
+        run = host.runs[plan.run] = Run(plan, lease, session)
+        for part in plan.parts:
+            self._processors[plan.placement.processors[part.part]].start_part(run, plan, part)
+        routes = (route for routes in plan.placement.routes for route in routes)
+        ends = {
+            end for route in routes if not self._processors.keys().isdisjoint(route) for end in (route[0], route[-1])
+        }
+        for worker in sorted({self._layout.processor_workers[end] for end in ends}):
+            self._relay.open_path(worker)
+        for action in host.deferred.pop(plan.run, ()):
+            action()
+        self._fire_leased_operations(run)
+
+    def _fire_leased_operations(self, run: Run) -> None:
+        for processor in self._processors.values():
+            if (execution := processor.executions.get(run.number)) is not None:
+                execution.extend_lease()
+
+    def _stop_run(self, run: Run) -> None:
+        run.is_active = False
+        del self._host.runs[run.number]
+        for processor in self._processors.values():
+            processor.stop_run(run.number)
+        for generator in self._wiring.generators.values():
+            generator.stop_run(run.number)
+
+    def _run_timers(self, due_ns: int) -> None:
+        if due_ns != self._timer_due_ns:
+            return
+        now_ns = self._timeline.now_ns
+        self._lag_ns += (min(now_ns - due_ns, self._host.testbed.lifetime_ns) - self._lag_ns) // 32
+        if now_ns - self._window_start_ns >= LOAD_WINDOW_NS:
+            self._busy_fraction = self._busy_ns / (now_ns - self._window_start_ns)
+            self._busy_ns, self._window_start_ns = 0, now_ns
+        for processor in self._processors.values():
+            processor.check_timeouts()
+        for channel in self._channels:
+            channel.run_timers()
+        sessions = [session for session in self._host.sessions.values() if not session.is_idle]
+        for session in sessions:
+            session.seal_report()
+            session.run_timers()
+        self._relay.run_timers(is_idle=not sessions)
+        self._schedule_timers(is_idle=not sessions)
+
+    def _schedule_timers(self, is_idle: bool) -> None:
+        self._is_idle = is_idle
+        interval_ns = IDLE_TIMER_INTERVAL_NS if is_idle else min(self._timer_interval_ns, IDLE_TIMER_INTERVAL_NS)
+        self._timer_due_ns = self._timeline.now_ns + interval_ns
+        self._timeline.schedule(self._timer_due_ns, self._run_timers, self._timer_due_ns)
