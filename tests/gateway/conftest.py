@@ -1,0 +1,33 @@
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from qlease.gateway import stream_routes
+from tests.gateway.harness import RunningGateway
+
+
+@pytest.fixture
+def start_gateway(tmp_path, monkeypatch):
+    """Return a function that starts a gateway with fake back ends; its keyword arguments override limits."""
+    monkeypatch.setattr(stream_routes, "format_results", lambda page: page.lines)
+    monkeypatch.setattr(stream_routes, "format_pairs", lambda page: page.lines)
+    gateways = []
+
+    def start(**options):
+        gateways.append(RunningGateway(tmp_path, **options))
+        return gateways[-1]
+
+    yield start
+    for gateway in gateways:
+        gateway.stop()
+
+
+@pytest.fixture
+def gateway(start_gateway):
+    return start_gateway()
+
+
+@pytest.fixture
+def executor():
+    with ThreadPoolExecutor(16) as pool:
+        yield pool

@@ -1,0 +1,214 @@
+"""In-memory stand-ins for the catalog, the ledger shards and the compiler pool."""
+
+import asyncio
+import re
+from typing import NamedTuple
+
+import msgspec
+
+from qlease.catalog.status import ClusterStatus, LinkSummary, ProcessorSummary, ShardSummary
+from qlease.compiler.payload import CompileRequest, CompileResponse
+from qlease.compiler.submission import decode_submission
+from qlease.model.catalog_api import Estimate, User
+from qlease.model.errors import AuthenticationError, ConflictError, NotFoundError, UnavailableError
+from qlease.model.ledger_api import LATENCY_BUCKETS_MS
+from qlease.model.program import FINAL_STATES, Demand, Placement, ProgramStatus
+from qlease.model.tokens import hash_token
+
+OPERATION_COUNT = 10
+
+
+class FakePage(NamedTuple):
+    lines: bytes
+    next_start: int
+    is_last: bool
+
+
+class FakeReplicaStatus(NamedTuple):
+    is_leader: bool
+    is_voter: bool = True
+    term: int = 3
+    applied_index: int = 70
+    free_disk_bytes: int = 1 << 30
+
+
+class FakePool:
+    """Compiles nothing. `blockers` holds a source until its event is set, and `errors` fails one."""
+
+    def __init__(self):
+        self.sources = []
+        self.blockers = {}
+        self.errors = {}
+
+    async def start(self):
+        pass
+
+    async def run(self, payload, timeout_s):
+        source = decode_submission(msgspec.msgpack.decode(payload, type=CompileRequest).body).source
+        self.sources.append(source)
+        while source in self.blockers and not self.blockers[source].is_set():
+            await asyncio.sleep(0.002)
+        if source in self.errors:
+            raise self.errors[source]
+        demand = Demand((1, 1), None, ((0, 1, 3),), OPERATION_COUNT, 3, 3, 1000)
+        program = msgspec.msgpack.encode({"parts": [0, 1], "shots": 64, "graph": b"graph"})
+        return msgspec.msgpack.encode(CompileResponse(demand, program))
+
+
+class FakeCluster:
+    """Replaces `AsyncRequestClient`. `interceptors[request type]` runs first, and may raise or delay."""
+
+    def __init__(self, layout):
+        self.layout = layout
+        self.users = {"admin": User("admin", "admin"), "alice": User("alice"), "bob": User("bob")}
+        self.token_hashes = {name: hash_token(f"{name}-token") for name in self.users}
+        self.programs = {}
+        self.digests = {}
+        self.requests = []
+        self.interceptors = {}
+        self.unreachable_replicas = set()
+        self.status = build_cluster_status(layout)
+        self.line_padding = 0
+
+    def fail_requests(self, request_type, error):
+        async def raise_error(request):
+            raise error
+
+        self.interceptors[request_type] = raise_error
+
+    def list_requests(self, request_type):
+        return [request for _, request in self.requests if type(request) is request_type]
+
+    def add_program(self, program_id, user="alice", **fields):
+        defaults = dict.fromkeys(ProgramStatus.__struct_fields__) | {
+            field: 0 for field in ProgramStatus.__struct_fields__ if field.endswith("_count")
+        }
+        defaults |= {"state": "queued", "submitted_at": 1000.0 + len(self.programs), "operation_count": OPERATION_COUNT}
+        defaults |= {"id": program_id, "user": user, "executions": 1, "estimated_fidelity": 1.0, "shots": 64}
+        self.programs[program_id] = ProgramStatus(**defaults | fields)
+
+    def update_program(self, program_id, **fields):
+        self.programs[program_id] = msgspec.structs.replace(self.programs[program_id], **fields)
+
+    async def call(self, replicas, request, response_type, timeout_s):
+        request = msgspec.msgpack.decode(msgspec.msgpack.encode(request), type=type(request))
+        self.requests.append((replicas, request))
+        await asyncio.sleep(0)
+        if interceptor := self.interceptors.get(type(request)):
+            await interceptor(request)
+        name = re.sub("(?<!^)(?=[A-Z])", "_", type(request).__name__).lower()
+        handler = getattr(self, f"_{name}", None)
+        return await handler(request, replicas) if handler else None
+
+    async def _authenticate(self, request, replicas):
+        for name, token_hash in self.token_hashes.items():
+            if token_hash == request.token_hash:
+                return self.users[name]
+        raise AuthenticationError("the token is unknown or revoked")
+
+    async def _create_user(self, request, replicas):
+        if request.user.name in self.users:
+            raise ConflictError("the name is taken")
+        self.token_hashes[request.user.name] = request.token_hash
+        return await self._update_user(request, replicas)
+
+    async def _update_user(self, request, replicas):
+        self.users[request.user.name] = request.user
+        return request.user
+
+    async def _set_token(self, request, replicas):
+        self.token_hashes[request.name] = request.token_hash
+        return self.users[request.name]
+
+    async def _list_users(self, request, replicas):
+        return list(self.users.values())
+
+    async def _estimate_program(self, request, replicas):
+        return Estimate(Placement((4, 5), (((4, 5),),)), 3, 1.0, 3.0, 0.0, 0.05, 0.98)
+
+    async def _get_cluster_status(self, request, replicas):
+        self.status = msgspec.structs.replace(self.status, time=self.status.time + 1)
+        return self.status
+
+    async def _get_replica_status(self, request, replicas):
+        if replicas[0] in self.unreachable_replicas:
+            raise UnavailableError("timed out")
+        return FakeReplicaStatus(is_leader=replicas[0].endswith("-c0"))
+
+    async def _create_program(self, request, replicas):
+        assert replicas == self.layout.list_ledger_replicas(self.layout.get_shard(request.program_id))
+        if request.program_id not in self.programs:
+            self.add_program(request.program_id, request.user)
+            self.digests[request.program_id] = request.digest
+        return self._find_program(request)
+
+    async def _get_program(self, request, replicas):
+        if request.wait_ms and self._find_program(request).state not in FINAL_STATES:
+            await asyncio.sleep(0.01)
+        return self._find_program(request)
+
+    async def _list_programs(self, request, replicas):
+        programs = [
+            program
+            for program in self.programs.values()
+            if replicas == self.layout.list_ledger_replicas(self.layout.get_shard(program.id))
+            and request.user in (None, program.user)
+            and (request.before is None or program.submitted_at < request.before)
+        ]
+        return sorted(programs, key=lambda program: -program.submitted_at)[: request.limit]
+
+    async def _cancel_program(self, request, replicas):
+        self.update_program(self._find_program(request).id, state="cancelled")
+        return self._find_program(request)
+
+    async def _delete_program(self, request, replicas):
+        del self.programs[self._find_program(request).id]
+
+    async def _read_results(self, request, replicas):
+        program = await self._get_program(request, replicas)
+        lines, end = self._format_lines(request, program.acknowledged_operation_count)
+        return FakePage(lines, end, program.state in FINAL_STATES and end >= program.acknowledged_operation_count)
+
+    async def _read_pairs(self, request, replicas):
+        program = self._find_program(request)
+        lines, end = self._format_lines(request, program.heralded_pair_count)
+        return FakePage(lines, end, end >= program.heralded_pair_count)
+
+    def _format_lines(self, request, count):
+        end = max(request.start, min(count, request.start + request.limit))
+        padding = b" " * self.line_padding
+        return b"".join(b'{"sequence":%d}%s\n' % (index, padding) for index in range(request.start, end)), end
+
+    def _find_program(self, request):
+        program = self.programs.get(request.program_id)
+        if program is None or request.user not in (None, program.user):
+            raise NotFoundError(f"program {request.program_id} does not exist")
+        if getattr(request, "digest", None) not in (None, self.digests.get(program.id)):
+            raise ConflictError("the idempotency key was used for another submission")
+        return program
+
+
+def build_cluster_status(layout):
+    """Return the status of an idle, healthy cluster."""
+    link_load = {"capacity": 500.0, "herald_rate": 0.0, "planned_load": 0.0, "backlog_s": 0.0}
+    slots = {"slot_count": 8, "occupied_slot_count": 0, "data_qubit_count": 256, "used_data_qubit_count": 0}
+    in_service = {"is_down": False, "is_drained": False}
+    shard_load = {"program_count": 0, "counters": {}, "commit_latency_ms": 3.0, "free_disk_bytes": 1 << 30}
+    empty_values = {"counters": {}, "rates": {}, "refusal_counts": {}, "retention_s": None}
+    for field in msgspec.structs.fields(ClusterStatus):
+        empty_values.setdefault(field.name, 0 if field.type in (int, float) else [])
+    values = {
+        "leader": "catalog-c0",
+        "time": 2000.0,
+        "added_latency_counts": [0] * len(LATENCY_BUCKETS_MS),
+        "links": [LinkSummary(ends=ends, **link_load, **in_service) for ends in layout.testbed.links],
+        "processors": [
+            ProcessorSummary(index=index, program_count=0, round_trip_ms=5.0 + index % 21, **slots, **in_service)
+            for index in range(layout.testbed.processor_count)
+        ],
+        "shards": [
+            ShardSummary(index=index, leader=f"ledger-{index}-c0", is_reachable=True, **shard_load)
+            for index in range(layout.shard_count)
+        ],
+    }
+    return ClusterStatus(**empty_values | values)

@@ -1,0 +1,135 @@
+import hashlib
+
+import msgspec
+import pytest
+from prometheus_client.parser import text_string_to_metric_families
+
+from qlease.catalog.status import Refusal, UserSummary
+from qlease.model.catalog_api import GetClusterStatus, SetDrained
+from qlease.model.errors import UnavailableError
+from qlease.model.ledger_api import SetRetention
+from qlease.model.testbed import BUILT_IN_TESTBEDS, TestbedSpec
+from tests.gateway.harness import ADVERTISED_URLS, assert_error, wait_until
+
+
+def scrape_metrics(client):
+    families = text_string_to_metric_families(client.get("/metrics").text)
+    return {(sample.name, *sample.labels.values()): sample.value for family in families for sample in family.samples}
+
+
+def test_created_user_authenticates_and_only_the_hash_leaves_the_gateway(gateway):
+    response = gateway.admin.post("/v1/users", json={"name": "carol", "weight": 2})
+    token = response.json()["token"]
+    assert response.status_code == 201
+    expected = {"name": "carol", "role": "user", "weight": 2.0, "max_active_programs": None}
+    assert gateway.create_client(token).get("/v1/me").json() == expected
+    assert expected in gateway.admin.get("/v1/users").json()["users"]
+    assert gateway.cluster.token_hashes["carol"] == hashlib.sha256(token.encode()).digest()
+    assert token.encode() not in msgspec.msgpack.encode(gateway.cluster.requests)
+    assert_error(gateway.admin.post("/v1/users", json={"name": "carol"}), 409, "conflict")
+
+
+def test_update_changes_only_the_given_fields(gateway):
+    gateway.alice.get("/v1/me")
+    gateway.admin.patch("/v1/users/alice", json={"weight": 3, "max_active_programs": 5})
+    gateway.admin.patch("/v1/users/alice", json={"max_active_programs": None, "role": "admin"})
+    expected = {"name": "alice", "role": "admin", "weight": 3.0, "max_active_programs": None}
+    assert gateway.alice.get("/v1/me").json() == expected
+    assert_error(gateway.admin.patch("/v1/users/nobody", json={}), 404, "not_found")
+
+
+def test_rotation_and_revocation_apply_at_once_on_the_same_gateway(gateway):
+    rotated = gateway.create_client(gateway.alice.post("/v1/users/alice/token").json()["token"])
+    assert_error(gateway.alice.get("/v1/me"), 401, "unauthenticated")
+    assert rotated.get("/v1/me").json()["name"] == "alice"
+    assert gateway.admin.delete("/v1/users/alice/token").status_code == 204
+    assert_error(rotated.get("/v1/me"), 401, "unauthenticated")
+
+
+@pytest.mark.parametrize(
+    "route",
+    [
+        "GET /v1/users",
+        "POST /v1/users",
+        "PATCH /v1/users/alice",
+        "POST /v1/users/bob/token",
+        "DELETE /v1/users/bob/token",
+        "POST /v1/drain",
+        "PUT /v1/retention",
+    ],
+)
+def test_administration_needs_the_admin_role(gateway, route):
+    assert_error(gateway.alice.request(*route.split(), json={}), 403, "permission_denied")
+
+
+@pytest.mark.parametrize("path", ["/v1/me", "/v1/cluster", "/v1/testbed", "/v1/programs", "/metrics"])
+def test_reads_need_a_valid_token(gateway, path):
+    for client in (gateway.anonymous, gateway.create_client("unknown")):
+        response = client.get(path)
+        assert_error(response, 401, "unauthenticated")
+        assert response.headers["WWW-Authenticate"] == "Bearer"
+
+
+def test_drain_takes_exactly_one_device(gateway):
+    assert gateway.admin.post("/v1/drain", json={"processor": 0, "drained": True}).status_code == 200
+    assert gateway.admin.post("/v1/drain", json={"link": [0, 1], "drained": False}).status_code == 200
+    for body in ({"drained": True}, {"drained": True, "processor": 0, "link": [0, 1]}):
+        assert_error(gateway.admin.post("/v1/drain", json=body), 400, "invalid_input", "exactly one")
+    assert gateway.cluster.list_requests(SetDrained) == [SetDrained(True, 0), SetDrained(False, link=(0, 1))]
+
+
+def test_retention_reaches_every_shard(gateway):
+    assert_error(gateway.admin.put("/v1/retention", json={"retention_s": 0}), 400, "invalid_input")
+    assert_error(gateway.admin.put("/v1/retention", json={}), 400, "invalid_input")
+    assert gateway.admin.put("/v1/retention", json={"retention_s": 3600}).json() == {"retention_s": 3600}
+    first_replicas = [replicas[0] for replicas, request in gateway.cluster.requests if request == SetRetention(3600)]
+    assert first_replicas == ["ledger-0-c0", "ledger-1-c0"]
+
+
+def test_testbed_round_trips(gateway):
+    assert msgspec.json.decode(gateway.alice.get("/v1/testbed").content, type=TestbedSpec) == BUILT_IN_TESTBEDS["small"]
+
+
+def test_cluster_status_hides_other_users(gateway):
+    names = ("alice", "bob")
+    gateway.cluster.unreachable_replicas.add("ledger-1-c2")
+    gateway.cluster.status = msgspec.structs.replace(
+        gateway.cluster.status,
+        users=[UserSummary(name=name, running_count=1, queued_count=0) for name in names],
+        recent_refusals=[Refusal(user=name, resource="queue", count=1, refused_at=1, message="full") for name in names],
+    )
+    response = gateway.alice.get("/v1/cluster")
+    status = response.json()
+    assert "bob" not in response.text and len(status["users"]) == len(status["recent_refusals"]) == 1
+    assert len(gateway.admin.get("/v1/cluster").json()["recent_refusals"]) == 2
+    assert status["urls"] == list(ADVERTISED_URLS)
+    assert [replica["name"] for replica in status["replicas"] if not replica["is_reachable"]] == ["ledger-1-c2"]
+
+
+def test_readiness_needs_a_leader_in_every_group(gateway):
+    assert gateway.anonymous.get("/readyz").status_code == 200
+    gateway.cluster.unreachable_replicas.add("ledger-1-c0")
+    wait_until(lambda: gateway.anonymous.get("/readyz").status_code != 200)
+    assert_error(gateway.anonymous.get("/readyz"), 503, "unavailable", "ledger-1")
+    assert gateway.anonymous.get("/healthz").status_code == 200
+
+
+def test_metrics_cover_gateway_and_cluster(gateway):
+    latency_counts = [3, 4, *gateway.cluster.status.added_latency_counts[2:]]
+    gateway.cluster.status = msgspec.structs.replace(
+        gateway.cluster.status, goodput=1234.0, counters={"pairs_consumed": 9}, added_latency_counts=latency_counts
+    )
+    gateway.alice.post("/v1/programs", json={"source": "circuit"})
+    samples = scrape_metrics(gateway.alice)
+    assert samples["qlease_gateway_requests_total", "submit_program", "201"] == 1
+    assert samples["qlease_goodput",] == 1234
+    assert samples["qlease_pairs_consumed_total",] == 9
+    assert samples["qlease_feed_forward_added_latency_seconds_bucket", "0.0005"] == 7
+    assert samples["qlease_replica_leader", "catalog-c0"] == 1
+
+
+def test_metrics_survive_an_unavailable_catalog(gateway):
+    gateway.cluster.fail_requests(GetClusterStatus, UnavailableError("no leader"))
+    samples = scrape_metrics(gateway.alice)
+    assert samples["qlease_catalog_up",] == 0
+    assert samples["qlease_replica_up", "ledger-0-c1"] == 1

@@ -1,0 +1,85 @@
+"""The token cache, on a manual clock. Changes are made in the catalog only, as another gateway would make them."""
+
+import asyncio
+
+import pytest
+
+from qlease.gateway.authentication import Authenticator
+from qlease.gateway.backend import Backend
+from qlease.gateway.options import GatewayLimits
+from qlease.model.catalog_api import Authenticate
+from qlease.model.errors import AuthenticationError, UnavailableError
+from qlease.model.layout import Layout
+from qlease.model.testbed import BUILT_IN_TESTBEDS
+from tests.gateway.fakes import FakeCluster
+
+
+class TokenCache:
+    def __init__(self, **limits):
+        layout = Layout(BUILT_IN_TESTBEDS["small"], (0,), (0,))
+        self.now = 0.0
+        self.limits = GatewayLimits(**{"token_refresh_timeout_s": 20.0} | limits)
+        self.cluster = FakeCluster(layout)
+        self.authenticator = Authenticator(Backend(layout, self.cluster, 10), self.limits, lambda: self.now)
+
+    async def authenticate_alice(self, after_s=0.0):
+        self.now += after_s
+        return (await self.authenticator.authenticate("Bearer alice-token")).name
+
+
+def test_concurrent_and_repeated_requests_share_one_lookup():
+    async def run_scenario(cache):
+        assert set(await asyncio.gather(*(cache.authenticate_alice() for _ in range(20)))) == {"alice"}
+        assert await cache.authenticate_alice(0.1) == "alice"
+        assert len(cache.cluster.list_requests(Authenticate)) == 1
+
+    asyncio.run(run_scenario(TokenCache()))
+
+
+def test_revocation_elsewhere_applies_after_the_refresh_interval_and_outlasts_an_election():
+    async def run_scenario(cache):
+        await cache.authenticate_alice()
+        cache.cluster.token_hashes["alice"] = None
+        with pytest.raises(AuthenticationError):
+            await cache.authenticate_alice(cache.limits.token_refresh_s)
+        cache.cluster.fail_requests(Authenticate, UnavailableError("no leader"))
+        with pytest.raises(UnavailableError):
+            await cache.authenticate_alice()
+
+    asyncio.run(run_scenario(TokenCache()))
+
+
+def test_recent_token_is_served_while_the_catalog_is_silent():
+    async def run_scenario(cache):
+        await cache.authenticate_alice()
+        cache.cluster.interceptors[Authenticate] = lambda request: asyncio.Event().wait()
+        assert [await cache.authenticate_alice(5) for _ in range(3)] == ["alice"] * 3
+        assert len(cache.cluster.list_requests(Authenticate)) == 2
+
+    asyncio.run(run_scenario(TokenCache(token_refresh_timeout_s=0.01)))
+
+
+def test_grace_period_ends():
+    async def run_scenario(cache):
+        await cache.authenticate_alice()
+        cache.cluster.fail_requests(Authenticate, UnavailableError("no leader"))
+        assert await cache.authenticate_alice(cache.limits.token_grace_s - 1) == "alice"
+        with pytest.raises(UnavailableError):
+            await cache.authenticate_alice(1)
+
+    asyncio.run(run_scenario(TokenCache()))
+
+
+def test_lookup_that_overlaps_an_invalidation_is_not_cached():
+    async def run_scenario(cache):
+        async def invalidate_during_lookup(request):
+            cache.now += 0.01
+            cache.authenticator.invalidate_user("alice")
+
+        cache.cluster.interceptors[Authenticate] = invalidate_during_lookup
+        await cache.authenticate_alice()
+        cache.cluster.token_hashes["alice"] = None
+        with pytest.raises(AuthenticationError):
+            await cache.authenticate_alice()
+
+    asyncio.run(run_scenario(TokenCache()))

@@ -1,0 +1,84 @@
+import asyncio
+
+import pytest
+
+from qlease.gateway.compile_queue import CompileQueue
+from qlease.gateway.options import GatewayLimits
+from qlease.gateway.quotas import Quota, RateLimiter
+from qlease.model.errors import OverloadedError
+from qlease.transport.pool import ChildExitedError
+
+
+async def acquire_slot(queue, user):
+    async with queue.hold_slot(user):
+        await asyncio.sleep(0)
+        return user
+
+
+def test_users_take_turns():
+    async def list_service_order():
+        queue = CompileQueue(1, GatewayLimits())
+        tasks = [asyncio.create_task(acquire_slot(queue, user)) for user in "aaaabbc"]
+        return "".join([await task for task in asyncio.as_completed(tasks)])
+
+    assert asyncio.run(list_service_order()) == "abcabaa"
+
+
+def test_timed_out_and_cancelled_waiters_free_their_queue_entries():
+    async def run_scenario():
+        queue = CompileQueue(1, GatewayLimits(compile_queue_timeout_s=0.01))
+        async with queue.hold_slot("alice"):
+            with pytest.raises(OverloadedError, match="no compiler process was free"):
+                await acquire_slot(queue, "bob")
+            waiter = asyncio.create_task(acquire_slot(queue, "bob"))
+            await asyncio.sleep(0)
+        waiter.cancel()
+        await asyncio.wait([waiter])
+        assert queue.pending.total == 0
+        assert await acquire_slot(queue, "carol") == "carol"
+
+    asyncio.run(run_scenario())
+
+
+def test_user_who_crashed_a_compiler_cannot_take_the_remaining_one():
+    async def run_scenario():
+        queue = CompileQueue(2, GatewayLimits(compile_queue_timeout_s=0.01, compiler_restart_s=600))
+        with pytest.raises(ChildExitedError):
+            async with queue.hold_slot("alice"):
+                raise ChildExitedError("exited")
+        with pytest.raises(OverloadedError):
+            await acquire_slot(queue, "alice")
+        assert await acquire_slot(queue, "bob") == "bob"
+
+    asyncio.run(run_scenario())
+
+
+def test_exhausted_quota_still_serves_a_light_user():
+    quota = Quota("streams", user_limit=1024, total_limit=2048)
+    with quota.hold("alice", 1024), quota.hold("bob", 1024), quota.hold("carol", 2):
+        with pytest.raises(OverloadedError, match="gateway's limit of 2,048"), quota.hold("carol"):
+            pass
+        assert quota.total == 2050
+    assert quota.total == 0
+
+
+def test_rate_limiter_refills_up_to_its_burst():
+    times = iter([0, 0, 0, 0.5, 100, 100, 100])
+    limiter = RateLimiter(2, 2, lambda: next(times))
+    retry_delays = []
+    for _ in range(7):
+        try:
+            limiter.count_request("alice")
+            retry_delays.append(0)
+        except OverloadedError as error:
+            retry_delays.append(error.retry_after_s)
+    assert retry_delays == [0, 0, 0.5, 0, 0, 0, 0.5]
+
+
+def test_default_rate_admits_200_programs_polled_ten_times_a_second():
+    request_count = 60 * 2000
+    times = (index / 2000 for index in range(request_count))
+    limiter = RateLimiter(GatewayLimits().requests_per_second, GatewayLimits().request_burst, lambda: next(times))
+    for _ in range(request_count):
+        limiter.count_request("alice")
+    assert next(times, None) is None

@@ -1,0 +1,136 @@
+import asyncio
+import threading
+
+import pytest
+
+from qlease.gateway import submission
+from qlease.model.catalog_api import AdmitProgram, CheckAdmission
+from qlease.model.errors import InvalidInputError, OverloadedError, ProgramRefusedError, UnavailableError
+from qlease.model.ledger_api import CreateProgram
+from qlease.model.program import derive_program_id
+from qlease.transport.pool import ChildExitedError, JobTimeoutError
+from tests.gateway.harness import assert_error, wait_until
+
+
+def submit_source(client, source="circuit", key=None):
+    return client.post("/v1/programs", json={"source": source}, headers={"Idempotency-Key": key} if key else {})
+
+
+def test_submission_is_admitted_before_it_is_stored(gateway):
+    response = submit_source(gateway.alice)
+    assert response.status_code == 201
+    assert gateway.alice.get(response.headers["Location"]).json() == response.json()
+    request_types = [type(request) for _, request in gateway.cluster.requests]
+    assert request_types[1:4] == [CheckAdmission, AdmitProgram, CreateProgram]
+
+
+def test_submissions_without_key_are_distinct(gateway):
+    assert submit_source(gateway.alice).json()["id"] != submit_source(gateway.alice).json()["id"]
+
+
+def test_retry_returns_same_program_even_under_overload(gateway):
+    first = submit_source(gateway.alice, key="key")
+    gateway.cluster.fail_requests(CheckAdmission, OverloadedError("queue is full", 2))
+    body = b'\xef\xbb\xbf{"executions": 1,\r\n "source": "circuit"}'
+    retry = gateway.alice.post("/v1/programs", content=body, headers={"Idempotency-Key": "key"})
+    assert (retry.status_code, retry.json()) == (201, first.json())
+    assert gateway.pool.sources == ["circuit"]
+
+
+def test_keys_are_scoped_to_their_user(gateway):
+    assert submit_source(gateway.alice, key="key").json()["id"] != submit_source(gateway.bob, key="key").json()["id"]
+
+
+@pytest.mark.parametrize("inline_bytes", [0, submission.MAX_INLINE_DECODE_BYTES])
+def test_same_key_with_another_body_conflicts(gateway, monkeypatch, inline_bytes):
+    monkeypatch.setattr(submission, "MAX_INLINE_DECODE_BYTES", inline_bytes)
+    assert [submit_source(gateway.alice, key="key").status_code for _ in range(2)] == [201, 201]
+    assert_error(submit_source(gateway.alice, "other", key="key"), 409, "conflict")
+
+
+def test_concurrent_retries_compile_once(gateway, executor):
+    blocker = gateway.pool.blockers["circuit"] = threading.Event()
+    retries = [executor.submit(submit_source, gateway.alice, key="key") for _ in range(5)]
+    wait_until(lambda: gateway.pool.sources and gateway.state.buffers.total == 5 * len('{"source":"circuit"}'))
+    assert_error(submit_source(gateway.alice, "other", key="key"), 409, "conflict")
+    blocker.set()
+    assert {retry.result().json()["id"] for retry in retries} == {derive_program_id("alice", "key")}
+    assert gateway.pool.sources == ["circuit"]
+
+
+def test_overload_is_refused_before_compilation(gateway):
+    gateway.cluster.fail_requests(CheckAdmission, OverloadedError("queue is full", 2.2))
+    response = submit_source(gateway.alice, key="key")
+    assert_error(response, 429, "overloaded", "queue is full")
+    assert response.headers["Retry-After"] == "3"
+    assert not gateway.pool.sources and not gateway.cluster.programs
+
+
+def test_infeasible_program_is_not_stored(gateway):
+    gateway.cluster.fail_requests(AdmitProgram, ProgramRefusedError("deadline_s cannot be met"))
+    assert_error(submit_source(gateway.alice), 422, "infeasible", "deadline_s")
+    assert not gateway.cluster.programs
+
+
+def test_refusal_yields_to_acceptance_by_another_gateway(gateway):
+    async def accept_elsewhere(request):
+        gateway.cluster.add_program(request.program_id)
+        gateway.cluster.digests[request.program_id] = await submission.compute_digest(b'{"source":"circuit"}')
+        raise OverloadedError("queue is full", 1)
+
+    gateway.cluster.interceptors[AdmitProgram] = accept_elsewhere
+    assert submit_source(gateway.alice, key="key").status_code == 201
+
+
+@pytest.mark.parametrize("error", [UnavailableError("timed out"), OverloadedError("log backlog", 1)])
+def test_unknown_outcome_is_503_and_names_the_key_to_retry_with(gateway, error):
+    gateway.cluster.fail_requests(CreateProgram, error)
+    response = submit_source(gateway.alice)
+    assert_error(response, 503, "unavailable", error.message)
+    gateway.cluster.interceptors.clear()
+    retry = submit_source(gateway.alice, key=response.json()["error"]["message"].split()[-1])
+    assert retry.json()["id"] == gateway.cluster.list_requests(CreateProgram)[0].program_id
+
+
+@pytest.mark.parametrize(
+    ("error", "status", "text"),
+    [
+        (InvalidInputError("line 3: unknown gate"), 400, "line 3"),
+        (JobTimeoutError("job timed out"), 413, "compilation exceeded"),
+        (ChildExitedError("exited with status -11"), 503, "-11"),
+    ],
+)
+def test_compiler_failure_affects_only_its_request(gateway, error, status, text):
+    gateway.pool.errors["bad"] = error
+    assert_error(submit_source(gateway.alice, "bad"), status, error.code, text)
+    assert submit_source(gateway.bob).status_code == 201
+
+
+def test_flooding_user_is_refused_while_another_is_served(start_gateway, executor):
+    gateway = start_gateway(max_pending_compilations_per_user=4)
+    blocker = gateway.pool.blockers["slow"] = threading.Event()
+    flood = [executor.submit(submit_source, gateway.alice, "slow") for _ in range(5)]
+    wait_until(lambda: any(request.done() for request in flood))
+    assert submit_source(gateway.bob).status_code == 201
+    blocker.set()
+    assert sorted(request.result().status_code for request in flood) == [201, 201, 201, 201, 429]
+    assert len(gateway.cluster.programs) == 5
+
+
+def test_admission_is_checked_again_after_a_queue_wait(gateway, monkeypatch):
+    async def refuse_second_check(request):
+        await asyncio.sleep(0)
+        gateway.cluster.fail_requests(CheckAdmission, OverloadedError("queue is full", 1))
+
+    monkeypatch.setattr(submission, "ADMISSION_RECHECK_S", -1)
+    gateway.cluster.interceptors[CheckAdmission] = refuse_second_check
+    assert_error(submit_source(gateway.alice), 429, "overloaded")
+    assert not gateway.pool.sources
+
+
+def test_estimate_admits_nothing(gateway):
+    estimate = gateway.alice.post("/v1/estimates", json={"source": "circuit"}).json()
+    assert estimate["placement"]["processors"] == [4, 5]
+    expected = {"operation_count": 10, "shots": 64, "sampling_note": None, "partition": [0, 1], "duration_s": 0.05}
+    assert expected.items() <= estimate.items()
+    assert not gateway.cluster.list_requests(AdmitProgram) and not gateway.cluster.programs
