@@ -1,0 +1,92 @@
+"""What the audit reads, and what it reports."""
+
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Literal, NamedTuple
+
+import msgspec
+
+from qlease.devices.trace import AnyTrace
+from qlease.model.circuit import Circuit
+from qlease.model.program import ProgramStatus
+from qlease.model.results import OperationResult, PairRecord
+
+# `answer` is a wrong bitstring or correction, and `liveness` a program or replica that does not finish recovering.
+Promise = Literal["P1", "P2", "P3", "P4", "P5", "P6", "answer", "liveness"]
+PROMISES: tuple[Promise, ...] = ("P1", "P2", "P3", "P4", "P5", "P6", "answer")
+MAX_LISTED_VIOLATIONS = 20
+
+
+class Violation(msgspec.Struct, frozen=True):
+    """A broken promise. `subject` names the pair, operation, program or replica."""
+
+    promise: Promise
+    subject: str
+    message: str
+
+    def __str__(self) -> str:
+        return f"{self.promise} {self.subject}: {self.message}"
+
+
+class AuditReport(msgspec.Struct):
+    """`counts` says how much was checked. `violations` lists the first `MAX_LISTED_VIOLATIONS` of each promise."""
+
+    counts: dict[str, int] = {}
+    violation_counts: dict[str, int] = {}
+    violations: list[Violation] = []
+
+    @property
+    def is_clean(self) -> bool:
+        return not self.violation_counts
+
+    def add_violation(self, violation: Violation) -> None:
+        count = self.violation_counts[violation.promise] = self.violation_counts.get(violation.promise, 0) + 1
+        if count <= MAX_LISTED_VIOLATIONS:
+            self.violations.append(violation)
+
+    def add_count(self, name: str, amount: int = 1) -> None:
+        self.counts[name] = self.counts.get(name, 0) + amount
+
+    def merge(self, other: "AuditReport") -> None:
+        totals = Counter(self.violation_counts) + Counter(other.violation_counts)
+        for violation in other.violations:
+            self.add_violation(violation)
+        self.violation_counts = dict(totals)
+        for name, amount in other.counts.items():
+            self.add_count(name, amount)
+
+
+@dataclass
+class StoredProgram:
+    """One replica's copy of a program, in its public form."""
+
+    status: ProgramStatus
+    circuit: Circuit
+    parts: tuple[int, ...]
+    results: list[OperationResult]
+    pairs: list[PairRecord]
+
+    def name_operation(self, execution: int | None, operation: int | None) -> str:
+        return f"operation {operation} of execution {execution} of program {self.status.id}"
+
+    def iterate_remote_results(self) -> Iterator[OperationResult]:
+        return (result for result in self.results if result.pairs is not None)
+
+
+class DeviceEvent(NamedTuple):
+    """A trace record, with its time on a clock that all workers share.
+
+    `process_end_ns` is when the worker process was killed or stopped, or None if it still runs.
+    """
+
+    record: AnyTrace
+    time_ns: int
+    process_end_ns: int | None
+
+
+class Outage(NamedTuple):
+    """A period, in Unix seconds, in which a majority of coordinators was not available."""
+
+    start: float
+    end: float

@@ -1,0 +1,94 @@
+"""Checks of one program's pair lines: single use (P1), lifetime (P2) and final states (P5)."""
+
+import itertools
+from collections.abc import Iterator, Sequence
+from typing import Final
+
+from qlease.model.node import MILLISECOND, SECOND
+from qlease.model.results import OperationResult, PairRecord
+from qlease.model.testbed import Testbed
+from qlease.verify.evidence import Outage, StoredProgram, Violation
+
+# Lines give times in whole microseconds, as floating-point Unix seconds.
+ROUNDING_S: Final = 2e-6
+
+
+def get_finalization_limit_s(testbed: Testbed) -> float:
+    """Return how long after its herald a pair must be final."""
+    return (testbed.lifetime_ns + testbed.scale(SECOND)) / SECOND
+
+
+def check_single_use(program: StoredProgram) -> Iterator[Violation]:
+    """Check that results and consumed pairs match one to one, with one pair on each hop."""
+    pairs: dict[str, PairRecord] = {}
+    for pair in program.pairs:
+        if pair.id in pairs:
+            yield Violation("P5", f"pair {pair.id}", f"it is listed as {pairs[pair.id].state} and as {pair.state}")
+        pairs[pair.id] = pair
+    consumers: dict[str, OperationResult] = {}
+    for result in program.iterate_remote_results():
+        links = [(a, b) if a < b else (b, a) for a, b in itertools.pairwise(result.route or ())]
+        if len(links) != len(result.pairs or ()):
+            message = f"route {result.route} does not match pairs {result.pairs}"
+            yield Violation("P1", program.name_operation(result.execution, result.operation), message)
+        for pair_id, link in zip(result.pairs or (), links, strict=False):
+            if problem := _find_use_problem(pairs.get(pair_id), link, result, consumers.get(pair_id)):
+                yield Violation("P1", f"pair {pair_id}", f"result {result.sequence} uses it, but {problem}")
+            consumers[pair_id] = result
+    for pair in program.pairs:
+        if pair.state == "consumed" and pair.id not in consumers:
+            yield Violation("P1", f"pair {pair.id}", "it is consumed, but no result lists it")
+
+
+def _find_use_problem(
+    pair: PairRecord | None, link: tuple[int, int], result: OperationResult, earlier: OperationResult | None
+) -> str | None:
+    if earlier is not None:
+        return f"so does result {earlier.sequence}"
+    if pair is None:
+        return "it was never heralded"
+    if pair.state != "consumed":
+        return f"it is {pair.state}"
+    if pair.operation != result.operation or pair.execution != result.execution:
+        return f"operation {pair.operation} of execution {pair.execution} consumed it"
+    if pair.link != link:
+        return f"it is on link {pair.link}, not {link}"
+    return None
+
+
+def check_lifetimes(program: StoredProgram, testbed: Testbed) -> Iterator[Violation]:
+    """Check the age that each result reports, and that no expiry was extended."""
+    lifetime_ms, lifetime_s = testbed.lifetime_ns / MILLISECOND, testbed.lifetime_ns / SECOND
+    for result in program.iterate_remote_results():
+        if result.pair_age_ms is None or not 0 <= result.pair_age_ms <= lifetime_ms:
+            message = f"pairs {result.pairs} were used at age {result.pair_age_ms} ms; the lifetime is {lifetime_ms} ms"
+            yield Violation("P2", program.name_operation(result.execution, result.operation), message)
+    for pair in program.pairs:
+        if abs(pair.expires_at - pair.heralded_at - lifetime_s) > ROUNDING_S:
+            message = f"it expires {pair.expires_at - pair.heralded_at:.6f} s after its herald, not {lifetime_s} s"
+            yield Violation("P2", f"pair {pair.id}", message)
+
+
+def check_final_states(
+    program: StoredProgram, testbed: Testbed, now: float, outages: Sequence[Outage]
+) -> Iterator[Violation]:
+    """Check that each pair was final in time, as of log time `now`. The limit restarts when an outage ends."""
+    limit_s = get_finalization_limit_s(testbed)
+    for pair in program.pairs:
+        if (pair.state == "live") != (pair.finalized_at is None):
+            yield Violation("P5", f"pair {pair.id}", f"it is {pair.state} with finalized_at={pair.finalized_at}")
+        elif pair.state in ("expired", "discarded") and not pair.reason:
+            yield Violation("P5", f"pair {pair.id}", f"it is {pair.state} without a reason")
+        end = now if pair.finalized_at is None else pair.finalized_at
+        if end > pair.heralded_at + limit_s and end > extend_deadline(pair.heralded_at, limit_s, outages):
+            message = f"it was live for {end - pair.heralded_at:.3f} s and is {pair.state}; the limit is {limit_s} s"
+            yield Violation("P5", f"pair {pair.id}", message)
+
+
+def extend_deadline(start: float, limit_s: float, outages: Sequence[Outage]) -> float:
+    """Return the end of the first period of `limit_s` from `start` on that no outage interrupts."""
+    deadline = start + limit_s
+    for outage in sorted(outages):
+        if outage.start <= deadline:
+            deadline = max(deadline, outage.end + limit_s)
+    return deadline

@@ -1,0 +1,100 @@
+"""Coroutines on the virtual clock that call the cluster through simulated gateways."""
+
+import contextlib
+from collections.abc import Callable, Coroutine, Generator, Sequence
+from random import Random
+from typing import Any, Final, TypeVar
+
+from qlease.model.errors import QleaseError, UnavailableError
+from qlease.model.node import MILLISECOND, SECOND
+from qlease.transport.client import RequestClient
+from qlease.verify.simulator import Simulator
+
+CALL_TIMEOUT_NS: Final = SECOND
+RETRY_DELAY_NS: Final = 20 * MILLISECOND
+
+Value = TypeVar("Value")
+Resume = Callable[[Any], None]
+
+
+class _Suspension:
+    """Suspends a task. `start` receives the function that resumes it with a value, or with a `QleaseError`."""
+
+    def __init__(self, start: Callable[[Resume], None]) -> None:
+        self.start = start
+
+    def __await__(self) -> Generator["_Suspension", Any, Any]:
+        result = yield self
+        if isinstance(result, QleaseError):
+            raise result
+        return result
+
+
+class SimulatedClient:
+    """Runs tasks that outlive every node. Their requests leave from a gateway node, which faults can affect."""
+
+    def __init__(self, simulator: Simulator, gateways: Sequence[str]) -> None:
+        self._simulator = simulator
+        self._gateways = gateways
+        self._random = Random(f"{simulator.seed}/client")
+        for name in gateways:
+            simulator.add_node(name, RequestClient)
+
+    @property
+    def time_ns(self) -> int:
+        return self._simulator.time_ns
+
+    def start_task(self, task: Coroutine[Any, Any, Any]) -> None:
+        """Run `task` until it first waits. An exception of the task propagates from the simulator's event loop."""
+        self._resume_task(task, None)
+
+    def run_task(self, task: Coroutine[Any, Any, Value], timeout_ns: int) -> Value:
+        """Run the simulator until `task` returns, and return its value. Raise `UnavailableError` at the timeout."""
+        values: list[Value] = []
+
+        async def store_value() -> None:
+            values.append(await task)
+
+        self.start_task(store_value())
+        if not self._simulator.wait_until(lambda: values, timeout_ns):
+            raise UnavailableError(f"the simulated cluster did not respond within {timeout_ns / SECOND:g} s")
+        return values[0]
+
+    async def sleep(self, duration_ns: int) -> None:
+        time_ns = self._simulator.time_ns + max(duration_ns, 0)
+        await _Suspension(lambda resume: self._simulator.schedule(time_ns, resume, None))
+
+    async def call(self, replicas: Sequence[str], request: object, response_type: Any) -> Any:
+        """Return the response, or raise its `QleaseError`. While the outcome is unknown, try random gateways."""
+        while True:
+            try:
+                return await self.call_once(replicas, request, response_type)
+            except UnavailableError:
+                await self.sleep(RETRY_DELAY_NS)
+
+    async def call_once(self, replicas: Sequence[str], request: object, response_type: Any) -> Any:
+        """Return the response through one random gateway. Raise `UnavailableError` if there is none in time."""
+        process = self._simulator.hosts[self._random.choice(self._gateways)].process
+        if process is None or not isinstance(client := process.node, RequestClient):
+            raise UnavailableError("the gateway is down")
+        timeout_ns = CALL_TIMEOUT_NS + getattr(request, "wait_ms", 0) * MILLISECOND
+
+        def start_call(resume: Resume) -> None:
+            waiters = [resume]
+
+            def resume_once(result: Any) -> None:
+                if waiters:
+                    waiters.pop()(result)
+
+            def send_request() -> None:
+                client.call(replicas, request, response_type, resume_once, timeout_ns)
+
+            process.call_later(0, send_request)
+            error = UnavailableError(f"{process.name} did not respond")
+            self._simulator.schedule(self._simulator.time_ns + timeout_ns, resume_once, error)
+
+        return await _Suspension(start_call)
+
+    def _resume_task(self, task: Coroutine[Any, Any, Any], value: Any) -> None:
+        with contextlib.suppress(StopIteration):
+            task.send(value).start(lambda result: self._resume_task(task, result))

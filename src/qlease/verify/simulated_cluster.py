@@ -1,0 +1,218 @@
+"""A whole cluster of production nodes in the simulator."""
+
+import hashlib
+from collections.abc import Callable
+from random import Random
+from types import NoneType
+from typing import Any, Final, NamedTuple
+
+import msgspec
+
+from qlease.catalog.service import CatalogService
+from qlease.catalog.status import ClusterStatus
+from qlease.compiler.pipeline import compile_submission
+from qlease.consensus.memory_storage import MemoryDisk, MemoryStorage
+from qlease.consensus.storage import DEFAULT_LIMITS, Limits
+from qlease.devices.relay import Relay
+from qlease.devices.worker import Worker
+from qlease.ledger.service import LedgerService
+from qlease.model.catalog_api import CreateUser, GetClusterStatus, User
+from qlease.model.layout import Layout, assign_devices, get_role
+from qlease.model.ledger_api import ClaimSamplingJob, CommitCounts
+from qlease.model.node import MICROSECOND, MILLISECOND, SECOND, Node
+from qlease.model.program import CompiledProgram, ProgramStatus, Submission, derive_program_id
+from qlease.model.results import OperationResult, PairRecord, SamplingJob
+from qlease.model.testbed import Testbed, TestbedSpec
+from qlease.model.tokens import hash_token
+from qlease.sampler.sampling import sample_counts
+from qlease.verify.simulated_client import SimulatedClient
+from qlease.verify.simulated_job import SimulatedJob
+from qlease.verify.simulator import Process, Simulator
+
+READ_TIMEOUT_NS: Final = 30 * SECOND
+
+
+class NodeTypes(NamedTuple):
+    """The constructors of the nodes. Replace one to try a variant."""
+
+    ledger: Callable[..., Node] = LedgerService
+    catalog: Callable[..., Node] = CatalogService
+    worker: Callable[..., Node] = Worker
+    relay: Callable[..., Node] = Relay
+
+
+class NodeTraffic(NamedTuple):
+    """What one node has sent, over all of its processes."""
+
+    message_count: int
+    byte_count: int
+    peer_count: int
+
+
+class TracedRecord(NamedTuple):
+    """An encoded trace record, the worker process that wrote it, and the simulator time at which it did."""
+
+    encoded: bytes
+    process: Process
+    time_ns: int
+
+
+def build_layout(testbed: TestbedSpec, worker_count: int | None = 1, **fields: Any) -> Layout:
+    """Return a layout with the other `Layout` fields in `fields`. A `worker_count` of None is one per device."""
+    return Layout(testbed, *assign_devices(Testbed(testbed), worker_count), **fields)
+
+
+class SimulatedCluster:
+    """Runs `layout` on a virtual clock, and plays its users, gateways and samplers. Computation takes no time.
+
+    `latency_ns` is the one-way network latency, and `sync_ns` the range of the duration of a disk write.
+    The `get_*` and `read_*` methods send real requests, so they advance the clock; `job.status` does not.
+    """
+
+    def __init__(
+        self,
+        layout: Layout,
+        seed: int = 0,
+        *,
+        latency_ns: int = 100 * MICROSECOND,
+        sync_ns: tuple[int, int] = (MILLISECOND, MILLISECOND),
+        storage_limits: Limits = DEFAULT_LIMITS,
+        node_types: NodeTypes | None = None,
+    ) -> None:
+        self.layout = layout
+        self.testbed = Testbed(layout.testbed)
+        self.simulator = Simulator(seed, latency_ns)
+        self.jobs: list[SimulatedJob] = []
+        self.traces: list[TracedRecord] = []
+        self.groups = [layout.list_catalog_replicas(), *map(layout.list_ledger_replicas, range(layout.shard_count))]
+        # The disk that each replica's next process opens.
+        self.disks = {name: MemoryDisk() for group in self.groups for name in group}
+        self.storages: dict[str, MemoryStorage] = {}
+        self._sync_ns = sync_ns
+        self._storage_limits = storage_limits
+        self._node_types = node_types or NodeTypes()
+        self._disk_random = Random(f"{seed}/disk")
+        self._created_users: set[str] = set()
+        for name in [*self.disks, *layout.list_relays(), *layout.list_workers()]:
+            self.simulator.add_node(name, self._create_node)
+        self.client = SimulatedClient(self.simulator, layout.list_gateways())
+        for shard in range(layout.shard_count):
+            self.client.start_task(self._run_sampler(layout.list_ledger_replicas(shard)))
+
+    @property
+    def time_ns(self) -> int:
+        return self.simulator.time_ns
+
+    def submit(
+        self,
+        program: Submission | CompiledProgram,
+        user: str = "researcher",
+        *,
+        at_ns: int = 0,
+        expected: str | None = None,
+        retry_overload: bool = False,
+        follow_results: bool = False,
+    ) -> SimulatedJob:
+        """Compile `program` now and submit it at virtual time `at_ns`, or now if that is past.
+
+        A refusal ends up in `job.refusal`. With `follow_results` the job records every result as it is acknowledged.
+        """
+        compiled = compile_submission(program, self.testbed) if isinstance(program, Submission) else program
+        program_id = derive_program_id(user, str(len(self.jobs)))
+        job = SimulatedJob(self.client, self.layout, program_id, user, compiled, expected)
+        self.jobs.append(job)
+
+        async def run_job() -> None:
+            await self.client.sleep(at_ns - self.time_ns)
+            if user not in self._created_users:
+                await self.client.call(self.groups[0], CreateUser(User(user), hash_token(user)), User)
+                self._created_users.add(user)
+            await job.run(retry_overload, follow_results)
+
+        self.client.start_task(run_job())
+        return job
+
+    def run_until(self, time_ns: int) -> None:
+        self.simulator.run_until(time_ns)
+
+    def run_until_done(self, timeout_ns: int = 600 * SECOND) -> bool:
+        """Run until every job is refused or final. Return False if that takes longer than `timeout_ns`."""
+        return self.simulator.wait_until(lambda: all(job.is_done for job in self.jobs), timeout_ns, 10 * MILLISECOND)
+
+    def wait_until_ready(self, timeout_ns: int = READ_TIMEOUT_NS) -> bool:
+        """Run until the catalog and every shard have a leader."""
+        return self.simulator.wait_until(lambda: all(map(self.find_leader, self.groups)), timeout_ns)
+
+    def find_leader(self, replicas: list[str]) -> str | None:
+        """Return the running replica that leads in the highest term."""
+        nodes = {name: self.simulator.get_node(name) for name in replicas}
+        leaders = [name for name, node in nodes.items() if node and node.replica.is_leader]
+        return max(leaders, key=lambda name: nodes[name].replica.term, default=None)
+
+    def call(self, replicas: list[str], request: object, response_type: Any) -> Any:
+        """Run until the leader of `replicas` answers, and return the response or raise its error."""
+        return self.client.run_task(self.client.call(replicas, request, response_type), READ_TIMEOUT_NS)
+
+    def get_cluster_status(self) -> ClusterStatus:
+        status: ClusterStatus = self.call(self.groups[0], GetClusterStatus(), ClusterStatus)
+        return status
+
+    def get_status(self, job: SimulatedJob) -> ProgramStatus:
+        return self.client.run_task(job.fetch_status(), READ_TIMEOUT_NS)
+
+    def read_results(self, job: SimulatedJob) -> list[OperationResult]:
+        return self.client.run_task(job.fetch_results(), READ_TIMEOUT_NS)
+
+    def read_pairs(self, job: SimulatedJob) -> list[PairRecord]:
+        return self.client.run_task(job.fetch_pairs(), READ_TIMEOUT_NS)
+
+    def cancel(self, job: SimulatedJob, at_ns: int = 0) -> None:
+        """Cancel `job` at virtual time `at_ns`, or once it is accepted."""
+        self.simulator.schedule(max(at_ns, self.time_ns), lambda: self.client.start_task(job.cancel()))
+
+    def get_traffic(self) -> dict[str, NodeTraffic]:
+        return {
+            name: NodeTraffic(host.sent_counts.total(), host.sent_bytes, len(host.sent_counts))
+            for name, host in self.simulator.hosts.items()
+        }
+
+    def crash_node(self, name: str, tear_writes: bool = False) -> None:
+        """Cut a node's power. Its unsynced writes are lost, or with `tear_writes` partly written."""
+        self.simulator.crash_node(name)
+        if storage := self.storages.pop(name, None):
+            storage.crash(self._disk_random if tear_writes else None)
+
+    def start_node(self, name: str) -> None:
+        """Start a node that is down. A replica opens `disks[name]`, which may have been replaced meanwhile."""
+        self.simulator.start_node(name)
+
+    def _create_node(self, process: Process) -> Node:
+        role, types = get_role(process.name), self._node_types
+        if role == "relay":
+            return types.relay(process, self.layout)
+        if role == "worker":
+
+            def store_trace(record: bytes) -> None:
+                self.traces.append(TracedRecord(record, process, process.local_time_ns))
+
+            return types.worker(process, self.layout, store_trace if self.layout.settings.trace else None)
+        storage = self.storages[process.name] = MemoryStorage(
+            lambda callback: process.call_later(self._disk_random.randint(*self._sync_ns), callback),
+            self.disks[process.name],
+            limits=self._storage_limits,
+        )
+        if role == "ledger":
+            return types.ledger(process, self.layout, storage)
+        return types.catalog(process, self.layout, storage, hash_token("admin"))
+
+    async def _run_sampler(self, replicas: list[str]) -> None:
+        while True:
+            job = await self.client.call(replicas, ClaimSamplingJob(wait_ms=1000), SamplingJob | None)
+            if job is None:
+                continue
+            if job.seed is None:
+                digest = hashlib.sha256(f"{self.simulator.seed}/{job.program_id}".encode()).digest()
+                job = msgspec.structs.replace(job, seed=int.from_bytes(digest[:4]))
+            self.client.start_task(
+                self.client.call(replicas, CommitCounts(job.program_id, sample_counts(job)), NoneType)
+            )

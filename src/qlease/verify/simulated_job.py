@@ -1,0 +1,127 @@
+"""One submission to a simulated cluster, and what its user observes."""
+
+import hashlib
+from types import NoneType
+from typing import Final
+
+import msgspec
+
+from qlease.ledger.pages import PairPage, ResultPage, format_pairs, format_results
+from qlease.model.catalog_api import AdmitProgram
+from qlease.model.errors import OverloadedError, ProgramRefusedError
+from qlease.model.layout import Layout
+from qlease.model.ledger_api import CancelProgram, CreateProgram, GetProgram, ReadPairs, ReadResults
+from qlease.model.node import SECOND
+from qlease.model.program import FINAL_STATES, CompiledProgram, ProgramStatus
+from qlease.model.results import OperationResult, PairRecord
+from qlease.verify.history import Accepted, ClientRecord, Refused, StatusRead, record_pairs, record_results
+from qlease.verify.lines import decode_pairs, decode_results
+from qlease.verify.simulated_client import RETRY_DELAY_NS, SimulatedClient
+
+LONG_POLL_MS: Final = 1000
+
+
+class SimulatedJob:
+    """`status` is the last program object that was read, and `records` is the history for the audit.
+
+    `submitted_ns` is the virtual time of the first submission attempt.
+    """
+
+    def __init__(
+        self,
+        client: SimulatedClient,
+        layout: Layout,
+        program_id: str,
+        user: str,
+        program: CompiledProgram,
+        expected: str | None,
+    ) -> None:
+        self.id = program_id
+        self.user = user
+        self.program = program
+        self.expected = expected
+        self.submitted_ns: int | None = None
+        self.status: ProgramStatus | None = None
+        self.refusal: ProgramRefusedError | None = None
+        self.is_done = False
+        self.is_cancel_requested = False
+        self.records: list[ClientRecord] = []
+        self._client = client
+        self._catalog = layout.list_catalog_replicas()
+        self._shard = layout.list_ledger_replicas(layout.get_shard(program_id))
+        self._acknowledged_count = 0
+
+    async def run(self, retry_overload: bool, follow_results: bool) -> None:
+        """Submit the program and wait until it is refused or final."""
+        self.submitted_ns = self._client.time_ns
+        if await self._submit_program(retry_overload):
+            if follow_results:
+                await self.fetch_results(follow=True)
+            while (await self.fetch_status(LONG_POLL_MS)).state not in FINAL_STATES:
+                pass
+        self.is_done = True
+
+    async def cancel(self) -> None:
+        while self.status is None:
+            if self.is_done:
+                return
+            await self._client.sleep(RETRY_DELAY_NS)
+        self.is_cancel_requested = True
+        await self._request_status(CancelProgram(self.id, self.user))
+
+    async def fetch_status(self, wait_ms: int = 0) -> ProgramStatus:
+        return await self._request_status(GetProgram(self.id, self.user, wait_ms))
+
+    async def fetch_results(self, follow: bool = False) -> list[OperationResult]:
+        """Return the results that are acknowledged now, or with `follow` all of them."""
+        results: list[OperationResult] = []
+        while True:
+            request = ReadResults(self.id, self.user, len(results), wait_ms=LONG_POLL_MS if follow else 0)
+            page = await self._client.call(self._shard, request, ResultPage)
+            if lines := decode_results(format_results(page)):
+                self.records.append(record_results(self.id, len(results), lines))
+                results += lines
+                self._acknowledged_count = max(self._acknowledged_count, len(results))
+            if page.is_last or not (follow or lines):
+                return results
+
+    async def fetch_pairs(self) -> list[PairRecord]:
+        pairs: list[PairRecord] = []
+        start = 0
+        while True:
+            page = await self._client.call(self._shard, ReadPairs(self.id, self.user, start), PairPage)
+            pairs += decode_pairs(format_pairs(page))
+            start = page.next_start
+            if page.is_last:
+                self.records.append(record_pairs(self.id, pairs))
+                return pairs
+
+    async def _submit_program(self, retry_overload: bool) -> bool:
+        while True:
+            try:
+                await self._client.call(self._catalog, AdmitProgram(self.id, self.user, self.program.demand), NoneType)
+                break
+            except ProgramRefusedError as error:
+                if not (retry_overload and isinstance(error, OverloadedError)):
+                    self.refusal = error
+                    self.records.append(Refused(self.id, error.message))
+                    return False
+                await self._client.sleep(round((error.retry_after_s or 0.1) * SECOND))
+        encoded = msgspec.msgpack.encode(self.program)
+        while self.status is None:
+            try:
+                await self._request_status(CreateProgram(self.id, self.user, hashlib.sha256(encoded).digest(), encoded))
+            except ProgramRefusedError:
+                # As in the gateway, the outcome is unknown: an earlier copy of the request may have committed.
+                await self._client.sleep(5 * RETRY_DELAY_NS)
+        self.records.append(Accepted(self.id, self.expected))
+        return True
+
+    async def _request_status(self, request: CreateProgram | GetProgram | CancelProgram) -> ProgramStatus:
+        known_count = self._acknowledged_count
+        status: ProgramStatus = await self._client.call(self._shard, request, ProgramStatus)
+        self.records.append(StatusRead(self.id, status, known_count))
+        self._acknowledged_count = max(self._acknowledged_count, status.acknowledged_operation_count)
+        if self.status is None or self.status.state not in FINAL_STATES:
+            self.status = status
+        return status
