@@ -34,6 +34,8 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     placement: str = "load-aware"
     max_running_programs: int = 400
     max_queued_programs: int = 200
+    # The unfinished work, on one link or the whole testbed, beyond which the heaviest users are refused.
+    max_backlog_s: float = 30.0
     # How long a program waits for a pinned processor or a cut link before it fails.
     unavailable_timeout_s: float = 60.0
     min_free_disk_mib: int = 512

@@ -1,0 +1,218 @@
+"""The catalog leader of one term. All of its state is rebuilt from the replicated records and the shards."""
+
+import logging
+from collections import Counter, OrderedDict
+from collections.abc import Callable
+
+from qlease.catalog.programs import ProgramKeeper
+from qlease.catalog.state import CatalogState
+from qlease.catalog.status import Refusal
+from qlease.catalog.tasks import TaskQueue
+from qlease.catalog.workers import WorkerMonitor
+from qlease.consensus.replica import Replica
+from qlease.consensus.storage import Storage
+from qlease.model.catalog_api import AdmitProgram, Estimate
+from qlease.model.errors import ProgramRefusedError
+from qlease.model.layout import Layout
+from qlease.model.node import MICROSECOND, MILLISECOND, SECOND, Environment
+from qlease.model.program import Demand
+from qlease.scheduler.admission import Admission, ResourceExhaustedError
+from qlease.scheduler.concurrency import ConcurrencyController
+from qlease.scheduler.estimate import build_estimate
+from qlease.scheduler.network import Network
+from qlease.scheduler.planner import Steps
+from qlease.scheduler.policy import PlacementPolicy
+from qlease.scheduler.route_model import RouteModel
+from qlease.scheduler.table import ScheduledProgram
+from qlease.transport.client import RequestClient
+
+TICK_NS = 250 * MILLISECOND
+MAX_TASK_COUNT = 1024
+MAX_RECENT_REFUSAL_COUNT = 256
+# Goodput is taken as the capacity once the cluster has been saturated for this many ticks.
+_SATURATED_TICK_COUNT = 8
+# The testbed is saturated when the running programs could keep this share of its link time busy.
+_SATURATED_LINK_SHARE = 0.8
+
+_logger = logging.getLogger(__name__)
+
+
+class CatalogLeader:
+    """Admits, places and follows programs, and feeds measurements back into admission."""
+
+    def __init__(
+        self,
+        environment: Environment,
+        layout: Layout,
+        replica: Replica,
+        storage: Storage,
+        state: CatalogState,
+        model: RouteModel,
+        policy: PlacementPolicy,
+    ) -> None:
+        self.environment = environment
+        self.state = state
+        self.client = RequestClient(environment)
+        self.keeper = ProgramKeeper(environment, layout, replica, state, self.client, Network(model), policy)
+        self.admission = Admission(self.keeper.dispatcher)
+        self.workers = WorkerMonitor(environment, layout, model.testbed, self.client)
+        self.refusal_counts: Counter[str] = Counter()
+        self.recent_refusals: OrderedDict[tuple[str, str], Refusal] = OrderedDict()
+        self._layout = layout
+        self._storage = storage
+        self._model = model
+        self._controller = ConcurrencyController(layout.settings.max_running_programs, model.margin_ns)
+        self._tasks = TaskQueue()
+        # No other task runs until the table is restored.
+        self._restoration = TaskQueue()
+        self._restoration.add_task(self.keeper.restore_programs())
+        self._exclusions: tuple[set[int], set[int], set[tuple[int, int]]] = (set(), set(), set())
+        self._is_dispatching = False
+        self._tick_ns = round(TICK_NS * max(layout.testbed.time_scale, 1.0))
+        self._next_tick_ns = 0
+        self._saturated_tick_count = 0
+        self._correction_counts = (0, 0)
+
+    def advance(self) -> int:
+        """Run at most one step of one task and the periodic work. Return the monotonic time of the next work."""
+        if self._restoration:
+            self._restoration.run_step()
+            return self.environment.read_clock() + MICROSECOND
+        now_ns = self.environment.read_clock()
+        if not self._next_tick_ns or now_ns >= self._next_tick_ns:
+            self._next_tick_ns = now_ns + self._tick_ns
+            self._run_tick()
+        self._update_network()
+        if self.keeper.needs_dispatch and not self._is_dispatching and self.keeper.table.waiting_count:
+            self._is_dispatching = True
+            self._tasks.add_task(self._dispatch_programs(), is_urgent=True)
+        self._tasks.run_step()
+        due_ns = min(self.client.advance(), self._next_tick_ns)
+        has_work = self._tasks or (self.keeper.needs_dispatch and self.keeper.table.waiting_count)
+        return self.environment.read_clock() + MICROSECOND if has_work else due_ns
+
+    def check_admission(self, user: str) -> None:
+        try:
+            self.admission.check_user(user)
+        except ProgramRefusedError as error:
+            self._record_refusal(user, error)
+            raise
+
+    def admit_program(self, request: AdmitProgram, callback: Callable[[ProgramRefusedError | None], None]) -> None:
+        """Decide `request` in a task. If it is admitted, its record has been proposed when `callback` runs."""
+        self._add_task(self._admit_program(request, callback))
+
+    def estimate_program(self, demand: Demand, callback: Callable[[Estimate | ProgramRefusedError], None]) -> None:
+        self._add_task(self._estimate_program(demand, callback))
+
+    def sum_rates(self) -> dict[str, float]:
+        rates: dict[str, float] = {}
+        for shard in self.keeper.shards:
+            for name, rate in shard.compute_rates().items():
+                rates[name] = rates.get(name, 0.0) + rate
+        return rates
+
+    def _add_task(self, task: Steps[None]) -> None:
+        if len(self._tasks) >= MAX_TASK_COUNT:
+            raise ResourceExhaustedError("queue", f"{len(self._tasks)} programs are waiting to be placed", 1.0)
+        self._tasks.add_task(task)
+
+    def _admit_program(
+        self, request: AdmitProgram, callback: Callable[[ProgramRefusedError | None], None]
+    ) -> Steps[None]:
+        program = ScheduledProgram(request.program_id, request.user, request.demand, self.keeper.read_time_s())
+        try:
+            yield from self.admission.admit_program(program)
+        except ProgramRefusedError as error:
+            self._record_refusal(request.user, error)
+            callback(error)
+        else:
+            self.keeper.commit_admission(program)
+            callback(None)
+
+    def _estimate_program(
+        self, demand: Demand, callback: Callable[[Estimate | ProgramRefusedError], None]
+    ) -> Steps[None]:
+        try:
+            plan, blocker = yield from self.admission.plan_admission(ScheduledProgram("", "", demand, 0.0))
+        except ProgramRefusedError as error:
+            callback(error)
+        else:
+            wait_s = 0.0 if blocker is None else self.admission.estimate_queue_wait_s()
+            callback(
+                build_estimate(self.keeper.dispatcher.network, demand, plan, self.keeper.table.running_load, wait_s)
+            )
+
+    def _dispatch_programs(self) -> Steps[None]:
+        self.keeper.needs_dispatch = False
+        yield from self.keeper.dispatcher.dispatch_programs(self.keeper.read_time_s())
+        self._is_dispatching = False
+
+    def _run_tick(self) -> None:
+        keeper = self.keeper
+        for shard in keeper.shards:
+            shard.poll_status()
+        statuses = [shard.status for shard in keeper.shards if shard.status is not None and shard.is_reachable]
+        self.workers.update_workers(statuses)
+        self._update_running_limit()
+        conditions = self.admission.conditions
+        conditions.free_disk_bytes = min([self._storage.get_free_bytes(), *(s.free_disk_bytes for s in statuses)])
+        conditions.sampler_backlog_s = keeper.sampling_cost_s / max(len(self._layout.list_samplers()), 1)
+        conditions.runtime_latency_ns = self.workers.runtime_latency_ns
+        conditions.capacity = self._measure_capacity() if len(statuses) == len(keeper.shards) else None
+        # After a restart of the whole cluster, workers may come up any time after the coordinators.
+        if self.workers.has_heard_any_worker or not self.workers.down_workers:
+            keeper.fail_unavailable_programs(self._tick_ns / SECOND)
+        keeper.needs_dispatch = True
+
+    def _update_running_limit(self) -> None:
+        previous, self._correction_counts = (
+            self._correction_counts,
+            (self.workers.on_time_count, self.workers.late_count),
+        )
+        on_time_count, late_count = self.workers.on_time_count - previous[0], self.workers.late_count - previous[1]
+        statuses = list(self.workers.list_statuses(only_fresh=True).values())
+        late_share = late_count / max(on_time_count + late_count, 1)
+        self._controller.update_limit(statuses, late_share, self.keeper.table.running_count)
+        self.keeper.dispatcher.running_limit = self._controller.running_limit
+        if self._controller.should_shed:
+            _logger.warning("workers are saturated: limiting running programs to %d", self._controller.running_limit)
+            self.keeper.dispatcher.shed_programs()
+
+    def _measure_capacity(self) -> float | None:
+        """Return the smoothed goodput while links or workers are saturated."""
+        dispatcher = self.keeper.dispatcher
+        link_count = dispatcher.network.link_count
+        busy_link_count = float(self.keeper.table.running_load.utilization[:link_count].clip(max=1).sum())
+        is_saturated = (
+            busy_link_count > _SATURATED_LINK_SHARE * link_count or dispatcher.check_running_limit("") is not None
+        )
+        self._saturated_tick_count = self._saturated_tick_count + 1 if is_saturated else 0
+        if self._saturated_tick_count < _SATURATED_TICK_COUNT:
+            return None
+        goodput = self.sum_rates().get("remote_operations", 0.0)
+        return 0.8 * (self.admission.conditions.capacity or goodput) + 0.2 * goodput
+
+    def _update_network(self) -> None:
+        state, workers = self.state, self.workers
+        exclusions = (state.drained_processors | workers.down_processors, workers.down_links, set(state.drained_links))
+        if exclusions != self._exclusions:
+            self._exclusions = processors, down_links, drained_links = exclusions
+            links = down_links | {self._model.testbed.neighbors[first][second] for first, second in drained_links}
+            _logger.warning("out of service: processors %s and %d links", sorted(processors), len(links))
+            self.keeper.dispatcher.set_network(Network(self._model, processors, links))
+            self.keeper.needs_dispatch = True
+
+    def _record_refusal(self, user: str, error: ProgramRefusedError) -> None:
+        resource = error.resource if isinstance(error, ResourceExhaustedError) else "infeasible"
+        self.refusal_counts[resource] += 1
+        previous = self.recent_refusals.pop((user, resource), None)
+        self.recent_refusals[user, resource] = Refusal(
+            user=user,
+            resource=resource,
+            count=previous.count + 1 if previous else 1,
+            refused_at=self.keeper.read_time_s(),
+            message=error.message,
+        )
+        if len(self.recent_refusals) > MAX_RECENT_REFUSAL_COUNT:
+            self.recent_refusals.popitem(last=False)

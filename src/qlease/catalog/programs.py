@@ -1,0 +1,169 @@
+"""Keeps the leader's program table, the replicated records and the shards in agreement."""
+
+import logging
+
+from qlease.catalog.shards import ShardFollower
+from qlease.catalog.state import CatalogState, ProgramRecord, PutProgram, RemovePrograms, encode_command
+from qlease.consensus.replica import Replica
+from qlease.model.layout import Layout
+from qlease.model.ledger_api import ProgramDemand, ProgramProgress
+from qlease.model.node import SECOND, Environment
+from qlease.scheduler.dispatch import Dispatcher
+from qlease.scheduler.network import Network
+from qlease.scheduler.planner import Steps, measure_placement
+from qlease.scheduler.policy import PlacementPolicy
+from qlease.scheduler.table import ProgramTable, ScheduledProgram
+from qlease.transport.client import RequestClient
+
+# An admission whose program has not appeared in its shard by then is released. If it appears later, it is adopted.
+ADMISSION_LAPSE_S = 3.0
+
+_logger = logging.getLogger(__name__)
+
+
+class ProgramKeeper:
+    """The table changes at once, so the next decision sees it. A shard learns of a change only after it commits.
+
+    `needs_dispatch` is set whenever a waiting program may have become able to start.
+    """
+
+    def __init__(
+        self,
+        environment: Environment,
+        layout: Layout,
+        replica: Replica,
+        state: CatalogState,
+        client: RequestClient,
+        network: Network,
+        policy: PlacementPolicy,
+    ) -> None:
+        self.table = ProgramTable(network, state.users)
+        self.dispatcher = Dispatcher(network, policy, self.table, self._handle_placement_change)
+        self.shards = [ShardFollower(environment, layout, client, index, self) for index in range(layout.shard_count)]
+        self.needs_dispatch = True
+        self._layout = layout
+        self._replica = replica
+        self._state = state
+        self._lapse_s = ADMISSION_LAPSE_S * max(layout.testbed.time_scale, 1.0)
+        self._versions: dict[str, int] = {}
+        self._shard_ids: list[set[str]] = [set() for _ in self.shards]
+        self._sampling_costs_s: dict[str, float] = {}
+        self._unavailable_s: dict[str, float] = {}
+
+    @property
+    def sampling_cost_s(self) -> float:
+        """The estimated CPU time of the programs that have finished on the testbed and still lack their counts."""
+        return sum(self._sampling_costs_s.values())
+
+    def read_time_s(self) -> float:
+        return self._replica.read_log_time() / SECOND
+
+    def restore_programs(self) -> Steps[None]:
+        """Fill the table from the replicated records."""
+        for index, record in enumerate(list(self._state.programs.values())):
+            program = ScheduledProgram(record.program_id, record.user, record.demand, record.admitted_at_s)
+            program.has_started, program.delay_allowance_ns = record.version > 0, record.delay_allowance_ns
+            if record.placement is not None:
+                program.plan = yield from measure_placement(self.dispatcher.network, record.demand, record.placement)
+                program.is_running = True
+            self.table.add_program(program)
+            self._track_program(program.id, record.version)
+            if index % 16 == 15:
+                yield
+
+    def commit_admission(self, program: ScheduledProgram) -> None:
+        """Replicate a program that admission has added to the table, unless its start has already done so."""
+        if program.id not in self._versions:
+            self._commit_program(program, 0)
+
+    def fail_unavailable_programs(self, elapsed_s: float) -> None:
+        """Add `elapsed_s` to the wait of each program that lacks a device, while its shard is reachable."""
+        timeout_s = self._layout.settings.unavailable_timeout_s * self._layout.testbed.time_scale
+        previous_s, self._unavailable_s = self._unavailable_s, {}
+        for program in self.table.list_waiting():
+            shard = self._get_shard(program.id)
+            if program.blocker is None or program.blocker.resource != "devices" or not shard.is_reachable:
+                continue
+            self._unavailable_s[program.id] = previous_s.get(program.id, 0.0) + elapsed_s
+            if self._unavailable_s[program.id] >= timeout_s:
+                shard.fail_program(program.id, f"could not continue for {timeout_s:g} s: {program.blocker.message}")
+
+    def get_committed_record(self, program_id: str) -> ProgramRecord | None:
+        record = self._state.programs.get(program_id)
+        return record if record is not None and record.version == self._versions.get(program_id) else None
+
+    def handle_status(self, shard: ShardFollower) -> None:
+        lapsed_before_s = self.read_time_s() - self._lapse_s
+        released = []
+        for program_id in sorted(self._shard_ids[shard.index]):
+            program, progress = self.table.programs[program_id], shard.programs.get(program_id)
+            if progress is None:
+                if program_id in shard.departed_ids or program.admitted_at_s < lapsed_before_s:
+                    released.append(program)
+            elif progress.is_sampling:
+                self._sampling_costs_s[program_id] = program.demand.sampling_cost_s
+                released.append(program)
+            else:
+                self._update_progress(program, progress)
+        for program_id in shard.departed_ids:
+            self._sampling_costs_s.pop(program_id, None)
+        if released:
+            self._release_programs(released)
+
+    def handle_demand(self, progress: ProgramProgress, demand: ProgramDemand) -> None:
+        known = self.table.programs.get(progress.program_id)
+        if known is not None and (known.user, known.demand) == (demand.user, demand.demand):
+            return
+        _logger.info("adopting program %s", progress.program_id)
+        # The version exceeds all earlier ones, so a record of the other demand can never be delivered.
+        version = max(progress.placement_version, self._versions.get(progress.program_id, 0))
+        if known is not None:
+            self.table.remove_program(known)
+        program = ScheduledProgram(progress.program_id, demand.user, demand.demand, self.read_time_s())
+        program.has_started = progress.placement_version > 0
+        self.table.add_program(program)
+        self._commit_program(program, version + 1 if version else 0)
+        self.needs_dispatch = True
+
+    def _update_progress(self, program: ScheduledProgram, progress: ProgramProgress) -> None:
+        fraction = 1 - progress.acknowledged_operation_count / max(program.demand.operation_count, 1)
+        # Backlogs need no finer resolution, and a status lists hundreds of programs many times a second.
+        if abs(fraction - program.remaining_fraction) >= 0.02:
+            self.table.set_remaining_fraction(program, max(fraction, 0.0))
+        if progress.placement_version > self._versions[program.id]:
+            self._commit_program(program, progress.placement_version + 1)
+
+    def _release_programs(self, programs: list[ScheduledProgram]) -> None:
+        for program in programs:
+            shard = self._get_shard(program.id)
+            self.table.remove_program(program)
+            del self._versions[program.id]
+            self._shard_ids[shard.index].discard(program.id)
+            shard.forget_program(program.id)
+        self._replica.propose(encode_command(RemovePrograms([program.id for program in programs])))
+        self.needs_dispatch = True
+
+    def _handle_placement_change(self, program: ScheduledProgram) -> None:
+        self._commit_program(program, self._versions.get(program.id, 0) + 1)
+
+    def _commit_program(self, program: ScheduledProgram, version: int) -> None:
+        self._track_program(program.id, version)
+        placement = program.plan.placement if program.plan is not None and program.is_running else None
+        record = ProgramRecord(
+            program.id,
+            program.user,
+            program.demand,
+            program.admitted_at_s,
+            version,
+            placement,
+            program.delay_allowance_ns,
+        )
+        shard = self._get_shard(program.id)
+        self._replica.propose(encode_command(PutProgram(record)), lambda _: shard.reconcile_program(record.program_id))
+
+    def _track_program(self, program_id: str, version: int) -> None:
+        self._versions[program_id] = version
+        self._shard_ids[self._layout.get_shard(program_id)].add(program_id)
+
+    def _get_shard(self, program_id: str) -> ShardFollower:
+        return self.shards[self._layout.get_shard(program_id)]

@@ -1,0 +1,139 @@
+"""The catalog node: a replica that, while it leads, answers the requests of `model.catalog_api`."""
+
+import functools
+
+from qlease.catalog.leader import CatalogLeader
+from qlease.catalog.state import ADMIN_NAME, BootstrapAdmin, CatalogState, encode_command
+from qlease.catalog.summary import build_cluster_status
+from qlease.consensus.service import ReplicatedService
+from qlease.consensus.storage import Storage
+from qlease.model.catalog_api import (
+    AdmitProgram,
+    Authenticate,
+    CheckAdmission,
+    CreateUser,
+    Estimate,
+    EstimateProgram,
+    GetClusterStatus,
+    ListUsers,
+    SetDrained,
+    SetToken,
+    UpdateUser,
+    User,
+)
+from qlease.model.errors import AuthenticationError, InvalidInputError, ProgramRefusedError
+from qlease.model.layout import Layout
+from qlease.model.node import MILLISECOND, Environment
+from qlease.model.testbed import Testbed
+from qlease.scheduler.planner import load_policy
+from qlease.scheduler.route_model import RouteModel
+from qlease.transport.requests import Reply
+
+_Request = (
+    CreateUser
+    | UpdateUser
+    | SetToken
+    | Authenticate
+    | ListUsers
+    | CheckAdmission
+    | AdmitProgram
+    | EstimateProgram
+    | SetDrained
+    | GetClusterStatus
+)
+
+
+class CatalogService(ReplicatedService):
+    """`admin_token_hash` becomes the token of the user `admin` when a new cluster elects its first leader."""
+
+    def __init__(self, environment: Environment, layout: Layout, storage: Storage, admin_token_hash: bytes) -> None:
+        self.state = CatalogState()
+        self._layout = layout
+        self._admin_token_hash = admin_token_hash
+        self._model = RouteModel(Testbed(layout.testbed), layout.settings)
+        self._policy = load_policy(layout.settings.placement)
+        self._leader: CatalogLeader | None = None
+        replicas = layout.list_catalog_replicas()
+        super().__init__(
+            environment,
+            replicas,
+            storage,
+            self.state,
+            _Request,
+            election_timeout_ns=self._model.testbed.scale(layout.settings.election_timeout_ms * MILLISECOND),
+            # Shard i prefers coordinator i, so the last coordinator has the fewest leaders.
+            preferred_leader=replicas[-1],
+            batch_interval_ns=MILLISECOND,
+        )
+
+    def handle_leadership_change(self, is_leader: bool) -> None:
+        self._leader = None
+        if is_leader:
+            if ADMIN_NAME not in self.state.users:
+                self.replica.propose(encode_command(BootstrapAdmin(self._admin_token_hash)))
+            self._leader = CatalogLeader(
+                self.environment, self._layout, self.replica, self.storage, self.state, self._model, self._policy
+            )
+
+    def handle_payload(self, sender: str, payload: bytes) -> None:
+        if self._leader is not None:
+            self._leader.client.handle_message(sender, payload)
+
+    def advance_leader(self) -> int:
+        return super().advance_leader() if self._leader is None else self._leader.advance()
+
+    def handle_request(self, request: _Request, reply: Reply) -> None:
+        leader = self._leader
+        if leader is None:
+            self.redirect(reply)
+            return
+        match request:
+            case CreateUser() | UpdateUser() | SetToken():
+                self.commit(encode_command(request), reply)
+            case SetDrained():
+                self._validate_drain(request)
+                self.commit(encode_command(request), reply)
+            case Authenticate(token_hash):
+                self.read(reply, lambda: self._authenticate_user(token_hash))
+            case ListUsers():
+                self.read(reply, lambda: sorted(self.state.users.values(), key=lambda user: user.name))
+            case CheckAdmission(user):
+                leader.check_admission(user)
+                reply.send(None)
+            case AdmitProgram():
+                leader.admit_program(request, functools.partial(self._finish_admission, reply))
+            case EstimateProgram(demand):
+                leader.estimate_program(demand, functools.partial(_send_estimate, reply))
+            case GetClusterStatus():
+                reply.send(build_cluster_status(leader))
+
+    def _authenticate_user(self, token_hash: bytes) -> User:
+        user = self.state.find_user(token_hash)
+        if user is None:
+            raise AuthenticationError("the token is unknown or revoked")
+        return user
+
+    def _finish_admission(self, reply: Reply, error: ProgramRefusedError | None) -> None:
+        if error is None:
+            self.read(reply, lambda: None)
+        else:
+            reply.fail(error)
+
+    def _validate_drain(self, request: SetDrained) -> None:
+        neighbors = self._model.testbed.neighbors
+        if (request.processor is None) == (request.link is None):
+            raise InvalidInputError("exactly one of processor and link must be given")
+        for processor in request.link or (request.processor or 0,):
+            if not 0 <= processor < len(neighbors):
+                raise InvalidInputError(f"processor {processor} does not exist: the testbed has {len(neighbors)}")
+        if request.link is not None and request.link[1] not in neighbors[request.link[0]]:
+            raise InvalidInputError(
+                f"the testbed has no link between processors {request.link[0]} and {request.link[1]}"
+            )
+
+
+def _send_estimate(reply: Reply, result: Estimate | ProgramRefusedError) -> None:
+    if isinstance(result, Estimate):
+        reply.send(result)
+    else:
+        reply.fail(result)

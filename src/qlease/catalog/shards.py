@@ -1,0 +1,154 @@
+"""Follows one ledger shard and brings its programs to the placements that the catalog has committed."""
+
+from collections import deque
+from collections.abc import Callable
+from typing import Any, Protocol
+
+from qlease.catalog.state import ProgramRecord
+from qlease.model.errors import QleaseError
+from qlease.model.layout import Layout
+from qlease.model.ledger_api import (
+    FailProgram,
+    GetDemand,
+    GetShardStatus,
+    LedgerRequest,
+    PlaceProgram,
+    ProgramDemand,
+    ProgramProgress,
+    ShardStatus,
+)
+from qlease.model.node import MILLISECOND, SECOND, Environment
+from qlease.transport.client import RequestClient
+
+POLL_WAIT_MS = 250
+# A shard that has not answered for this long is unreachable, and what it last said about workers is ignored.
+REACHABLE_NS = 1500 * MILLISECOND
+_CALL_TIMEOUT_NS = 3 * SECOND
+_RATE_WINDOW_NS = SECOND
+
+
+class ShardListener(Protocol):
+    def get_committed_record(self, program_id: str) -> ProgramRecord | None:
+        """Return the replicated record of a program that is still admitted."""
+
+    def handle_status(self, shard: "ShardFollower") -> None: ...
+
+    def handle_demand(self, progress: ProgramProgress, demand: ProgramDemand) -> None:
+        """Accept what the shard itself stores for a program, which may be unknown or differ from its admission."""
+
+
+class ShardFollower:
+    """Long-polls a shard. Reconciliation is level-triggered: whatever fails is repeated after the next status.
+
+    `programs` holds the last status's programs, and `departed_ids` those that the status before it had besides.
+    """
+
+    def __init__(
+        self,
+        environment: Environment,
+        layout: Layout,
+        client: RequestClient,
+        index: int,
+        listener: ShardListener,
+    ) -> None:
+        self.index = index
+        self.status: ShardStatus | None = None
+        self.programs: dict[str, ProgramProgress] = {}
+        self.departed_ids: set[str] = set()
+        self._environment = environment
+        self._client = client
+        self._listener = listener
+        self._replicas = layout.list_ledger_replicas(index)
+        self._time_scale = max(layout.testbed.time_scale, 1.0)
+        self._received_at_ns = 0
+        self._is_polling = False
+        self._history: deque[tuple[int, dict[str, int]]] = deque()
+        self._confirmed_ids: set[str] = set()
+        self._pending_ids: set[str] = set()
+        self._delivered_versions: dict[str, int] = {}
+
+    @property
+    def is_reachable(self) -> bool:
+        age_ns = self._environment.read_clock() - self._received_at_ns
+        return self.status is not None and age_ns < REACHABLE_NS * self._time_scale
+
+    def compute_rates(self) -> dict[str, float]:
+        """Return each counter's increase per second over about the last second."""
+        if self.status is None or not self.is_reachable or self.status.time_ns <= self._history[0][0]:
+            return {}
+        time_ns, counters = self._history[0]
+        elapsed_s = (self.status.time_ns - time_ns) / SECOND
+        return {name: max(count - counters.get(name, 0), 0) / elapsed_s for name, count in self.status.counters.items()}
+
+    def poll_status(self) -> None:
+        if not self._is_polling:
+            self._is_polling = True
+            request = GetShardStatus(-1 if self.status is None else self.status.revision, POLL_WAIT_MS)
+            self._call(request, ShardStatus, self._handle_status)
+
+    def reconcile_program(self, program_id: str) -> None:
+        """Send the next request, if any, that brings a program in this shard to its committed placement."""
+        progress = self.programs.get(program_id)
+        if progress is None or progress.is_sampling or program_id in self._pending_ids:
+            return
+        record = self._listener.get_committed_record(program_id)
+        if program_id not in self._confirmed_ids:
+            # Two submissions with one idempotency key can race, and the shard may have kept the other one.
+            self._call_for_program(program_id, GetDemand(program_id), ProgramDemand, self._handle_demand)
+        elif record and record.version > max(progress.placement_version, self._delivered_versions.get(program_id, 0)):
+            request = PlaceProgram(program_id, record.version, record.placement, record.delay_allowance_ns)
+            self._call_for_program(program_id, request, None, self._handle_placed)
+
+    def fail_program(self, program_id: str, reason: str) -> None:
+        if program_id in self.programs and program_id not in self._pending_ids:
+            self._call_for_program(program_id, FailProgram(program_id, reason), None, lambda *_: None)
+
+    def forget_program(self, program_id: str) -> None:
+        self._confirmed_ids.discard(program_id)
+        self._delivered_versions.pop(program_id, None)
+
+    def _handle_status(self, result: ShardStatus | QleaseError) -> None:
+        self._is_polling = False
+        if isinstance(result, QleaseError):
+            return
+        previous, self.programs = self.programs, {progress.program_id: progress for progress in result.programs}
+        self.departed_ids = previous.keys() - self.programs.keys()
+        for program_id, progress in previous.items():
+            # A lower version means that the program was deleted and submitted again under the same ID.
+            if (
+                program_id in self.departed_ids
+                or self.programs[program_id].placement_version < progress.placement_version
+            ):
+                self.forget_program(program_id)
+        self.status, self._received_at_ns = result, self._environment.read_clock()
+        self._history.append((result.time_ns, result.counters))
+        while len(self._history) > 2 and self._history[1][0] <= result.time_ns - _RATE_WINDOW_NS:
+            self._history.popleft()
+        self._listener.handle_status(self)
+        for program_id in self.programs:
+            self.reconcile_program(program_id)
+        self.poll_status()
+
+    def _handle_demand(self, request: GetDemand, demand: ProgramDemand) -> None:
+        self._confirmed_ids.add(request.program_id)
+        self._listener.handle_demand(self.programs[request.program_id], demand)
+        self.reconcile_program(request.program_id)
+
+    def _handle_placed(self, request: PlaceProgram, _: None) -> None:
+        self._delivered_versions[request.program_id] = request.version
+        self.reconcile_program(request.program_id)
+
+    def _call_for_program(
+        self, program_id: str, request: LedgerRequest, response_type: Any, on_success: Callable[[Any, Any], None]
+    ) -> None:
+        def handle_result(result: object) -> None:
+            self._pending_ids.discard(program_id)
+            progress = self.programs.get(program_id)
+            if not isinstance(result, QleaseError) and progress is not None and not progress.is_sampling:
+                on_success(request, result)
+
+        self._pending_ids.add(program_id)
+        self._call(request, response_type, handle_result)
+
+    def _call(self, request: LedgerRequest, response_type: Any, callback: Callable[[Any], None]) -> None:
+        self._client.call(self._replicas, request, response_type, callback, round(_CALL_TIMEOUT_NS * self._time_scale))

@@ -1,0 +1,189 @@
+"""The catalog's replicated state: users, drains and the unfinished programs. The leader decides; this only records."""
+
+import math
+
+import msgspec
+
+from qlease.model.catalog_api import CreateUser, SetDrained, SetToken, UpdateUser, User
+from qlease.model.errors import ConflictError, InvalidInputError, NotFoundError, QleaseError
+from qlease.model.program import Demand, Placement
+
+ADMIN_NAME = "admin"
+SNAPSHOT_VERSION = 1
+
+
+class ProgramRecord(msgspec.Struct, frozen=True):
+    """An admitted program. `placement` is None while it waits, and `version` is 0 until it first starts."""
+
+    program_id: str
+    user: str
+    demand: Demand
+    admitted_at_s: float
+    version: int = 0
+    placement: Placement | None = None
+    delay_allowance_ns: int = 0
+
+
+class Command(msgspec.Struct, frozen=True, tag=True):
+    pass
+
+
+class BootstrapAdmin(Command, frozen=True):
+    """Create the admin user unless it exists, so that a restart never restores a token that was replaced."""
+
+    token_hash: bytes
+
+
+class PutProgram(Command, frozen=True):
+    record: ProgramRecord
+
+
+class RemovePrograms(Command, frozen=True):
+    program_ids: list[str]
+
+
+class _Snapshot(msgspec.Struct):
+    version: int
+    users: list[User]
+    token_hashes: dict[str, bytes]
+    drained_processors: list[int]
+    drained_links: list[tuple[int, int]]
+    programs: list[ProgramRecord]
+
+
+class _SnapshotHeader(msgspec.Struct):
+    version: int
+
+
+_command_decoder: msgspec.msgpack.Decoder[object] = msgspec.msgpack.Decoder(
+    BootstrapAdmin | PutProgram | RemovePrograms | CreateUser | UpdateUser | SetToken | SetDrained
+)
+
+
+def encode_command(command: Command | CreateUser | UpdateUser | SetToken | SetDrained) -> bytes:
+    return msgspec.msgpack.encode(command)
+
+
+class CatalogState:
+    """A `consensus.replica.StateMachine`. Its size depends only on the users and the unfinished programs."""
+
+    def __init__(self) -> None:
+        self.users: dict[str, User] = {}
+        self.drained_processors: set[int] = set()
+        self.drained_links: set[tuple[int, int]] = set()
+        self.programs: dict[str, ProgramRecord] = {}
+        self._token_hashes: dict[str, bytes] = {}
+        self._names_by_token_hash: dict[bytes, str] = {}
+
+    def find_user(self, token_hash: bytes) -> User | None:
+        name = self._names_by_token_hash.get(token_hash)
+        return None if name is None else self.users[name]
+
+    def apply(self, command: bytes, time_ns: int) -> object:
+        try:
+            return self._apply_command(_command_decoder.decode(command))
+        except QleaseError as error:
+            return error
+
+    def finish_entry(self, index: int, time_ns: int) -> None:
+        """The catalog has no replicated timers."""
+
+    def create_snapshot(self) -> bytes:
+        snapshot = _Snapshot(
+            SNAPSHOT_VERSION,
+            list(self.users.values()),
+            self._token_hashes,
+            sorted(self.drained_processors),
+            sorted(self.drained_links),
+            list(self.programs.values()),
+        )
+        return msgspec.msgpack.encode(snapshot)
+
+    def restore_snapshot(self, data: bytes) -> None:
+        version = msgspec.msgpack.decode(data, type=_SnapshotHeader).version
+        if version != SNAPSHOT_VERSION:
+            raise QleaseError(f"catalog snapshot has version {version}, expected {SNAPSHOT_VERSION}")
+        snapshot = msgspec.msgpack.decode(data, type=_Snapshot)
+        self.users = {user.name: user for user in snapshot.users}
+        self.drained_processors = set(snapshot.drained_processors)
+        self.drained_links = set(snapshot.drained_links)
+        self.programs = {record.program_id: record for record in snapshot.programs}
+        self._token_hashes = snapshot.token_hashes
+        self._names_by_token_hash = {token_hash: name for name, token_hash in snapshot.token_hashes.items()}
+
+    def _apply_command(self, command: object) -> User | None:
+        match command:
+            case PutProgram(record):
+                self.programs[record.program_id] = record
+            case RemovePrograms(program_ids):
+                for program_id in program_ids:
+                    self.programs.pop(program_id, None)
+            case BootstrapAdmin(token_hash) if ADMIN_NAME not in self.users:
+                self._create_user(User(ADMIN_NAME, "admin"), token_hash)
+            case CreateUser(user, token_hash):
+                return self._create_user(user, token_hash)
+            case UpdateUser(user):
+                return self._update_user(user)
+            case SetToken(name, token_hash):
+                return self._set_token(name, token_hash)
+            case SetDrained():
+                self._set_drained(command)
+        return None
+
+    def _create_user(self, user: User, token_hash: bytes) -> User:
+        if user.name in self.users:
+            if self._token_hashes.get(user.name) != token_hash:
+                raise ConflictError(f"user {user.name!r} already exists")
+            return self.users[user.name]
+        _validate_user(user)
+        self._check_token_unused(user.name, token_hash)
+        self.users[user.name] = user
+        return self._set_token(user.name, token_hash)
+
+    def _update_user(self, user: User) -> User:
+        self._get_user(user.name)
+        _validate_user(user)
+        if user.role != "admin":
+            self._check_not_last_admin(user.name)
+        self.users[user.name] = user
+        return user
+
+    def _set_token(self, name: str, token_hash: bytes | None) -> User:
+        user = self._get_user(name)
+        if token_hash is None:
+            self._check_not_last_admin(name)
+        else:
+            self._check_token_unused(name, token_hash)
+        if name in self._token_hashes:
+            del self._names_by_token_hash[self._token_hashes.pop(name)]
+        if token_hash is not None:
+            self._token_hashes[name] = token_hash
+            self._names_by_token_hash[token_hash] = name
+        return user
+
+    def _set_drained(self, command: SetDrained) -> None:
+        if command.processor is not None:
+            (self.drained_processors.add if command.is_drained else self.drained_processors.discard)(command.processor)
+        if command.link is not None:
+            link = (min(command.link), max(command.link))
+            (self.drained_links.add if command.is_drained else self.drained_links.discard)(link)
+
+    def _get_user(self, name: str) -> User:
+        if name not in self.users:
+            raise NotFoundError(f"user {name!r} does not exist")
+        return self.users[name]
+
+    def _check_token_unused(self, name: str, token_hash: bytes) -> None:
+        if self._names_by_token_hash.get(token_hash, name) != name:
+            raise ConflictError("the token belongs to another user")
+
+    def _check_not_last_admin(self, name: str) -> None:
+        if [other for other in self._token_hashes if self.users[other].role == "admin"] == [name]:
+            raise ConflictError(f"user {name!r} is the only admin with a token; create another admin first")
+
+
+def _validate_user(user: User) -> None:
+    if not (math.isfinite(user.weight) and user.weight > 0):
+        raise InvalidInputError(f"weight must be a positive number, got {user.weight}")
+    if user.max_active_programs is not None and user.max_active_programs < 0:
+        raise InvalidInputError(f"max_active_programs must not be negative, got {user.max_active_programs}")

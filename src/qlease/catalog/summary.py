@@ -1,0 +1,121 @@
+"""Builds a `ClusterStatus` from the leader's state."""
+
+from collections import Counter
+
+from qlease.catalog.leader import CatalogLeader
+from qlease.catalog.shards import ShardFollower
+from qlease.catalog.status import ClusterStatus, LinkSummary, ProcessorSummary, ShardSummary, UserSummary, WorkerSummary
+from qlease.model.node import MILLISECOND, SECOND
+
+
+def build_cluster_status(leader: CatalogLeader) -> ClusterStatus:
+    keeper, workers, table = leader.keeper, leader.workers, leader.keeper.table
+    shards = [_summarize_shard(shard) for shard in keeper.shards]
+    counters: Counter[str] = Counter()
+    for shard in shards:
+        counters.update(shard.counters)
+    rates = leader.sum_rates()
+    links = _summarize_links(leader)
+    suspended_count = sum(p.blocker is not None and p.blocker.resource == "devices" for p in table.list_waiting())
+    return ClusterStatus(
+        leader=leader.environment.name,
+        time=keeper.read_time_s(),
+        shards=shards,
+        counters=dict(counters),
+        rates=rates,
+        goodput=rates.get("remote_operations", 0.0),
+        running_count=table.running_count,
+        queued_count=table.waiting_count - suspended_count,
+        suspended_count=suspended_count,
+        sampling_count=sum(progress.is_sampling for shard in keeper.shards for progress in shard.programs.values()),
+        running_limit=keeper.dispatcher.running_limit,
+        sampler_backlog_s=leader.admission.conditions.sampler_backlog_s,
+        retention_s=next((shard.status.retention_s for shard in keeper.shards if shard.status), None),
+        links=links,
+        processors=_summarize_processors(leader),
+        workers=_summarize_workers(leader),
+        on_time_count=workers.on_time_count,
+        late_count=workers.late_count,
+        added_latency_counts=workers.added_latency_counts,
+        down_processors=sorted(workers.down_processors),
+        down_links=[link.ends for link in links if link.is_down],
+        drained_processors=sorted(leader.state.drained_processors),
+        drained_links=sorted(leader.state.drained_links),
+        users=[
+            UserSummary(
+                name=name, running_count=table.running_counts[name], queued_count=count - table.running_counts[name]
+            )
+            for name, count in table.active_counts.most_common()
+        ],
+        refusal_counts=dict(leader.refusal_counts),
+        recent_refusals=list(reversed(leader.recent_refusals.values())),
+    )
+
+
+def _summarize_shard(shard: ShardFollower) -> ShardSummary:
+    status = shard.status
+    return ShardSummary(
+        index=shard.index,
+        leader=status.leader if status else None,
+        is_reachable=shard.is_reachable,
+        program_count=len(shard.programs),
+        counters=status.counters if status else {},
+        commit_latency_ms=status.commit_latency_ns / MILLISECOND if status else 0.0,
+        free_disk_bytes=status.free_disk_bytes if status else 0,
+    )
+
+
+def _summarize_links(leader: CatalogLeader) -> list[LinkSummary]:
+    load = leader.keeper.table.running_load
+    herald_rates = leader.workers.compute_herald_rates()
+    return [
+        LinkSummary(
+            ends=link.ends,
+            capacity=SECOND * link.success_probability / link.attempt_period_ns,
+            herald_rate=herald_rates[index],
+            planned_load=max(float(load.utilization[index]), 0.0),
+            backlog_s=max(float(load.backlog_s[index]), 0.0),
+            is_down=index in leader.workers.down_links,
+            is_drained=link.ends in leader.state.drained_links,
+        )
+        for index, link in enumerate(leader.keeper.dispatcher.network.testbed.links)
+    ]
+
+
+def _summarize_processors(leader: CatalogLeader) -> list[ProcessorSummary]:
+    table = leader.keeper.table
+    program_counts = Counter(index for p in table.list_running() if p.plan for index in p.plan.placement.processors)
+    statuses = leader.workers.list_statuses(only_fresh=True).values()
+    occupied_counts = {index: count for status in statuses for index, count in status.occupied_slots.items()}
+    return [
+        ProcessorSummary(
+            index=index,
+            slot_count=spec.communication_qubits,
+            occupied_slot_count=occupied_counts.get(index, 0),
+            data_qubit_count=spec.data_qubits,
+            used_data_qubit_count=int(table.running_load.data_qubits[index]),
+            program_count=program_counts[index],
+            round_trip_ms=2 * spec.one_way_delay_ns / MILLISECOND,
+            is_down=index in leader.workers.down_processors,
+            is_drained=index in leader.state.drained_processors,
+        )
+        for index, spec in enumerate(leader.keeper.dispatcher.network.testbed.processors)
+    ]
+
+
+def _summarize_workers(leader: CatalogLeader) -> list[WorkerSummary]:
+    statuses, down_workers = leader.workers.list_statuses(only_fresh=False), leader.workers.down_workers
+    summaries = []
+    for index in sorted(statuses.keys() | down_workers):
+        status = statuses.get(index)
+        summaries.append(
+            WorkerSummary(
+                index=index,
+                is_down=index in down_workers,
+                lag_ms=status.lag_ns / MILLISECOND if status else 0.0,
+                busy_fraction=status.busy_fraction if status else 0.0,
+                relay_round_trip_ms=status.relay_round_trip_ns / MILLISECOND if status else 0.0,
+                sent_frame_count=status.sent_frame_count if status else 0,
+            )
+        )
+    return summaries

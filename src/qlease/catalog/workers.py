@@ -1,0 +1,160 @@
+"""What the catalog leader knows about workers: their measurements, and which devices are down."""
+
+import functools
+import statistics
+from collections import deque
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from qlease.model.errors import QleaseError
+from qlease.model.layout import Layout, get_worker_name
+from qlease.model.ledger_api import LATENCY_BUCKETS_MS, GetWorkerStatus, ShardStatus, WorkerStatus
+from qlease.model.node import SECOND, Environment
+from qlease.model.testbed import Testbed
+from qlease.transport.client import RequestClient
+
+# A worker, or the connection between two, is down once it has been suspect for this long without interruption.
+DOWN_AFTER_NS = 2 * SECOND
+# Measurements older than this are ignored. It is also the timeout of a probe.
+FRESH_NS = SECOND
+# Latency is persistent if it shows in every sample over this long.
+LATENCY_WINDOW_NS = 5 * SECOND
+
+
+@dataclass(slots=True)
+class _Observation:
+    status: WorkerStatus
+    updated_at_ns: int
+    previous_incarnation: int | None = None
+
+
+class WorkerMonitor:
+    """Merges the worker statuses that shards and probes deliver. Its counters survive restarts of workers."""
+
+    def __init__(self, environment: Environment, layout: Layout, testbed: Testbed, client: RequestClient) -> None:
+        self.down_workers: set[int] = set()
+        self.down_processors: set[int] = set()
+        self.down_links: set[int] = set()
+        self.on_time_count = self.late_count = 0
+        self.added_latency_counts = [0] * len(LATENCY_BUCKETS_MS)
+        self.runtime_latency_ns = 0
+        self._environment = environment
+        self._layout = layout
+        self._testbed = testbed
+        self._client = client
+        self._time_scale = max(testbed.spec.time_scale, 1.0)
+        self._observations: dict[int, _Observation] = {}
+        self._answered_at_ns: dict[int, int] = {}
+        self._probed_workers: set[int] = set()
+        # A key is one worker, or the two workers of a connection.
+        self._suspect_since_ns: dict[frozenset[int], int] = {}
+        self._down_keys: set[frozenset[int]] = set()
+        self._herald_counts = [0] * len(testbed.links)
+        self._herald_history: deque[tuple[int, list[int]]] = deque()
+        self._latency_history: deque[tuple[int, int]] = deque()
+
+    @property
+    def has_heard_any_worker(self) -> bool:
+        return bool(self._observations)
+
+    def list_statuses(self, *, only_fresh: bool) -> dict[int, WorkerStatus]:
+        observations = self._observations.items()
+        return {w: o.status for w, o in observations if not only_fresh or self._is_fresh(o.updated_at_ns)}
+
+    def compute_herald_rates(self) -> list[float]:
+        if len(self._herald_history) < 2:
+            return [0.0] * len(self._herald_counts)
+        (start_ns, start_counts), (end_ns, end_counts) = self._herald_history[0], self._herald_history[-1]
+        return [
+            (end - start) * SECOND / (end_ns - start_ns) for start, end in zip(start_counts, end_counts, strict=True)
+        ]
+
+    def update_workers(self, shard_statuses: Iterable[ShardStatus]) -> None:
+        """Take one sample from the statuses of the reachable shards, and probe the workers that are suspect."""
+        silent: set[int] = set()
+        for shard_status in shard_statuses:
+            silent.update(shard_status.silent_workers)
+            for worker in shard_status.workers.keys() - set(shard_status.silent_workers):
+                self._record_status(worker, shard_status.workers[worker])
+        statuses = self.list_statuses(only_fresh=True)
+        self._update_suspects(silent, statuses)
+        self._record_history(statuses)
+
+    def _update_suspects(self, silent: set[int], statuses: dict[int, WorkerStatus]) -> None:
+        """A neighbor's word alone takes down only their shared links, because either of the two may be at fault."""
+        now_ns = self._environment.read_clock()
+        cuts = {
+            frozenset((worker, other)) for worker, status in statuses.items() for other in status.unreachable_workers
+        }
+        doubted = self.down_workers.union(*cuts)
+        unanswering = {
+            w for w in doubted if w not in self._answered_at_ns or not self._is_fresh(self._answered_at_ns[w])
+        }
+        suspects = cuts | {frozenset((worker,)) for worker in silent | unanswering}
+        self._suspect_since_ns = {key: self._suspect_since_ns.get(key, now_ns) for key in suspects}
+        limit_ns = now_ns - DOWN_AFTER_NS * self._time_scale
+        down_keys = {key for key, since_ns in self._suspect_since_ns.items() if since_ns <= limit_ns}
+        if down_keys != self._down_keys:
+            self._set_down_keys(down_keys)
+        for worker in sorted((doubted | silent) - self._probed_workers):
+            self._probed_workers.add(worker)
+            callback = functools.partial(self._handle_probe_result, worker)
+            timeout_ns = round(FRESH_NS * self._time_scale)
+            self._client.call([get_worker_name(worker)], GetWorkerStatus(), WorkerStatus, callback, timeout_ns)
+
+    def _set_down_keys(self, keys: set[frozenset[int]]) -> None:
+        hosts, link_hosts = self._layout.processor_workers, self._layout.link_workers
+        self._down_keys = keys
+        self.down_workers = {min(key) for key in keys if len(key) == 1}
+        self.down_processors = {processor for processor, worker in enumerate(hosts) if worker in self.down_workers}
+        self.down_links = {
+            index
+            for index, (link, worker) in enumerate(zip(self._testbed.links, link_hosts, strict=True))
+            if worker in self.down_workers or any(frozenset((worker, hosts[end])) in keys for end in link.ends)
+        }
+
+    def _handle_probe_result(self, worker: int, result: WorkerStatus | QleaseError) -> None:
+        self._probed_workers.discard(worker)
+        if isinstance(result, WorkerStatus):
+            self._record_status(worker, result)
+            self._answered_at_ns[worker] = self._observations[worker].updated_at_ns = self._environment.read_clock()
+
+    def _record_status(self, worker: int, status: WorkerStatus) -> None:
+        """Shards hold statuses of different ages, so only one that is newer than the last counts."""
+        observation = self._observations.get(worker)
+        previous = observation.status if observation else None
+        previous_incarnation = observation.previous_incarnation if observation else None
+        if previous is not None and status.incarnation != previous.incarnation:
+            if status.incarnation == previous_incarnation:
+                return
+            previous_incarnation, previous = previous.incarnation, None
+        elif previous is not None and (status == previous or _get_progress(status) < _get_progress(previous)):
+            return
+        self._observations[worker] = _Observation(status, self._environment.read_clock(), previous_incarnation)
+        self.on_time_count += status.on_time_count - (previous.on_time_count if previous else 0)
+        self.late_count += status.late_count - (previous.late_count if previous else 0)
+        for bucket, count in enumerate(status.added_latency_counts):
+            self.added_latency_counts[bucket] += count - (previous.added_latency_counts[bucket] if previous else 0)
+        if previous is not None:
+            for link, count in status.link_herald_counts.items():
+                self._herald_counts[link] += count - previous.link_herald_counts.get(link, 0)
+
+    def _record_history(self, statuses: dict[int, WorkerStatus]) -> None:
+        now_ns = self._environment.read_clock()
+        self._herald_history.append((now_ns, self._herald_counts.copy()))
+        while len(self._herald_history) > 2 and self._herald_history[1][0] <= now_ns - SECOND:
+            self._herald_history.popleft()
+        # A correction waits for the sending and the receiving worker, and for the relay between them.
+        latencies_ns = [2 * status.lag_ns + status.relay_round_trip_ns for status in statuses.values()]
+        history, start_ns = self._latency_history, now_ns - LATENCY_WINDOW_NS * self._time_scale
+        history.append((now_ns, statistics.median_low(latencies_ns or [0])))
+        while len(history) > 1 and history[1][0] <= start_ns:
+            history.popleft()
+        self.runtime_latency_ns = min(latency_ns for _, latency_ns in history) if history[0][0] <= start_ns else 0
+
+    def _is_fresh(self, time_ns: int) -> bool:
+        return self._environment.read_clock() - time_ns <= FRESH_NS * self._time_scale
+
+
+def _get_progress(status: WorkerStatus) -> tuple[int, int]:
+    return status.sent_frame_count, status.on_time_count + status.late_count

@@ -1,0 +1,265 @@
+"""Accepts a program only if it can finish, and refuses the heaviest users first when a resource is exhausted."""
+
+import copy
+from dataclasses import dataclass
+
+from qlease.model.errors import OverloadedError, ProgramRefusedError
+from qlease.model.node import MILLISECOND
+from qlease.model.program import Demand
+from qlease.scheduler.dispatch import HOT_FACTOR, RESERVE_DIVISOR, Dispatcher
+from qlease.scheduler.estimate import estimate_duration_s
+from qlease.scheduler.footprint import Footprint, Load
+from qlease.scheduler.network import Network
+from qlease.scheduler.planner import Plan, Steps, plan_on_idle_network
+from qlease.scheduler.table import Blocker, Resource, ScheduledProgram
+
+# A backlog refuses nothing until this many programs are active. Fewer could not keep every link busy.
+PROGRAMS_PER_LINK = 1.25
+MIN_PROGRAM_COUNT = 32
+# The same for one resource, beyond HOT_FACTOR times the mean; and the count that it never exceeds by more.
+MIN_RESOURCE_PROGRAM_COUNT = 16
+MAX_RESOURCE_PROGRAM_COUNT = 64
+# Programs that wait for one link or processor may fill at most 1 / BLOCKER_QUEUE_DIVISOR of the queue.
+BLOCKER_QUEUE_DIVISOR = 4
+DEADLINE_SAFETY_FACTOR = 1.2
+# One program counts for at most this share of `max_backlog_s`, because others share the links with it, not wait for it.
+_MAX_BACKLOG_SHARE = 0.05
+_MIN_RETRY_AFTER_S = 1.0
+_MAX_RETRY_AFTER_S = 60.0
+_MIB = 1 << 20
+
+
+class ResourceExhaustedError(OverloadedError):
+    """An `OverloadedError` whose message starts with the exhausted `resource`."""
+
+    def __init__(self, resource: Resource, detail: str, retry_after_s: float) -> None:
+        retry_after_s = round(min(max(retry_after_s, _MIN_RETRY_AFTER_S), _MAX_RETRY_AFTER_S), 1)
+        super().__init__(f"{resource}: {detail}; retry after {retry_after_s:g} s", retry_after_s)
+        self.resource = resource
+
+
+@dataclass
+class Conditions:
+    """What the catalog measures.
+
+    `capacity` is the goodput while the cluster is saturated, and None otherwise. `runtime_latency_ns` is the latency
+    that workers and relays have persistently added to feed-forward.
+    """
+
+    free_disk_bytes: int | None = None
+    sampler_backlog_s: float = 0.0
+    capacity: float | None = None
+    runtime_latency_ns: int = 0
+
+
+class Admission:
+    """Admission control for the programs of one `Dispatcher`."""
+
+    def __init__(self, dispatcher: Dispatcher) -> None:
+        self.conditions = Conditions()
+        self._dispatcher = dispatcher
+        self._table = dispatcher.table
+        self._complete_network = Network(dispatcher.network.model)
+        self._settings = dispatcher.network.model.settings
+        self._max_backlog_s = self._settings.max_backlog_s * dispatcher.network.testbed.spec.time_scale
+
+    def check_user(self, user: str) -> None:
+        """Raise `ResourceExhaustedError` if no program of `user` would be admitted now."""
+        self._check_disk()
+        self._check_quota(user)
+        self._check_backlog(user)
+        if blocker := self._dispatcher.check_running_limit(user):
+            self._check_queue(user, blocker)
+
+    def plan_admission(self, program: ScheduledProgram) -> Steps[tuple[Plan, Blocker | None]]:
+        """Return a plan for a new program and what it must wait for. Raise if it is impossible for now or for good."""
+        plan, blocker = yield from self._dispatcher.plan_start(program)
+        if plan is None:
+            assert blocker is not None
+            if self._dispatcher.network.is_complete:
+                raise ProgramRefusedError(blocker.message)
+            yield from plan_on_idle_network(self._dispatcher.policy, self._complete_network, program.demand)
+            raise ResourceExhaustedError("devices", f"devices are down or drained: {blocker.message}", 10.0)
+        return plan, blocker
+
+    def admit_program(self, program: ScheduledProgram) -> Steps[None]:
+        """Add `program` to the table and start it if possible, or raise. A known ID is left as it is."""
+        if program.id in self._table.programs:
+            return
+        self.check_user(program.user)
+        if program.demand.deadline_s is not None:
+            yield from self._check_idle_deadline(program.demand, program.demand.deadline_s)
+        plan, blocker = yield from self.plan_admission(program)
+        if program.id in self._table.programs:
+            return
+        # Other programs may have been admitted between the steps above.
+        self.check_user(program.user)
+        self._check_latency(plan.footprint)
+        self._check_sampler_backlog(program.demand)
+        self._check_deadlines(program, plan.footprint, blocker)
+        if blocker is None or blocker.resource == "link" or program.demand.pinned_processors is not None:
+            self._check_resource_backlog(program.user, plan.footprint)
+        if blocker is not None:
+            self._check_queue(program.user, blocker)
+        program.plan, program.blocker = plan, blocker
+        self._table.add_program(program)
+        if blocker is None:
+            self._dispatcher.start_program(program, plan)
+
+    def estimate_backlog_s(self) -> float:
+        """Return the time that the admitted work takes, at the measured capacity if there is one."""
+        capacity, link_count = self.conditions.capacity, max(self._complete_network.link_count, 1)
+        limit_s = _MAX_BACKLOG_SHARE * self._max_backlog_s
+        backlog_s = 0.0
+        for program in self._table.programs.values():
+            if capacity:
+                work_s = program.demand.remote_operation_count / capacity
+            else:
+                work_s = program.plan.footprint.link_work_s / link_count if program.plan else 0.0
+            backlog_s += min(program.remaining_fraction * work_s, limit_s)
+        return backlog_s
+
+    def estimate_queue_wait_s(self) -> float:
+        """Return the wait at the end of the queue, while running programs finish at an even rate."""
+        running = self._table.list_running()
+        mean_remaining_s = sum(program.remaining_s for program in running) / max(len(running), 1)
+        queued_share = (self._table.waiting_count + 1) / (len(self._table.programs) + 1)
+        return queued_share * max(self.estimate_backlog_s(), mean_remaining_s)
+
+    def _check_disk(self) -> None:
+        free_bytes, minimum_mib = self.conditions.free_disk_bytes, self._settings.min_free_disk_mib
+        if free_bytes is not None and free_bytes < minimum_mib * _MIB:
+            detail = f"a coordinator has {free_bytes // _MIB} MiB free, below min_free_disk_mib = {minimum_mib}"
+            raise ResourceExhaustedError("disk", detail, _MAX_RETRY_AFTER_S)
+
+    def _check_quota(self, user: str) -> None:
+        count, quota = self._table.active_counts[user], self._table.get_user(user).max_active_programs
+        if quota is not None and count >= quota:
+            remaining_s = (program.remaining_s for program in self._table.list_running() if program.user == user)
+            detail = f"user {user} has {count} unfinished programs, and max_active_programs is {quota}"
+            raise ResourceExhaustedError("quota", detail, min(remaining_s, default=_MAX_RETRY_AFTER_S))
+
+    def _check_backlog(self, user: str) -> None:
+        count = len(self._table.programs)
+        if count < max(MIN_PROGRAM_COUNT, PROGRAMS_PER_LINK * self._complete_network.link_count):
+            return
+        backlog_s = self.estimate_backlog_s()
+        if self._exceeds_fair_share(user, backlog_s / self._max_backlog_s - 1):
+            is_cpu_bound = self._dispatcher.running_limit < self._settings.max_running_programs
+            detail = f"{count} programs hold {backlog_s:.0f} s of work (limit {self._max_backlog_s:g} s)"
+            retry_after_s = backlog_s - 0.9 * self._max_backlog_s
+            raise self._build_share_error("worker CPU" if is_cpu_bound else "link", detail, user, retry_after_s)
+
+    def _check_queue(self, user: str, blocker: Blocker) -> None:
+        waiting, limit = self._table.list_waiting(), self._settings.max_queued_programs
+        if blocker.device is not None and len(waiting) < limit - limit // RESERVE_DIVISOR:
+            key = (blocker.resource, blocker.device)
+            waiting = [p for p in waiting if p.blocker and (p.blocker.resource, p.blocker.device) == key]
+            limit = max(limit // BLOCKER_QUEUE_DIVISOR, min(limit, 1))
+        reserve = max(limit // RESERVE_DIVISOR, 1)
+        if len(waiting) >= limit or self._exceeds_fair_share(
+            user, (len(waiting) - limit + limit // RESERVE_DIVISOR) / reserve
+        ):
+            detail = f"{blocker.message}, and the queue holds {len(waiting)} of {limit} programs"
+            raise self._build_share_error(
+                blocker.resource, detail, user, self.estimate_queue_wait_s() / RESERVE_DIVISOR
+            )
+
+    def _check_resource_backlog(self, user: str, footprint: Footprint) -> None:
+        """Refuse what would add to a link, or a processor's communication qubits, far busier than the rest."""
+        network, load = self._complete_network, self._table.committed_load
+        if not len(footprint.resources):
+            return
+        # Every program that uses a link of a processor also counts on that processor, so only links are counted.
+        links = footprint.resources[footprint.resources < network.link_count]
+        excess_counts = load.program_counts[links] - HOT_FACTOR * load.program_counts[: network.link_count].mean()
+        max_backlog_s = self._max_backlog_s + HOT_FACTOR * float(load.backlog_s[: network.link_count].mean())
+        for link, excess_count in zip(links.tolist(), excess_counts.tolist(), strict=True):
+            if excess_count < MIN_RESOURCE_PROGRAM_COUNT:
+                continue
+            count, backlog_s = load.program_counts[link], float(load.backlog_s[link])
+            overload = min(backlog_s / max_backlog_s, excess_count / MIN_RESOURCE_PROGRAM_COUNT) - 1
+            if self._exceeds_fair_share(user, max(overload, excess_count / MAX_RESOURCE_PROGRAM_COUNT - 1)):
+                detail = f"{count} programs hold {backlog_s:.0f} s of work on {network.describe_resource(link)}"
+                raise self._build_share_error("link", detail, user, backlog_s / count)
+
+    def _exceeds_fair_share(self, user: str, overload: float) -> bool:
+        """Decide for a resource that `overload` fills: from 0 the heaviest users are refused, and at 1 all active."""
+        if overload < 0 or not self._table.active_counts[user]:
+            return False
+        heaviest = max(map(self._table.get_weighted_count, self._table.active_counts))
+        return self._table.get_weighted_count(user) >= heaviest / 2 * (1 - overload)
+
+    def _build_share_error(self, resource: Resource, detail: str, user: str, retry_after_s: float) -> OverloadedError:
+        share = f"user {user} has {self._table.active_counts[user]} of {len(self._table.programs)} unfinished programs"
+        return ResourceExhaustedError(resource, f"{detail}; {share}", retry_after_s)
+
+    def _check_sampler_backlog(self, demand: Demand) -> None:
+        backlog_s = self.conditions.sampler_backlog_s
+        if demand.sampling_cost_s > 0 and backlog_s > self._max_backlog_s:
+            detail = f"finished programs wait for {backlog_s:.0f} s of sampling (limit {self._max_backlog_s:g} s)"
+            raise ResourceExhaustedError("sampler backlog", detail, backlog_s - self._max_backlog_s)
+
+    def _check_latency(self, footprint: Footprint) -> None:
+        latency_ns = self.conditions.runtime_latency_ns
+        spare_ns = footprint.min_window_ns + self._complete_network.model.margin_ns
+        if footprint.pair_count and latency_ns > spare_ns:
+            detail = (
+                f"workers and relays add {latency_ns / MILLISECOND:.1f} ms to feed-forward, but the program's routes "
+                f"leave {spare_ns / MILLISECOND:.1f} ms of the pair lifetime (a larger time_scale suits slow machines)"
+            )
+            raise ResourceExhaustedError("worker latency", detail, 10.0)
+
+    def _check_idle_deadline(self, demand: Demand, deadline_s: float) -> Steps[None]:
+        network = self._complete_network
+        _, footprint = yield from plan_on_idle_network(self._dispatcher.policy, network, demand)
+        needed_s = self._estimate_needed_s(demand, footprint, Load(network))
+        if needed_s > deadline_s:
+            raise ProgramRefusedError(
+                f"deadline_s = {deadline_s:g} cannot be met: on an idle testbed the program needs {needed_s:.3g} s "
+                f"with a safety margin (dependency chain {footprint.chain_s:.3g} s, busiest link "
+                f"{footprint.work_s.max(initial=0):.3g} s, sampling {demand.sampling_cost_s:.3g} s)"
+            )
+
+    def _check_deadlines(self, program: ScheduledProgram, footprint: Footprint, blocker: Blocker | None) -> None:
+        """A program with a deadline must start now, finish in time, and leave earlier deadlines attainable."""
+        deadline_s = program.demand.deadline_s
+        if deadline_s is None:
+            return
+        if blocker is not None:
+            detail = f"{blocker.message}, and a program with a deadline is never queued"
+            raise ResourceExhaustedError(blocker.resource, detail, self.estimate_queue_wait_s())
+        needed_s = self._estimate_needed_s(program.demand, footprint, self._table.running_load)
+        if needed_s > deadline_s:
+            detail = f"under the present load the program needs {needed_s:.3g} s, but deadline_s = {deadline_s:g}"
+            raise ResourceExhaustedError("link", detail, needed_s - deadline_s)
+        others = [p for p in self._table.list_running() if p.demand.deadline_s is not None and p.plan is not None]
+        load = Load(self._complete_network)
+        load.add_footprint(footprint, 1.0)
+        for other in others:
+            assert other.plan is not None
+            load.add_footprint(other.plan.footprint, other.remaining_fraction)
+        for other in others:
+            self._check_earlier_deadline(other, footprint, load, program.admitted_at_s)
+
+    def _check_earlier_deadline(self, other: ScheduledProgram, footprint: Footprint, load: Load, now_s: float) -> None:
+        """`load` sums the programs with deadlines, `other` and the new one included."""
+        if other.plan is None or other.demand.deadline_s is None or not footprint.shares_resource(other.plan.footprint):
+            return
+        competing = copy.deepcopy(load)
+        competing.add_footprint(other.plan.footprint, other.remaining_fraction, -1)
+        needed_s = estimate_duration_s(
+            self._complete_network, other.plan.footprint, competing, other.remaining_fraction
+        )
+        left_s = other.admitted_at_s + other.demand.deadline_s - now_s
+        if other.remaining_s <= left_s < needed_s:
+            detail = f"a program on the same links would need {needed_s:.3g} s and has {left_s:.3g} s to its deadline"
+            raise ResourceExhaustedError("link", detail, other.remaining_s)
+
+    def _estimate_needed_s(self, demand: Demand, footprint: Footprint, load: Load) -> float:
+        duration_s = estimate_duration_s(self._complete_network, footprint, load)
+        if self.conditions.capacity and load is self._table.running_load:
+            # A saturated cluster gives each running program about an equal share of its goodput.
+            fair_rate = self.conditions.capacity / (self._table.running_count + 1)
+            duration_s = max(duration_s, min(demand.remote_operation_count / fair_rate, self.estimate_backlog_s()))
+        return DEADLINE_SAFETY_FACTOR * duration_s + demand.sampling_cost_s

@@ -1,0 +1,244 @@
+"""Decides which admitted programs run: fair queue order, backfilling, and reservations for wide programs."""
+
+import math
+from collections import Counter
+from collections.abc import Callable
+
+import numpy as np
+
+from qlease.model.errors import ProgramRefusedError
+from qlease.model.node import MILLISECOND
+from qlease.scheduler.footprint import Footprint, estimate_nominal_times
+from qlease.scheduler.network import IntArray, Network
+from qlease.scheduler.planner import Plan, Steps, describe_qubit_shortage, plan_program
+from qlease.scheduler.policy import PlacementPolicy
+from qlease.scheduler.table import Blocker, ProgramTable, ScheduledProgram
+
+# A user with this many running programs per unit of weight is heavy, and may not take the last 1 / RESERVE_DIVISOR
+# of the running limit or of a processor's data qubits.
+HEAVY_PROGRAM_COUNT = 4
+RESERVE_DIVISOR = 8
+# A resource is hot when its load exceeds this floor plus HOT_FACTOR times the mean over the links.
+HOT_UTILIZATION = 6.0
+HOT_FACTOR = 4.0
+# The delay allowance is 0 up to LIGHT_PROGRAM_COUNT programs per unit of weight and grows with each doubling.
+LIGHT_PROGRAM_COUNT = 2
+ALLOWANCE_PER_DOUBLING_NS = 20 * MILLISECOND
+MAX_ALLOWANCE_NS = 80 * MILLISECOND
+# After this wait, the oldest program that lacks data qubits gets a reservation.
+RESERVATION_WAIT_S = 5.0
+# A program may use reserved data qubits if it is this many times shorter than the wait for the reservation.
+_BACKFILL_FACTOR = 4.0
+_REPLAN_INTERVAL_S = 1.0
+
+
+class Dispatcher:
+    """Starts and suspends the programs of `table`. It calls `on_change` after each start and suspension."""
+
+    def __init__(
+        self,
+        network: Network,
+        policy: PlacementPolicy,
+        table: ProgramTable,
+        on_change: Callable[[ScheduledProgram], None],
+    ) -> None:
+        self.network = network
+        self.policy = policy
+        self.table = table
+        self.running_limit = network.model.settings.max_running_programs
+        self._on_change = on_change
+        self._time_scale = network.testbed.spec.time_scale
+        self._reserving: ScheduledProgram | None = None
+        self._reservation_wait_s = 0.0
+
+    def set_network(self, network: Network) -> None:
+        """Switch to `network`, and suspend the programs that use a device which it excludes."""
+        self.network = network
+        for program in self.table.list_waiting():
+            self.table.set_plan(program, None, is_running=False)
+            program.blocker, program.next_attempt_at_s = None, 0.0
+        for program in self.table.list_running():
+            if program.plan is not None and not self._is_in_service(program.plan.footprint):
+                self._suspend_program(program)
+
+    def shed_programs(self) -> None:
+        """Suspend the heaviest users' newest programs, down to `running_limit`."""
+        table = self.table
+        ranks = self._rank_programs(table.list_running(), Counter())
+        ordered = sorted(ranks, key=lambda program: (program.demand.deadline_s is None, ranks[program]))
+        for program in ordered[self.running_limit :]:
+            self._suspend_program(program)
+
+    def dispatch_programs(self, now_s: float) -> Steps[None]:
+        """Start every waiting program that can run. One that cannot never holds back those behind it."""
+        table = self.table
+        ranks = self._rank_programs(table.list_waiting(), table.running_counts)
+        self._update_reservation(now_s)
+        for program in sorted(ranks, key=lambda p: (p is not self._reserving, not p.has_started, ranks[p])):
+            if not table.is_waiting(program) or now_s < program.next_attempt_at_s or self._is_still_blocked(program):
+                continue
+            plan, blocker = yield from self.plan_start(program)
+            if not table.is_waiting(program):
+                continue
+            if plan is not None and blocker is None:
+                self.start_program(program, plan)
+            else:
+                table.set_plan(program, plan, is_running=False)
+                program.blocker = blocker
+                if self.check_running_limit(program.user) is None or plan is None:
+                    program.next_attempt_at_s = now_s + _REPLAN_INTERVAL_S * self._time_scale
+            yield
+
+    def plan_start(self, program: ScheduledProgram) -> Steps[tuple[Plan | None, Blocker | None]]:
+        """Return a plan and what keeps it from starting now. The plan is None if the devices in service cannot do."""
+        while True:
+            network = self.network
+            try:
+                plan = yield from self._plan_program(program)
+            except ProgramRefusedError as error:
+                if network is self.network:
+                    return None, Blocker("devices", error.message)
+            else:
+                if network is self.network:
+                    return plan, self._find_blocker(program, plan.footprint)
+
+    def start_program(self, program: ScheduledProgram, plan: Plan) -> None:
+        program.delay_allowance_ns = self._compute_delay_allowance_ns(program, plan.footprint)
+        program.blocker, program.has_started = None, True
+        self.table.set_plan(program, plan, is_running=True)
+        self._on_change(program)
+
+    def check_running_limit(self, user: str) -> Blocker | None:
+        limit = self.running_limit - (self.running_limit // RESERVE_DIVISOR if self._is_heavy(user) else 0)
+        if self.table.running_count < limit:
+            return None
+        if self.running_limit < self.network.model.settings.max_running_programs:
+            return Blocker(
+                "worker CPU", f"saturated workers limit the cluster to {self.running_limit} running programs"
+            )
+        return Blocker("queue", f"{self.table.running_count} programs are running")
+
+    def _plan_program(self, program: ScheduledProgram) -> Steps[Plan]:
+        """Plan with the free data qubits or, failing that, tentatively with all of them."""
+        network, demand = self.network, program.demand
+        utilization = self.table.running_load.utilization
+        try:
+            return (yield from plan_program(self.policy, network, demand, utilization, self._get_free_qubits(program)))
+        except ProgramRefusedError:
+            if program.plan is not None and self._is_in_service(program.plan.footprint):
+                return program.plan
+        return (yield from plan_program(self.policy, network, demand, utilization, network.data_qubits))
+
+    def _is_still_blocked(self, program: ScheduledProgram) -> bool:
+        """Check what needs no new plan."""
+        if program.plan is None:
+            return False
+        if program.demand.pinned_processors is not None:
+            blocker = self._find_blocker(program, program.plan.footprint)
+            if blocker is not None and blocker.resource == "link":
+                # A new plan may route around the link, so this is decided there, at most once per interval.
+                return False
+        else:
+            blocker = self.check_running_limit(program.user)
+            if blocker is None and (
+                shortage := describe_qubit_shortage(program.demand, self._get_free_qubits(program))
+            ):
+                blocker = Blocker("data qubits", shortage)
+        program.blocker = blocker or program.blocker
+        return blocker is not None
+
+    def _find_blocker(self, program: ScheduledProgram, footprint: Footprint) -> Blocker | None:
+        if blocker := self.check_running_limit(program.user):
+            return blocker
+        free = self._get_free_qubits(program)[footprint.processors]
+        if (free < footprint.qubit_counts).any():
+            part = int((free - footprint.qubit_counts).argmin())
+            processor = int(footprint.processors[part])
+            message = (
+                f"processor {processor} has {free[part]} free data qubits, {footprint.qubit_counts[part]} are needed"
+            )
+            return Blocker("data qubits", message, None if program.demand.pinned_processors is None else processor)
+        return self._check_hot_resources(program, footprint)
+
+    def _check_hot_resources(self, program: ScheduledProgram, footprint: Footprint) -> Blocker | None:
+        """More programs on a hot link gain no throughput, and would use up the running limit of the whole testbed."""
+        if not len(footprint.resources):
+            return None
+        utilization = self.table.running_load.utilization
+        limit = HOT_UTILIZATION + HOT_FACTOR * float(utilization[: self.network.link_count].mean())
+        if not self._is_heavy(program.user):
+            limit *= 2
+        resource = int(footprint.resources[utilization[footprint.resources].argmax()])
+        if utilization[resource] <= limit:
+            return None
+        message = (
+            f"the load on {self.network.describe_resource(resource)} is {utilization[resource]:.1f} times capacity"
+        )
+        return Blocker("link", message, resource)
+
+    def _get_free_qubits(self, program: ScheduledProgram) -> IntArray:
+        """Return the data qubits of each processor that `program` may take, or -1 if it is out of service."""
+        network, used = self.network, self.table.running_load.data_qubits
+        free = network.data_qubits - used
+        reserving = self._reserving
+        if program is not reserving:
+            if self._is_heavy(program.user):
+                free -= np.where(used > 0, network.data_qubits // RESERVE_DIVISOR, 0)
+            if reserving and reserving.plan and self.table.is_waiting(reserving) and not self._can_backfill(program):
+                free[reserving.plan.footprint.processors] -= reserving.plan.footprint.qubit_counts
+        return np.where(network.is_processor_available, np.maximum(free, 0), -1)
+
+    def _update_reservation(self, now_s: float) -> None:
+        overdue = [
+            program
+            for program in self.table.list_waiting()
+            if program.blocker is not None
+            and program.blocker.resource == "data qubits"
+            and now_s - program.admitted_at_s > RESERVATION_WAIT_S * self._time_scale
+        ]
+        self._reserving = min(overdue, key=lambda program: program.admitted_at_s, default=None)
+        self._reservation_wait_s = 0.0
+        if self._reserving is not None and self._reserving.plan is not None:
+            footprint = self._reserving.plan.footprint
+            free = self.network.data_qubits - self.table.running_load.data_qubits
+            lacking = set(footprint.processors[free[footprint.processors] < footprint.qubit_counts].tolist())
+            holders = [p for p in self.table.list_running() if p.plan and lacking & set(p.plan.placement.processors)]
+            self._reservation_wait_s = max((program.remaining_s for program in holders), default=0.0)
+
+    def _can_backfill(self, program: ScheduledProgram) -> bool:
+        return _BACKFILL_FACTOR * estimate_nominal_times(self.network, program.demand)[1] < self._reservation_wait_s
+
+    def _compute_delay_allowance_ns(self, program: ScheduledProgram, footprint: Footprint) -> int:
+        if program.demand.deadline_s is not None:
+            return 0
+        for other in self.table.programs.values():
+            if other.demand.deadline_s is not None and other.plan and other.plan.footprint.shares_resource(footprint):
+                return self.network.testbed.scale(MAX_ALLOWANCE_NS)
+        doubling_count = math.log2(max(self.table.get_weighted_count(program.user) / LIGHT_PROGRAM_COUNT, 1))
+        return self.network.testbed.scale(min(doubling_count * ALLOWANCE_PER_DOUBLING_NS, MAX_ALLOWANCE_NS))
+
+    def _rank_programs(
+        self, programs: list[ScheduledProgram], initial_counts: Counter[str]
+    ) -> dict[ScheduledProgram, tuple[float, float]]:
+        """Rank each program by its user's weighted count once it and that user's older `programs` run."""
+        counts = initial_counts.copy()
+        ranks = {}
+        for program in sorted(programs, key=lambda program: program.admitted_at_s):
+            counts[program.user] += 1
+            ranks[program] = (counts[program.user] / self.table.get_user(program.user).weight, program.admitted_at_s)
+        return ranks
+
+    def _is_heavy(self, user: str) -> bool:
+        return self.table.running_counts[user] >= HEAVY_PROGRAM_COUNT * self.table.get_user(user).weight
+
+    def _is_in_service(self, footprint: Footprint) -> bool:
+        network = self.network
+        links = footprint.resources[footprint.resources < network.link_count]
+        return bool(
+            network.is_processor_available[footprint.processors].all() and network.is_link_available[links].all()
+        )
+
+    def _suspend_program(self, program: ScheduledProgram) -> None:
+        self.table.set_plan(program, None, is_running=False)
+        program.next_attempt_at_s = 0.0
+        self._on_change(program)

@@ -1,0 +1,39 @@
+"""How long a placed program takes beside the programs that already run."""
+
+import numpy as np
+
+from qlease.model.catalog_api import Estimate
+from qlease.model.node import MILLISECOND, SECOND
+from qlease.model.program import Demand
+from qlease.scheduler.footprint import Footprint, Load
+from qlease.scheduler.network import Network
+from qlease.scheduler.planner import Plan
+
+# The first lease and the last report: commits, batching and one coordinator round trip.
+_START_AND_FINISH_NS = 50 * MILLISECOND
+# A closed queueing network stays below the lesser of its bounds where they are close. The norm with this exponent
+# of the chain time and the busiest resource's time interpolates between them.
+_NORM_EXPONENT = 3.0
+
+
+def estimate_duration_s(network: Network, footprint: Footprint, load: Load, fraction: float = 1.0) -> float:
+    """Return the expected time for `fraction` of a program while the programs of `load` share its resources."""
+    resources = footprint.resources
+    alone_s = fraction * footprint.duration_s
+    # Other programs take their share of a resource for as long as this one runs, or until their work ends.
+    competing_s = np.minimum(load.backlog_s[resources], load.utilization[resources] * alone_s)
+    resource_s = float((fraction * footprint.work_s + competing_s).max(initial=0))
+    duration_s = float(np.linalg.norm([fraction * footprint.chain_s, resource_s], _NORM_EXPONENT))
+    return duration_s + network.testbed.scale(_START_AND_FINISH_NS) / SECOND
+
+
+def build_estimate(network: Network, demand: Demand, plan: Plan, load: Load, queue_wait_s: float) -> Estimate:
+    return Estimate(
+        placement=plan.placement,
+        remote_operation_count=demand.remote_operation_count,
+        mean_hop_count=plan.footprint.mean_hop_count,
+        pair_count=plan.footprint.pair_count,
+        queue_wait_s=queue_wait_s,
+        duration_s=estimate_duration_s(network, plan.footprint, load),
+        mean_remote_fidelity=plan.footprint.mean_fidelity,
+    )

@@ -1,0 +1,129 @@
+"""What a placed program needs from each resource, and the sum of that over many programs."""
+
+from collections import Counter
+from dataclasses import dataclass
+
+import numpy as np
+
+from qlease.model.node import SECOND
+from qlease.model.program import Demand
+from qlease.scheduler.network import FloatArray, IntArray, Network
+from qlease.scheduler.route_model import RUNTIME_LATENCY_NS, Route
+
+
+@dataclass(frozen=True, slots=True)
+class Footprint:
+    """The needs of one whole program.
+
+    It occupies `resources[i]` for `work_s[i]`, and links for `link_work_s` in all. `chain_s` is the duration of its
+    longest dependency chain, and `duration_s` the least that it takes alone on the testbed.
+    `min_window_ns` is the least generation window of its routes.
+    """
+
+    processors: IntArray
+    qubit_counts: IntArray
+    resources: IntArray
+    work_s: FloatArray
+    link_work_s: float
+    chain_s: float
+    duration_s: float
+    mean_hop_count: float
+    pair_count: float
+    mean_fidelity: float
+    min_window_ns: int
+
+    @property
+    def utilization(self) -> FloatArray:
+        """The share of each of `resources` that the program uses while nothing slows it."""
+        return self.work_s / self.duration_s
+
+    def shares_resource(self, other: "Footprint") -> bool:
+        return not set(self.resources.tolist()).isdisjoint(other.resources.tolist())
+
+
+class FootprintBuilder:
+    """Accumulates a `Footprint` one edge at a time, so that a caller can yield between edges."""
+
+    def __init__(self, network: Network, demand: Demand, processors: tuple[int, ...]) -> None:
+        self._network = network
+        self._demand = demand
+        self._processors = processors
+        self._link_pair_counts = [0.0] * network.link_count
+        self._latency_s = self._hop_count = self._pair_count = self._fidelity = 0.0
+        self._operation_count = 0
+        self._min_window_ns = network.testbed.lifetime_ns
+
+    def add_edge(self, routes: tuple[Route, ...], operation_count: int) -> None:
+        model = self._network.model
+        self._operation_count += operation_count
+        for route, repeat_count in Counter(routes).items():
+            profile = model.get_profile(route)
+            share = operation_count * repeat_count / len(routes)
+            hop_count = len(profile.links)
+            # A multi-hop attempt books a whole calendar interval on each of its links.
+            booked_count = share * profile.attempt_count * (model.settings.calendar_slack if hop_count > 1 else 1)
+            for link in profile.links:
+                self._link_pair_counts[link] += booked_count
+            self._latency_s += share * profile.latency_s
+            self._hop_count += share * hop_count
+            self._pair_count += share * hop_count * profile.attempt_count
+            self._fidelity += share * profile.fidelity
+            self._min_window_ns = min(self._min_window_ns, profile.window_ns)
+
+    def build_footprint(self) -> Footprint:
+        network, demand = self._network, self._demand
+        pair_counts = np.array(self._link_pair_counts)
+        slot_work_s = np.bincount(
+            network.link_ends.ravel(), (network.slot_work_s * pair_counts[:, None]).ravel(), network.processor_count
+        )
+        work_s = np.concatenate([pair_counts * network.generation_s, slot_work_s], dtype=np.float64)
+        resources = np.flatnonzero(work_s)
+        divisor = max(self._operation_count, 1)
+        chain_s = demand.local_path_ns / SECOND + demand.remote_depth * self._latency_s / divisor
+        return Footprint(
+            processors=np.array(self._processors, dtype=np.intp),
+            qubit_counts=np.array(demand.qubit_counts, dtype=np.intp),
+            resources=resources,
+            work_s=work_s[resources],
+            link_work_s=float(work_s[: network.link_count].sum()),
+            chain_s=chain_s,
+            duration_s=max(chain_s, float(work_s.max()), 1e-6),
+            mean_hop_count=self._hop_count / divisor,
+            pair_count=self._pair_count,
+            mean_fidelity=self._fidelity / divisor if self._operation_count else 1.0,
+            min_window_ns=self._min_window_ns,
+        )
+
+
+def estimate_nominal_times(network: Network, demand: Demand) -> tuple[float, float]:
+    """Return the chain time and the duration of `demand` if each edge had a typical link to itself."""
+    runtime_s = network.testbed.scale(RUNTIME_LATENCY_NS) / SECOND
+    latency_s = 2 * float(network.one_way_delay_s.mean()) + network.typical_generation_s + runtime_s
+    chain_s = demand.local_path_ns / SECOND + demand.remote_depth * latency_s
+    link_s = max((count for _, _, count in demand.edges), default=0) * network.typical_generation_s
+    return chain_s, max(chain_s, link_s, 1e-6)
+
+
+class Load:
+    """The sum of some programs' footprints.
+
+    Per resource: `utilization` (above 1, the programs contend), `backlog_s` (their remaining work) and
+    `program_counts`. Per processor: `data_qubits`.
+    """
+
+    def __init__(self, network: Network) -> None:
+        self.utilization = np.zeros(network.resource_count)
+        self.backlog_s = np.zeros(network.resource_count)
+        self.program_counts = np.zeros(network.resource_count, dtype=np.intp)
+        self.data_qubits = np.zeros(network.processor_count, dtype=np.intp)
+
+    def add_footprint(self, footprint: Footprint, remaining_fraction: float, sign: int = 1) -> None:
+        """Add `footprint`, or remove it if `sign` is -1."""
+        resources = footprint.resources
+        self.program_counts[resources] += sign
+        self.utilization[resources] += sign * footprint.utilization
+        self.backlog_s[resources] += sign * remaining_fraction * footprint.work_s
+        self.data_qubits[footprint.processors] += sign * footprint.qubit_counts
+        # An unused resource is reset to exactly 0, so rounding errors do not accumulate.
+        unused = resources[self.program_counts[resources] == 0]
+        self.utilization[unused] = self.backlog_s[unused] = 0

@@ -1,0 +1,78 @@
+"""The part of a testbed that is in service, as the arrays and adjacency lists that the policies read."""
+
+import functools
+from collections.abc import Set
+
+import numpy as np
+from numpy.typing import NDArray
+
+from qlease.model.node import SECOND
+from qlease.scheduler.route_model import RUNTIME_LATENCY_NS, RouteModel
+
+FloatArray = NDArray[np.float64]
+IntArray = NDArray[np.intp]
+BoolArray = NDArray[np.bool_]
+
+UNREACHABLE = 1_000_000
+_CACHED_SOURCE_COUNT = 512
+
+
+class Network:
+    """An immutable view of a testbed without `excluded_processors` and `excluded_links`. Times are in seconds.
+
+    A *resource* is a link or the communication qubits of one processor. Resource `i` is link `i` for
+    `i < link_count`, and otherwise processor `i - link_count`.
+
+    `neighbors[a]` maps each processor that a link in service joins to `a` to that link's index.
+    """
+
+    def __init__(
+        self, model: RouteModel, excluded_processors: Set[int] = frozenset(), excluded_links: Set[int] = frozenset()
+    ) -> None:
+        testbed = model.testbed
+        self.model = model
+        self.testbed = testbed
+        self.processor_count = len(testbed.processors)
+        self.link_count = len(testbed.links)
+        self.resource_count = self.link_count + self.processor_count
+        self.is_complete = not excluded_processors and not excluded_links
+
+        self.is_processor_available = np.array([i not in excluded_processors for i in range(self.processor_count)])
+        self.data_qubits: IntArray = np.array([spec.data_qubits for spec in testbed.processors], dtype=np.intp)
+        self.one_way_delay_s: FloatArray = np.array([spec.one_way_delay_ns for spec in testbed.processors]) / SECOND
+        self.can_swap = [spec.communication_qubits >= 2 for spec in testbed.processors]
+
+        self.link_ends: IntArray = np.array([link.ends for link in testbed.links], dtype=np.intp).reshape(-1, 2)
+        self.is_link_available: BoolArray = np.logical_and(*self.is_processor_available[self.link_ends.T])
+        self.is_link_available[list(excluded_links)] = False
+        self.generation_s: FloatArray = np.array([link.mean_generation_ns for link in testbed.links]) / SECOND
+        self.link_delay_s: FloatArray = np.array([link.delay_ns for link in testbed.links]) / SECOND
+        self.typical_generation_s = float(np.median(self.generation_s)) if testbed.links else 1.0
+        # slot_work_s[link, end] is the share of that end's communication qubits that one pair takes, times the time.
+        slot_counts = np.array([spec.communication_qubits for spec in testbed.processors])
+        holding_s = self.generation_s + 2 * self.link_delay_s + testbed.scale(RUNTIME_LATENCY_NS) / SECOND / 2
+        self.slot_work_s: FloatArray = holding_s[:, None] / slot_counts[self.link_ends]
+
+        is_available = self.is_link_available.tolist()
+        self.neighbors = [
+            {end: link for end, link in links.items() if is_available[link]} for links in testbed.neighbors
+        ]
+        self.get_hop_counts = functools.lru_cache(_CACHED_SOURCE_COUNT)(self._compute_hop_counts)
+
+    def describe_resource(self, resource: int) -> str:
+        if resource < self.link_count:
+            return "link {}-{}".format(*self.testbed.links[resource].ends)
+        return f"the communication qubits of processor {resource - self.link_count}"
+
+    def _compute_hop_counts(self, source: int) -> list[int]:
+        """Return the fewest hops from `source` to each processor, or `UNREACHABLE`."""
+        hop_counts = [UNREACHABLE] * self.processor_count
+        hop_counts[source] = 0
+        queue = [source]
+        for processor in queue:
+            if processor == source or self.can_swap[processor]:
+                for neighbor in self.neighbors[processor]:
+                    if hop_counts[neighbor] == UNREACHABLE:
+                        hop_counts[neighbor] = hop_counts[processor] + 1
+                        queue.append(neighbor)
+        return hop_counts

@@ -1,0 +1,54 @@
+"""The base class of placement policies."""
+
+import abc
+import functools
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from qlease.model.program import Demand
+from qlease.scheduler.footprint import estimate_nominal_times
+from qlease.scheduler.network import FloatArray, IntArray, Network
+from qlease.scheduler.routing import LoadAwareRouter
+
+
+@dataclass(frozen=True)
+class PlacementRequest:
+    """One program to place, and the state of the testbed. Policies must not modify it.
+
+    `utilization` is the running programs' planned load on each resource of `network`; its first
+    `network.link_count` values are the links'. `free_data_qubits` is -1 for a processor that is out of service.
+    """
+
+    demand: Demand
+    network: Network
+    utilization: FloatArray
+    free_data_qubits: IntArray
+
+    @functools.cached_property
+    def router(self) -> LoadAwareRouter:
+        _, duration_s = estimate_nominal_times(self.network, self.demand)
+        return LoadAwareRouter(self.network, self.utilization, duration_s)
+
+
+class PlacementPolicy(abc.ABC):
+    """Chooses processors and routes. Name a subclass in `Settings.placement` as "module:Class".
+
+    The catalog constructs it without arguments and calls it on its event loop, so a call must return within a few
+    milliseconds. The catalog validates every result, and refuses the program if one is invalid.
+    """
+
+    @abc.abstractmethod
+    def choose_processors(self, request: PlacementRequest) -> Sequence[int]:
+        """Return a distinct processor with enough free data qubits for each part of `request.demand`.
+
+        This is called only if such an assignment exists, and never for a pinned program.
+        """
+
+    def choose_routes(
+        self, request: PlacementRequest, source: int, destination: int, operation_count: int
+    ) -> Sequence[Sequence[int]]:
+        """Return the routes that `operation_count` remote operations from `source` to `destination` take in turn.
+
+        Routes that cannot meet the pair lifetime are dropped. If none is left, a shortest usable route is taken.
+        """
+        return request.router.choose_routes(source, destination, operation_count)

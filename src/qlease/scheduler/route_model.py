@@ -1,0 +1,125 @@
+"""The expected cost of one remote operation on a route, from declared parameters alone."""
+
+import functools
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from scipy.special import gammainc
+
+from qlease.model.fidelity import compute_pair_fidelity
+from qlease.model.node import MILLISECOND, SECOND
+from qlease.model.settings import Settings
+from qlease.model.testbed import Testbed
+from qlease.model.timing import compute_route_timing
+
+Route = tuple[int, ...]
+
+# A route on which fewer attempts succeed spends nearly all of its pairs on retries.
+MIN_WINDOW_PROBABILITY = 0.05
+MIN_SUCCESS_PROBABILITY = 0.001
+# The runtime's own latency per dependent remote operation: worker ticks, relay batching and sockets.
+RUNTIME_LATENCY_NS = MILLISECOND
+_CACHED_ROUTE_COUNT = 16_384
+
+
+class RouteProfile(NamedTuple):
+    """Expected values for one remote operation.
+
+    `window_probability` is the probability that all hops herald within `window_ns`. `attempt_count` also counts the
+    attempts lost to failed swaps. `latency_s` is the time until a dependent operation can start on an idle testbed.
+    """
+
+    links: tuple[int, ...]
+    window_ns: int
+    window_probability: float
+    attempt_count: float
+    latency_s: float
+    fidelity: float
+    is_usable: bool
+
+
+class RouteModel:
+    """Computes and caches the `RouteProfile` of the routes of one testbed."""
+
+    def __init__(self, testbed: Testbed, settings: Settings) -> None:
+        self.testbed = testbed
+        self.settings = settings
+        self.margin_ns = testbed.scale(settings.latency_margin_ms * MILLISECOND)
+        self._generation_ns = [link.mean_generation_ns for link in testbed.links]
+        self.get_profile = functools.lru_cache(_CACHED_ROUTE_COUNT)(self._compute_profile)
+
+    def describe_defect(self, route: Route) -> str:
+        """Return why `route` is not usable, with the numbers."""
+        timing = compute_route_timing(self.testbed, route, self.margin_ns)
+        profile = self.get_profile(route)
+        budget = (
+            f"on the {len(route) - 1}-hop route from processor {route[0]} to processor {route[-1]}, feed-forward takes "
+            f"{timing.feed_forward_ns / MILLISECOND:.2f} ms, propagation {timing.propagation_ns / MILLISECOND:.2f} ms "
+            f"and the latency margin {self.margin_ns / MILLISECOND:.2f} ms"
+        )
+        lifetime = f"the pair lifetime of {self.testbed.lifetime_ns / MILLISECOND:g} ms"
+        if profile.window_ns < 0:
+            return f"{budget}, which exceeds {lifetime}"
+        if profile.window_probability < MIN_WINDOW_PROBABILITY:
+            return (
+                f"{budget}; that leaves {profile.window_ns / MILLISECOND:.2f} ms of {lifetime}, in which all hops "
+                f"succeed with probability {profile.window_probability:.2g} (minimum {MIN_WINDOW_PROBABILITY})"
+            )
+        return (
+            f"an attempt on the route from processor {route[0]} to processor {route[-1]} survives its swaps with "
+            f"probability {1 / profile.attempt_count:.2g} (minimum {MIN_SUCCESS_PROBABILITY})"
+        )
+
+    def _compute_profile(self, route: Route) -> RouteProfile:
+        testbed = self.testbed
+        links = tuple(testbed.list_route_links(route))
+        timing = compute_route_timing(testbed, route, self.margin_ns)
+        generation_ns = [self._generation_ns[link] for link in links]
+        window_probability = self._compute_window_probability(generation_ns, timing.generation_window_ns)
+        swap_probability = math.prod(testbed.processors[index].swap_success_probability for index in route[1:-1])
+        success_probability = max(window_probability * swap_probability, 1e-300)
+        completion_ns = self._compute_completion_ns(generation_ns)
+        attempt_ns = 2 * timing.propagation_ns + completion_ns
+        if len(links) > 1:
+            attempt_ns += 3 * timing.propagation_ns + self.settings.calendar_slack * max(generation_ns) / 2
+        latency_ns = attempt_ns / success_probability + timing.feed_forward_ns + testbed.scale(RUNTIME_LATENCY_NS)
+        return RouteProfile(
+            links,
+            timing.generation_window_ns,
+            window_probability,
+            1 / success_probability,
+            latency_ns / SECOND,
+            self._compute_fidelity(route, links, completion_ns, timing.generation_window_ns),
+            window_probability >= MIN_WINDOW_PROBABILITY and success_probability >= MIN_SUCCESS_PROBABILITY,
+        )
+
+    def _compute_window_probability(self, generation_ns: Sequence[float], window_ns: int) -> float:
+        if window_ns < 0 or len(generation_ns) == 1:
+            return float(window_ns >= 0)
+        if self.settings.swapping == "sequential":
+            # The window opens at the first herald. The sum of the other hops is fitted by a gamma distribution.
+            mean, variance = sum(generation_ns[1:]), sum(time * time for time in generation_ns[1:])
+            return float(gammainc(mean * mean / variance, window_ns * mean / variance))
+        # Generation is memoryless: whichever hop heralds first, each other hop then has the whole window.
+        probabilities = [max(-math.expm1(-window_ns / time), 1e-12) for time in generation_ns]
+        first_weights = sum(1 / time / p for time, p in zip(generation_ns, probabilities, strict=True))
+        return math.prod(probabilities) * first_weights / sum(1 / time for time in generation_ns)
+
+    def _compute_completion_ns(self, generation_ns: Sequence[float]) -> float:
+        """Return the mean time to the last herald. For equal hops in parallel, this is the harmonic formula."""
+        if self.settings.swapping == "sequential":
+            return sum(generation_ns)
+        return sum(time / rank for rank, time in enumerate(sorted(generation_ns, reverse=True), 1))
+
+    def _compute_fidelity(self, route: Route, links: Sequence[int], completion_ns: float, window_ns: int) -> float:
+        specs = [self.testbed.links[link] for link in links]
+        end = self.testbed.processors[route[0]]
+        propagation_ns = sum(spec.delay_ns for spec in specs)
+        storage_ns = 2.0 * (propagation_ns + len(links) * (end.gate_duration_ns + end.measurement_duration_ns))
+        if len(links) > 1:
+            # A swapping processor stores one half for about one generation time; both ends wait for the last hop.
+            mean_ns = sum(self._generation_ns[link] for link in links) / len(links)
+            storage_ns += (len(links) - 1) * min(mean_ns, max(window_ns, 0) / 2)
+            storage_ns += 2 * min(completion_ns - mean_ns, max(window_ns, 0)) + propagation_ns
+        return compute_pair_fidelity((spec.initial_fidelity for spec in specs), storage_ns, self.testbed.coherence_ns)

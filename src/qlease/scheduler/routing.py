@@ -1,0 +1,147 @@
+"""Link prices, and routes that are cheap under them."""
+
+import heapq
+import math
+
+import numpy as np
+
+from qlease.scheduler.network import UNREACHABLE, FloatArray, Network
+from qlease.scheduler.route_model import Route
+
+MAX_ROUTE_COUNT = 6
+# An edge gets one more route per this many operations.
+OPERATIONS_PER_ROUTE = 12
+# The price of one more hop, in typical generation times. It keeps routes minimal unless links are congested.
+HOP_PENALTY = 6.0
+
+
+def compute_congestion(relative_load: FloatArray | float) -> FloatArray | float:
+    """Return the cost of a second of work on a resource: the work itself and the queueing that it meets and causes."""
+    return 1 + relative_load * relative_load * (4 + 8 * relative_load)
+
+
+def compute_load_unit(network: Network, utilization: FloatArray) -> float:
+    """Return the utilization that counts as full. On a saturated testbed only differences from the mean matter."""
+    return max(1.0, float(utilization[: network.link_count].sum()) / max(network.link_count, 1))
+
+
+def compute_slot_prices(network: Network, relative_load: FloatArray) -> FloatArray:
+    """Return, per link, the price of the communication qubits that one pair takes at both ends."""
+    congestion = np.asarray(compute_congestion(relative_load[network.link_count :]))
+    prices: FloatArray = (network.slot_work_s * congestion[network.link_ends]).sum(axis=1)
+    return prices
+
+
+def find_route(
+    network: Network,
+    source: int,
+    destination: int,
+    prices: list[float],
+    min_price: float,
+    max_delay_ns: float = math.inf,
+) -> Route | None:
+    """Return the cheapest route by A* search, or None.
+
+    `prices` is indexed by link and is at least `min_price`. A swapping processor needs two communication qubits and
+    a one-way coordinator delay of at most `max_delay_ns`.
+    """
+    hop_counts = network.get_hop_counts(destination)
+    if hop_counts[source] == UNREACHABLE:
+        return None
+    processors = network.testbed.processors
+    costs = {source: 0.0}
+    previous: dict[int, int] = {}
+    heap = [(0.0, 0.0, source)]
+    while heap:
+        _, negative_cost, processor = heapq.heappop(heap)
+        cost = -negative_cost
+        if processor == destination:
+            route = [destination]
+            while route[-1] != source:
+                route.append(previous[route[-1]])
+            return tuple(reversed(route))
+        if cost > costs[processor]:
+            continue
+        if processor != source:
+            spec = processors[processor]
+            if spec.communication_qubits < 2 or spec.one_way_delay_ns > max_delay_ns:
+                continue
+            cost /= spec.swap_success_probability
+        for neighbor, link in network.neighbors[processor].items():
+            new_cost = cost + prices[link]
+            if new_cost < costs.get(neighbor, math.inf):
+                costs[neighbor] = new_cost
+                previous[neighbor] = processor
+                heapq.heappush(heap, (new_cost + min_price * hop_counts[neighbor], -new_cost, neighbor))
+    return None
+
+
+def find_static_route(network: Network, source: int, destination: int) -> Route | None:
+    """Return a usable route regardless of load. Without one, return the best unusable route; None if disconnected.
+
+    The fewest hops are tried first, then the least generation time, then only ever faster swapping processors.
+    """
+    shortest = find_route(network, source, destination, [1.0] * network.link_count, 1.0)
+    if shortest is None or network.model.get_profile(shortest).is_usable:
+        return shortest
+    prices = network.generation_s.tolist()
+    delays_ns = sorted({spec.one_way_delay_ns for spec in network.testbed.processors}, reverse=True)
+    for max_delay_ns in delays_ns[:: max(1, len(delays_ns) // 8)]:
+        route = find_route(network, source, destination, prices, min(prices), max_delay_ns)
+        if route is None:
+            break
+        if network.model.get_profile(route).is_usable:
+            return route
+    return shortest
+
+
+class LoadAwareRouter:
+    """Routes the edges of one program. Each chosen route raises the prices that the next one sees."""
+
+    def __init__(self, network: Network, utilization: FloatArray, duration_s: float) -> None:
+        self._network = network
+        load_unit = compute_load_unit(network, utilization)
+        relative_load = utilization / load_unit
+        link_load = relative_load[: network.link_count]
+        # On an idle testbed the program's own load only breaks ties, so it never pays for a detour with fidelity.
+        own_weight = min(1.0, 0.25 + float(link_load.sum()) / max(network.link_count, 1))
+        self._load_per_work_s = own_weight * network.model.settings.calendar_slack / duration_s / load_unit
+        fixed_prices = compute_slot_prices(network, relative_load) + HOP_PENALTY * network.typical_generation_s
+        prices = fixed_prices + network.generation_s * compute_congestion(link_load)
+        self._link_load: list[float] = link_load.tolist()
+        self._generation_s: list[float] = network.generation_s.tolist()
+        self._fixed_prices: list[float] = fixed_prices.tolist()
+        self._prices: list[float] = prices.tolist()
+        self._min_price = min(self._prices, default=0.0)
+
+    def choose_routes(self, source: int, destination: int, operation_count: int) -> list[Route]:
+        """Return usable routes that share `operation_count` operations equally; empty if none was found."""
+        direct = (source, destination)
+        if self._is_direct_link_adequate(direct):
+            self._add_load(direct, operation_count / self._network.model.settings.calendar_slack)
+            return [direct]
+        route_count = min(MAX_ROUTE_COUNT, 1 + operation_count // OPERATIONS_PER_ROUTE)
+        routes: list[Route] = []
+        for _ in range(route_count):
+            route = find_route(self._network, source, destination, self._prices, self._min_price)
+            if route is None or not self._network.model.get_profile(route).is_usable:
+                break
+            self._add_load(route, operation_count / route_count)
+            routes.append(route)
+        return routes[:1] if len(set(routes)) == 1 else routes
+
+    def _is_direct_link_adequate(self, route: Route) -> bool:
+        """Neighbors keep their own link however loaded it is, since a detour takes several pairs from other links."""
+        network = self._network
+        link = network.neighbors[route[0]].get(route[1])
+        if link is None or not network.model.get_profile(route).is_usable:
+            return False
+        return self._generation_s[link] <= HOP_PENALTY * network.typical_generation_s
+
+    def _add_load(self, route: Route, operation_count: float) -> None:
+        for link in self._network.model.get_profile(route).links:
+            generation_s = self._generation_s[link]
+            self._link_load[link] += operation_count * generation_s * self._load_per_work_s
+            self._prices[link] = self._fixed_prices[link] + generation_s * float(
+                compute_congestion(self._link_load[link])
+            )
