@@ -1,4 +1,5 @@
 import hashlib
+from urllib.parse import quote
 
 import msgspec
 import pytest
@@ -27,6 +28,17 @@ def test_created_user_authenticates_and_only_the_hash_leaves_the_gateway(gateway
     assert gateway.cluster.token_hashes["carol"] == hashlib.sha256(token.encode()).digest()
     assert token.encode() not in msgspec.msgpack.encode(gateway.cluster.requests)
     assert_error(gateway.admin.post("/v1/users", json={"name": "carol"}), 409, "conflict")
+
+
+@pytest.mark.parametrize("name", ["", " carol", "..", "line\nbreak", "\x1b[2J", "n" * 129])
+def test_unusable_name_is_refused(gateway, name):
+    assert_error(gateway.admin.post("/v1/users", json={"name": name}), 400, "invalid_input", "name")
+
+
+@pytest.mark.parametrize("name", ["Zoë O'Neil", "lab/carol", "{carol}%2F?#", "<b>carol</b>"])
+def test_any_accepted_name_is_addressable(gateway, name):
+    assert gateway.admin.post("/v1/users", json={"name": name}).status_code == 201
+    assert gateway.admin.post(f"/v1/users/{quote(name, safe='')}/token").json()["name"] == name
 
 
 def test_update_changes_only_the_given_fields(gateway):

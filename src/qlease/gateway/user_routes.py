@@ -9,25 +9,26 @@ from msgspec import UNSET, Meta, UnsetType
 from qlease.gateway.context import Call, Route
 from qlease.gateway.responses import build_json_response
 from qlease.model.catalog_api import CreateUser, ListUsers, SetToken, UpdateUser, User
-from qlease.model.errors import NotFoundError
+from qlease.model.errors import InvalidInputError, NotFoundError
 from qlease.model.tokens import generate_token, hash_token
 
+MAX_NAME_LENGTH = 128
+
 Role = Literal["admin", "user"]
+Weight = Annotated[float, Meta(ge=0.001, le=1000)]
 ProgramCount = Annotated[int, Meta(ge=0, le=10**9)]
 
 
 class NewUser(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The catalog validates the name and the weight."""
-
     name: str
     role: Role = "user"
-    weight: float = 1.0
+    weight: Weight = 1.0
     max_active_programs: ProgramCount | None = None
 
 
 class UserChanges(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     role: Role | UnsetType = UNSET
-    weight: float | UnsetType = UNSET
+    weight: Weight | UnsetType = UNSET
     max_active_programs: ProgramCount | UnsetType | None = UNSET
 
 
@@ -43,6 +44,7 @@ async def list_users(call: Call) -> web.Response:
 async def create_user(call: Call) -> web.Response:
     call.require_admin()
     fields = msgspec.structs.asdict(await call.read_json(NewUser))
+    _validate_name(fields["name"])
     token = generate_token()
     user = await call.gateway.backend.call_catalog(CreateUser(User(**fields), hash_token(token)), User)
     return build_json_response(msgspec.structs.asdict(user) | {"token": token}, 201)
@@ -67,6 +69,14 @@ async def rotate_token(call: Call) -> web.Response:
 async def revoke_token(call: Call) -> web.Response:
     await _set_token(call, None)
     return web.Response(status=204)
+
+
+def _validate_name(name: str) -> None:
+    """A name appears in terminals and as a URL path segment, which clients and proxies normalize."""
+    if not 1 <= len(name) <= MAX_NAME_LENGTH:
+        raise InvalidInputError(f"name must have 1 to {MAX_NAME_LENGTH} characters, not {len(name)}")
+    if not name.isprintable() or name != name.strip() or name in (".", ".."):
+        raise InvalidInputError(f"name {name!r} must be printable, without surrounding spaces, and not `.` or `..`")
 
 
 async def _set_token(call: Call, token_hash: bytes | None) -> User:

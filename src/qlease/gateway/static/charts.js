@@ -77,7 +77,7 @@ export function drawLatencyBudget(svg, processors, lifetimeMs, addedMs) {
         createLabel(0, y + 12, "start", label),
         createBar(left, y, scaleWidth(lifetimeMs), 16, ""),
         createBar(left, y, scaleWidth(declaredMs), 16, "accent"),
-        createBar(left + scaleWidth(declaredMs), y, scaleWidth(addedMs), 16, "warning"),
+        createBar(left + scaleWidth(declaredMs), y, scaleWidth(addedMs), 16, "secondary"),
         createLabel(svg.clientWidth, y + 12, "end", `${(declaredMs + addedMs).toFixed(1)} ms`, "value"),
       ];
     }),
@@ -104,7 +104,7 @@ export function drawLatencyHistogram(svg, bucketCounts, bounds) {
       const center = left + (index + 0.5) * width;
       const share = count / total >= 0.01 && labelStride === 1 ? formatPercent(count / total, 0) : "";
       return [
-        createBar(center - width / 2 + 3, bottom - height, width - 6, height, "warning", createSvg("title", {}, `${count}`)),
+        createBar(center - width / 2 + 3, bottom - height, width - 6, height, "secondary", createSvg("title", {}, `${count}`)),
         createLabel(center, bottom - height - 4, "middle", share, "value"),
         createLabel(center, bottom + 14, "middle", index % labelStride ? "" : `${bound ?? "∞"}`),
       ];

@@ -3,6 +3,10 @@
 const MAX_PIVOT_COUNT = 100;
 const ITERATION_COUNT = 40;
 const MAX_SINGLE_ROW_LENGTH = 4;
+const MIN_SEPARATION = 0.55;
+const MAX_SEPARATION_CHECK_COUNT = 2e7;
+// The panel is about this much wider than it is tall.
+const ASPECT_RATIO = 1.6;
 
 /** Returns `{points, columnCount}`. `columnCount` is null unless the graph is a grid. Each link is `[low, high]`. */
 export function computeLayout(nodeCount, links) {
@@ -37,17 +41,43 @@ function minimizeStress(nodeCount, links) {
     const step = initialStep * (0.02 / initialStep) ** (iteration / (ITERATION_COUNT - 1));
     for (let count = 0; count < terms.length; count++) {
       const [first, second, distance] = terms[Math.floor(drawRandom() * terms.length)];
-      const [from, to] = [points[first], points[second]];
-      const [deltaX, deltaY] = [to[0] - from[0], to[1] - from[1]];
-      const length = Math.sqrt(deltaX * deltaX + deltaY * deltaY) || 1e-6;
-      const shift = (Math.min(1, step / distance ** 2) * (length - distance)) / (2 * length);
-      from[0] += shift * deltaX;
-      from[1] += shift * deltaY;
-      to[0] -= shift * deltaX;
-      to[1] -= shift * deltaY;
+      moveTowardDistance(points[first], points[second], distance, Math.min(1, step / distance ** 2));
     }
   }
-  return alignWithAxes(points);
+  return separatePoints(stretchToPanel(alignWithAxes(points)));
+}
+
+const measureDistance = (from, to) => Math.sqrt((to[0] - from[0]) ** 2 + (to[1] - from[1]) ** 2);
+
+/** Moves both points, removing `fraction` of the difference between their distance and `distance`. */
+function moveTowardDistance(from, to, distance, fraction) {
+  const length = measureDistance(from, to) || 1e-6;
+  for (const axis of [0, 1]) {
+    const shift = (fraction * (length - distance) * (to[axis] - from[axis])) / (2 * length);
+    from[axis] += shift;
+    to[axis] -= shift;
+  }
+}
+
+function stretchToPanel(points) {
+  const [width, height] = [0, 1]
+    .map((axis) => points.map((point) => point[axis]))
+    .map((coordinates) => Math.max(...coordinates) - Math.min(...coordinates));
+  const factor = Math.max(1, (ASPECT_RATIO * height) / width);
+  return points.map(([x, y]) => [x * factor, y]);
+}
+
+/** Pushes apart points that would overlap, such as the leaves of one hub. */
+function separatePoints(points) {
+  const passCount = Math.min(ITERATION_COUNT, MAX_SEPARATION_CHECK_COUNT / points.length ** 2);
+  for (let pass = 0; pass < passCount; pass++) {
+    points.forEach((from, index) => {
+      for (const to of points.slice(0, index)) {
+        if (measureDistance(from, to) < MIN_SEPARATION) moveTowardDistance(from, to, MIN_SEPARATION, 1);
+      }
+    });
+  }
+  return points;
 }
 
 /** Returns `[node, node, hop count]` for every link, and from evenly spaced pivots to every other node. */
@@ -71,7 +101,7 @@ function listDistanceTerms(nodeCount, links) {
   return terms;
 }
 
-/** Rotates the principal axis to the horizontal, because the panel is wider than it is tall. */
+/** Rotates the principal axis to the horizontal. */
 function alignWithAxes(points) {
   const computeMean = (getValue) => points.reduce((total, point) => total + getValue(point), 0) / points.length;
   const [meanX, meanY] = [computeMean(([x]) => x), computeMean(([, y]) => y)];

@@ -4,10 +4,10 @@ import { createSvg, formatCount, formatPercent } from "./dom.js";
 import { computeLayout, isWrapAround } from "./layout.js";
 
 const GRID_SPACING = 60;
-const GRAPH_SPACING = 110;
+const GRAPH_SPACING = 80;
 const RADIUS = 14;
 const STUB_LENGTH = 34;
-const MINIMUM_SIZE = [520, 300];
+const MINIMUM_SIZE = [380, 220];
 
 const getTone = (device) => (device.is_down ? "bad" : device.is_drained ? "warning" : "");
 const describeState = (device) => (device.is_down ? " (down)" : device.is_drained ? " (drained)" : "");
