@@ -19,6 +19,7 @@ class Election:
         self._request: VoteRequest | None = None
         self._undelivered_grant: tuple[str, VoteRequest] | None = None
         self._failure_count = 0
+        self._disk_wait_start_ns = NEVER
         self._may_drain_inbox = True
         self._leader_valid_ns = self._grace_ns = self._grace_end_ns = 0
         # Timeouts increase with rank, to avoid split votes. The preferred leader has rank 0.
@@ -30,6 +31,7 @@ class Election:
     def record_leader_contact(self, leader: str, grace_ns: int = 0) -> None:
         now_ns = self._member.environment.read_clock()
         self._request, self._failure_count, self._may_drain_inbox = None, 0, True
+        self._disk_wait_start_ns = NEVER
         self._leader_valid_ns = now_ns + self._member.election_timeout_ns * 2 // 3
         if grace_ns:
             # Appends sent between the warning and the stall must not cancel it.
@@ -56,8 +58,11 @@ class Election:
         member = self._member
         if not member.log.is_vote_durable:
             # The disk's latency does not count against the election. Its completion triggers the next call.
-            self._may_drain_inbox = False
+            self._disk_wait_start_ns = min(self._disk_wait_start_ns, now_ns)
             return NEVER
+        if self._disk_wait_start_ns != NEVER:
+            self._deadline_ns += now_ns - self._disk_wait_start_ns
+            self._disk_wait_start_ns = NEVER
         self._deliver_grant(now_ns)
         if now_ns < self._deadline_ns:
             return self._deadline_ns

@@ -57,7 +57,7 @@ class Progress:
     def advance(self, now_ns: int) -> int:
         member, log = self._member, self._member.log
         while (
-            log.base.index <= self._sent_index < log.last_index
+            log.base.index <= self._window_start_index <= self._sent_index < log.last_index
             and log.count_bytes(self._window_start_index, self._sent_index) < member.limits.window_bytes
         ):
             entries = log.list_entries(self._sent_index + 1, member.limits.message_bytes)

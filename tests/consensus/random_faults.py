@@ -1,0 +1,189 @@
+"""One randomized run of a replica group under faults. `python -m tests.consensus.random_faults 0 1000` runs many."""
+
+import logging
+import sys
+import traceback
+from functools import partial
+
+from qlease.consensus.memory_storage import MemoryDisk
+from qlease.consensus.replica import Replica
+from qlease.model.errors import UnavailableError
+from qlease.model.node import MILLISECOND, SECOND
+from tests.consensus.harness import RECORD_KEY_COUNT, Group
+
+
+class FaultRun:
+    """Injects faults, with the disks of at most a minority damaged at a time. A disk is whole again once it votes."""
+
+    def __init__(self, seed, replica_class=Replica):
+        size = 3 if seed % 2 else 5
+        self.group = Group(size, seed, replica_class=replica_class, preferred_leader="b" if seed % 3 else None)
+        self.random = self.group.random
+        self.old_disks = {name: [MemoryDisk()] for name in self.group.names}
+        self.damaged, self.corrupt_record_holder = set(), self.random.choice(self.group.names)
+        self.is_loaded = True
+
+    def run(self):
+        group, random = self.group, self.random
+        group.wall_offsets_ns = {name: random.randint(-10 * SECOND, 10 * SECOND) for name in group.names}
+        group.loss_probability = random.choice([0, 0, 0.02, 0.15])
+        group.duplication_probability = random.choice([0, 0.1])
+        group.delay_probability = random.choice([0, 0.01, 0.1])
+        group.network_latency_ns = (50_000, random.choice([1, 1, 10]) * MILLISECOND)
+        group.disk_latency_ns = (100_000, random.choice([2, 2, 40]) * MILLISECOND)
+        group.start()
+        self.submit_request()
+        faults = [self.crash_member, self.restart_member, self.cut_links, self.heal_faults, self.pause_member]
+        faults += [self.copy_disk, self.break_disk, self.corrupt_running_member, self.crash_group, self.bounce_member]
+        faults += [self.depose_leader, self.restore_service]
+        weights = [random.choice([0, 1, 3]) for _ in faults]
+        weights[1], weights[3], weights[-2], weights[-1] = 3, 1, 3, 2
+        for fault in random.choices(faults, weights, k=40):
+            group.run_for(random.choice([1, 10, 100, 400]) * random.random())
+            self.damaged -= {name for name, process in group.processes.items() if self.is_repaired(process)}
+            fault(random.choice(group.names))
+        self.finish()
+        return group
+
+    def is_repaired(self, process):
+        return process.replica.is_voter and not getattr(process, "has_latent_corruption", False)
+
+    def finish(self):
+        group = self.group
+        self.heal_faults(None)
+        group.loss_probability = group.delay_probability = 0
+        for name in group.names:
+            if name not in group.processes:
+                group.start(name)
+        group.run_for(1000)
+        count = len(group.acknowledged)
+        group.wait_until(lambda: len(group.acknowledged) > count)
+        self.is_loaded = False
+        group.run_for(100)
+        group.wait_for_convergence()
+        for _ in range(100):
+            if self.read_all_records():
+                break
+            group.run_for(100)
+        group.check_final_state()
+
+    def read_all_records(self):
+        is_readable = True
+        for process in self.group.processes.values():
+            for index in range(RECORD_KEY_COUNT):
+                try:
+                    process.storage.records.get(f"item/{index}")
+                except UnavailableError:
+                    is_readable = False
+        return is_readable
+
+    def submit_request(self):
+        """Send a command or a read to everyone that believes it leads, including deposed and paused leaders."""
+        if not self.is_loaded:
+            return
+        group = self.group
+        for process in [process for process in group.processes.values() if process.replica.is_leader]:
+            if self.random.random() < 0.8:
+                group.propose(process, self.random.choice([0, 0, 0, 0, 100, 100, 1500]))
+            else:
+                check = partial(self.check_read, process, max(group.acknowledged.values(), default=0))
+                process.run(partial(process.replica.read, check))
+        group.schedule(self.random.randrange(40 * MILLISECOND), self.submit_request)
+
+    def check_read(self, process, min_count):
+        assert len(process.machine.commands) >= min_count, "a read missed an acknowledged command"
+
+    def may_damage(self, name):
+        if 2 * len(self.damaged | {name}) > len(self.group.names):
+            return False
+        self.damaged.add(name)
+        return True
+
+    def crash_member(self, name):
+        leader = self.group.find_leader()
+        name = leader.name if leader and self.random.random() < 0.4 else name
+        if name in self.group.processes:
+            self.group.crash(name, tear=self.random.random() < 0.7)
+
+    def crash_group(self, _):
+        if self.random.random() < 0.3:
+            self.group.crash(tear=True)
+
+    def restart_member(self, _):
+        for name in self.group.names:
+            if name not in self.group.processes and self.random.random() < 0.7:
+                self.start_member(name)
+
+    def bounce_member(self, name):
+        if name in self.group.processes:
+            self.group.crash(name, tear=True)
+        self.start_member(name)
+
+    def start_member(self, name):
+        group, random = self.group, self.random
+        if random.random() < 0.6 and self.may_damage(name):
+            if random.random() < 0.7:
+                group.disks[name] = random.choice(self.old_disks[name]).clone()
+            else:
+                group.disks[name].corrupt_file(random)
+        group.start(name)
+
+    def copy_disk(self, name):
+        self.old_disks[name].append(self.group.disks[name].clone())
+
+    def corrupt_running_member(self, name):
+        if name == self.corrupt_record_holder and len(self.group.names) == 5:
+            self.group.disks[name].corrupt_record(self.random)
+        elif name in self.group.processes and self.may_damage(name):
+            self.group.disks[name].corrupt_file(self.random, "snapshot")
+            self.group[name].has_latent_corruption = True
+
+    def break_disk(self, name):
+        if self.random.random() < 0.5:
+            self.group.disks[name].is_full = True
+        else:
+            self.group.stalled_disks.add(name)
+
+    def pause_member(self, name):
+        if process := self.group.processes.get(name):
+            process.is_paused = True
+            self.group.schedule(self.random.randrange(SECOND), process.resume)
+
+    def cut_links(self, name):
+        group, random = self.group, self.random
+        if random.random() < 0.5:
+            group.isolate(*{name, random.choice(group.names)})
+        else:
+            group.cut_links |= {(name, other) for other in group.names if random.random() < 0.6}
+
+    def depose_leader(self, name):
+        if leader := self.group.find_leader():
+            self.group.cut_links.clear()
+            self.group.isolate(*{leader.name, self.random.choice([leader.name, name])})
+            self.group.run_until(lambda: self.group.find_leader() not in (None, leader), 500)
+
+    def restore_service(self, _):
+        self.heal_faults(None)
+        for name in self.group.names:
+            if name not in self.group.processes:
+                self.start_member(name)
+        self.group.run_until(self.group.find_leader, 2000)
+
+    def heal_faults(self, _):
+        self.group.cut_links.clear()
+        self.group.stalled_disks.clear()
+        for disk in self.group.disks.values():
+            disk.is_full = False
+
+
+if __name__ == "__main__":
+    logging.disable()
+    command_count = term_count = failure_count = 0
+    for seed in range(int(sys.argv[1]), int(sys.argv[2])):
+        try:
+            group = FaultRun(seed).run()
+            command_count, term_count = command_count + len(group.acknowledged), term_count + len(group.leaders)
+        except Exception:
+            failure_count += 1
+            print(f"seed {seed}: {traceback.format_exc(limit=-3)}")
+    print(f"{failure_count} failures, {command_count} acknowledged commands, {term_count} leaders")
