@@ -5,10 +5,10 @@ from typing import Annotated
 
 import typer
 
-from qlease.cli import admin, cluster, programs
+from qlease.cli import admin, bench, cluster, programs
 from qlease.model.errors import QleaseError
 
-COMMAND_MODULES = (programs, admin, cluster)
+COMMAND_MODULES = (programs, admin, cluster, bench)
 
 
 def _print_version(is_requested: bool) -> None:

@@ -1,0 +1,136 @@
+"""Asynchronous requests that are spread over a cluster's gateways and fail over between them."""
+
+import asyncio
+import itertools
+import time
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from typing import TypeVar
+
+import aiohttp
+import msgspec
+
+from qlease.client import protocol
+from qlease.client.connection import compute_backoff_s
+from qlease.model.errors import OverloadedError, UnavailableError
+
+T = TypeVar("T")
+
+_PROBE_INTERVAL_S = 0.2
+_PROBE_TIMEOUT_S = 0.75
+_ATTEMPT_TIMEOUT_S = 90.0
+_RETRY_TIMEOUT_S = 120.0
+_MAX_BACKOFF_S = 0.5
+
+
+class Endpoint(msgspec.Struct, frozen=True):
+    """How to reach a cluster."""
+
+    urls: list[str]
+    token: str
+    ca_file: str | None
+
+
+class GatewayGroup:
+    """Sends requests round robin to the gateways that answer a health probe.
+
+    A slow answer is no reason to retry, because that would add compilations to an overloaded cluster. Instead, the
+    requests in flight at a gateway are abandoned when it fails its probe.
+    """
+
+    def __init__(self, session: aiohttp.ClientSession, urls: list[str]) -> None:
+        self.retry_count = 0
+        self._session = session
+        self._urls = urls
+        self._healthy_urls = set(urls)
+        self._rotations: dict[str, itertools.count[int]] = {}
+        self._attempts: dict[str, set[asyncio.Timeout]] = {url: set() for url in urls}
+
+    async def call(
+        self,
+        method: str,
+        path: str,
+        token: str,
+        response_type: type[T],
+        body: object = None,
+        idempotency_key: str | None = None,
+    ) -> T:
+        """Return the decoded response, retrying while the outcome is unknown."""
+        headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        if idempotency_key is not None:
+            headers["Idempotency-Key"] = idempotency_key
+        content = None if body is None else msgspec.json.encode(body)
+        deadline = time.monotonic() + _RETRY_TIMEOUT_S
+        may_have_applied = False
+        attempt_count = 0
+        while True:
+            url = self._choose_url(method)
+            try:
+                return msgspec.json.decode(await self._send(url, method, path, headers, content), type=response_type)
+            except aiohttp.ClientConnectorError as error:
+                reason = str(error)
+            except (aiohttp.ClientError, TimeoutError, UnavailableError) as error:
+                reason = str(error) or "no response"
+                may_have_applied = True
+            except OverloadedError as error:
+                # An earlier attempt may still be accepted, so this is no refusal yet.
+                if method == "POST" and not may_have_applied:
+                    raise
+                reason = error.message
+            if time.monotonic() > deadline:
+                raise UnavailableError(f"{method} {path} failed for {_RETRY_TIMEOUT_S:g} s, last at {url}: {reason}")
+            self.retry_count += 1
+            attempt_count += 1
+            await asyncio.sleep(compute_backoff_s(attempt_count, 0.005, _MAX_BACKOFF_S))
+
+    async def probe_gateway(self, url: str) -> None:
+        """Track the health of one gateway until cancelled."""
+        while True:
+            try:
+                async with asyncio.timeout(_PROBE_TIMEOUT_S), self._session.get(f"{url}/healthz") as response:
+                    await response.read()
+                self._healthy_urls.add(url)
+            except (aiohttp.ClientError, TimeoutError):
+                self._healthy_urls.discard(url)
+                for attempt in self._attempts[url] if self._healthy_urls else ():
+                    if not attempt.expired():
+                        attempt.reschedule(0)
+            await asyncio.sleep(_PROBE_INTERVAL_S)
+
+    def _choose_url(self, method: str) -> str:
+        """Each method has its own rotation, so that reads do not unbalance the compilers."""
+        urls = [url for url in self._urls if url in self._healthy_urls] or self._urls
+        return urls[next(self._rotations.setdefault(method, itertools.count())) % len(urls)]
+
+    async def _send(self, url: str, method: str, path: str, headers: dict[str, str], content: bytes | None) -> bytes:
+        async with asyncio.timeout(_ATTEMPT_TIMEOUT_S) as attempt:
+            self._attempts[url].add(attempt)
+            try:
+                async with self._session.request(method, url + path, headers=headers, data=content) as response:
+                    body = await response.read()
+            finally:
+                self._attempts[url].discard(attempt)
+        if not response.ok:
+            raise protocol.decode_error(response.status, body, response.headers.get("Retry-After"))
+        return body
+
+
+@asynccontextmanager
+async def open_gateways(endpoint: Endpoint) -> AsyncIterator[GatewayGroup]:
+    connector = aiohttp.TCPConnector(limit=0, ssl=protocol.create_ssl_context(endpoint.urls, endpoint.ca_file))
+    async with aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout()) as session:
+        gateways = GatewayGroup(session, endpoint.urls)
+        probes = [asyncio.create_task(gateways.probe_gateway(url)) for url in endpoint.urls]
+        try:
+            yield gateways
+        finally:
+            await cancel_tasks(probes)
+
+
+async def cancel_tasks(tasks: list[asyncio.Task[None]]) -> None:
+    """Cancel `tasks` and wait for them. Raise the first error that one of them ended with."""
+    for task in tasks:
+        task.cancel()
+    for result in await asyncio.gather(*tasks, return_exceptions=True):
+        if isinstance(result, Exception):
+            raise result

@@ -1,0 +1,89 @@
+"""Samples a cluster's counters, and the CPU time and memory of a local cluster's processes."""
+
+import asyncio
+import contextlib
+import time
+from collections import Counter
+
+import msgspec
+import psutil
+
+from qlease.benchmark.gateways import GatewayGroup
+from qlease.cluster.launcher import ClusterHandle
+from qlease.model.errors import QleaseError, UnavailableError
+from qlease.model.layout import get_role
+
+_PROCESS_INTERVAL_S = 1.0
+_POOL_ROLES = {"gateway": "compiler", "sampler": "sampler"}
+
+
+class CounterSample(msgspec.Struct):
+    """Fields of `GET /v1/cluster`, received `elapsed_s` after the workload's time zero."""
+
+    counters: dict[str, int]
+    running_count: int
+    queued_count: int
+    on_time_count: int
+    late_count: int
+    added_latency_counts: list[int]
+    elapsed_s: float = 0.0
+
+
+class ProcessSample(msgspec.Struct):
+    """By role: cumulative CPU seconds, including those of exited processes, and the largest process's memory."""
+
+    elapsed_s: float
+    cpu_s: dict[str, float]
+    rss_bytes: dict[str, int]
+    process_count: int
+
+
+class Monitor:
+    """`started_at` is the workload's time zero on the monotonic clock."""
+
+    def __init__(self, gateways: GatewayGroup, token: str, cluster: ClusterHandle | None) -> None:
+        self.started_at = time.monotonic()
+        self.counter_samples: list[CounterSample] = []
+        self.process_samples: list[ProcessSample] = []
+        self._gateways = gateways
+        self._token = token
+        self._cluster = cluster
+        self._cpu_s_by_process: dict[tuple[str, int], float] = {}
+
+    def get_elapsed_s(self) -> float:
+        return time.monotonic() - self.started_at
+
+    async def read_counters(self) -> CounterSample:
+        sample = await self._gateways.call("GET", "/v1/cluster", self._token, CounterSample)
+        sample.elapsed_s = self.get_elapsed_s()
+        return sample
+
+    async def sample_counters(self, interval_s: float) -> None:
+        """Append to `counter_samples` until cancelled."""
+        while True:
+            await asyncio.sleep(interval_s - self.get_elapsed_s() % interval_s)
+            with contextlib.suppress(UnavailableError):
+                self.counter_samples.append(await self.read_counters())
+
+    async def sample_processes(self) -> None:
+        """Append to `process_samples` until cancelled, if the cluster is local."""
+        while self._cluster is not None:
+            with contextlib.suppress(QleaseError):
+                self.process_samples.append(await asyncio.to_thread(self._read_processes, self._cluster))
+            await asyncio.sleep(_PROCESS_INTERVAL_S - self.get_elapsed_s() % _PROCESS_INTERVAL_S)
+
+    def _read_processes(self, cluster: ClusterHandle) -> ProcessSample:
+        roles = {process.pid: get_role(name) for name, process in cluster.get_processes().items() if process.pid}
+        for process in psutil.process_iter(["ppid"]):
+            if roles.get(process.info["ppid"]) in _POOL_ROLES:
+                roles[process.pid] = _POOL_ROLES[roles[process.info["ppid"]]]
+        rss_bytes: dict[str, int] = {}
+        for pid, role in [*roles.items(), (psutil.Process().pid, "load_generator")]:
+            with contextlib.suppress(psutil.Error):
+                process = psutil.Process(pid)
+                self._cpu_s_by_process[role, pid] = sum(process.cpu_times()[:2])
+                rss_bytes[role] = max(rss_bytes.get(role, 0), process.memory_info().rss)
+        cpu_s: Counter[str] = Counter()
+        for (role, _), process_cpu_s in self._cpu_s_by_process.items():
+            cpu_s.update({role: process_cpu_s})
+        return ProcessSample(self.get_elapsed_s(), dict(cpu_s), rss_bytes, len(roles))

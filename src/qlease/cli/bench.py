@@ -1,0 +1,188 @@
+"""The `bench` command."""
+
+import sys
+from contextlib import ExitStack
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any
+
+import typer
+
+from qlease.cli import cluster, options, output
+from qlease.model.errors import InvalidInputError, QleaseError
+
+if TYPE_CHECKING:
+    from qlease.benchmark.workload import Workload
+    from qlease.model.testbed import TestbedSpec
+
+
+def _define_option(name: str, metavar: str, description: str, minimum: float | None = 0, **limits: Any) -> Any:
+    return typer.Option(name, metavar=metavar, help=description, min=minimum, show_default=False, **limits)
+
+
+WorkloadArgument = Annotated[
+    str, typer.Argument(metavar="WORKLOAD", help="adjacent, all-pairs, pinned, deep, mixed, overload, or a directory.")
+]
+SeedOption = Annotated[int | None, _define_option("--seed", "N", "Seed of a built-in workload [1].")]
+DurationOption = Annotated[float | None, _define_option("--duration", "SECONDS", "Span of the arrivals [30].")]
+RateOption = Annotated[float | None, _define_option("--rate", "N", "Arrivals per second, instead of --load.")]
+LoadOption = Annotated[float | None, _define_option("--load", "SHARE", "Offered load relative to the bound [0.8].")]
+BurstOption = Annotated[int | None, _define_option("--burst", "N", "Additional programs at time zero.")]
+TopologyOption = Annotated[
+    str | None, _define_option("--topology", "NAME", "grid, random, hub-heavy, thin-cut or weak-links [grid].", None)
+]
+UsersOption = Annotated[int | None, _define_option("--users", "N", "Users [300].", 1)]
+MinOperationsOption = Annotated[int | None, _define_option("--min-operations", "N", "Smallest program [2000].", 1)]
+MaxOperationsOption = Annotated[int | None, _define_option("--max-operations", "N", "Largest program [20000].", 1)]
+WriteOption = Annotated[Path | None, _define_option("--write", "DIR", "Save the workload instead of running it.", None)]
+ConcurrencyOption = Annotated[int, _define_option("--concurrency", "N", "Running programs in the bound [200].", 1)]
+WarmUpOption = Annotated[float | None, _define_option("--warm-up", "SECONDS", "Unmeasured start [a quarter].")]
+StreamShareOption = Annotated[
+    float, _define_option("--check-streams", "SHARE", "Share of programs whose results are all checked [0.05].", max=1)
+]
+IntervalOption = Annotated[float, _define_option("--sample-interval", "SECONDS", "Counter interval [0.25].", 0.01)]
+DrainTimeoutOption = Annotated[
+    float, _define_option("--drain-timeout", "SECONDS", "Wait after the last arrival before programs fail [900].")
+]
+NoDrainOption = Annotated[bool, typer.Option("--no-drain", help="Cancel what still runs at the end, unchecked.")]
+KeptDirectoryOption = Annotated[Path | None, _define_option("--data-dir", "DIR", "Keep the cluster's data here.", None)]
+
+
+def register_commands(app: typer.Typer) -> None:
+    app.command("bench")(run_benchmark)
+
+
+def run_benchmark(
+    name: WorkloadArgument,
+    url: options.UrlOption = None,
+    as_json: options.JsonOption = False,
+    seed: SeedOption = None,
+    duration_s: DurationOption = None,
+    rate: RateOption = None,
+    load: LoadOption = None,
+    burst: BurstOption = None,
+    testbed: cluster.TestbedOption = None,
+    topology: TopologyOption = None,
+    user_count: UsersOption = None,
+    min_operations: MinOperationsOption = None,
+    max_operations: MaxOperationsOption = None,
+    output_directory: WriteOption = None,
+    concurrency: ConcurrencyOption = 200,
+    warm_up_s: WarmUpOption = None,
+    stream_share: StreamShareOption = 0.05,
+    sample_interval_s: IntervalOption = 0.25,
+    drain_timeout_s: DrainTimeoutOption = 900.0,
+    no_drain: NoDrainOption = False,
+    data_directory: KeptDirectoryOption = None,
+    coordinator_count: cluster.CoordinatorsOption = None,
+    workers: cluster.WorkersOption = None,
+    shard_count: cluster.ShardsOption = None,
+    relay_count: cluster.RelaysOption = None,
+    gateway_count: cluster.GatewaysOption = None,
+    compiler_process_count: cluster.CompilersOption = None,
+    sampler_process_count: cluster.SamplersOption = None,
+    settings: cluster.SettingsOption = None,
+    use_tls: Annotated[bool | None, typer.Option("--tls", help="Encrypt the local cluster's traffic.")] = None,
+) -> None:
+    """Run a workload, check every answer, and report goodput against its bound.
+
+    Without --url or QLEASE_URL it starts a cluster with 5 coordinators. With one, QLEASE_TOKEN should be an admin's,
+    so that the workload's users can be created. Exits with status 1 on a wrong answer or a failed program.
+    """
+    from qlease.benchmark.load import LoadOptions
+    from qlease.benchmark.runner import Benchmark, BenchmarkOptions, open_local_cluster
+    from qlease.benchmark.workload import write_workload
+    from qlease.cli.bench_report import format_bound, print_report
+    from qlease.cli.submission import interrupt_on_termination
+    from qlease.client.client import Client
+    from qlease.cluster.options import ClusterOptions, parse_setting_overrides
+
+    generation = _select_given(
+        seed=seed,
+        duration_s=duration_s,
+        rate=rate,
+        load=load,
+        burst=burst,
+        testbed=testbed,
+        topology=topology,
+        user_count=user_count,
+        min_operations=min_operations,
+        max_operations=max_operations,
+    )
+    if output_directory is not None:
+        workload = _load_workload(name, generation, concurrency, None)
+        write_workload(workload, output_directory)
+        _print_progress(f"Wrote {len(workload.jobs):,} jobs to {output_directory}")
+        return
+    sizes = _select_given(
+        coordinator_count=coordinator_count,
+        worker_count=cluster.parse_worker_count(workers),
+        shard_count=shard_count,
+        relay_count=relay_count,
+        gateway_count=gateway_count,
+        compiler_process_count=compiler_process_count,
+        sampler_process_count=sampler_process_count,
+        setting_overrides=parse_setting_overrides(settings) if settings else None,
+        use_tls=use_tls,
+    )
+    if url and (sizes or data_directory):
+        raise InvalidInputError("--data-dir, --set, --tls and cluster sizes cannot change the cluster at " + url)
+    ClusterOptions(**sizes)  # Refuses invalid sizes and settings before the workload is generated.
+    load_options = LoadOptions(
+        sample_interval_s=sample_interval_s,
+        drain_timeout_s=0.0 if no_drain else drain_timeout_s,
+        allows_unfinished=no_drain,
+    )
+    with interrupt_on_termination(), ExitStack() as stack:
+        client = stack.enter_context(Client(url)) if url else None
+        workload = _load_workload(name, generation, concurrency, client.get_testbed() if client else None)
+        benchmark = Benchmark(
+            workload,
+            BenchmarkOptions(
+                warm_up_s=warm_up_s, concurrency=concurrency, stream_share=stream_share, load=load_options
+            ),
+        )
+        _print_progress(f"{len(workload.jobs):,} jobs; the bound is {format_bound(benchmark.bound)}")
+        handle = None
+        if client is None:
+            cluster_options = ClusterOptions(testbed=workload.testbed, is_owned=True, **sizes)
+            handle = stack.enter_context(open_local_cluster(cluster_options, data_directory))
+            client = stack.enter_context(Client(handle.urls, handle.admin_token, ca_file=handle.ca_file))
+        report = benchmark.run(client, handle, _print_progress)
+    (output.print_json if as_json else print_report)(report)
+    if not report.is_correct:
+        raise QleaseError("the run failed its checks:\n  " + "\n  ".join(report.checks.messages))
+
+
+def _select_given(**values: object) -> dict[str, Any]:
+    return {name: value for name, value in values.items() if value is not None}
+
+
+def _load_workload(
+    name: str, generation: dict[str, Any], concurrency: int, cluster_testbed: "TestbedSpec | None"
+) -> "Workload":
+    """Return the workload on `cluster_testbed`, or on its own testbed if no cluster runs yet."""
+    from qlease.benchmark.generation import RECIPES, WorkloadOptions, generate_workload
+    from qlease.benchmark.workload import read_workload
+    from qlease.model.testbed_file import load_testbed
+
+    if name not in RECIPES and Path(name).is_dir():
+        if generation:
+            raise InvalidInputError(f"a workload directory already fixes {', '.join(generation)}")
+        workload = read_workload(Path(name))
+        if cluster_testbed not in (None, workload.testbed):
+            _print_progress("warning: the cluster's testbed differs from the workload's; the bound uses the cluster's")
+        return workload._replace(testbed=cluster_testbed or workload.testbed)
+    if "rate" in generation and "load" in generation:
+        raise InvalidInputError("--rate and --load exclude each other")
+    if "testbed" in generation:
+        generation["testbed"] = load_testbed(generation["testbed"])
+    elif cluster_testbed is not None:
+        generation["testbed"] = cluster_testbed
+    workload = generate_workload(name, WorkloadOptions(**generation, concurrency=concurrency))
+    if cluster_testbed not in (None, workload.testbed):
+        raise InvalidInputError("the running cluster has another testbed than --testbed and --topology describe")
+    return workload
+
+
+def _print_progress(line: str) -> None:
+    print(line, file=sys.stderr, flush=True)

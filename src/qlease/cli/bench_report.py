@@ -1,0 +1,118 @@
+"""The text form of a benchmark report."""
+
+import math
+
+from qlease.benchmark.bounds import Bound
+from qlease.benchmark.report import Report, Setup
+from qlease.benchmark.statistics import Percentiles
+from qlease.cli.output import print_table
+
+
+def print_report(report: Report) -> None:
+    print_table(_list_summary_rows(report))
+    print()
+    distributions = (
+        ("Turnaround, s", report.turnaround_s),
+        ("Turnaround / ideal", report.turnaround_ratio),
+        ("Sampling, s", report.sampling_s),
+        ("Submit latency, s", report.submit_latency_s),
+        ("Generator delay, s", report.send_delay_s),
+        ("Added latency, ms (at most)", report.added_latency_ms),
+    )
+    rows = [(name, *_format_percentiles(values)) for name, values in distributions]
+    print_table([("", "p50", "p99", "p99.9", "max", "count"), *rows])
+    print()
+    _print_groups(report)
+    if report.roles:
+        print()
+        _print_roles(report)
+
+
+def format_bound(bound: Bound) -> str:
+    terms = ", ".join(f"{name.replace('_', ' ')} {rate:,.0f}" for name, rate in bound.terms.items())
+    return f"{bound.goodput:,.0f}/s, set by {bound.binding_term.replace('_', ' ')} ({terms})"
+
+
+def _list_summary_rows(report: Report) -> list[tuple[str, str]]:
+    start_s, end_s = report.window_s
+    checks = report.checks
+    states = ", ".join(f"{count:,} {state}" for state, count in sorted(report.state_counts.items()))
+    concurrency = f"{report.mean_running_programs or 0:.1f} running and {report.mean_queued_programs or 0:.1f} queued"
+    rows = [
+        ("Workload", f"{report.workload}: {report.job_count:,} jobs from {report.user_count} users; {states}"),
+        ("Setup", _format_setup(report.setup)),
+        ("Goodput", f"{report.goodput:,.0f} remote operations/s from {start_s:.1f} s to {end_s:.1f} s"),
+    ]
+    if rates := report.goodput_per_second:
+        rows.append(("  by second", f"min {report.min_goodput_per_second:,.0f}, max {rates.max:,.0f}"))
+    rows += [(f"  {phase}", f"{rate:,.0f}") for phase, rate in report.goodput_by_phase.items()]
+    rows += [
+        ("Bound", format_bound(report.bound)),
+        ("Share of bound", f"{report.bound_share:.1%}"),
+        ("Programs", f"{concurrency} on average; the bound assumes {report.bound.concurrency} running"),
+        ("Reservations", f"{report.reservation_rate:,.0f}/s"),
+        ("On time", _format_share(report.on_time_share) + " of attempts"),
+        ("Consumed", _format_share(report.consumed_share) + " of heralded pairs"),
+        ("Rollbacks", f"{report.rollback_count:,}"),
+        ("Request retries", f"{report.retry_count:,}"),
+    ]
+    if report.deadline_count:
+        rows.append(("Deadlines met", f"{report.deadline_met_count:,} of {report.deadline_count:,}"))
+    rows += [("Refused", f"{count:,}: {reason}") for reason, count in report.refusal_counts.items()]
+    counted = f"{report.counted_remote_operations:,} by the cluster, {report.program_remote_operations:,} by programs"
+    answers = f"{checks.answer_count:,} checked, {checks.wrong_count} wrong; {checks.failed_count} programs failed"
+    return [
+        *rows,
+        ("Remote operations", counted),
+        ("Answers", answers),
+        ("Result streams", f"{checks.stream_count:,} checked, {checks.wrong_stream_count} wrong"),
+    ]
+
+
+def _format_setup(setup: Setup) -> str:
+    counts = (
+        (setup.processor_count, "processors"),
+        (setup.link_count, "links"),
+        (setup.core_count, "cores"),
+        (setup.coordinator_count, "coordinators"),
+        (setup.shard_count, "shards"),
+        (setup.worker_count, "workers"),
+        (setup.process_count, "processes"),
+    )
+    sizes = ", ".join(f"{count} {noun}" for count, noun in counts if count is not None)
+    return f"{sizes}, fsync on, time_scale {setup.time_scale:g}"
+
+
+def _print_groups(report: Report) -> None:
+    rows = [
+        (
+            f"{group.phase}: {group.user_class}" if group.phase else group.user_class,
+            f"{group.job_count:,}",
+            f"{group.refused_count / group.job_count:.1%}",
+            *_format_percentiles(group.turnaround_ratio)[:2],
+        )
+        for group in report.groups
+    ]
+    print_table([("Users", "jobs", "refused", "turnaround / ideal p50", "p99"), *rows])
+
+
+def _print_roles(report: Report) -> None:
+    usages = report.roles.values()
+    rows = [
+        (role, f"{usage.cores:.2f}", f"{usage.cpu_us_per_remote_operation or 0:,.1f}", f"{usage.peak_rss_mib:,.0f}")
+        for role, usage in report.roles.items()
+    ]
+    total_us = sum(usage.cpu_us_per_remote_operation or 0 for usage in usages)
+    total = ("total", f"{sum(usage.cores for usage in usages):.2f}", f"{total_us:,.1f}", "")
+    print_table([("Role", "cores", "CPU us per remote operation", "peak RSS per process, MiB"), *rows, total])
+
+
+def _format_percentiles(values: Percentiles | None) -> tuple[str, ...]:
+    if values is None:
+        return ("-", "-", "-", "-", "0")
+    numbers = (values.p50, values.p99, values.p999, values.max)
+    return (*(f"{number:.3f}" if math.isfinite(number) else "over 50" for number in numbers), f"{values.count:,}")
+
+
+def _format_share(share: float | None) -> str:
+    return "unknown share" if share is None else f"{share:.3%}"
