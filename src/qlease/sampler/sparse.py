@@ -1,0 +1,126 @@
+"""A state stored as its nonzero amplitudes, for wide circuits that stay near a basis state, such as arithmetic."""
+
+import copy
+import math
+from typing import Self
+
+import numpy as np
+
+from qlease.model.circuit import Gate
+from qlease.model.errors import QleaseError
+from qlease.sampler.branching import draw_indices
+from qlease.sampler.conditions import evaluate_condition
+from qlease.sampler.operations import Bits, Integers
+from qlease.sampler.steps import Steps
+
+MAX_AMPLITUDE_COUNT = 1 << 16
+# An amplitude below this is the rounding error of a cancellation. If such amplitudes add up to more than
+# `_MAX_DROPPED_NORM`, they were no rounding errors, and the simulation fails instead of approximating.
+_ZERO_AMPLITUDE = 1e-13
+_MAX_DROPPED_NORM = 1e-9
+
+
+class SparseLimitError(QleaseError):
+    """The state cannot be stored exactly within `MAX_AMPLITUDE_COUNT` amplitudes."""
+
+
+class SparseState:
+    """Implements `branching.State`. `amplitudes` is keyed by basis state, and is replaced instead of modified."""
+
+    def __init__(self, steps: Steps) -> None:
+        operations = steps.operations
+        columns = (operations.gates, operations.first_qubits, operations.second_qubits, steps.matrices.reshape(-1, 4))
+        self._steps = list(zip(*(column.tolist() for column in columns), strict=True))
+        self._byte_count = (operations.qubit_count + 7) // 8
+        self._dropped_norm = 0.0
+        self.amplitudes: dict[int, complex] = {0: 1}
+
+    def copy(self) -> Self:
+        return copy.copy(self)
+
+    def apply_steps(self, start: int, stop: int) -> None:
+        for gate, first_qubit, second_qubit, matrix in self._steps[start:stop]:
+            items = self.amplitudes.items()
+            if gate < Gate.CX:
+                self._apply_matrix(1 << first_qubit, *matrix)
+            elif gate == Gate.CX:
+                control, target = 1 << first_qubit, 1 << second_qubit
+                self.amplitudes = {key ^ target if key & control else key: value for key, value in items}
+            elif gate == Gate.CZ:
+                both = 1 << first_qubit | 1 << second_qubit
+                self.amplitudes = {key: -value if key & both == both else value for key, value in items}
+
+    def _apply_matrix(self, mask: int, m00: complex, m01: complex, m10: complex, m11: complex) -> None:
+        old = self.amplitudes
+        if not m01 and not m10:
+            self.amplitudes = {key: value * (m11 if key & mask else m00) for key, value in old.items()}
+            return
+        new: dict[int, complex] = {}
+        dropped_probability = 0.0
+        for key in dict.fromkeys([key & ~mask for key in old]):
+            zero, one = old.get(key, 0), old.get(key | mask, 0)
+            for new_key, value in ((key, m00 * zero + m01 * one), (key | mask, m10 * zero + m11 * one)):
+                if abs(value) > _ZERO_AMPLITUDE:
+                    new[new_key] = value
+                else:
+                    dropped_probability += abs(value) ** 2
+        self._dropped_norm += math.sqrt(dropped_probability)
+        if len(new) > MAX_AMPLITUDE_COUNT or self._dropped_norm > _MAX_DROPPED_NORM:
+            raise SparseLimitError(f"the state cannot be stored exactly in {MAX_AMPLITUDE_COUNT:,} amplitudes")
+        self.amplitudes = new
+
+    def apply_x(self, qubit: int) -> None:
+        self.amplitudes = {key ^ 1 << qubit: value for key, value in self.amplitudes.items()}
+
+    def apply_z(self, qubit: int) -> None:
+        self._apply_matrix(1 << qubit, 1, 0, 0, -1)
+
+    def compute_probabilities(self, qubit: int) -> tuple[float, float]:
+        probabilities = [0.0, 0.0]
+        for key, value in self.amplitudes.items():
+            probabilities[key >> qubit & 1] += abs(value) ** 2
+        return probabilities[0], probabilities[1]
+
+    def project(self, qubit: int, outcome: int, probability: float) -> None:
+        scale = probability**-0.5
+        self.amplitudes = {key: value * scale for key, value in self.amplitudes.items() if key >> qubit & 1 == outcome}
+
+    def sample_qubits(self, qubits: Integers, shot_count: int, generator: np.random.Generator) -> Bits:
+        keys = list(self.amplitudes)
+        indices = draw_indices(np.array(list(self.amplitudes.values())), shot_count, generator)
+        data = b"".join(keys[index].to_bytes(self._byte_count, "little") for index in indices.tolist())
+        packed = np.frombuffer(data, dtype=np.uint8).reshape(shot_count, -1)
+        return np.unpackbits(packed, axis=1, bitorder="little").T[qubits]
+
+
+def run_trial(steps: Steps, max_update_count: int) -> int | None:
+    """Simulate the error-free circuit once, and return the number of amplitude updates.
+
+    Return None if that exceeds `max_update_count`, or if a mid-circuit outcome is random: then one run does not bound
+    the others.
+    """
+    operations, state = steps.operations, SparseState(steps)
+    clbits = bytearray(operations.clbit_count)
+    update_count = 0
+    for step, (gate, index) in enumerate(zip(operations.gates.tolist(), operations.condition_indices, strict=True)):
+        update_count += len(state.amplitudes)
+        # The second term rejects most dense circuits within their first layers.
+        if update_count > max_update_count or len(state.amplitudes) * (len(operations) - step) > 8 * max_update_count:
+            return None
+        if index >= 0 and not evaluate_condition(operations.conditions[index], clbits):
+            continue
+        if gate in (Gate.MEASURE, Gate.RESET):
+            qubit = int(operations.first_qubits[step])
+            zero_probability, one_probability = state.compute_probabilities(qubit)
+            if zero_probability and one_probability:
+                return None
+            if gate == Gate.MEASURE:
+                clbits[operations.clbits[step]] = one_probability > 0
+            elif one_probability:
+                state.apply_x(qubit)
+            continue
+        try:
+            state.apply_steps(step, step + 1)
+        except SparseLimitError:
+            return None
+    return update_count

@@ -1,0 +1,215 @@
+"""Clifford circuits: one reference run on Stim's tableau simulator, and a Pauli frame for each shot.
+
+A shot's state is its frame applied to the reference state. Frames, classical bits and errors are registers with one bit
+per shot, so every unconditional operation is a few register XORs. A conditional Pauli changes only the frames. Any
+other conditional operation splits the shots into two branches, each with its own reference run.
+"""
+
+import bisect
+import itertools
+from dataclasses import dataclass
+
+import numpy as np
+import stim
+
+from qlease.model.circuit import Gate
+from qlease.sampler.conditions import evaluate_condition
+from qlease.sampler.noise import FIRST_X, FIRST_Z, SECOND_X, SECOND_Z, ErrorSites
+from qlease.sampler.operations import CHANNEL, Bits, Integers, Operations
+
+# The operands of a frame update: the frames of the row's qubits, its classical bit, and for a measurement or a reset
+# the reference result and fresh random bits.
+_X, _Z, _X2, _Z2, _CLBIT, _REFERENCE, _RANDOM = range(7)
+_ERROR_OPERANDS = {FIRST_X: _X, FIRST_Z: _Z, SECOND_X: _X2, SECOND_Z: _Z2}
+
+# (target, source) XORs of a one-qubit gate, keyed by the Paulis (1 X, 2 Y, 3 Z) to which it maps X and Z.
+_ONE_QUBIT_UPDATES = {
+    (1, 3): [],
+    (2, 3): [(_Z, _X)],
+    (1, 2): [(_X, _Z)],
+    (2, 1): [(_X, _Z), (_Z, _X)],
+    (3, 2): [(_Z, _X), (_X, _Z)],
+    (3, 1): [(_X, _Z), (_Z, _X), (_X, _Z)],
+}
+_ONE_QUBIT_KIND_COUNT = 64
+
+
+def _build_kinds() -> tuple[list[str], list[list[tuple[int, int]]]]:
+    """Return the Stim name and the frame updates of each kind of row.
+
+    Kinds 0 to 63 are the U gates whose quarter turns are the base-4 digits; CX, CZ, MEASURE, RESET, CHANNEL follow.
+    """
+    names_by_tableau = {
+        str(gate.tableau): name
+        for name, gate in stim.gate_data().items()
+        if gate.is_unitary and gate.is_single_qubit_gate
+    }
+    y_turn, z_turn = stim.Tableau.from_named_gate("SQRT_Y"), stim.Tableau.from_named_gate("S")
+    tableaus = [z_turn**phi * y_turn**theta * z_turn**lam for theta, phi, lam in itertools.product(range(4), repeat=3)]
+    names = [names_by_tableau[str(tableau)] for tableau in tableaus]
+    updates = [_ONE_QUBIT_UPDATES[tableau.x_output(0)[0], tableau.z_output(0)[0]] for tableau in tableaus]
+    updates += [
+        [(_X2, _X), (_Z, _Z2)],
+        [(_Z2, _X), (_Z, _X2)],
+        [(_CLBIT, _CLBIT), (_CLBIT, _X), (_CLBIT, _REFERENCE), (_Z, _RANDOM)],
+        [(_X, _X), (_Z, _RANDOM)],
+        [],
+    ]
+    return [*names, "CX", "CZ", "M", "R", "#"], updates
+
+
+_NAMES, _UPDATES = _build_kinds()
+_NO_OPERATION = _ONE_QUBIT_KIND_COUNT + CHANNEL - Gate.CX
+_NAME_TABLE = np.array([name.ljust(12).encode() for name in _NAMES], dtype="S12")
+_UPDATE_COUNTS = np.array([len(updates) for updates in _UPDATES])
+_UPDATE_TABLE = np.array([updates + [(0, 0)] * (4 - len(updates)) for updates in _UPDATES])
+
+
+@dataclass
+class _Branch:
+    """The shots in `shot_mask`, which took the same path through the first `split_count` splitting operations."""
+
+    tableau: stim.TableauSimulator
+    registers: list[int]
+    shot_mask: int
+    split_count: int = 0
+
+
+class StabilizerSampler:
+    """Samples one Clifford component."""
+
+    def __init__(self, operations: Operations, sites: ErrorSites) -> None:
+        self._operations = operations
+        theta, phi, lam = operations.quarter_turns
+        other_kinds = operations.gates.astype(np.intp) + (_ONE_QUBIT_KIND_COUNT - Gate.CX)
+        kinds = np.where(operations.is_one_qubit_gate, 16 * theta + 4 * phi + lam, other_kinds)
+        is_conditional_pauli = operations.is_conditional & operations.is_pauli
+        self._pauli_rows = np.flatnonzero(is_conditional_pauli).tolist()
+        self._pauli_names = [_NAMES[kind] for kind in kinds[is_conditional_pauli].tolist()]
+        self._split_rows = np.flatnonzero(operations.is_conditional & ~operations.is_pauli).tolist()
+        self._lines = _format_lines(operations, np.where(is_conditional_pauli, _NO_OPERATION, kinds))
+        self._circuits: dict[tuple[int, int], stim.Circuit] = {}
+
+        # Registers: classical bits, Z frames, random bits, X frames, reference results, errors.
+        self._z_offset = operations.clbit_count
+        self._x_offset = self._z_offset + operations.qubit_count + int(operations.is_collapse.sum())
+        self._reference_offset = self._x_offset + operations.qubit_count
+        self._measurement_offsets = np.append(0, np.cumsum(operations.gates == Gate.MEASURE))
+        self._error_offset = self._reference_offset + int(self._measurement_offsets[-1])
+        self._error_sites = {error: np.flatnonzero(sites.possible_errors & error) for error in _ERROR_OPERANDS}
+        self._build_updates(kinds, sites)
+
+    def _build_updates(self, kinds: Integers, sites: ErrorSites) -> None:
+        """Set the XORs of all rows; those of one row are at `_update_offsets[row]` and up."""
+        operations = self._operations
+        operands = np.empty((7, len(operations)), dtype=np.intp)
+        operands[_X], operands[_Z] = operations.first_qubits + self._x_offset, operations.first_qubits + self._z_offset
+        operands[_X2] = operations.second_qubits + self._x_offset
+        operands[_Z2] = operations.second_qubits + self._z_offset
+        operands[_CLBIT] = operations.clbits
+        operands[_REFERENCE] = self._reference_offset + self._measurement_offsets[:-1]
+        operands[_RANDOM] = self._z_offset + operations.qubit_count - 1 + np.cumsum(operations.is_collapse)
+        counts = _UPDATE_COUNTS[kinds]
+        rows = np.repeat(np.arange(len(operations)), counts)
+        updates = _UPDATE_TABLE[kinds[rows], np.arange(len(rows)) - (np.cumsum(counts) - counts)[rows]]
+        error_rows = {error: sites.rows[indices] for error, indices in self._error_sites.items()}
+        error_targets = [operands[_ERROR_OPERANDS[error], error_rows[error]] for error in error_rows]
+        targets = np.concatenate([operands[updates[:, 0], rows], *error_targets])
+        sources = np.append(operands[updates[:, 1], rows], self._error_offset + np.arange(len(targets) - len(rows)))
+        rows = np.concatenate([rows, *error_rows.values()])
+        order = np.argsort(rows, kind="stable")
+        self._targets, self._sources = targets[order].tolist(), sources[order].tolist()
+        self._update_offsets = np.append(0, np.cumsum(np.bincount(rows, minlength=len(operations))))
+
+    def sample(self, errors: Bits, clbits: Bits, generator: np.random.Generator) -> None:
+        """Set the measured bits in `clbits[clbit, shot]`, given `errors[site, shot]`."""
+        shot_count = clbits.shape[1]
+        tableau = stim.TableauSimulator(seed=int(generator.integers(2**63)))
+        tableau.set_num_qubits(self._operations.qubit_count)
+        pending = [_Branch(tableau, self._create_registers(errors, generator), (1 << shot_count) - 1)]
+        measured = np.unique(self._operations.clbits[self._operations.clbits >= 0]).tolist()
+        results = [0] * len(measured)
+        while pending:
+            branch = self._run_branch(pending.pop(), pending)
+            for index, clbit in enumerate(measured):
+                results[index] |= branch.registers[clbit] & branch.shot_mask
+        data = b"".join(result.to_bytes((shot_count + 7) // 8, "little") for result in results)
+        packed = np.frombuffer(data, dtype=np.uint8).reshape(len(measured), -1)
+        clbits[measured] = np.unpackbits(packed, axis=1, count=shot_count, bitorder="little")
+
+    def _create_registers(self, errors: Bits, generator: np.random.Generator) -> list[int]:
+        # Z on a qubit in a basis state changes nothing; a random one yields the randomness of later measurements.
+        shape = (self._x_offset - self._z_offset, (errors.shape[1] + 7) // 8)
+        registers = [0] * self._z_offset + _convert_rows(generator.integers(256, size=shape, dtype=np.uint8))
+        registers += [0] * (self._error_offset - self._x_offset)
+        for error, sites in self._error_sites.items():
+            registers += _convert_rows(np.packbits(errors[sites] & error, axis=1, bitorder="little"))
+        return registers
+
+    def _run_branch(self, branch: _Branch, pending: list[_Branch]) -> _Branch:
+        """Run to the end, always with the smaller side of a split, so that `pending` stays logarithmic in the shots."""
+        while True:
+            start = self._split_rows[branch.split_count - 1] + 1 if branch.split_count else 0
+            if branch.split_count == len(self._split_rows):
+                self._run_rows(branch, start, len(self._operations))
+                return branch
+            row = self._split_rows[branch.split_count]
+            self._run_rows(branch, start, row)
+            branch.split_count += 1
+            taken_mask = self._evaluate_row(branch, row)
+            if taken_mask == branch.shot_mask:
+                self._run_rows(branch, row, row + 1)
+            elif taken_mask:
+                taken = _Branch(branch.tableau.copy(copy_rng=True), branch.registers[:], taken_mask, branch.split_count)
+                self._run_rows(taken, row, row + 1)
+                branch.shot_mask ^= taken_mask
+                branch, larger = sorted((branch, taken), key=lambda side: side.shot_mask.bit_count())
+                pending.append(larger)
+
+    def _evaluate_row(self, branch: _Branch, row: int) -> int:
+        condition = self._operations.conditions[self._operations.condition_indices[row]]
+        return evaluate_condition(condition, branch.registers, branch.shot_mask)
+
+    def _run_rows(self, branch: _Branch, start: int, stop: int) -> None:
+        self._run_reference(branch, start, stop)
+        for index in range(bisect.bisect_left(self._pauli_rows, start), bisect.bisect_left(self._pauli_rows, stop)):
+            row, name = self._pauli_rows[index], self._pauli_names[index]
+            self._update_frames(branch.registers, start, row)
+            start = row
+            taken_mask, qubit = self._evaluate_row(branch, row), self._operations.first_qubits[row]
+            if name in ("X", "Y"):
+                branch.registers[self._x_offset + qubit] ^= taken_mask
+            if name in ("Y", "Z"):
+                branch.registers[self._z_offset + qubit] ^= taken_mask
+        self._update_frames(branch.registers, start, stop)
+
+    def _run_reference(self, branch: _Branch, start: int, stop: int) -> None:
+        if (start, stop) not in self._circuits:
+            self._circuits[start, stop] = stim.Circuit(self._lines[start:stop].tobytes().decode())
+        branch.tableau.do_circuit(self._circuits[start, stop])
+        first, last = self._measurement_offsets[start], self._measurement_offsets[stop]
+        if last > first:
+            results = branch.tableau.current_measurement_record()[first - last :]
+            masks = [branch.shot_mask if result else 0 for result in results]
+            branch.registers[self._reference_offset + first : self._reference_offset + last] = masks
+
+    def _update_frames(self, registers: list[int], start: int, stop: int) -> None:
+        first, last = self._update_offsets[start], self._update_offsets[stop]
+        for target, source in zip(self._targets[first:last], self._sources[first:last], strict=True):
+            registers[target] ^= registers[source]
+
+
+def _format_lines(operations: Operations, kinds: Integers) -> Bits:
+    """Return Stim source as an array with one fixed-width line per row."""
+    width = len(str(operations.qubit_count)) + 1
+    labels = [f"{qubit:>{width}}" for qubit in range(operations.qubit_count)]
+    qubit_table = np.array([*labels, " " * width], dtype=f"S{width}")
+    columns = (_NAME_TABLE[kinds], qubit_table[operations.first_qubits], qubit_table[operations.second_qubits])
+    newlines = np.full((len(kinds), 1), ord("\n"), dtype=np.uint8)
+    return np.hstack([*(column.view(np.uint8).reshape(len(kinds), -1) for column in columns), newlines])
+
+
+def _convert_rows(packed: Bits) -> list[int]:
+    """Return each row of bytes as a little-endian integer."""
+    rows = np.ascontiguousarray(packed).view(f"V{packed.shape[1]}").ravel().tolist()
+    return list(map(int.from_bytes, rows, itertools.repeat("little")))  # type: ignore[arg-type]
