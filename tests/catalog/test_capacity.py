@@ -1,0 +1,127 @@
+import pytest
+
+from qlease.model.catalog_api import SetDrained
+from qlease.model.errors import OverloadedError
+from qlease.model.node import MILLISECOND
+from qlease.model.testbed import Testbed
+from tests.catalog.harness import CatalogCluster
+from tests.scheduler.demands import build_demand
+
+
+def get_host_name(cluster, processor):
+    return f"worker-{cluster.layout.processor_workers[processor]}"
+
+
+def test_program_moves_off_a_dead_worker_which_is_used_again_after_it_returns():
+    cluster = CatalogCluster()
+    program = cluster.submit_program()
+    processor = program.placement.processors[0]
+    cluster.simulator.crash_node(get_host_name(cluster, processor))
+    cluster.run_for(1.5)
+    assert program.order.version == 1
+    cluster.run_for(10)
+    down_processors = cluster.get_status().down_processors
+    assert processor in down_processors and not set(down_processors) & set(program.placement.processors)
+    assert program.order.version <= 3
+    cluster.simulator.start_node(get_host_name(cluster, processor))
+    cluster.run_for(2)
+    assert cluster.submit_program(build_demand(pinned=(processor, (processor + 4) % 8))).placement is not None
+
+
+def test_pinned_program_is_suspended_then_resumes_or_fails_with_the_reason():
+    cluster = CatalogCluster(unavailable_timeout_s=10)
+    program = cluster.submit_program(build_demand(pinned=(0, 1)))
+    cluster.simulator.crash_node(get_host_name(cluster, 0))
+    cluster.run_for(8)
+    assert program.placement is None and cluster.get_status().suspended_count == 1
+    cluster.simulator.start_node(get_host_name(cluster, 0))
+    cluster.run_for(2)
+    assert program.placement.processors == (0, 1)
+    cluster.simulator.crash_node(get_host_name(cluster, 0))
+    cluster.run_for(11)
+    assert program.error is None
+    cluster.run_for(3)
+    assert program.error == "could not continue for 10 s: pinned processor 0 is down or drained"
+
+
+def test_drained_link_reroutes_only_the_programs_on_it():
+    cluster = CatalogCluster()
+    affected, other = (cluster.submit_program(build_demand(pinned=pinned)) for pinned in [(0, 1), (6, 7)])
+    cluster.call(SetDrained(True, link=(1, 0)))
+    cluster.run_for(0.05)
+    assert {len(route) for route in affected.placement.routes[0]} == {4}
+    assert other.order.version == 1
+    cluster.call(SetDrained(False, link=(0, 1)))
+    assert cluster.submit_program(build_demand(pinned=(0, 1))).placement.routes == (((0, 1),),)
+
+
+def test_partition_between_two_workers_takes_down_only_their_links():
+    cluster = CatalogCluster()
+    hosts = cluster.layout.processor_workers
+    ends = next(
+        link.ends for link in Testbed(cluster.layout.testbed).links if hosts[link.ends[0]] != hosts[link.ends[1]]
+    )
+    program = cluster.submit_program(build_demand(pinned=ends))
+    cluster.worker_fields[hosts[ends[0]]] = {"unreachable_workers": [hosts[ends[1]]]}
+    cluster.run_for(4)
+    status = cluster.get_status()
+    assert ends in status.down_links and not status.down_processors
+    assert ends not in program.placement.routes[0]
+    cluster.worker_fields[hosts[ends[0]]] = {}
+    cluster.run_for(1)
+    assert not cluster.get_status().down_links
+
+
+def test_shard_outage_neither_fails_nor_moves_nor_releases_programs():
+    cluster = CatalogCluster(unavailable_timeout_s=5)
+    program = cluster.submit_program(build_demand(pinned=(0, 1)))
+    cluster.simulator.crash_node(cluster.shard_name)
+    cluster.run_for(20)
+    assert not cluster.get_status().shards[0].is_reachable
+    cluster.simulator.start_node(cluster.shard_name)
+    cluster.run_for(10)
+    assert (program.error, program.order.version, cluster.get_status().running_count) == (None, 1, 1)
+
+
+def test_whole_cluster_restart_fails_nothing_even_if_workers_return_late():
+    cluster = CatalogCluster(unavailable_timeout_s=5)
+    program = cluster.submit_program(build_demand(pinned=(0, 1)))
+    for name in cluster.layout.list_workers():
+        cluster.simulator.crash_node(name)
+    for name in cluster.replicas:
+        cluster.crash_replica(name)
+        cluster.simulator.start_node(name)
+    cluster.run_for(20)
+    for name in cluster.layout.list_workers():
+        cluster.simulator.start_node(name)
+    cluster.run_for(3)
+    assert program.error is None and program.placement.processors == (0, 1)
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_saturated_workers_lower_the_running_limit_until_they_recover(is_late):
+    cluster = CatalogCluster()
+    programs = [cluster.submit_program() for _ in range(20)]
+    for fields in cluster.worker_fields.values():
+        fields.update(lag_ns=6 * MILLISECOND, busy_fraction=1.0, late_count=lambda count: count * is_late)
+    cluster.run_for(2)
+    running_count = sum(program.placement is not None for program in programs)
+    assert running_count < 12 if is_late else running_count == 20
+    programs.append(cluster.submit_program())
+    assert programs[-1].placement is None
+    for fields in cluster.worker_fields.values():
+        fields.update(lag_ns=0)
+    cluster.run_for(8)
+    assert all(program.placement is not None for program in programs)
+
+
+def test_only_persistent_latency_refuses_programs():
+    cluster = CatalogCluster()
+    for fields in cluster.worker_fields.values():
+        fields.update(relay_round_trip_ns=45 * MILLISECOND)
+    cluster.run_for(2)
+    assert cluster.submit_program().placement is not None
+    cluster.run_for(5)
+    with pytest.raises(OverloadedError, match=r"^worker latency: workers and relays add 45\.0 ms"):
+        cluster.submit_program()
+    assert cluster.submit_program(build_demand(edges=())).placement is not None

@@ -1,0 +1,123 @@
+import pytest
+
+from qlease.catalog.tasks import TaskQueue
+from qlease.model.catalog_api import AdmitProgram, CheckAdmission, Estimate, EstimateProgram, SetDrained
+from qlease.model.errors import OverloadedError
+from tests.catalog.harness import CatalogCluster
+from tests.scheduler.demands import build_demand, list_chain_edges
+
+
+def test_created_program_starts_within_10_virtual_milliseconds_and_is_released():
+    cluster = CatalogCluster()
+    program = cluster.submit_program()
+    assert program.order.version == 1 and len(program.placement.processors) == 2
+    assert sum(processor.used_data_qubit_count for processor in cluster.get_status().processors) == 24
+    cluster.finish_program(program)
+    cluster.run_for(0.3)
+    assert not any(processor.used_data_qubit_count for processor in cluster.get_status().processors)
+    assert not any(cluster.simulator.get_node(name).state.programs for name in cluster.replicas)
+
+
+def test_queued_program_starts_when_another_begins_sampling():
+    cluster = CatalogCluster(max_running_programs=1)
+    first, second = (cluster.submit_program(build_demand(sampling_cost_s=6.0)) for _ in range(2))
+    assert second.order is None and cluster.get_status().queued_count == 1
+    first.is_sampling = True
+    cluster.run_for(0.6)
+    status = cluster.get_status()
+    assert second.placement is not None
+    assert (status.sampling_count, status.running_count, status.sampler_backlog_s) == (1, 1, 2.0)
+
+
+def test_repeated_admission_counts_once_and_lapses_without_a_program():
+    cluster = CatalogCluster()
+    program_id = cluster.admit_program()
+    cluster.call(AdmitProgram(program_id, "user", build_demand()))
+    assert cluster.get_status().running_count == 1
+    cluster.run_for(4)
+    assert cluster.get_status().running_count == 0
+
+
+def test_unknown_program_is_adopted():
+    cluster = CatalogCluster()
+    program = cluster.create_program("0a", build_demand(pinned=(2, 3)))
+    assert program.placement.processors == (2, 3)
+
+
+def test_shard_demand_overrides_the_admitted_one():
+    cluster = CatalogCluster()
+    program = cluster.create_program(
+        cluster.admit_program(build_demand(list_chain_edges(5))), build_demand(pinned=(2, 3))
+    )
+    assert program.placement.processors == (2, 3)
+    assert sum(processor.program_count for processor in cluster.get_status().processors) == 2
+
+
+def test_failover_keeps_placements_queue_and_drains():
+    cluster = CatalogCluster(max_running_programs=2)
+    cluster.call(SetDrained(True, processor=5))
+    programs = [cluster.submit_program() for _ in range(3)]
+    before = cluster.get_status()
+    cluster.crash_replica(before.leader)
+    cluster.run_for(5)
+    after = cluster.get_status()
+    assert after.leader != before.leader
+    assert (after.processors, after.queued_count) == (before.processors, 1)
+    assert [program.order and program.order.version for program in programs] == [1, 1, None]
+    cluster.finish_program(programs[0])
+    cluster.run_for(0.05)
+    assert programs[2].placement is not None
+
+
+def test_low_disk_refuses_and_is_reported_by_user():
+    cluster = CatalogCluster()
+    cluster.free_disk_bytes = 1 << 20
+    cluster.run_for(0.6)
+    for _ in range(2):
+        with pytest.raises(OverloadedError, match=r"^disk: a coordinator has 1 MiB free"):
+            cluster.call(CheckAdmission("ada"))
+    status = cluster.get_status()
+    assert [(refusal.user, refusal.resource, refusal.count) for refusal in status.recent_refusals] == [
+        ("ada", "disk", 2)
+    ]
+    assert status.refusal_counts == {"disk": 2}
+
+
+def test_estimate_describes_a_placement_and_admits_nothing():
+    cluster = CatalogCluster()
+    estimate = cluster.call(EstimateProgram(build_demand(pinned=(0, 2), depth=600)), Estimate)
+    assert (estimate.placement.processors, estimate.mean_hop_count, estimate.queue_wait_s) == ((0, 2), 2, 0)
+    assert estimate.pair_count == pytest.approx(1200, rel=0.02)
+    assert 600 * 0.010 < estimate.duration_s < 600 * 0.035
+    assert 0.96 < estimate.mean_remote_fidelity < 0.98
+    assert cluster.get_status().running_count == 0
+
+
+def test_status_reports_rates_and_keeps_counters_across_a_worker_restart():
+    cluster = CatalogCluster()
+    cluster.run_for(2)
+    before = cluster.get_status()
+    assert before.goodput == pytest.approx(1000, rel=0.01)
+    assert [link.herald_rate for link in before.links] == pytest.approx([100] * 12, rel=0.3)
+    assert before.added_latency_counts[0] == before.on_time_count > 0
+    cluster.worker_fields[0] = {"incarnation": 2, "on_time_count": 0}
+    cluster.run_for(1)
+    assert cluster.get_status().on_time_count == pytest.approx(before.on_time_count + 300, abs=100)
+
+
+def test_long_task_delays_a_short_one_by_a_bounded_number_of_steps():
+    finished = []
+
+    def run_task(name, step_count):
+        yield from [None] * step_count
+        finished.append(name)
+
+    tasks = TaskQueue()
+    for name, step_count in [("long", 1000), ("first", 2), ("second", 0)]:
+        tasks.add_task(run_task(name, step_count))
+    for _ in range(20):
+        tasks.run_step()
+    assert finished == ["first", "second"]
+    while tasks:
+        tasks.run_step()
+    assert finished[-1] == "long"

@@ -1,0 +1,73 @@
+import msgspec
+import pytest
+
+from qlease.catalog.state import CatalogState, ProgramRecord, PutProgram, encode_command
+from qlease.model.catalog_api import Authenticate, CreateUser, ListUsers, SetDrained, SetToken, UpdateUser, User
+from qlease.model.errors import AuthenticationError, ConflictError, InvalidInputError, NotFoundError, QleaseError
+from qlease.model.program import Placement
+from tests.catalog.harness import ADMIN_TOKEN_HASH, CatalogCluster
+from tests.scheduler.demands import build_demand
+
+
+def test_user_is_created_idempotently_updated_and_revoked():
+    cluster = CatalogCluster()
+    assert cluster.call(Authenticate(ADMIN_TOKEN_HASH), User) == User("admin", "admin")
+    for _ in range(2):
+        assert cluster.call(CreateUser(User("ada"), b"first"), User) == User("ada")
+    cluster.call(UpdateUser(User("ada", weight=2)), User)
+    cluster.call(SetToken("ada", b"second"), User)
+    assert cluster.call(Authenticate(b"second"), User).weight == 2
+    cluster.call(SetToken("ada", None), User)
+    for token_hash in (b"first", b"second"):
+        with pytest.raises(AuthenticationError):
+            cluster.call(Authenticate(token_hash), User)
+    assert [user.name for user in cluster.call(ListUsers(), list[User])] == ["ada", "admin"]
+
+
+@pytest.mark.parametrize(
+    ("request_body", "error_type"),
+    [
+        (CreateUser(User("admin"), b"other"), ConflictError),
+        (CreateUser(User("ada"), ADMIN_TOKEN_HASH), ConflictError),
+        (CreateUser(User("ada", weight=0), b"token"), InvalidInputError),
+        (CreateUser(User("ada", weight=float("nan")), b"token"), InvalidInputError),
+        (UpdateUser(User("missing")), NotFoundError),
+        (UpdateUser(User("admin", "user")), ConflictError),
+        (SetToken("admin", None), ConflictError),
+        (SetDrained(True), InvalidInputError),
+        (SetDrained(True, processor=8), InvalidInputError),
+        (SetDrained(True, link=(0, 6)), InvalidInputError),
+    ],
+)
+def test_invalid_request_changes_nothing(request_body, error_type):
+    cluster = CatalogCluster()
+    with pytest.raises(error_type):
+        cluster.call(request_body, object)
+    assert cluster.call(ListUsers(), list[User]) == [User("admin", "admin")]
+
+
+def test_restart_does_not_restore_a_replaced_admin_token():
+    cluster = CatalogCluster()
+    cluster.call(SetToken("admin", b"new"), User)
+    for name in cluster.replicas:
+        cluster.crash_replica(name)
+        cluster.simulator.start_node(name)
+    assert cluster.call(Authenticate(b"new"), User).name == "admin"
+    with pytest.raises(AuthenticationError):
+        cluster.call(Authenticate(ADMIN_TOKEN_HASH), User)
+
+
+def test_snapshot_restores_the_whole_state():
+    state, restored = CatalogState(), CatalogState()
+    record = ProgramRecord("01", "ada", build_demand(), 1.0, 2, Placement((0, 1), (((0, 1),),)), 5)
+    commands = [CreateUser(User("ada"), b"t"), SetDrained(True, 3), SetDrained(True, link=(1, 0)), PutProgram(record)]
+    for command in commands:
+        state.apply(encode_command(command), 0)
+    restored.restore_snapshot(state.create_snapshot())
+    assert vars(restored) == vars(state)
+    assert (restored.drained_links, restored.programs) == ({(0, 1)}, {"01": record})
+
+
+def test_snapshot_of_an_unknown_version_is_rejected():
+    with pytest.raises(QleaseError, match="version 99"):
+        CatalogState().restore_snapshot(msgspec.msgpack.encode({"version": 99}))
