@@ -1,49 +1,30 @@
 """The `cluster` commands for one machine."""
 
-from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from qlease.cli import deployment, maintenance
+from qlease.cli.cluster_options import (
+    CompilersOption,
+    CoordinatorsOption,
+    DataDirectoryOption,
+    GatewaysOption,
+    NoRestartOption,
+    RelaysOption,
+    SamplersOption,
+    SettingsOption,
+    ShardsOption,
+    TestbedOption,
+    WorkersOption,
+    build_cluster_options,
+    open_handle,
+)
 from qlease.cli.options import JsonOption
 from qlease.cli.output import print_json, print_table
-from qlease.model.errors import InvalidInputError
 
 if TYPE_CHECKING:
-    from qlease.cluster.handle import ClusterHandle, NodeStatus
-
-
-def _define_count_option(name: str, description: str) -> Any:
-    return typer.Option(name, metavar="N", help=description)
-
-
-DataDirectoryOption = Annotated[Path, typer.Option("--data-dir", metavar="DIR", help="The cluster's data directory.")]
-TestbedOption = Annotated[str | None, typer.Option("--testbed", metavar="NAME|FILE", help="Testbed [reference].")]
-CoordinatorsOption = Annotated[int | None, _define_count_option("--coordinators", "Coordinators: 3, 5 or 7 [5].")]
-WorkersOption = Annotated[str | None, typer.Option("--workers", metavar="N|per-device", help="Worker processes.")]
-ShardsOption = Annotated[int | None, _define_count_option("--shards", "Ledger shards.")]
-RelaysOption = Annotated[int | None, _define_count_option("--relays", "Relays per coordinator.")]
-GatewaysOption = Annotated[int | None, _define_count_option("--gateways", "Gateways per coordinator.")]
-CompilersOption = Annotated[int | None, _define_count_option("--compilers", "Compiler processes per gateway.")]
-SamplersOption = Annotated[int | None, _define_count_option("--samplers", "Sampler processes per coordinator.")]
-SettingsOption = Annotated[
-    list[str] | None, typer.Option("--set", metavar="KEY=VALUE", help="A runtime setting; repeatable.")
-]
-NoRestartOption = Annotated[bool, typer.Option("--no-restart", help="Leave crashed nodes down.")]
-
-
-def parse_worker_count(text: str | None) -> Any:
-    """Return None, an integer or `per-device`."""
-    try:
-        return text if text in (None, "per-device") else int(str(text))
-    except ValueError:
-        raise InvalidInputError(f"--workers is {text!r}; it must be a positive integer or per-device") from None
-
-
-def open_handle(data_directory: Path) -> "ClusterHandle":
-    from qlease.cluster.launcher import open_cluster
-
-    return open_cluster(data_directory)
+    from qlease.cluster.handle import NodeStatus
 
 
 def start_local_cluster(
@@ -66,20 +47,18 @@ def start_local_cluster(
     """
     import shlex
 
-    from qlease.cluster.launcher import ClusterOptions, start_cluster
-    from qlease.cluster.options import parse_setting_overrides
-    from qlease.model.testbed_file import load_testbed
+    from qlease.cluster.launcher import start_cluster
 
-    options = ClusterOptions(
-        testbed=None if testbed is None else load_testbed(testbed),
+    options = build_cluster_options(
+        testbed,
+        workers,
+        settings,
         coordinator_count=coordinator_count,
-        worker_count=parse_worker_count(workers),
         shard_count=shard_count,
         relay_count=relay_count,
         gateway_count=gateway_count,
         compiler_process_count=compiler_process_count,
         sampler_process_count=sampler_process_count,
-        setting_overrides=parse_setting_overrides(settings or ()),
         use_tls=use_tls,
         restart=not no_restart,
     )
@@ -142,4 +121,12 @@ def register_commands(app: typer.Typer) -> None:
     group.command("start-node")(start_cluster_node)
     group.command("stop-node")(stop_cluster_node)
     group.command("down")(stop_local_cluster)
+    group.command("restart")(maintenance.restart_cluster_nodes)
+    group.command("backup")(maintenance.back_up_cluster)
+    group.command("restore")(maintenance.restore_cluster)
+    group.command("force-recovery")(maintenance.force_cluster_recovery)
+    group.command("plan")(deployment.plan_cluster)
+    group.command("replace-host")(deployment.replace_cluster_host)
+    app.command("node")(deployment.run_host)
+    app.command("doctor")(maintenance.run_doctor)
     app.add_typer(group, name="cluster")

@@ -21,9 +21,14 @@ class Address(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     port: int
     http_port: int | None = None
 
+    @property
+    def listen_host(self) -> str:
+        """A loopback host listens on its own address, and any other on every IPv4 interface."""
+        return self.host if self.host.startswith("127.") else "0.0.0.0"
+
 
 class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True):
-    """A cluster that `is_local` listens on loopback only; any other listens on every interface of its hosts.
+    """A cluster that `is_local` runs on one machine, on ports that the launcher chooses; any other has a plan.
 
     The pool sizes are per gateway and per sampler node.
     """

@@ -44,6 +44,7 @@ class ProcessStatus(msgspec.Struct, frozen=True):
 
     pid: int | None
     crash_count: int
+    is_restarting: bool
 
 
 class SupervisorStatus(msgspec.Struct, frozen=True):

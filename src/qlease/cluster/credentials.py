@@ -13,10 +13,14 @@ from qlease.transport.network import Credentials
 SECRET_BYTES: Final = 32
 
 
-def create_secrets(directory: ClusterDirectory) -> bytes:
-    """Write a new cluster secret and admin token. Return the token's hash."""
+def create_cluster_secret(directory: ClusterDirectory) -> None:
     directory.credentials.mkdir(mode=0o700, exist_ok=True)
     write_file_atomically(directory.secret_file, f"{secrets.token_hex(SECRET_BYTES)}\n".encode(), 0o600)
+
+
+def create_secrets(directory: ClusterDirectory) -> bytes:
+    """Write a new cluster secret and admin token. Return the token's hash."""
+    create_cluster_secret(directory)
     token = generate_token()
     write_file_atomically(directory.admin_token_file, f"{token}\n".encode(), 0o600)
     return hash_token(token)

@@ -2,6 +2,9 @@
 
 import os
 from pathlib import Path
+from typing import Final
+
+FORCE_RECOVERY_MARKER: Final = "force-recovery"
 
 
 class ClusterDirectory:

@@ -23,6 +23,7 @@ from qlease.transport.runner import PROBE_PREFIX
 QUERY_TIMEOUT_S: Final = 1.0
 POLL_INTERVAL_S: Final = 0.02
 STOP_TIMEOUT_S: Final = 60.0
+MAX_CRASH_COUNT: Final = 3
 
 
 class NodeStatus(msgspec.Struct, frozen=True):
@@ -142,17 +143,18 @@ class ClusterHandle:
         return [name for name in names if name not in ready]
 
     def wait_until_ready(self, names: Collection[str] | None = None, timeout_s: float = 120.0) -> None:
-        """Return when the nodes in `names`, by default all, serve. Fail early if one of them crashes meanwhile."""
+        """Return when the nodes in `names`, by default all, serve. Fail early if one stays down or keeps crashing."""
         names = list_node_names(self.layout) if names is None else names
         deadline = time.monotonic() + timeout_s
+        first_crash_counts: dict[str, int] = {}
         while unready_names := self.find_unready_nodes(names):
             if self.config.is_local:
-                self._check_processes(names)
+                self._check_processes(names, first_crash_counts)
             if time.monotonic() > deadline:
                 raise QleaseError(f"not ready after {timeout_s:g} s: {', '.join(unready_names[:10])}")
             time.sleep(POLL_INTERVAL_S)
 
-    def _check_processes(self, names: Collection[str]) -> None:
+    def _check_processes(self, names: Collection[str], first_crash_counts: dict[str, int]) -> None:
         try:
             processes = self.get_processes()
         except NotRunningError:
@@ -160,7 +162,9 @@ class ClusterHandle:
                 return
             raise QleaseError(f"the supervisor is not running: {self._read_last_error('supervisor')}") from None
         for name in names:
-            if processes[name].pid is None:
+            process = processes[name]
+            crash_count = process.crash_count - first_crash_counts.setdefault(name, process.crash_count)
+            if crash_count >= MAX_CRASH_COUNT or (process.pid is None and not process.is_restarting):
                 raise QleaseError(f"node {name} exited: {self._read_last_error(name)}")
 
     def _find_leaders(self, statuses: dict[str, ReplicaStatus]) -> set[str]:

@@ -16,13 +16,13 @@ from typing import Any, Final
 
 import uvloop
 
-from qlease.cluster.config import LOOPBACK_HOST, AddressBook, ClusterConfig
+from qlease.cluster.config import AddressBook, ClusterConfig
 from qlease.cluster.credentials import load_credentials, load_server_context
-from qlease.cluster.directory import ClusterDirectory
+from qlease.cluster.directory import FORCE_RECOVERY_MARKER, ClusterDirectory
 from qlease.cluster.probe import ProbeService
 from qlease.cluster.trace_file import TraceWriter
 from qlease.model.layout import get_role
-from qlease.model.node import Node
+from qlease.model.node import MICROSECOND, Node
 from qlease.transport.client import AsyncRequestClient
 from qlease.transport.logs import configure_logging
 from qlease.transport.runner import SocketRunner
@@ -42,6 +42,8 @@ def build_protocol_node(runner: SocketRunner, config: ClusterConfig, data_direct
     if role == "worker":
         from qlease.devices.worker import Worker
 
+        if layout.settings.coalesce_wakeups:
+            runner.coalescing_ns = round(layout.settings.worker_tick_us * MICROSECOND * layout.testbed.time_scale)
         if not layout.settings.trace:
             return Worker(runner, layout)
         trace_writer = TraceWriter(data_directory)
@@ -54,7 +56,11 @@ def build_protocol_node(runner: SocketRunner, config: ClusterConfig, data_direct
 
     from qlease.consensus.disk_storage import DiskStorage
 
-    storage = DiskStorage(data_directory, runner.call_soon_threadsafe)
+    # The override applies to one start only.
+    marker = data_directory / FORCE_RECOVERY_MARKER
+    force_recovery = marker.exists()
+    marker.unlink(missing_ok=True)
+    storage = DiskStorage(data_directory, runner.call_soon_threadsafe, force_recovery=force_recovery)
     if role == "ledger":
         from qlease.ledger.service import LedgerService
 
@@ -81,7 +87,7 @@ def build_service(
     options = GatewayOptions(
         node_name=client.name,
         data_directory=directory.get_node_directory(client.name),
-        host=_get_listen_host(config),
+        host=config.addresses[client.name].listen_host,
         port=http_port,
         ssl_context=load_server_context(directory.gateway_key_file) if config.use_tls else None,
         compiler_process_count=config.compiler_process_count,
@@ -108,7 +114,7 @@ async def serve_node(name: str, directory: ClusterDirectory) -> None:
         runner.start(build_protocol_node(runner, config, data_directory))
     gc.freeze()
     gc.enable()
-    await runner.network.listen(_get_listen_host(config), config.addresses[name].port)
+    await runner.network.listen(config.addresses[name].listen_host, config.addresses[name].port)
     logger.info("started", extra={"pid": os.getpid()})
     await _run_until_signal(coroutines)
 
@@ -124,10 +130,6 @@ async def _run_until_signal(coroutines: list[Coroutine[Any, Any, None]]) -> None
     for task in tasks:
         with contextlib.suppress(asyncio.CancelledError):
             await task
-
-
-def _get_listen_host(config: ClusterConfig) -> str:
-    return LOOPBACK_HOST if config.is_local else "0.0.0.0"
 
 
 def run_node(name: str, directory: ClusterDirectory) -> int:

@@ -26,6 +26,7 @@ MUTABLE_SETTINGS: Final = frozenset(
     (
         "trace",
         "worker_tick_us",
+        "coalesce_wakeups",
         "relay_batch_us",
         "report_interval_ms",
         "election_timeout_ms",

@@ -140,7 +140,10 @@ class Supervisor:
                 self._execute_command(command)
             except QleaseError as exception:
                 error = exception.to_detail()
-            nodes = {name: ProcessStatus(node.pid, node.crash_count) for name, node in self._nodes.items()}
+            nodes = {
+                name: ProcessStatus(node.pid, node.crash_count, node.restart_at is not None)
+                for name, node in self._nodes.items()
+            }
             write_message(connection, SupervisorStatus(os.getpid(), nodes, error))
 
     def _execute_command(self, command: Command) -> None:

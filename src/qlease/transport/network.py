@@ -176,7 +176,11 @@ class Network:
             raise
 
     async def _connect_socket(self, host: str, port: int) -> socket.socket:
-        for family, kind, protocol, _, address in await self._loop.getaddrinfo(host, port, type=socket.SOCK_STREAM):
+        try:
+            candidates = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM, flags=socket.AI_NUMERICHOST)
+        except socket.gaierror:
+            candidates = await asyncio.to_thread(socket.getaddrinfo, host, port, type=socket.SOCK_STREAM)
+        for family, kind, protocol, _, address in candidates:
             with contextlib.suppress(OSError), contextlib.ExitStack() as cleanup:
                 tcp_socket = cleanup.enter_context(socket.socket(family, kind, protocol))
                 tcp_socket.setblocking(False)

@@ -29,6 +29,9 @@ class SocketRunner:
 
     A loop iteration delivers every readable payload, calls `Node.advance` once, calls `before_write`, and writes once
     to each peer. The first exception from the node stops it and is raised by `wait_for_failure`.
+
+    If the node's next deadline is at most `coalescing_ns` away, payloads do not wake the process before it. A wake-up
+    costs the receiver and the sender far more than a payload does; see journal/socket-runner.md.
     """
 
     def __init__(self, name: str, credentials: Credentials, resolve_address: AddressResolver) -> None:
@@ -38,6 +41,7 @@ class SocketRunner:
         self.read_wall_clock = time.time_ns
         self.before_write: Callable[[], None] | None = None
         self.handle_probe: MessageHandler | None = None
+        self.coalescing_ns = 0
         self.sent_frame_count = 0
         self.wake_count = 0
         self.network = Network(name, credentials, resolve_address, self._get_handler, self.wake, self.fail)
@@ -120,6 +124,8 @@ class SocketRunner:
             if self._outbox:
                 self._write_outbox()
             self._timer.set_deadline(deadline_ns)
+            if self.coalescing_ns and deadline_ns - self.read_clock() <= self.coalescing_ns and not self._own_payloads:
+                self._timer.block_until_deadline()
         except Exception as error:
             self.fail(error)
 

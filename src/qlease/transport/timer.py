@@ -3,6 +3,7 @@
 import asyncio
 import ctypes
 import os
+import select
 import time
 from collections.abc import Callable
 from typing import Final
@@ -26,6 +27,8 @@ class PreciseTimer:
         self._itimerspec = (ctypes.c_long * 4)()
         self._set_time = ctypes.PyDLL(None).timerfd_settime
         self._deadline_ns = -1
+        self._poller = select.poll()
+        self._poller.register(self._descriptor, select.POLLIN)
         self._loop.add_reader(self._descriptor, callback)
 
     def set_deadline(self, deadline_ns: int) -> None:
@@ -37,6 +40,10 @@ class PreciseTimer:
             itimerspec = self._itimerspec
             itimerspec[2], itimerspec[3] = divmod(deadline_ns, SECOND)
             self._set_time(self._descriptor, _TFD_TIMER_ABSTIME, itimerspec, None)
+
+    def block_until_deadline(self) -> None:
+        """Block the thread, and so the event loop, until the deadline. The expiry stays pending."""
+        self._poller.poll()
 
     def close(self) -> None:
         self._loop.remove_reader(self._descriptor)

@@ -1,0 +1,116 @@
+"""The commands that plan and run a deployment on several hosts."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from qlease.cli.cluster_options import (
+    CompilersOption,
+    CoordinatorsOption,
+    DataDirectoryOption,
+    GatewaysOption,
+    NoRestartOption,
+    RelaysOption,
+    SamplersOption,
+    SettingsOption,
+    ShardsOption,
+    TestbedOption,
+    WorkersOption,
+    build_cluster_options,
+)
+from qlease.cli.options import JsonOption
+from qlease.cli.output import print_json, print_table
+
+
+def plan_cluster(
+    inventory_path: Annotated[Path, typer.Option("--inventory", metavar="FILE", help="TOML file of hosts.")],
+    output_directory: Annotated[Path, typer.Option("--output", metavar="DIR", help="New directory for the plan.")],
+    testbed: TestbedOption = None,
+    goodput: Annotated[
+        int | None,
+        typer.Option("--goodput", min=1, metavar="N", help="Remote operations/s to size for [half the links' rate]."),
+    ] = None,
+    coordinator_count: CoordinatorsOption = None,
+    workers: WorkersOption = None,
+    shard_count: ShardsOption = None,
+    relay_count: RelaysOption = None,
+    gateway_count: GatewaysOption = None,
+    compiler_process_count: CompilersOption = None,
+    sampler_process_count: SamplersOption = None,
+    settings: SettingsOption = None,
+    base_port: Annotated[int, typer.Option("--base-port", metavar="PORT", help="First port of each host.")] = 7400,
+    use_tls: Annotated[bool, typer.Option("--tls/--no-tls", help="Encrypt node and client traffic.")] = True,
+    as_json: JsonOption = False,
+) -> None:
+    """Write the cluster file, credentials, systemd unit and Ansible playbooks, and say whether the hosts suffice."""
+    from qlease.cluster.capacity import TARGET_LINK_UTILIZATION, assess_capacity, compute_link_rate
+    from qlease.cluster.deployment import write_deployment
+    from qlease.cluster.inventory import load_inventory
+    from qlease.cluster.planner import plan_deployment
+
+    options = build_cluster_options(
+        testbed or "reference",
+        workers,
+        settings,
+        coordinator_count=coordinator_count,
+        shard_count=shard_count,
+        relay_count=relay_count,
+        gateway_count=gateway_count,
+        compiler_process_count=compiler_process_count,
+        sampler_process_count=sampler_process_count,
+        use_tls=use_tls,
+    )
+    assert options.testbed is not None
+    hosts = load_inventory(inventory_path)
+    target_goodput = goodput or TARGET_LINK_UTILIZATION * compute_link_rate(options.testbed)
+    config = plan_deployment(hosts, options, target_goodput, base_port)
+    report = assess_capacity(config, hosts, target_goodput)
+    write_deployment(config, output_directory)
+    if as_json:
+        fields = {"urls": config.list_urls(), "hosts": config.group_nodes_by_host(), "capacity": report}
+        print_json({"hosts_suffice": not report.problems, **fields})
+        return
+    layout = config.layout
+    roles = f"shards: {layout.shard_count}, relays: {layout.relay_count}, gateways: {layout.gateway_count}"
+    rows = [
+        ("Plan", output_directory),
+        ("Hosts", f"{len(hosts) - report.unused_host_count} used, {report.unused_host_count} spare"),
+        ("Coordinators", f"{layout.coordinator_count}, each with {roles}, samplers: {layout.sampler_count}"),
+        ("Workers", layout.worker_count),
+        ("URLs", ",".join(config.list_urls()[: layout.coordinator_count])),
+        (
+            "Goodput",
+            f"about {report.estimated_goodput:,}/s by the cost model; the target is {report.target_goodput:,}/s",
+        ),
+        ("Verdict", "the hosts do not suffice for the target" if report.problems else "the hosts suffice"),
+    ]
+    print_table([*rows, *(("Problem", problem) for problem in report.problems)])
+
+
+def replace_cluster_host(
+    old_host: Annotated[str, typer.Argument(metavar="OLD_HOST")],
+    new_host: Annotated[str, typer.Argument(metavar="NEW_HOST")],
+    plan_directory: Annotated[Path, typer.Option("--data-dir", metavar="DIR", help="The plan's directory.")],
+) -> None:
+    """Move a dead host's nodes to an unused host in the plan. The old host must stay off."""
+    from qlease.cluster.deployment import replace_host
+
+    names = replace_host(plan_directory, old_host, new_host)
+    print(f"Moved {', '.join(names)} to {new_host}. Run deploy.yml; running nodes then reread the cluster file.")
+
+
+def run_host(
+    config_directory: Annotated[
+        Path, typer.Option("--config-dir", metavar="DIR", help="Directory with cluster.json and credentials/.")
+    ],
+    data_directory: DataDirectoryOption,
+    host: Annotated[
+        str | None, typer.Option("--host", metavar="NAME", help="This host's name in the inventory [its host name].")
+    ] = None,
+    no_restart: NoRestartOption = False,
+) -> None:
+    """Run and supervise this host's nodes in the foreground. Hosts may start in any order."""
+    from qlease.cluster.deployment import exec_host_supervisor
+
+    exec_host_supervisor(config_directory, data_directory, host, restart=not no_restart)

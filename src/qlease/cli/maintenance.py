@@ -1,0 +1,112 @@
+"""The commands that restart, back up, recover and examine a cluster."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from qlease.cli.cluster_options import DataDirectoryOption, open_handle
+from qlease.cli.options import JsonOption
+from qlease.cli.output import print_json, print_table
+from qlease.model.errors import InvalidInputError, QleaseError
+
+if TYPE_CHECKING:
+    from qlease.cluster.doctor import DoctorReport
+    from qlease.cluster.probe import Latency
+
+MAX_PRINTED_NODE_COUNT = 20
+
+BackupArgument = Annotated[Path, typer.Argument(metavar="BACKUP_DIR")]
+
+
+def restart_cluster_nodes(
+    data_directory: DataDirectoryOption,
+    timeout_s: Annotated[
+        float, typer.Option("--timeout", min=0, metavar="SECONDS", help="Time for each batch to serve again.")
+    ] = 300,
+) -> None:
+    """Restart this machine's nodes, one coordinator at a time, while the cluster keeps serving."""
+    from qlease.cluster.maintenance import restart_cluster
+
+    cluster = open_handle(data_directory)
+    restart_cluster(cluster, timeout_s, lambda names: print(f"Restarting {', '.join(names)}", flush=True))
+
+
+def back_up_cluster(backup_directory: BackupArgument, data_directory: DataDirectoryOption) -> None:
+    """Copy everything acknowledged so far to a new directory. The cluster may keep running."""
+    from qlease.cluster.backup import create_backup
+
+    names = create_backup(open_handle(data_directory), backup_directory)
+    print(f"Copied {', '.join(names)} to {backup_directory}")
+
+
+def restore_cluster(backup_directory: BackupArgument, data_directory: DataDirectoryOption) -> None:
+    """Verify a backup and create the data directory DIR from it."""
+    from qlease.cluster.backup import restore_backup
+
+    restore_backup(backup_directory, data_directory)
+    print(f"Restored {backup_directory} to {data_directory}")
+
+
+def force_cluster_recovery(
+    data_directory: DataDirectoryOption,
+    accepts_data_loss: Annotated[bool, typer.Option("--accept-data-loss", help="Required.")] = False,
+) -> None:
+    """Let restarted replicas elect a leader although another replica is missing. MAY LOSE ACKNOWLEDGED DATA."""
+    from qlease.cluster.maintenance import force_recovery
+
+    if not accepts_data_loss:
+        raise InvalidInputError(
+            "forced recovery may lose acknowledged data. Starting the missing replicas, even with empty disks, "
+            "needs no override; if that is impossible, pass --accept-data-loss"
+        )
+    if names := force_recovery(open_handle(data_directory)):
+        print(f"Forced {', '.join(names)} to vote. Acknowledged data may be lost.")
+        print("Empty the directories of the missing replicas before they start again.")
+    else:
+        print("Nothing changed: this machine has no running non-voter in a group without a leader.")
+
+
+def run_doctor(data_directory: DataDirectoryOption, as_json: JsonOption = False) -> None:
+    """Measure round trips, timer error, fsync and CPU on every host, and judge the declared pair lifetime."""
+    from qlease.cluster.doctor import examine_cluster
+
+    cluster = open_handle(data_directory)
+    if cluster.config.is_local:
+        cluster.get_processes()
+    report = examine_cluster(cluster)
+    if as_json:
+        print_json(report)
+    else:
+        _print_measurements(report, {name: address.host for name, address in cluster.config.addresses.items()})
+        _print_verdict(report)
+    if report.problems:
+        raise QleaseError("; ".join(report.problems))
+
+
+def _print_measurements(report: "DoctorReport", hosts: dict[str, str]) -> None:
+    rows = []
+    for name, measured in report.measurements.items():
+        round_trip = max(filter(None, measured.round_trips.values()), key=lambda item: item.p99_ms, default=None)
+        latencies = map(_format_latency, (round_trip, measured.timer_error, measured.fsync))
+        row = (name, hosts[name], *latencies, measured.core_count, f"{measured.cpu_iteration_ns:.0f}")
+        rows.append((measured.timer_error.p99_ms + (round_trip.p99_ms if round_trip else 0), row))
+    rows.sort(reverse=True)
+    print(f"The slowest of {len(rows)} measured nodes. Times are p50/p99 in ms.")
+    header = ("NODE", "HOST", "ROUND TRIP", "TIMER ERROR", "FSYNC", "CORES", "NS/ITERATION")
+    print_table([header, *(row for _, row in rows[:MAX_PRINTED_NODE_COUNT])])
+
+
+def _print_verdict(report: "DoctorReport") -> None:
+    print()
+    if report.added_latency_ms is not None and report.latency_budget_ms is not None:
+        print(
+            f"The hosts add {report.added_latency_ms:.1f} ms; the slowest link allows {report.latency_budget_ms:.1f} ms."
+        )
+    for warning in report.warnings:
+        print(f"Warning: {warning}")
+    print(f"The declared pair lifetime {'can' if report.can_meet_lifetime else 'cannot'} be met.")
+
+
+def _format_latency(latency: "Latency | None") -> str:
+    return "-" if latency is None else f"{latency.p50_ms:.2f}/{latency.p99_ms:.2f}"

@@ -1,0 +1,77 @@
+"""The planner's cost model, and its verdict on a set of hosts. `qlease doctor` and `qlease bench` measure instead."""
+
+import collections
+from collections.abc import Sequence
+from typing import Final
+
+import msgspec
+
+from qlease.cluster.config import ClusterConfig, list_node_names
+from qlease.cluster.inventory import Host
+from qlease.model.layout import Layout, get_role
+from qlease.model.node import SECOND
+from qlease.model.testbed import Testbed, TestbedSpec
+
+# The default target, as a fraction of the pairs that the links can make.
+TARGET_LINK_UTILIZATION: Final = 0.5
+# CPU microseconds to provision per remote operation, summed over a role's nodes; for `ledger`, over one coordinator's.
+# A gateway includes its compilers. The values are estimates with headroom; see journal/deployment-layout.md.
+CPU_US_PER_OPERATION: Final = {"worker": 240, "ledger": 75, "relay": 100, "gateway": 100, "sampler": 25, "catalog": 5}
+NODE_MEMORY_GIB: Final = {"worker": 0.15, "ledger": 0.5, "relay": 0.05, "gateway": 0.3, "sampler": 0.1, "catalog": 0.3}
+POOL_PROCESS_MEMORY_GIB: Final = 0.5
+
+
+class CapacityReport(msgspec.Struct, frozen=True):
+    """Goodput is in remote operations per second. The hosts suffice if there are no `problems`."""
+
+    target_goodput: int
+    estimated_goodput: int
+    busiest_host: str
+    unused_host_count: int
+    problems: list[str]
+
+
+def compute_link_rate(spec: TestbedSpec) -> float:
+    """Return the pairs per second that all links can make."""
+    return sum(SECOND / link.mean_generation_ns for link in Testbed(spec).links)
+
+
+def estimate_role_cores(role: str, goodput: float) -> float:
+    return CPU_US_PER_OPERATION[role] * goodput / 1e6
+
+
+def estimate_node_cores(layout: Layout, goodput: float) -> dict[str, float]:
+    """Return the cores that each node needs at `goodput`."""
+    names = list_node_names(layout)
+    counts = collections.Counter(map(get_role, names))
+    # Every coordinator applies every log entry.
+    counts["ledger"], counts["catalog"] = layout.shard_count, 1
+    return {name: estimate_role_cores(get_role(name), goodput) / counts[get_role(name)] for name in names}
+
+
+def assess_capacity(config: ClusterConfig, hosts: Sequence[Host], target_goodput: float) -> CapacityReport:
+    nodes_by_host = config.group_nodes_by_host()
+    unit_cores = estimate_node_cores(config.layout, 1)
+    goodputs, memory_problems = {}, []
+    for host in (host for host in hosts if host.name in nodes_by_host):
+        names = nodes_by_host[host.name]
+        # A node's event loop cannot use a second core; only the pools of gateways and samplers can.
+        loop_cores = [unit_cores[name] for name in names if get_role(name) not in ("gateway", "sampler")]
+        goodputs[host.name] = 1 / max([sum(unit_cores[name] for name in names) / host.core_count, *loop_cores])
+        memory_gib = sum(_estimate_memory_gib(config, name) for name in names)
+        if memory_gib > host.memory_gib:
+            memory_problems.append(f"{host.name} needs {memory_gib:.1f} GiB of memory and has {host.memory_gib:g}")
+    busiest_host = min(goodputs, key=goodputs.__getitem__)
+    problems = memory_problems[:5]
+    if goodputs[busiest_host] < target_goodput * 0.999:
+        roles = ", ".join(sorted(set(map(get_role, nodes_by_host[busiest_host]))))
+        problems.append(f"the CPU of {busiest_host} ({roles}) limits goodput to {goodputs[busiest_host]:,.0f}/s")
+    estimated_goodput = min(goodputs[busiest_host], compute_link_rate(config.layout.testbed))
+    unused_host_count = len(hosts) - len(nodes_by_host)
+    return CapacityReport(round(target_goodput), round(estimated_goodput), busiest_host, unused_host_count, problems)
+
+
+def _estimate_memory_gib(config: ClusterConfig, name: str) -> float:
+    role = get_role(name)
+    pool_size = {"gateway": config.compiler_process_count, "sampler": config.sampler_process_count}.get(role, 0)
+    return NODE_MEMORY_GIB[role] + pool_size * POOL_PROCESS_MEMORY_GIB

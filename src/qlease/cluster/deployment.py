@@ -1,0 +1,115 @@
+"""Writes a deployment's files, moves a host's nodes to another host, and starts a host."""
+
+import os
+import socket
+from collections.abc import Callable
+from importlib import resources
+from pathlib import Path
+from typing import Final, NoReturn
+
+import msgspec
+
+from qlease.cluster.config import ClusterConfig, read_config, write_config
+from qlease.cluster.control import SupervisorOptions, build_supervisor_command, lock_directory
+from qlease.cluster.credentials import create_secrets, load_credentials
+from qlease.cluster.directory import ClusterDirectory, write_file_atomically
+from qlease.cluster.inventory import normalize_host_name
+from qlease.model.errors import InvalidInputError
+from qlease.model.layout import get_role
+
+TEMPLATE_NAMES: Final = ("qlease-node@.service", "deploy.yml", "restart.yml")
+ANSIBLE_INVENTORY_NAME: Final = "inventory.ini"
+CLUSTER_ID_NAME: Final = "cluster.id"
+ANSIBLE_GROUPS: Final[dict[str, Callable[[str], bool]]] = {
+    "coordinators": lambda role: role != "worker",
+    "gateways": lambda role: role == "gateway",
+    "workers": lambda role: role == "worker",
+}
+
+
+def write_deployment(config: ClusterConfig, output_directory: Path) -> None:
+    """Create `output_directory` with the cluster file, new credentials, the systemd unit and the Ansible files."""
+    directory = ClusterDirectory(output_directory)
+    if directory.path.exists() and (not directory.path.is_dir() or any(directory.path.iterdir())):
+        raise InvalidInputError(f"{directory.path} exists and is not an empty directory")
+    directory.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+    config = msgspec.structs.replace(config, admin_token_hash=create_secrets(directory))
+    for name in TEMPLATE_NAMES:
+        (directory.path / name).write_bytes((resources.files("qlease.cluster") / "templates" / name).read_bytes())
+    _write_host_files(config, directory)
+
+
+def replace_host(plan_directory: Path, old_host: str, new_host: str) -> list[str]:
+    """Move every node of `old_host` to the unused `new_host` in the plan. Return the names of the nodes."""
+    directory = ClusterDirectory(plan_directory)
+    config = read_config(directory.cluster_file)
+    old_host, new_host = normalize_host_name(old_host), normalize_host_name(new_host)
+    nodes_by_host = config.group_nodes_by_host()
+    if config.is_local or not directory.ca_key_file.exists():
+        raise InvalidInputError(f"{directory.path} is not the output directory of `qlease cluster plan`")
+    if old_host not in nodes_by_host:
+        raise InvalidInputError(f"host {old_host} has no node in this plan")
+    if new_host in nodes_by_host:
+        raise InvalidInputError(f"host {new_host} already has nodes; a replacement must be unused")
+    moved = {name: msgspec.structs.replace(config.addresses[name], host=new_host) for name in nodes_by_host[old_host]}
+    _write_host_files(msgspec.structs.replace(config, addresses=config.addresses | moved), directory)
+    return list(moved)
+
+
+def exec_host_supervisor(config_directory: Path, data_directory: Path, host: str | None, restart: bool) -> NoReturn:
+    """Replace this process with the supervisor of a host's nodes, so that the command line's imports are freed."""
+    source, directory = ClusterDirectory(config_directory), ClusterDirectory(data_directory)
+    config = read_config(source.cluster_file)
+    if config.is_local:
+        raise InvalidInputError(f"{source.path} holds a single-machine cluster; start it with `qlease cluster up`")
+    host = _find_host(config, host)
+    load_credentials(source, config.use_tls)
+    directory.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with lock_directory(directory) as lock:
+        _check_cluster_id(config, directory)
+        if not directory.path.samefile(source.path):
+            _link_file(source.cluster_file, directory.cluster_file)
+            _link_file(source.credentials, directory.credentials)
+        os.set_inheritable(lock.fileno(), True)
+        command = build_supervisor_command(SupervisorOptions(str(directory.path), restart=restart, host=host))
+        os.execv(command[0], command)
+
+
+def _write_host_files(config: ClusterConfig, directory: ClusterDirectory) -> None:
+    """Write the files that depend on host names. The cluster file is last."""
+    from qlease.cluster.certificates import issue_certificates
+
+    issue_certificates(directory, (config.addresses[name].host for name in config.layout.list_gateways()))
+    lines = []
+    for group, includes_role in ANSIBLE_GROUPS.items():
+        hosts = (address.host for name, address in config.addresses.items() if includes_role(get_role(name)))
+        lines += [f"[{group}]", *dict.fromkeys(hosts), ""]
+    write_file_atomically(directory.path / ANSIBLE_INVENTORY_NAME, "\n".join(lines).encode())
+    write_config(config, directory.cluster_file)
+
+
+def _find_host(config: ClusterConfig, requested_host: str | None) -> str:
+    hosts = config.group_nodes_by_host()
+    name = (requested_host or socket.gethostname()).lower()
+    if name in hosts:
+        return name
+    matches = [host for host in hosts if host.partition(".")[0] == name.partition(".")[0]]
+    if requested_host is None and len(matches) == 1:
+        return matches[0]
+    raise InvalidInputError(f"the plan has no node for host {name!r}; --host takes a name such as {next(iter(hosts))}")
+
+
+def _check_cluster_id(config: ClusterConfig, directory: ClusterDirectory) -> None:
+    """Refuse data that another plan wrote, because its shards and devices may be numbered differently."""
+    path, cluster_id = directory.path / CLUSTER_ID_NAME, config.admin_token_hash[:8].hex()
+    if not path.exists():
+        write_file_atomically(path, f"{cluster_id}\n".encode())
+    elif path.read_text().strip() != cluster_id:
+        raise InvalidInputError(f"{directory.path} holds the data of another plan; use a new data directory")
+
+
+def _link_file(target: Path, link: Path) -> None:
+    if link.exists() and not link.is_symlink():
+        raise InvalidInputError(f"{link} belongs to another cluster; use a new data directory")
+    link.unlink(missing_ok=True)
+    link.symlink_to(target)

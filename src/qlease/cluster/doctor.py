@@ -1,0 +1,132 @@
+"""Collects the nodes' measurements of their hosts, and judges whether the declared pair lifetime can be met."""
+
+from collections.abc import Iterable, Mapping
+from typing import Final
+
+import msgspec
+
+from qlease.cluster.config import ClusterConfig, list_node_names, list_replica_groups
+from qlease.cluster.handle import ClusterHandle
+from qlease.cluster.probe import HostMeasurement, MeasureHost
+from qlease.cluster.queries import query_nodes
+from qlease.model.layout import Layout, get_node_index, get_role
+from qlease.model.node import MILLISECOND
+from qlease.model.testbed import Testbed
+from qlease.model.timing import compute_route_timing
+from qlease.transport.runner import PROBE_PREFIX
+
+PING_TIMEOUT_S: Final = 5.0
+MEASUREMENT_TIMEOUT_S: Final = 60.0
+PEER_COUNT: Final = 2
+
+
+class DoctorReport(msgspec.Struct, frozen=True):
+    """`added_latency_ms` is the worst worker's p99 addition to the declared coordinator path.
+
+    `latency_budget_ms` is the largest addition with which every link still works. `problems` make the cluster unfit.
+    """
+
+    can_meet_lifetime: bool
+    added_latency_ms: float | None
+    latency_budget_ms: float | None
+    problems: list[str]
+    warnings: list[str]
+    measurements: dict[str, HostMeasurement]
+
+
+def examine_cluster(cluster: ClusterHandle) -> DoctorReport:
+    names = list_node_names(cluster.layout)
+    reachable = cluster.query_statistics(names, PING_TIMEOUT_S)
+    requests = [
+        (name, MeasureHost(_choose_peers(cluster.layout, name))) for name in _choose_nodes(cluster.config, reachable)
+    ]
+    # More concurrent probes would queue at the relays and inflate the round trips.
+    batch_size = len(cluster.layout.list_relays())
+    measurements: dict[str, HostMeasurement] = {}
+    for start in range(0, len(requests), batch_size):
+        batch = dict(requests[start : start + batch_size])
+        measurements |= query_nodes(cluster.directory, batch, HostMeasurement, MEASUREMENT_TIMEOUT_S, PROBE_PREFIX)
+    silent_names = [name for name in names if name not in reachable]
+    silent_names += [name for name, _ in requests if name not in measurements]
+    return judge_measurements(cluster.layout, measurements, silent_names)
+
+
+def judge_measurements(
+    layout: Layout, measurements: dict[str, HostMeasurement], silent_names: list[str]
+) -> DoctorReport:
+    problems = [f"no answer from {_format_names(silent_names)}"] if silent_names else []
+    broken_paths = [
+        f"{name} to {peer}"
+        for name, measurement in measurements.items()
+        for peer, latency in measurement.round_trips.items()
+        if latency is None and peer not in silent_names
+    ]
+    if broken_paths:
+        problems.append(f"no connection from {_format_names(broken_paths)}")
+    testbed, warnings = Testbed(layout.testbed), _check_replicas(layout, measurements)
+    windows_ms = [
+        compute_route_timing(testbed, link.ends, 0).generation_window_ns / MILLISECOND for link in testbed.links
+    ]
+    latencies_ms = _compute_added_latencies(layout, measurements)
+    added_ms = max(latencies_ms.values(), default=None)
+    late_link_count = 0
+    if added_ms is None:
+        problems.append("no worker measured a round trip to a relay")
+    else:
+        cause = f"{max(latencies_ms, key=latencies_ms.__getitem__)} adds {added_ms:.1f} ms to the coordinator path"
+        if late_link_count := sum(window_ms < added_ms for window_ms in windows_ms):
+            problems.append(f"{cause}, so pairs expire before their corrections on {late_link_count} links")
+        elif added_ms > layout.settings.latency_margin_ms * layout.testbed.time_scale:
+            warnings.append(f"{cause}, which is more than the setting latency_margin_ms")
+    can_meet_lifetime = added_ms is not None and not late_link_count
+    return DoctorReport(can_meet_lifetime, added_ms, min(windows_ms, default=None), problems, warnings, measurements)
+
+
+def _choose_nodes(config: ClusterConfig, reachable: Iterable[str]) -> list[str]:
+    """Return one worker and one ledger replica of each host, or another node if the host has neither."""
+    candidates, chosen = set(reachable), []
+    for names in config.group_nodes_by_host().values():
+        by_role = {get_role(name): name for name in reversed(names) if name in candidates}
+        chosen += [by_role[role] for role in ("worker", "ledger") if role in by_role] or list(by_role.values())[:1]
+    return chosen
+
+
+def _choose_peers(layout: Layout, name: str) -> tuple[str, ...]:
+    if get_role(name) == "worker":
+        peers, first = layout.list_relays(), get_node_index(name)
+    elif group := next((group for group in list_replica_groups(layout) if name in group), None):
+        peers, first = group, group.index(name) + 1
+    else:
+        return ()
+    return tuple(peers[(first + offset) % len(peers)] for offset in range(PEER_COUNT))
+
+
+def _list_round_trips_ms(measurement: HostMeasurement) -> list[float]:
+    return [latency.p99_ms for latency in measurement.round_trips.values() if latency is not None]
+
+
+def _compute_added_latencies(layout: Layout, measurements: Mapping[str, HostMeasurement]) -> dict[str, float]:
+    """A correction waits for a batch, crosses a relay, and waits for a timer at each end."""
+    batching_ms = (layout.settings.relay_batch_us + layout.settings.worker_tick_us) * layout.testbed.time_scale / 1000
+    return {
+        name: batching_ms + max(round_trips_ms) + 2 * measurement.timer_error.p99_ms
+        for name, measurement in measurements.items()
+        if get_role(name) == "worker" and (round_trips_ms := _list_round_trips_ms(measurement))
+    }
+
+
+def _check_replicas(layout: Layout, measurements: Mapping[str, HostMeasurement]) -> list[str]:
+    limit_ms = layout.settings.election_timeout_ms * layout.testbed.time_scale / 2
+    slow_names = [
+        name
+        for name, measurement in measurements.items()
+        if get_role(name) in ("ledger", "catalog")
+        and measurement.fsync.p99_ms + max(_list_round_trips_ms(measurement), default=0) > limit_ms
+    ]
+    if not slow_names:
+        return []
+    return [f"an fsync and a round trip take more than half of election_timeout_ms on {_format_names(slow_names)}"]
+
+
+def _format_names(names: list[str]) -> str:
+    return ", ".join(names[:8]) + (f" and {len(names) - 8} more" if len(names) > 8 else "")

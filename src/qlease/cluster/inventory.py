@@ -1,0 +1,76 @@
+"""The host inventory of a deployment: a TOML file of host names, ranges and sizes."""
+
+import collections
+import re
+from pathlib import Path
+from typing import Annotated, Final, NamedTuple
+
+import msgspec
+from msgspec import Meta
+
+from qlease.model.errors import InvalidInputError, LimitExceededError
+from qlease.model.schema import convert_document, read_toml
+
+MAX_HOST_COUNT: Final = 20_000
+_RANGE_PATTERN: Final = re.compile(r"([^\[\]]*)\[([0-9]{1,9})[-:]([0-9]{1,9})\]([^\[\]]*)")
+_LABEL: Final = r"[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?"
+_HOST_PATTERN: Final = re.compile(rf"{_LABEL}(\.{_LABEL})*")
+
+CoreCount = Annotated[int, Meta(ge=1, le=4096)]
+MemorySize = Annotated[float, Meta(gt=0)]
+
+
+class Host(NamedTuple):
+    """`coordinator` reserves the host for one coordinator."""
+
+    name: str
+    core_count: int = 1
+    memory_gib: float = 4
+    coordinator: int | None = None
+
+
+class _HostGroup(msgspec.Struct, frozen=True):
+    hosts: list[str]
+    cores: CoreCount | None = None
+    memory_gib: MemorySize | None = None
+    coordinator: Annotated[int, Meta(ge=0)] | None = None
+
+
+class _InventoryFile(msgspec.Struct, frozen=True):
+    hosts: tuple[str, ...] = ()
+    cores: CoreCount = 1
+    memory_gib: MemorySize = 4
+    groups: tuple[_HostGroup, ...] = ()
+
+
+def load_inventory(path: Path) -> list[Host]:
+    inventory = convert_document(read_toml(path), _InventoryFile, str(path))
+    hosts: list[Host] = []
+    for group in (_HostGroup(list(inventory.hosts)), *inventory.groups):
+        core_count, memory_gib = group.cores or inventory.cores, group.memory_gib or inventory.memory_gib
+        for pattern in group.hosts:
+            hosts += (Host(name, core_count, memory_gib, group.coordinator) for name in expand_host_range(pattern))
+            if len(hosts) > MAX_HOST_COUNT:
+                raise LimitExceededError(f"{path} lists more than {MAX_HOST_COUNT} hosts")
+    for name, count in collections.Counter(host.name for host in hosts).items():
+        if count > 1:
+            raise InvalidInputError(f"{path} lists host {name} {count} times")
+    return hosts
+
+
+def expand_host_range(pattern: str) -> list[str]:
+    """Return the names in `rack[08-10].example`, inclusive, keeping leading zeros. A plain name gives itself."""
+    match = _RANGE_PATTERN.fullmatch(pattern)
+    if match is None:
+        return [normalize_host_name(pattern)]
+    prefix, first, last, suffix = match.groups()
+    if not 0 <= int(last) - int(first) < MAX_HOST_COUNT:
+        raise InvalidInputError(f"host range {pattern!r} must be ascending and have at most {MAX_HOST_COUNT} hosts")
+    numbers = (str(number).zfill(len(first)) for number in range(int(first), int(last) + 1))
+    return [normalize_host_name(prefix + number + suffix) for number in numbers]
+
+
+def normalize_host_name(name: str) -> str:
+    if len(name) > 253 or not _HOST_PATTERN.fullmatch(name.lower()):
+        raise InvalidInputError(f"{name[:100]!r} is not a host name or a range such as rack[01-20]")
+    return name.lower()

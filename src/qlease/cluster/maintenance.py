@@ -1,0 +1,71 @@
+"""Rolling restarts and the recovery override, for the nodes on this machine."""
+
+import math
+from collections.abc import Callable, Sequence
+from typing import Final
+
+from qlease.cluster.config import list_replica_groups
+from qlease.cluster.directory import FORCE_RECOVERY_MARKER
+from qlease.cluster.handle import ClusterHandle
+from qlease.model.errors import ConflictError, QleaseError
+from qlease.model.layout import get_coordinator
+
+# Every batch of workers rolls back the programs that use it, so workers restart in few batches.
+WORKER_BATCH_COUNT: Final = 4
+PRECONDITION_TIMEOUT_S: Final = 10.0
+
+
+def restart_cluster(
+    cluster: ClusterHandle, timeout_s: float = 300.0, report_batch: Callable[[Sequence[str]], None] | None = None
+) -> None:
+    """Restart one coordinator at a time, then the workers. Each batch serves again before the next one stops."""
+    for batch in _split_into_batches(list(cluster.get_processes())):
+        _check_other_replicas(cluster, batch)
+        if report_batch is not None:
+            report_batch(batch)
+        _restart_nodes(cluster, batch)
+        cluster.wait_until_ready(batch, timeout_s)
+
+
+def force_recovery(cluster: ClusterHandle) -> list[str]:
+    """Make this machine's running replicas of leaderless groups vote without catching up. Return their names.
+
+    This MAY LOSE ACKNOWLEDGED DATA: an entry is lost if only absent replicas have it.
+    """
+    processes = cluster.get_processes()
+    names = []
+    for group in list_replica_groups(cluster.layout):
+        statuses = cluster.query_replicas(group)
+        if not any(status.is_leader for status in statuses.values()):
+            names += [name for name, status in statuses.items() if name in processes and not status.is_voter]
+    _restart_nodes(cluster, names, marker_name=FORCE_RECOVERY_MARKER)
+    return names
+
+
+def _split_into_batches(names: list[str]) -> list[list[str]]:
+    by_coordinator: dict[int | None, list[str]] = {}
+    for name in names:
+        by_coordinator.setdefault(get_coordinator(name), []).append(name)
+    workers = by_coordinator.pop(None, [])
+    size = max(1, math.ceil(len(workers) / WORKER_BATCH_COUNT))
+    return [*by_coordinator.values(), *(workers[start : start + size] for start in range(0, len(workers), size))]
+
+
+def _check_other_replicas(cluster: ClusterHandle, batch: list[str]) -> None:
+    groups = [group for group in list_replica_groups(cluster.layout) if not set(group).isdisjoint(batch)]
+    try:
+        cluster.wait_until_ready(
+            [name for group in groups for name in group if name not in batch], PRECONDITION_TIMEOUT_S
+        )
+    except QleaseError as error:
+        raise ConflictError(f"a rolling restart needs every other replica to be a voter; {error.message}") from None
+
+
+def _restart_nodes(cluster: ClusterHandle, names: list[str], marker_name: str | None = None) -> None:
+    for name in names:
+        try:
+            cluster.stop_node(name)
+            if marker_name is not None:
+                (cluster.directory.get_node_directory(name) / marker_name).touch()
+        finally:
+            cluster.start_node(name)

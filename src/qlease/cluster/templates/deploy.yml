@@ -1,0 +1,74 @@
+# Installs qlease and starts every host's nodes. Running nodes are not restarted; restart.yml does that.
+#   ansible-playbook -i inventory.ini deploy.yml -e qlease_wheel=/path/to/qlease.whl
+- name: Deploy qlease
+  hosts: all
+  become: true
+  gather_facts: false
+  tasks:
+    - name: Create the service user
+      ansible.builtin.user:
+        name: qlease
+        system: true
+        create_home: false
+        shell: /usr/sbin/nologin
+
+    - name: Copy the wheel
+      ansible.builtin.copy:
+        src: "{{ qlease_wheel }}"
+        dest: /opt/qlease/wheels/
+        mode: "0644"
+      register: wheel
+
+    - name: Install the wheel and its dependencies
+      ansible.builtin.pip:
+        name: "/opt/qlease/wheels/{{ qlease_wheel | basename }}"
+        virtualenv: /opt/qlease
+        virtualenv_command: "{{ qlease_python | default('python3') }} -m venv"
+
+    - name: Reinstall a changed wheel that has the same version
+      ansible.builtin.pip:
+        name: "/opt/qlease/wheels/{{ qlease_wheel | basename }}"
+        virtualenv: /opt/qlease
+        extra_args: --force-reinstall --no-deps
+      when: wheel.changed
+
+    - name: Create the configuration directories
+      ansible.builtin.file:
+        path: "{{ item }}"
+        state: directory
+        owner: root
+        group: qlease
+        mode: "0750"
+      loop: [/etc/qlease, /etc/qlease/credentials]
+
+    # The admin token and the authority's key stay on this machine.
+    - name: Copy the cluster file and credentials
+      ansible.builtin.copy:
+        src: "{{ playbook_dir }}/{{ item }}"
+        dest: "/etc/qlease/{{ item }}"
+        owner: root
+        group: qlease
+        mode: "0640"
+      loop: [cluster.json, credentials/cluster.secret, credentials/ca.crt, credentials/node.pem]
+
+    - name: Copy the gateways' certificate
+      ansible.builtin.copy:
+        src: "{{ playbook_dir }}/credentials/gateway.pem"
+        dest: /etc/qlease/credentials/gateway.pem
+        owner: root
+        group: qlease
+        mode: "0640"
+      when: inventory_hostname in groups['gateways']
+
+    - name: Install the systemd unit
+      ansible.builtin.copy:
+        src: "{{ playbook_dir }}/qlease-node@.service"
+        dest: /etc/systemd/system/qlease-node@.service
+        mode: "0644"
+
+    - name: Start the nodes
+      ansible.builtin.systemd:
+        name: "qlease-node@{{ inventory_hostname }}"
+        daemon_reload: true
+        enabled: true
+        state: started
