@@ -5,6 +5,7 @@ from functools import partial
 
 import msgspec
 
+from qlease.devices.channel import Channel
 from qlease.devices.execution import LOOKAHEAD_NS
 from qlease.devices.host import DeviceHost, Run
 from qlease.devices.messages import Correction, Frame, RelayMessage, Signal
@@ -89,7 +90,11 @@ class Worker:
     def get_status(self) -> WorkerStatus:
         host, wiring = self._host, self._wiring
         heard_limit_ns = self._timeline.now_ns - host.testbed.scale(UNREACHABLE_TIMEOUT_NS)
-        senders = (self._relay, *self._channels, *host.sessions.values())
+        senders: tuple[RelayClient | Channel | ShardSession, ...] = (
+            self._relay,
+            *self._channels,
+            *host.sessions.values(),
+        )
         return WorkerStatus(
             incarnation=self._incarnation,
             lag_ns=self._lag_ns,

@@ -1,10 +1,22 @@
-"""Werner-state formulas."""
+"""Werner-state formulas. They accept floats or NumPy arrays."""
 
 import math
 from collections.abc import Iterable
+from typing import Any, TypeVar
+
+Value = TypeVar("Value", float, Any)
+
+
+def convert_to_werner(fidelity: Value) -> Value:
+    return (4 * fidelity - 1) / 3
+
+
+def compute_stored_fidelity(werner_parameter: Value, storage_ns: Value, coherence_ns: float) -> Value:
+    """Return the fidelity of a pair after its halves were stored for `storage_ns` in total."""
+    fidelity: Value = (1 + 3 * werner_parameter * math.e ** (-storage_ns / coherence_ns)) / 4
+    return fidelity
 
 
 def compute_pair_fidelity(initial_fidelities: Iterable[float], storage_ns: float, coherence_ns: float) -> float:
-    """Return the fidelity of a swapped pair whose halves were stored for `storage_ns` in total."""
-    werner_parameter = math.prod((4 * fidelity - 1) / 3 for fidelity in initial_fidelities)
-    return (1 + 3 * werner_parameter * math.exp(-storage_ns / coherence_ns)) / 4
+    """Return the fidelity of the pair that swapping makes from one pair on each hop."""
+    return compute_stored_fidelity(math.prod(map(convert_to_werner, initial_fidelities)), storage_ns, coherence_ns)

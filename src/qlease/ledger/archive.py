@@ -1,0 +1,88 @@
+"""What a shard keeps in its record store: pages as they fill, and the rest of a program once it has finished."""
+
+from bisect import bisect_right
+from typing import Literal, TypeVar
+
+import msgspec
+
+from qlease.consensus.records import RecordStore
+from qlease.ledger.pages import Page
+from qlease.ledger.records import FORMAT_VERSION
+from qlease.model.circuit import Circuit
+from qlease.model.errors import NotFoundError
+from qlease.model.program import ProgramStatus
+
+PageType = TypeVar("PageType", bound=Page)
+PageKind = Literal["results", "pairs"]
+
+
+class StoredCircuit(msgspec.Struct):
+    circuit: Circuit
+    parts: tuple[int, ...]
+
+
+class ArchivedProgram(msgspec.Struct):
+    """`status` lacks the counts. The `*_starts` lists give each page's first row, then the number of rows."""
+
+    status: ProgramStatus
+    digest: bytes
+    result_starts: list[int]
+    pair_starts: list[int]
+    format_version: int = FORMAT_VERSION
+
+
+class Archive:
+    """The `put_*` and `delete` methods are for the state machine, and the others for everything else."""
+
+    def __init__(self, records: RecordStore) -> None:
+        self._records = records
+
+    def put_circuit(self, program_id: str, circuit: StoredCircuit) -> None:
+        self._records.put(f"circuit/{program_id}", msgspec.msgpack.encode(circuit))
+
+    def put_page(self, kind: PageKind, page: Page) -> None:
+        self._records.put(f"{kind}/{page.program_id}/{page.first}", msgspec.msgpack.encode(page))
+
+    def put_program(self, program: ArchivedProgram, counts: dict[str, int] | None, submitted_us: int) -> None:
+        status = program.status
+        self._records.put(f"counts/{status.id}", msgspec.msgpack.encode(counts))
+        self._records.put(f"program/{status.id}", msgspec.msgpack.encode(program), status.user, submitted_us)
+
+    def delete(self, program_id: str, result_starts: list[int], pair_starts: list[int]) -> None:
+        for kind in ("program", "counts", "circuit"):
+            self._records.delete(f"{kind}/{program_id}")
+        for kind, starts in (("results", result_starts), ("pairs", pair_starts)):
+            for start in starts[:-1]:
+                self._records.delete(f"{kind}/{program_id}/{start}")
+
+    def find_program(self, program_id: str) -> ArchivedProgram | None:
+        data = self._records.get(f"program/{program_id}")
+        return None if data is None else msgspec.msgpack.decode(data, type=ArchivedProgram)
+
+    def list_programs(
+        self, user: str | None, before_us: int | None, limit: int, oldest_first: bool = False
+    ) -> list[ArchivedProgram]:
+        rows = self._records.scan("program/", user, before_us, limit, oldest_first=oldest_first)
+        return [msgspec.msgpack.decode(data, type=ArchivedProgram) for _, _, data in rows]
+
+    def get_circuit(self, program_id: str) -> StoredCircuit:
+        return msgspec.msgpack.decode(self._get(f"circuit/{program_id}"), type=StoredCircuit)
+
+    def get_status(self, program: ArchivedProgram) -> ProgramStatus:
+        counts = msgspec.msgpack.decode(self._get(f"counts/{program.status.id}"))
+        return msgspec.structs.replace(program.status, counts=counts)
+
+    def get_page(
+        self, kind: PageKind, page_type: type[PageType], program_id: str, starts: list[int], start: int
+    ) -> PageType:
+        """Return the stored page that holds row `start`, which must be below `starts[-1]`."""
+        first = starts[bisect_right(starts, start) - 1]
+        page = msgspec.msgpack.decode(self._get(f"{kind}/{program_id}/{first}"), type=page_type)
+        page.start = start
+        return page
+
+    def _get(self, key: str) -> bytes:
+        data = self._records.get(key)
+        if data is None:
+            raise NotFoundError(f"record {key} does not exist")
+        return data

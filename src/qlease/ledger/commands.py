@@ -1,0 +1,57 @@
+"""The commands in a shard's log. A worker's report is logged as it arrived, with its `Kind.REPORT` prefix."""
+
+import msgspec
+
+from qlease.model import ledger_api
+from qlease.model.node import Kind, encode_payload
+
+
+class Create(msgspec.Struct, tag=True):
+    """`archived_count` is the shard's when the leader found no such program in the archive."""
+
+    request: ledger_api.CreateProgram
+    archived_count: int
+
+
+class Delete(msgspec.Struct, tag=True):
+    """Delete an archived program whose pages begin at these rows."""
+
+    program_id: str
+    result_starts: list[int]
+    pair_starts: list[int]
+
+
+class Evict(msgspec.Struct, tag=True):
+    """Delete a finished program that is still in memory."""
+
+    program_id: str
+
+
+class SetIncarnation(msgspec.Struct, tag=True):
+    """A worker has started or returned, or with an `incarnation` of 0 has fallen silent."""
+
+    worker: int
+    incarnation: int
+
+
+Command = (
+    Create
+    | Delete
+    | Evict
+    | SetIncarnation
+    | ledger_api.CancelProgram
+    | ledger_api.PlaceProgram
+    | ledger_api.FailProgram
+    | ledger_api.CommitCounts
+    | ledger_api.SetRetention
+)
+
+_decoder: msgspec.msgpack.Decoder[Command] = msgspec.msgpack.Decoder(Command)
+
+
+def encode_command(command: Command) -> bytes:
+    return encode_payload(Kind.REQUEST, command)
+
+
+def decode_command(data: bytes) -> Command:
+    return _decoder.decode(memoryview(data)[1:])

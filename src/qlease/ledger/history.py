@@ -1,0 +1,117 @@
+"""Turns a program's committed rows into pages, and moves full pages out of memory."""
+
+import numpy as np
+
+from qlease.ledger.archive import Archive
+from qlease.ledger.pages import PairPage, ResultPage, compute_fidelities
+from qlease.ledger.records import ProgramRecord
+from qlease.ledger.tables import HOP_ROW, PAIR_ROW, REMOTE_ROW, Table, pack_columns, read_columns
+from qlease.model.circuit import view_int32
+from qlease.model.reports import Outcome
+from qlease.model.testbed import Testbed
+
+PAGE_ROW_COUNT = 4096
+
+
+class History:
+    """A view of `record.history`. Its result tail always belongs to the present epoch."""
+
+    def __init__(self, record: ProgramRecord, testbed: Testbed, archive: Archive) -> None:
+        self._record = record
+        self._tail = record.history
+        self._testbed = testbed
+        self._archive = archive
+
+    def count_final_pairs(self) -> int:
+        return self._tail.pair_starts[-1] + len(self._tail.pairs) // PAIR_ROW.size
+
+    def compute_log_fidelity(self) -> float:
+        """Return the logarithm of the product of all remote operations' fidelities."""
+        remotes, hops = read_columns(self._tail.remotes, REMOTE_ROW), read_columns(self._tail.hops, HOP_ROW)
+        fidelities = compute_fidelities(remotes, hops, self._describe_links(hops[0]), self._testbed.coherence_ns)
+        # Rounding keeps replicas equal whose mathematical libraries differ in the last digit.
+        return round(self._tail.stored_log_fidelity + float(np.log(fidelities).sum()), 9)
+
+    def store_full_pages(self) -> None:
+        if len(self._tail.numbers) >= 4 * PAGE_ROW_COUNT:
+            self.store_results()
+        if len(self._tail.pairs) >= PAIR_ROW.size * PAGE_ROW_COUNT:
+            self.store_pairs()
+
+    def store_results(self) -> None:
+        tail = self._tail
+        if tail.numbers:
+            page = self.build_result_page(tail.result_starts[-1])
+            self._archive.put_page("results", page)
+            tail.result_starts.append(page.next_start)
+            tail.stored_log_fidelity = self.compute_log_fidelity()
+            tail.numbers, tail.remotes, tail.hops = bytearray(), bytearray(), bytearray()
+
+    def store_pairs(self) -> None:
+        tail = self._tail
+        if tail.pairs:
+            page = self.build_pair_page(tail.pair_starts[-1], include_live=False)
+            self._archive.put_page("pairs", page)
+            tail.pair_starts.append(page.next_start)
+            tail.pairs = bytearray()
+
+    def build_result_page(self, start: int) -> ResultPage:
+        """Return the results from `start`, which must not be in a stored page."""
+        record, tail = self._record, self._tail
+        circuit, parts = record.program.circuit, np.array(record.program.parts)
+        numbers = view_int32(bytes(tail.numbers[4 * (start - tail.result_starts[-1]) :]))
+        operations = numbers % circuit.operation_count
+        columns = (circuit.first_qubits, circuit.second_qubits, circuit.clbits, circuit.condition_indices)
+        first, second, clbits, conditions = (view_int32(column)[operations] for column in columns)
+        gates = np.frombuffer(circuit.gates, dtype=np.uint8)[operations]
+        finish_times = np.frombuffer(record.progress.finish_times, dtype=np.int64)[numbers]
+        remote_count = int(np.count_nonzero((second >= 0) & (parts[first] != parts[second])))
+        remotes = read_columns(tail.remotes[len(tail.remotes) - remote_count * REMOTE_ROW.size :], REMOTE_ROW)
+        hops = read_columns(tail.hops[len(tail.hops) - int(remotes[0].sum()) * HOP_ROW.size :], HOP_ROW)
+        return ResultPage(
+            program_id=record.program_id,
+            operation_count=circuit.operation_count,
+            links=self._describe_links(hops[0]),
+            first=start,
+            start=start,
+            next_start=start + len(numbers),
+            epoch=record.epoch,
+            coherence_ns=self._testbed.coherence_ns,
+            qubit_processors=np.array(record.processors)[parts].tolist() if record.processors else [],
+            condition_clbits={
+                index: tuple(sorted(circuit.conditions[index].list_clbits()))
+                for index in np.unique(conditions[conditions >= 0]).tolist()
+            },
+            results=pack_columns(np.stack((numbers, finish_times, gates, first, second, clbits, conditions))),
+            remotes=pack_columns(remotes),
+            hops=pack_columns(hops),
+        )
+
+    def build_pair_page(self, start: int, include_live: bool) -> PairPage:
+        """Return the pairs from `start`, which must not be in a stored page."""
+        record = self._record
+        rows = self._tail.pairs[(start - self._tail.pair_starts[-1]) * PAIR_ROW.size :]
+        next_start = start + len(rows) // PAIR_ROW.size
+        for attempt in record.attempts.values() if include_live else ():
+            for pair in attempt.heralds:
+                rows += PAIR_ROW.pack(
+                    pair.key, record.epoch, pair.hop, pair.sequence, pair.link, pair.birth_us, 0, Outcome.LIVE
+                )
+        pairs = read_columns(rows, PAIR_ROW)
+        return PairPage(
+            program_id=record.program_id,
+            operation_count=record.program.circuit.operation_count,
+            links=self._describe_links(pairs[4]),
+            first=start,
+            start=start,
+            next_start=next_start,
+            lifetime_us=self._testbed.lifetime_ns // 1000,
+            pairs=pack_columns(pairs),
+        )
+
+    def _describe_links(self, links: Table) -> dict[int, tuple[int, int, float]]:
+        specs = self._testbed.links
+        return {
+            link: (*specs[link].ends, specs[link].initial_fidelity)
+            for link in np.flatnonzero(np.bincount(links)).tolist()
+        }

@@ -1,0 +1,198 @@
+"""The shard leader's exchange with workers: it sends them committed leases and logs their reports."""
+
+import msgspec
+
+from qlease.consensus.replica import Replica
+from qlease.ledger.commands import SetIncarnation, encode_command
+from qlease.ledger.program import Program
+from qlease.ledger.state import LedgerState
+from qlease.model.layout import get_worker_name
+from qlease.model.ledger_api import WorkerStatus
+from qlease.model.node import CLOCK_DRIFT_DIVISOR, MILLISECOND, Environment, Kind, encode_payload
+from qlease.model.reports import Grant, Heartbeat, Lease, PartPlan, RunPlan
+
+RENEWAL_INTERVAL_NS = 100 * MILLISECOND
+TICK_NS = 25 * MILLISECOND
+PLAN_RESEND_INTERVAL_NS = 300 * MILLISECOND
+MAX_BACKLOG_BYTES = 64 << 20
+# A program with a deadline goes ahead of others by at least the first value, and by up to the second when it is late.
+DEADLINE_LEAD_RANGE_NS = (50 * MILLISECOND, 400 * MILLISECOND)
+
+
+class _ReportHeader(msgspec.Struct, array_like=True):
+    worker: int
+    incarnation: int
+    sequence: int
+    acknowledged_sequence: int
+
+
+_header_decoder = msgspec.msgpack.Decoder(_ReportHeader)
+_heartbeat_decoder = msgspec.msgpack.Decoder(Heartbeat)
+
+
+class _Contact:
+    """What this leader knows of one worker. `clock_sample` is (worker's clock, log time no earlier than that)."""
+
+    def __init__(self) -> None:
+        self.status: WorkerStatus | None = None
+        self.clock_sample = (0, 0)
+        self.silence_ns = 0
+        self.renewal_due_ns = 0
+        self.is_proposing = False
+        self.proposed_sequences: dict[int, int] = {}
+        self.plans_sent_ns: dict[int, int] = {}
+
+
+class LeaseService:
+    """Lives for one term of leadership."""
+
+    def __init__(self, environment: Environment, replica: Replica, state: LedgerState) -> None:
+        self._environment = environment
+        self._replica = replica
+        self._state = state
+        scale, settings = state.testbed.scale, state.layout.settings
+        self._lease_duration_ns = scale(settings.lease_duration_ms * MILLISECOND)
+        self._worker_timeout_ns = scale(settings.worker_timeout_ms * MILLISECOND)
+        self._contacts: dict[int, _Contact] = {}
+        self._programs_by_worker: dict[int, list[Program]] = {}
+        self._ticked_ns = environment.read_clock()
+        self._first_run = state.next_run
+        state.changed_workers.update(worker for program in state.programs.values() for worker in program.workers)
+
+    def list_statuses(self) -> dict[int, WorkerStatus]:
+        contacts = self._contacts.items()
+        return {
+            worker: contact.status
+            for worker, contact in contacts
+            if contact.status and worker in self._programs_by_worker
+        }
+
+    def list_silent_workers(self) -> list[int]:
+        return [worker for worker in self._programs_by_worker if self._is_silent(self._get_contact(worker))]
+
+    def handle_report(self, payload: bytes) -> None:
+        header = _header_decoder.decode(memoryview(payload)[1:])
+        contact, record = self._get_contact(header.worker), self._state.record.workers.get(header.worker)
+        contact.silence_ns = 0
+        if record is None or header.incarnation not in record.sequences:
+            return
+        last_sequence = contact.proposed_sequences.get(header.incarnation, record.sequences[header.incarnation])
+        is_next = header.sequence == max(last_sequence, header.acknowledged_sequence) + 1
+        if is_next and self._replica.backlog_bytes < MAX_BACKLOG_BYTES:
+            contact.proposed_sequences[header.incarnation] = header.sequence
+            self._replica.propose(payload)
+
+    def handle_heartbeat(self, worker: int, payload: bytes) -> None:
+        heartbeat = _heartbeat_decoder.decode(memoryview(payload)[1:])
+        contact, now_ns = self._get_contact(worker), self._environment.read_clock()
+        log_time_ns = self._replica.read_log_time()
+        had_no_sample = log_time_ns - contact.clock_sample[1] > self._lease_duration_ns
+        contact.status, contact.clock_sample, contact.silence_ns = heartbeat.status, (heartbeat.sent_ns, log_time_ns), 0
+        for run in heartbeat.missing_runs:
+            if now_ns - contact.plans_sent_ns.get(run, now_ns) > PLAN_RESEND_INTERVAL_NS:
+                del contact.plans_sent_ns[run]
+        if heartbeat.status.incarnation != self._state.get_incarnation(worker):
+            self._propose_incarnation(worker, contact, heartbeat.status.incarnation)
+        elif had_no_sample or worker not in self._programs_by_worker:
+            self._send_grant(worker, now_ns)
+
+    def advance(self) -> int:
+        state, now_ns = self._state, self._environment.read_clock()
+        if state.changed_workers:
+            self._index_programs()
+            for worker in sorted(state.changed_workers):
+                self._send_grant(worker, now_ns)
+            state.changed_workers.clear()
+        if now_ns - self._ticked_ns >= TICK_NS:
+            # A stall of this process must not count as a worker's silence.
+            self._tick(now_ns, min(now_ns - self._ticked_ns, 2 * TICK_NS))
+            self._ticked_ns = now_ns
+        return self._ticked_ns + (TICK_NS if state.programs else 40 * TICK_NS)
+
+    def _get_contact(self, worker: int) -> _Contact:
+        if worker not in self._contacts:
+            self._contacts[worker] = _Contact()
+        return self._contacts[worker]
+
+    def _is_silent(self, contact: _Contact) -> bool:
+        return contact.silence_ns > self._worker_timeout_ns
+
+    def _index_programs(self) -> None:
+        self._programs_by_worker = {}
+        for program in self._state.programs.values():
+            for worker in program.workers if program.is_executing else ():
+                self._programs_by_worker.setdefault(worker, []).append(program)
+
+    def _tick(self, now_ns: int, elapsed_ns: int) -> None:
+        state = self._state
+        for worker in self._programs_by_worker:
+            contact = self._get_contact(worker)
+            contact.silence_ns += elapsed_ns
+            if self._is_silent(contact) and state.get_incarnation(worker):
+                self._propose_incarnation(worker, contact, 0)
+            if now_ns >= contact.renewal_due_ns:
+                self._send_grant(worker, now_ns)
+        # Timeouts and renewals follow log time, which only an entry advances.
+        if state.programs and self._replica.read_log_time() - 1000 * state.record.time_us > TICK_NS:
+            self._replica.read(lambda: None)
+
+    def _propose_incarnation(self, worker: int, contact: _Contact, incarnation: int) -> None:
+        def finish(_: object) -> None:
+            contact.is_proposing = False
+
+        if not contact.is_proposing:
+            contact.is_proposing = True
+            self._replica.propose(encode_command(SetIncarnation(worker, incarnation)), finish)
+
+    def _send_grant(self, worker: int, now_ns: int) -> None:
+        state, contact = self._state, self._get_contact(worker)
+        contact.renewal_due_ns = now_ns + RENEWAL_INTERVAL_NS - TICK_NS // 2
+        log_time_ns, incarnation = self._replica.read_log_time(), state.get_incarnation(worker)
+        leases, plans, plans_sent_ns = [], [], {}
+        for program in self._programs_by_worker.get(worker, ()):
+            if (run := program.record.run) is not None:
+                leases.append(self._build_lease(program, run, log_time_ns))
+                plans_sent_ns[run] = contact.plans_sent_ns.get(run, now_ns)
+                # A run that an earlier leader started is sent again only if the worker reports it missing.
+                if run not in contact.plans_sent_ns and (contact.status or run >= self._first_run):
+                    plans.append(self._build_plan(program, run, worker))
+        contact.plans_sent_ns = plans_sent_ns
+        expires_ns = -(1 << 62)
+        if contact.status is not None and contact.status.incarnation == incarnation:
+            worker_ns, sampled_ns = contact.clock_sample
+            validity_ns = 1000 * state.record.time_us + self._lease_duration_ns - sampled_ns
+            expires_ns = worker_ns + validity_ns - abs(validity_ns) // CLOCK_DRIFT_DIVISOR
+        sequence = state.record.workers[worker].sequences[incarnation] if incarnation else 0
+        grant = Grant(
+            self._replica.applied_index, incarnation, log_time_ns, expires_ns, sequence, state.next_run, leases, plans
+        )
+        self._environment.send(get_worker_name(worker), encode_payload(Kind.GRANT, grant))
+
+    def _build_lease(self, program: Program, run: int, log_time_ns: int) -> Lease:
+        record, progress = program.record, program.progress
+        path_ns, allowance_ns = progress.get_path_ns(record.progress.committed_count), record.delay_allowance_ns
+        if (deadline_s := record.program.demand.deadline_s) is not None:
+            remaining_path_ns = path_ns + (record.program.executions - 1) * progress.get_path_ns(0)
+            slack_ns = 1000 * record.submitted_us + round(deadline_s * 1e9) - log_time_ns - remaining_path_ns
+            least_ns, most_ns = map(self._state.testbed.scale, DEADLINE_LEAD_RANGE_NS)
+            allowance_ns -= max(least_ns, min(most_ns - slack_ns, most_ns))
+        return Lease(run, record.rank_limit, path_ns, allowance_ns)
+
+    def _build_plan(self, program: Program, run: int, worker: int) -> RunPlan:
+        record, compiled = program.record, program.record.program
+        assert record.placement is not None
+        return RunPlan(
+            run,
+            record.program_id,
+            record.epoch,
+            compiled.circuit.operation_count,
+            compiled.executions,
+            program.progress.get_path_ns(0),
+            [(first, second) for first, second, _ in compiled.demand.edges],
+            record.placement,
+            [
+                PartPlan(part, compiled.graph.parts[part], record.arrivals[part])
+                for part, processor in enumerate(record.placement.processors)
+                if self._state.layout.processor_workers[processor] == worker
+            ],
+        )

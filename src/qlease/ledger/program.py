@@ -1,0 +1,150 @@
+"""The life cycle of one program in a shard: its runs, leases and final state."""
+
+import math
+from collections import Counter
+
+from qlease.ledger.archive import Archive
+from qlease.ledger.history import History
+from qlease.ledger.pairs import PairLedger
+from qlease.ledger.progress import Progress
+from qlease.ledger.records import ProgramRecord, RunRecord
+from qlease.model.layout import Layout
+from qlease.model.program import Placement, ProgramState, ProgramStatus
+from qlease.model.reports import Outcome
+from qlease.model.testbed import Testbed
+
+# A lease is extended in steps of this fraction of the window.
+LEASE_STEP_DIVISOR = 4
+
+
+class Program:
+    """A `ProgramRecord` with the views that are derived from it. `workers` hosts the devices of its placement."""
+
+    def __init__(self, record: ProgramRecord, layout: Layout, testbed: Testbed, archive: Archive) -> None:
+        self.record = record
+        self._layout = layout
+        self._testbed = testbed
+        self.progress = Progress(record.progress, record.program)
+        self.pairs = PairLedger(record, self.progress, testbed)
+        self.history = History(record, testbed, archive)
+        self.workers = self._list_workers()
+
+    @property
+    def is_executing(self) -> bool:
+        """Whether more results may follow."""
+        return self.record.finished_us is None and self.record.operations_finished_us is None
+
+    @property
+    def is_sampling(self) -> bool:
+        return self.record.finished_us is None and self.record.operations_finished_us is not None
+
+    def set_placement(self, placement: Placement | None, now_us: int) -> None:
+        """Move the program. It must have no run."""
+        record = self.record
+        record.placement = placement
+        self.workers = self._list_workers()
+        if placement is not None:
+            record.processors, record.state = placement.processors, "running"
+            record.started_us = record.started_us or now_us
+
+    def start_run(self, run: int, now_us: int) -> None:
+        record = self.record
+        record.run, record.progress_us = run, now_us
+        record.runs[run] = RunRecord(record.epoch)
+        record.arrivals = self.progress.list_arrivals()
+        record.rank_limit = 0
+        self.extend_lease()
+        record.reservation_count -= record.remote_count
+
+    def extend_lease(self) -> bool:
+        """Lease the most urgent operations, a window ahead of the committed count. Return whether any were added."""
+        record, progress, window = self.record, self.progress, self._layout.settings.lease_window
+        limit = min(record.progress.committed_count + window, progress.total_count)
+        step = min(window // LEASE_STEP_DIVISOR, progress.total_count - record.rank_limit)
+        if limit - record.rank_limit < max(step, 1):
+            return False
+        record.reservation_count += progress.count_remote_ranks(limit) - progress.count_remote_ranks(record.rank_limit)
+        record.rank_limit = limit
+        return True
+
+    def end_run(self, now_us: int) -> None:
+        """Revoke the leases. Whatever is not committed is void."""
+        record = self.record
+        assert record.run is not None
+        record.runs[record.run].revoked_us = now_us
+        record.run, record.arrivals = None, []
+        self.pairs.revoke_attempts(now_us)
+        self.progress.discard_reports()
+        self.history.store_results()
+        record.epoch += 1
+
+    def finish(self, state: ProgramState, now_us: int) -> None:
+        self.record.state, self.record.finished_us = state, now_us
+
+    def count_events(self) -> Counter[str]:
+        """Return this program's share of `ShardStatus.counters`."""
+        record, outcomes = self.record, self.record.outcome_counts
+        expired_count = outcomes[Outcome.TIMEOUT] + outcomes[Outcome.TOO_OLD]
+        counters = Counter(
+            operations=record.progress.committed_count,
+            remote_operations=record.remote_count,
+            reservations=record.reservation_count,
+            rollbacks=record.rollback_count,
+            pairs_heralded=self._count_heralded_pairs(),
+            pairs_consumed=outcomes[Outcome.CONSUMED],
+            pairs_expired=expired_count,
+            pairs_discarded=sum(outcomes) - outcomes[Outcome.CONSUMED] - expired_count,
+        )
+        deadline_s, finished_us = record.program.demand.deadline_s, record.operations_finished_us
+        if record.finished_us is not None:
+            counters[f"programs_{record.state}"] = 1
+            if deadline_s is not None and record.state != "cancelled":
+                is_met = finished_us is not None and finished_us - record.submitted_us <= deadline_s * 1e6
+                counters["deadlines_met" if is_met else "deadlines_missed"] = 1
+        return counters
+
+    def build_status(self, include_counts: bool = True) -> ProgramStatus:
+        record, program = self.record, self.record.program
+        return ProgramStatus(
+            id=record.program_id,
+            user=record.user,
+            name=program.name,
+            state=record.state,
+            error=record.error,
+            submitted_at=record.submitted_us / 1e6,
+            started_at=_convert_to_seconds(record.started_us),
+            operations_finished_at=_convert_to_seconds(record.operations_finished_us),
+            finished_at=_convert_to_seconds(record.finished_us),
+            deadline_s=program.demand.deadline_s,
+            executions=program.executions,
+            operation_count=program.demand.operation_count,
+            remote_operation_count=program.demand.remote_operation_count,
+            acknowledged_operation_count=record.progress.committed_count,
+            acknowledged_remote_operation_count=record.remote_count,
+            rollback_count=record.rollback_count,
+            heralded_pair_count=self._count_heralded_pairs(),
+            consumed_pair_count=record.outcome_counts[Outcome.CONSUMED],
+            processors=record.processors,
+            estimated_fidelity=float(f"{math.exp(self.history.compute_log_fidelity() / program.executions):.9g}"),
+            shots=program.shots,
+            sampling_note=program.sampling_note,
+            counts=record.counts if include_counts else None,
+        )
+
+    def _count_heralded_pairs(self) -> int:
+        return sum(self.record.outcome_counts) + sum(len(attempt.heralds) for attempt in self.record.attempts.values())
+
+    def _list_workers(self) -> list[int]:
+        placement, layout = self.record.placement, self._layout
+        if placement is None:
+            return []
+        workers = {layout.processor_workers[processor] for processor in placement.processors}
+        for routes in placement.routes:
+            for route in routes:
+                workers.update(layout.processor_workers[processor] for processor in route)
+                workers.update(layout.link_workers[link] for link in self._testbed.list_route_links(route))
+        return sorted(workers)
+
+
+def _convert_to_seconds(time_us: int | None) -> float | None:
+    return None if time_us is None else time_us / 1e6

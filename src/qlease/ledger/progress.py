@@ -1,0 +1,111 @@
+"""Commits a program's operations in dependency order."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from qlease.ledger.records import ProgressRecord
+from qlease.model.circuit import view_int32
+from qlease.model.graph import EVERY_PART, ProgramGraph
+from qlease.model.program import CompiledProgram
+
+
+def _list_edges(graph: ProgramGraph) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+    edge_counts = np.diff(view_int32(graph.successor_starts))
+    sources = np.repeat(np.arange(len(edge_counts)), edge_counts)
+    return sources, sources + view_int32(graph.successor_steps)
+
+
+def create_progress_record(program: CompiledProgram) -> ProgressRecord:
+    count = program.circuit.operation_count
+    in_execution, from_previous = np.bincount(_list_edges(program.graph)[1], minlength=2 * count).reshape(2, count)
+    pending_counts = np.tile((1 + in_execution + from_previous).astype(np.int32), program.executions)
+    pending_counts[:count] = 1 + in_execution
+    return ProgressRecord(bytearray(pending_counts), bytearray(len(pending_counts)), bytearray(8 * len(pending_counts)))
+
+
+class Progress:
+    """The committed frontier. `report` appends the operations that it commits to `newly_committed`."""
+
+    def __init__(self, record: ProgressRecord, program: CompiledProgram) -> None:
+        self._record = record
+        self._program = program
+        self._operation_count = program.circuit.operation_count
+        self._pending_counts = memoryview(record.pending_counts).cast("i")
+        self._reported_flags = record.reported_flags
+        self._finish_times = memoryview(record.finish_times).cast("q")
+        self._successor_starts = memoryview(program.graph.successor_starts).cast("i")
+        self._successor_steps = memoryview(program.graph.successor_steps).cast("i")
+        self.total_count = len(record.reported_flags)
+        self.newly_committed: list[int] = []
+
+    def is_reported(self, number: int) -> bool:
+        return bool(self._reported_flags[number])
+
+    def report(self, numbers_and_times: list[int], offset_us: int) -> None:
+        """Record that operations finished, and commit each whose predecessors are committed.
+
+        A finish time is raised to those of the predecessors, because they come from different clocks.
+        """
+        pending_counts, finish_times, flags = self._pending_counts, self._finish_times, self._reported_flags
+        committed = self.newly_committed
+        cursor = len(committed)
+        values = iter(numbers_and_times)
+        for number in values:
+            finished_us = next(values) + offset_us
+            if not flags[number]:
+                flags[number] = 1
+                if finish_times[number] < finished_us:
+                    finish_times[number] = finished_us
+                pending_counts[number] = remaining_count = pending_counts[number] - 1
+                if not remaining_count:
+                    committed.append(number)
+        starts, steps = self._successor_starts, self._successor_steps
+        while cursor < len(committed):
+            number = committed[cursor]
+            cursor += 1
+            finished_us = finish_times[number]
+            operation = number % self._operation_count
+            for step in steps[starts[operation] : starts[operation + 1]]:
+                if (successor := number + step) < self.total_count:
+                    if finish_times[successor] < finished_us:
+                        finish_times[successor] = finished_us
+                    pending_counts[successor] = remaining_count = pending_counts[successor] - 1
+                    if not remaining_count:
+                        committed.append(successor)
+
+    def discard_reports(self) -> None:
+        """Forget the reports of operations that are not committed."""
+        pending_counts = np.asarray(self._pending_counts)
+        flags = np.frombuffer(self._reported_flags, dtype=np.uint8)
+        is_void = (flags > 0) & (pending_counts > 0)
+        pending_counts[is_void] += 1
+        flags[is_void] = 0
+
+    def list_arrivals(self) -> list[list[int]]:
+        """Return, for each part, the target of every edge from a committed operation to one that is not."""
+        count, graph = self._operation_count, self._program.graph
+        is_open = np.asarray(self._pending_counts) > 0
+        first_execution = int(is_open.argmax()) // count - 1
+        last_execution = (self.total_count - 1 - int(is_open[::-1].argmin())) // count
+        if not self._record.committed_count:
+            last_execution = -1
+        bases = count * np.arange(first_execution, last_execution + 1)[:, None]
+        sources, targets = (bases + column for column in _list_edges(graph))
+        # The first execution follows an imaginary one that is committed.
+        is_arrival = (targets >= 0) & (targets < self.total_count) & ((sources < 0) | ~is_open[sources])
+        is_arrival[is_arrival] = is_open[targets[is_arrival]]
+        parts = np.broadcast_to(view_int32(graph.successor_parts), targets.shape)[is_arrival]
+        targets = targets[is_arrival]
+        return [targets[(parts == part) | (parts == EVERY_PART)].tolist() for part in range(len(graph.parts))]
+
+    def count_remote_ranks(self, rank_limit: int) -> int:
+        """Return the number of remote operations whose rank is below `rank_limit`."""
+        remote_counts = memoryview(self._program.graph.rank_remote_counts).cast("i")
+        executions, rank = divmod(rank_limit, self._operation_count)
+        return executions * remote_counts[-1] + remote_counts[rank]
+
+    def get_path_ns(self, rank: int) -> int:
+        """Return the remaining path at `rank`, less one execution's critical path for each earlier execution."""
+        paths_ns = memoryview(self._program.graph.rank_path_ns).cast("q")
+        executions, rank = divmod(rank, self._operation_count)
+        return paths_ns[rank] - executions * paths_ns[0]

@@ -1,0 +1,115 @@
+"""The replicated state of a shard, as it is stored in snapshots. Times are log time in microseconds."""
+
+import msgspec
+
+from qlease.model.program import CompiledProgram, Placement, ProgramState
+from qlease.model.reports import EndReport, HeraldReport, Outcome, SwapReport
+
+FORMAT_VERSION = 1
+
+
+class OpenAttempt(msgspec.Struct, array_like=True, gc=False):
+    """The reports of one attempt so far. `heralds` are its live pairs. After an abort, `outcome` gives the cause."""
+
+    deadline_us: int
+    heralds: list[HeraldReport]
+    swaps: list[SwapReport]
+    ends: list[EndReport]
+    outcome: int = 0
+
+
+class RunRecord(msgspec.Struct, array_like=True):
+    """One leased epoch. A revoked run's entries stay open for late reports until `closed_us`."""
+
+    epoch: int
+    revoked_us: int | None = None
+    closed_us: int | None = None
+
+
+class HistoryRecord(msgspec.Struct):
+    """Rows that are not yet in a stored page. The `*_starts` lists give each stored page's first row, then the tail's.
+
+    `numbers` is int32, and the other tables have the rows that `tables` describes.
+    """
+
+    numbers: bytearray = bytearray()
+    remotes: bytearray = bytearray()
+    hops: bytearray = bytearray()
+    pairs: bytearray = bytearray()
+    result_starts: list[int] = msgspec.field(default_factory=lambda: [0])
+    pair_starts: list[int] = msgspec.field(default_factory=lambda: [0])
+    stored_log_fidelity: float = 0.0
+
+
+class ProgressRecord(msgspec.Struct):
+    """Per operation number: what it waits for (int32), whether it was reported (uint8), and its finish time (int64).
+
+    An operation waits for its report and for each predecessor, so it is committed when its count is 0.
+    """
+
+    pending_counts: bytearray
+    reported_flags: bytearray
+    finish_times: bytearray
+    committed_count: int = 0
+
+
+class ProgramRecord(msgspec.Struct):
+    """A program in memory. `run` is its present run, and `arrivals` that run's starting point for each part."""
+
+    program_id: str
+    user: str
+    digest: bytes
+    program: CompiledProgram
+    submitted_us: int
+    progress: ProgressRecord
+    history: HistoryRecord
+    state: ProgramState = "queued"
+    error: str | None = None
+    counts: dict[str, int] | None = None
+    started_us: int | None = None
+    operations_finished_us: int | None = None
+    finished_us: int | None = None
+    placement: Placement | None = None
+    placement_version: int = 0
+    delay_allowance_ns: int = 0
+    processors: tuple[int, ...] | None = None
+    epoch: int = 0
+    run: int | None = None
+    runs: dict[int, RunRecord] = {}
+    arrivals: list[list[int]] = []
+    rank_limit: int = 0
+    attempts: dict[int, OpenAttempt] = {}
+    # The key of each remote operation whose reports are complete and whose predecessors are not.
+    joined_keys: dict[int, int] = {}
+    progress_us: int = 0
+    stall_count: int = 0
+    has_lost_worker: bool = False
+    rollback_count: int = 0
+    remote_count: int = 0
+    reservation_count: int = 0
+    # Final pairs by `Outcome`.
+    outcome_counts: list[int] = msgspec.field(default_factory=lambda: [0] * len(Outcome))
+
+
+class WorkerRecord(msgspec.Struct, array_like=True):
+    """`incarnation` is 0 while the worker is lost. `sequences` has the last applied report of recent incarnations."""
+
+    incarnation: int = 0
+    sequences: dict[int, int] = {}
+
+
+class ShardRecord(msgspec.Struct):
+    """`counters` covers the programs that have left memory, and `recently_archived` lists the last of them."""
+
+    format_version: int = FORMAT_VERSION
+    programs: dict[str, ProgramRecord] = {}
+    workers: dict[int, WorkerRecord] = {}
+    counters: dict[str, int] = {}
+    run_count: int = 0
+    revision: int = 0
+    archived_count: int = 0
+    recently_archived: list[str] = []
+    retention_s: float | None = None
+    time_us: int = 0
+    swept_us: int = 0
+    last_submitted_us: int = 0

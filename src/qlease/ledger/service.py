@@ -1,0 +1,285 @@
+"""The node that is one replica of one ledger shard."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from qlease.consensus.service import ReplicatedService
+from qlease.consensus.storage import Storage
+from qlease.ledger import commands
+from qlease.ledger.commands import encode_command
+from qlease.ledger.leasing import LeaseService
+from qlease.ledger.program import Program
+from qlease.ledger.queries import LedgerQueries
+from qlease.ledger.state import LedgerState
+from qlease.model import ledger_api as api
+from qlease.model.errors import ConflictError, NotFoundError, QleaseError, UnavailableError
+from qlease.model.forwarding import forward_payloads
+from qlease.model.layout import Layout, get_node_index
+from qlease.model.node import MILLISECOND, SECOND, Environment, Kind
+from qlease.model.results import SamplingJob
+from qlease.transport.requests import Reply
+
+SAMPLING_CLAIM_NS = 3 * SECOND
+RETENTION_INTERVAL_NS = SECOND
+RETENTION_BATCH_SIZE = 200
+POLL_INTERVAL_NS = 50 * MILLISECOND
+
+Request = (
+    api.CreateProgram
+    | api.GetProgram
+    | api.ListPrograms
+    | api.ReadResults
+    | api.ReadPairs
+    | api.CancelProgram
+    | api.DeleteProgram
+    | api.PlaceProgram
+    | api.FailProgram
+    | api.SetRetention
+    | api.ClaimSamplingJob
+    | api.RenewSamplingClaim
+    | api.CommitCounts
+    | api.GetShardStatus
+    | api.GetDemand
+)
+
+
+class _LongPoll(NamedTuple):
+    reply: Reply
+    deadline_ns: int
+    is_ready: Callable[[], bool]
+    compute: Callable[[], object]
+
+
+class LedgerService(ReplicatedService):
+    """Answers `ledger_api` requests while it leads."""
+
+    def __init__(self, environment: Environment, layout: Layout, storage: Storage) -> None:
+        shard = get_node_index(environment.name)
+        members = layout.list_ledger_replicas(shard)
+        self.state = LedgerState(layout, shard, storage.records)
+        self.queries = LedgerQueries(self.state)
+        super().__init__(
+            environment,
+            members,
+            storage,
+            self.state,
+            Request,
+            election_timeout_ns=self.state.testbed.scale(layout.settings.election_timeout_ms * MILLISECOND),
+            preferred_leader=members[shard % len(members)],
+        )
+        self._leases: LeaseService | None = None
+        self._long_polls: dict[tuple[str, int], _LongPoll] = {}
+        self._claim_expiries_ns: dict[str, int] = {}
+        self._polled_index = 0
+        self._polled_ns = self._retention_due_ns = environment.read_clock()
+        self._commit_latency_ns = 0
+
+    def handle_leadership_change(self, is_leader: bool) -> None:
+        self._leases = LeaseService(self.environment, self.replica, self.state) if is_leader else None
+        for poll in self._long_polls.values():
+            self.redirect(poll.reply)
+        self._long_polls.clear()
+        self._claim_expiries_ns.clear()
+
+    def handle_payload(self, sender: str, payload: bytes) -> None:
+        if payload[0] == Kind.RELAY_INPUT:
+            forward_payloads(self.environment, [payload])
+        elif self._leases is not None and payload[0] == Kind.REPORT:
+            self._leases.handle_report(payload)
+        elif self._leases is not None and payload[0] == Kind.HEARTBEAT:
+            self._leases.handle_heartbeat(get_node_index(sender), payload)
+
+    def advance_leader(self) -> int:
+        assert self._leases is not None
+        now_ns = self.environment.read_clock()
+        due_ns = self._leases.advance()
+        if self.replica.applied_index != self._polled_index or now_ns - self._polled_ns >= POLL_INTERVAL_NS:
+            self._polled_index, self._polled_ns = self.replica.applied_index, now_ns
+            for key, poll in list(self._long_polls.items()):
+                if now_ns >= poll.deadline_ns or poll.is_ready():
+                    del self._long_polls[key]
+                    self._answer(poll.reply, poll.compute)
+        if now_ns >= self._retention_due_ns:
+            self._retention_due_ns = now_ns + RETENTION_INTERVAL_NS
+            self._delete_expired_programs()
+        return min(due_ns, self._polled_ns + POLL_INTERVAL_NS if self._long_polls else self._retention_due_ns)
+
+    def handle_request(self, request: Request, reply: Reply) -> None:
+        queries = self.queries
+        match request:
+            case api.CreateProgram():
+                self._create_program(request, reply)
+            case api.GetProgram(program_id, user, wait_ms, digest):
+                self._poll(
+                    reply,
+                    wait_ms,
+                    lambda: self._holds_for(program_id, lambda program: program.record.finished_us is not None),
+                    lambda: queries.get_status(program_id, user, digest),
+                )
+            case api.ReadResults(program_id, user, start, _, wait_ms):
+                self._poll(
+                    reply,
+                    wait_ms,
+                    lambda: self._holds_for(program_id, lambda program: _has_results(program, start)),
+                    lambda: queries.read_results(program_id, user, start),
+                )
+            case api.ReadPairs(program_id, user, start):
+                self.read(reply, lambda: queries.read_pairs(program_id, user, start))
+            case api.ListPrograms(user, limit, before):
+                self.read(reply, lambda: queries.list_statuses(user, limit, before))
+            case api.CancelProgram():
+                self._after_barrier(reply, lambda: self._cancel_program(request, reply))
+            case api.DeleteProgram():
+                self._after_barrier(reply, lambda: self._delete_program(request, reply))
+            case api.GetDemand(program_id):
+                self.read(reply, lambda: self._get_demand(program_id))
+            case api.GetShardStatus(revision, wait_ms):
+                self._poll(reply, wait_ms, lambda: self.state.record.revision != revision, self._build_status)
+            case api.ClaimSamplingJob(wait_ms):
+                self._poll(reply, wait_ms, lambda: self._find_unclaimed() is not None, self._claim_sampling_job)
+            case api.RenewSamplingClaim(program_id):
+                reply.send(self._renew_claim(program_id))
+            case _:
+                self.commit(encode_command(request), reply)
+
+    def _answer(self, reply: Reply, compute: Callable[[], object]) -> None:
+        try:
+            reply.send(compute())
+        except QleaseError as error:
+            reply.fail(error)
+
+    def _after_barrier(self, reply: Reply, action: Callable[[], None]) -> None:
+        started_ns = self.environment.read_clock()
+
+        def run_action() -> None:
+            self._commit_latency_ns += (self.environment.read_clock() - started_ns - self._commit_latency_ns) // 16
+            try:
+                action()
+            except QleaseError as error:
+                reply.fail(error)
+
+        self.replica.read(run_action, lambda: self.redirect(reply))
+
+    def _poll(self, reply: Reply, wait_ms: int, is_ready: Callable[[], bool], compute: Callable[[], object]) -> None:
+        """Answer with `compute()` after a read barrier, once `is_ready()` holds or `wait_ms` has passed."""
+        poll = _LongPoll(reply, self.environment.read_clock() + wait_ms * MILLISECOND, is_ready, compute)
+
+        def answer_or_hold() -> None:
+            if not wait_ms or is_ready():
+                reply.send(compute())
+            else:
+                self._long_polls.setdefault((reply.sender, reply.request_id), poll)
+
+        self._after_barrier(reply, answer_or_hold)
+
+    def _holds_for(self, program_id: str, predicate: Callable[[Program], bool]) -> bool:
+        """Return whether `predicate` holds, or the program is not in memory and so will not change."""
+        program = self.state.programs.get(program_id)
+        return program is None or predicate(program)
+
+    def _commit_then_send_status(
+        self, command: commands.Command, program_id: str, digest: bytes | None, reply: Reply
+    ) -> None:
+        def send_status(result: object) -> None:
+            if isinstance(result, QleaseError):
+                reply.fail(result)
+            else:
+                self._answer(reply, lambda: self.queries.get_status(program_id, None, digest))
+
+        self.replica.propose(encode_command(command), send_status, lambda: self.redirect(reply))
+
+    def _create_program(self, request: api.CreateProgram, reply: Reply) -> None:
+        try:
+            self.queries.find_program(request.program_id, None)
+        except NotFoundError:
+            command = commands.Create(request, self.state.record.archived_count)
+            self._commit_then_send_status(command, request.program_id, request.digest, reply)
+        else:
+            self.read(reply, lambda: self.queries.get_status(request.program_id, None, request.digest))
+
+    def _cancel_program(self, request: api.CancelProgram, reply: Reply) -> None:
+        self.queries.find_program(request.program_id, request.user)
+        self._commit_then_send_status(request, request.program_id, None, reply)
+
+    def _delete_program(self, request: api.DeleteProgram, reply: Reply) -> None:
+        def confirm_eviction(_: object) -> None:
+            if self.state.archive.find_program(request.program_id) is None:
+                reply.send(None)
+            else:
+                self.redirect(reply)
+
+        program = self.queries.find_program(request.program_id, request.user)
+        if not isinstance(program, Program):
+            command = commands.Delete(request.program_id, program.result_starts, program.pair_starts)
+            self.commit(encode_command(command), reply)
+        elif program.record.finished_us is None:
+            raise ConflictError(f"program {request.program_id} is {program.record.state}; cancel it before deleting it")
+        else:
+            eviction = encode_command(commands.Evict(request.program_id))
+            self.replica.propose(eviction, confirm_eviction, lambda: self.redirect(reply))
+
+    def _delete_expired_programs(self) -> None:
+        retention_s = self.state.record.retention_s
+        if retention_s is not None:
+            before_us = max(self.replica.read_log_time() // 1000 - round(retention_s * 1e6), 0)
+            try:
+                expired = self.state.archive.list_programs(None, before_us, RETENTION_BATCH_SIZE, oldest_first=True)
+            except UnavailableError:
+                return
+            for program in expired:
+                command = commands.Delete(program.status.id, program.result_starts, program.pair_starts)
+                self.replica.propose(encode_command(command))
+
+    def _get_demand(self, program_id: str) -> api.ProgramDemand:
+        program = self.state.programs.get(program_id)
+        if program is None:
+            raise NotFoundError(f"program {program_id} is not active")
+        return api.ProgramDemand(program.record.user, program.record.program.demand)
+
+    def _find_unclaimed(self) -> Program | None:
+        now_ns, expiries_ns = self.environment.read_clock(), self._claim_expiries_ns
+        programs = self.state.programs.items()
+        return next((p for key, p in programs if p.is_sampling and expiries_ns.get(key, now_ns) <= now_ns), None)
+
+    def _claim_sampling_job(self) -> SamplingJob | None:
+        program = self._find_unclaimed()
+        if program is None:
+            return None
+        self._renew_claim(program.record.program_id)
+        return self.queries.build_sampling_job(program)
+
+    def _renew_claim(self, program_id: str) -> bool:
+        programs = self.state.programs
+        self._claim_expiries_ns = {key: value for key, value in self._claim_expiries_ns.items() if key in programs}
+        self._claim_expiries_ns[program_id] = self.environment.read_clock() + SAMPLING_CLAIM_NS
+        return program_id in programs and programs[program_id].is_sampling
+
+    def _build_status(self) -> api.ShardStatus:
+        state = self.state
+        return api.ShardStatus(
+            leader=self.environment.name,
+            revision=state.record.revision,
+            time_ns=self.replica.read_log_time(),
+            programs=[
+                api.ProgramProgress(
+                    record.program_id,
+                    record.placement_version,
+                    record.progress.committed_count,
+                    record.remote_count,
+                    record.rollback_count,
+                    record.operations_finished_us is not None,
+                )
+                for record in state.record.programs.values()
+                if record.finished_us is None
+            ],
+            workers=self._leases.list_statuses() if self._leases else {},
+            silent_workers=self._leases.list_silent_workers() if self._leases else [],
+            counters=state.count_events(),
+            commit_latency_ns=self._commit_latency_ns,
+            free_disk_bytes=self.storage.get_free_bytes(),
+            retention_s=state.record.retention_s,
+        )
+
+
+def _has_results(program: Program, start: int) -> bool:
+    return program.record.progress.committed_count > start or not program.is_executing

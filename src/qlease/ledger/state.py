@@ -1,0 +1,301 @@
+"""The state machine of a ledger shard. It reads no clock and never reads the archive."""
+
+from collections import Counter
+
+import msgspec
+
+from qlease.consensus.records import RecordStore
+from qlease.ledger import commands
+from qlease.ledger.archive import Archive, ArchivedProgram, StoredCircuit
+from qlease.ledger.program import Program
+from qlease.ledger.progress import create_progress_record
+from qlease.ledger.records import FORMAT_VERSION, HistoryRecord, ProgramRecord, RunRecord, ShardRecord, WorkerRecord
+from qlease.model import ledger_api
+from qlease.model.errors import QleaseError, UnavailableError
+from qlease.model.layout import Layout
+from qlease.model.node import MILLISECOND, SECOND, Kind
+from qlease.model.program import CompiledProgram, ProgramState
+from qlease.model.reports import Report
+from qlease.model.testbed import Testbed
+
+SWEEP_INTERVAL_NS = 25 * MILLISECOND
+# After a revocation, heralds in flight are finalized as they arrive. Then all other entries of the run are discarded.
+REVOCATION_GRACE_NS = 100 * MILLISECOND
+# A run without progress has lost a message. The timeout doubles each time, in case the run is only slow.
+STALL_TIMEOUT_NS = 5 * SECOND
+# A finished program stays in memory for late heralds, and much longer if a paused worker may still hold some.
+LINGER_NS = 2 * SECOND
+LOST_WORKER_LINGER_NS = 120 * SECOND
+REMEMBERED_INCARNATION_COUNT = 8
+REMEMBERED_ARCHIVE_COUNT = 1024
+
+_report_decoder = msgspec.msgpack.Decoder(Report)
+_program_decoder = msgspec.msgpack.Decoder(CompiledProgram)
+
+
+class LedgerState:
+    """`changed_workers` collects the workers whose leases changed, for the leader to take."""
+
+    def __init__(self, layout: Layout, shard: int, records: RecordStore) -> None:
+        self.layout = layout
+        self.testbed = Testbed(layout.testbed)
+        self.archive = Archive(records)
+        self._shard = shard
+        self.changed_workers: set[int] = set()
+        self._load(ShardRecord())
+
+    @property
+    def next_run(self) -> int:
+        return self.record.run_count * self.layout.shard_count + self._shard
+
+    def get_incarnation(self, worker: int) -> int:
+        return self.record.workers[worker].incarnation if worker in self.record.workers else 0
+
+    def count_events(self) -> dict[str, int]:
+        counters = Counter(self.record.counters)
+        for program in self.programs.values():
+            counters.update(program.count_events())
+        return dict(counters)
+
+    def create_snapshot(self) -> bytes:
+        return msgspec.msgpack.encode(self.record)
+
+    def restore_snapshot(self, data: bytes) -> None:
+        record = msgspec.msgpack.decode(data, type=ShardRecord)
+        if record.format_version != FORMAT_VERSION:
+            raise QleaseError(f"ledger snapshot has format version {record.format_version}, expected {FORMAT_VERSION}")
+        self._load(record)
+
+    def apply(self, command: bytes, time_ns: int) -> object:
+        self.record.time_us = time_ns // 1000
+        if command[0] == Kind.REPORT:
+            self._apply_report(_report_decoder.decode(memoryview(command)[1:]))
+            return None
+        return self._apply_command(commands.decode_command(command))
+
+    def finish_entry(self, index: int, time_ns: int) -> None:
+        record = self.record
+        record.time_us = now_us = time_ns // 1000
+        if now_us - record.swept_us >= self._scale_to_us(SWEEP_INTERVAL_NS):
+            record.swept_us = now_us
+            for program in list(self.programs.values()):
+                self._sweep(program, now_us)
+
+    def _load(self, record: ShardRecord) -> None:
+        self.record = record
+        self.programs = {key: self._wrap(program) for key, program in record.programs.items()}
+        self._runs = {run: program for program in self.programs.values() for run in program.record.runs}
+        self._live_runs = {run: program for run, program in self._runs.items() if program.record.run == run}
+
+    def _wrap(self, record: ProgramRecord) -> Program:
+        return Program(record, self.layout, self.testbed, self.archive)
+
+    def _scale_to_us(self, duration_ns: int) -> int:
+        return self.testbed.scale(duration_ns) // 1000
+
+    def _apply_command(self, command: commands.Command) -> object:
+        match command:
+            case commands.Create():
+                return self._create_program(command)
+            case commands.Delete():
+                self.archive.delete(command.program_id, command.result_starts, command.pair_starts)
+            case commands.SetIncarnation():
+                self._set_incarnation(command.worker, command.incarnation)
+            case ledger_api.SetRetention():
+                self.record.retention_s = command.retention_s
+            case _ if (program := self.programs.get(command.program_id)) is None:
+                pass
+            case commands.Evict():
+                self._remove_program(program)
+                history = program.record.history
+                self.archive.delete(command.program_id, history.result_starts, history.pair_starts)
+            case ledger_api.PlaceProgram():
+                self._place_program(program, command)
+            case ledger_api.CancelProgram():
+                self._finish_program(program, "cancelled")
+            case ledger_api.FailProgram():
+                self._finish_program(program, "failed", command.reason)
+            case ledger_api.CommitCounts() if program.is_sampling:
+                program.record.counts = command.counts
+                self._finish_program(program, "completed")
+        return None
+
+    def _create_program(self, command: commands.Create) -> QleaseError | None:
+        record, request = self.record, command.request
+        if request.program_id in self.programs:
+            return None
+        archived_count = record.archived_count - command.archived_count
+        if archived_count and (
+            archived_count > REMEMBERED_ARCHIVE_COUNT
+            or request.program_id in record.recently_archived[-archived_count:]
+        ):
+            return UnavailableError(f"program {request.program_id} may have been archived since the request arrived")
+        compiled = _program_decoder.decode(request.program)
+        # Distinct times let a listing resume exactly.
+        record.last_submitted_us = submitted_us = max(record.time_us, record.last_submitted_us + 1)
+        progress = create_progress_record(compiled)
+        record.programs[request.program_id] = program = ProgramRecord(
+            request.program_id, request.user, request.digest, compiled, submitted_us, progress, HistoryRecord()
+        )
+        self.programs[request.program_id] = self._wrap(program)
+        self.archive.put_circuit(request.program_id, StoredCircuit(compiled.circuit, compiled.parts))
+        record.revision += 1
+        return None
+
+    def _place_program(self, program: Program, command: ledger_api.PlaceProgram) -> None:
+        record = program.record
+        if program.is_executing and command.version > record.placement_version:
+            record.placement_version, record.delay_allowance_ns = command.version, command.delay_allowance_ns
+            if command.placement != record.placement:
+                record.rollback_count += record.run is not None
+                self._end_run(program)
+                program.set_placement(command.placement, self.record.time_us)
+                self._start_run(program)
+
+    def _finish_program(self, program: Program, state: ProgramState, error: str | None = None) -> None:
+        if program.record.finished_us is None:
+            self._end_run(program)
+            program.record.error = error
+            program.finish(state, self.record.time_us)
+            self.record.revision += 1
+
+    def _set_incarnation(self, worker: int, incarnation: int) -> None:
+        record = self.record.workers.setdefault(worker, WorkerRecord())
+        if incarnation == record.incarnation:
+            return
+        record.incarnation = incarnation
+        if incarnation:
+            record.sequences[incarnation] = record.sequences.pop(incarnation, 0)
+            if len(record.sequences) > REMEMBERED_INCARNATION_COUNT:
+                del record.sequences[next(iter(record.sequences))]
+        self.record.revision += 1
+        self.changed_workers.add(worker)
+        for program in self.programs.values():
+            if worker in program.workers:
+                if program.record.runs and not incarnation:
+                    program.record.has_lost_worker = True
+                self._roll_back(program)
+
+    def _start_run(self, program: Program) -> None:
+        """Lease a placed program if all of its workers are present. A lease is bound to their incarnations."""
+        if program.is_executing and program.workers:
+            self.changed_workers.update(program.workers)
+            if all(map(self.get_incarnation, program.workers)):
+                run = self.next_run
+                self.record.run_count += 1
+                self._runs[run] = self._live_runs[run] = program
+                program.start_run(run, self.record.time_us)
+
+    def _end_run(self, program: Program) -> None:
+        if program.record.run is not None:
+            del self._live_runs[program.record.run]
+            self.changed_workers.update(program.workers)
+            program.end_run(self.record.time_us)
+
+    def _roll_back(self, program: Program) -> None:
+        program.record.rollback_count += program.record.run is not None
+        self._end_run(program)
+        self._start_run(program)
+
+    def _accept_sequence(self, report: Report) -> bool:
+        """Return whether `report` is the next of its worker, which makes a retry harmless."""
+        worker = self.record.workers.get(report.worker)
+        if worker is None or report.incarnation not in worker.sequences:
+            return False
+        # The worker's own count is higher only if this shard was restored from a backup.
+        last_sequence = max(worker.sequences[report.incarnation], report.acknowledged_sequence)
+        is_next = report.sequence == last_sequence + 1
+        worker.sequences[report.incarnation] = last_sequence + is_next
+        return is_next
+
+    def _apply_report(self, report: Report) -> None:
+        if not self._accept_sequence(report):
+            return
+        live_runs, now_us, offset_us = self._live_runs, self.record.time_us, report.offset_us
+        touched: dict[int, Program] = {}
+        for herald in report.heralds:
+            herald.birth_us += offset_us
+            if (program := live_runs.get(herald.run)) is not None:
+                touched[herald.run] = program
+                program.pairs.add_herald(herald, now_us)
+            elif (program := self._runs.get(herald.run)) is not None:
+                revoked = program.record.runs[herald.run]
+                program.pairs.add_revoked_herald(herald, revoked.epoch, revoked.closed_us, now_us)
+        for run, operations in report.local_operations:
+            if (program := live_runs.get(run)) is not None:
+                touched[run] = program
+                program.progress.report(operations, offset_us)
+        for swap in report.swaps:
+            if (program := live_runs.get(swap.run)) is not None:
+                touched[swap.run] = program
+                program.pairs.add_swap(swap, now_us)
+        for end in report.ends:
+            if (program := live_runs.get(end.run)) is not None:
+                touched[end.run] = program
+                end.ready_us += offset_us
+                end.measured_us += offset_us
+                end.finished_us += offset_us
+                program.pairs.add_end(end, now_us)
+        for program in touched.values():
+            if program.progress.newly_committed:
+                self._record_commits(program, now_us)
+        for run, key, outcome in report.aborts:
+            if (program := live_runs.get(run)) is not None:
+                program.pairs.add_abort(key, outcome, now_us)
+        for run in report.faulted_runs:
+            if (program := live_runs.get(run)) is not None:
+                self._roll_back(program)
+
+    def _record_commits(self, program: Program, now_us: int) -> None:
+        record = program.record
+        program.pairs.record_commits(now_us)
+        record.progress_us, record.stall_count = now_us, 0
+        if record.progress.committed_count == program.progress.total_count:
+            self._end_run(program)
+            record.operations_finished_us = now_us
+            self.record.revision += 1
+            if not record.program.shots:
+                self._finish_program(program, "completed")
+
+    def _sweep(self, program: Program, now_us: int) -> None:
+        record = program.record
+        if record.run is not None:
+            is_stalled = now_us - record.progress_us > self._scale_to_us(STALL_TIMEOUT_NS) << record.stall_count
+            record.stall_count += is_stalled
+            if program.pairs.expire_attempts(now_us) or is_stalled:
+                self._roll_back(program)
+            elif program.extend_lease():
+                self.changed_workers.update(program.workers)
+        program.history.store_full_pages()
+        for run in reversed(record.runs.values()):
+            if run.closed_us is not None:
+                break
+            self._close_run(run, now_us)
+        if record.finished_us is not None:
+            linger_ns = LOST_WORKER_LINGER_NS if record.has_lost_worker else LINGER_NS
+            if now_us - record.finished_us > self._scale_to_us(linger_ns):
+                self._archive_program(program)
+
+    def _close_run(self, run: RunRecord, now_us: int) -> None:
+        if run.revoked_us is not None and now_us - run.revoked_us >= self._scale_to_us(REVOCATION_GRACE_NS):
+            run.closed_us = now_us
+
+    def _archive_program(self, program: Program) -> None:
+        record = program.record
+        program.history.store_pairs()
+        history = record.history
+        status = program.build_status(include_counts=False)
+        archived = ArchivedProgram(status, record.digest, history.result_starts, history.pair_starts)
+        self.archive.put_program(archived, record.counts, record.submitted_us)
+        self._remove_program(program)
+
+    def _remove_program(self, program: Program) -> None:
+        record, program_id = self.record, program.record.program_id
+        counters = Counter(record.counters)
+        counters.update(program.count_events())
+        record.counters = dict(counters)
+        del self.programs[program_id], record.programs[program_id]
+        for run in program.record.runs:
+            del self._runs[run]
+        record.archived_count += 1
+        record.recently_archived = [*record.recently_archived[1 - REMEMBERED_ARCHIVE_COUNT :], program_id]

@@ -1,0 +1,40 @@
+"""Tables of int64: appended row by row, stored column by column."""
+
+from struct import Struct
+
+import numpy as np
+from numpy.typing import NDArray
+
+Table = NDArray[np.int64]
+
+# Hop count, attempt, pair age, storage time, corrections (first end + 2 * second end), ready time, measurement time.
+REMOTE_ROW = Struct("<7q")
+# Link, sequence, measured bits (Z basis at the hop's start + 2 * X basis at its end).
+HOP_ROW = Struct("<3q")
+# Key, epoch, hop, sequence, link, birth, time of the final state, outcome.
+PAIR_ROW = Struct("<8q")
+
+
+def read_columns(rows: bytes | bytearray, row_format: Struct) -> Table:
+    """Return a copy of `rows` with one array row per column."""
+    return np.frombuffer(rows, dtype="<i8").reshape(-1, row_format.size // 8).T.copy()
+
+
+def pack_columns(columns: Table) -> bytes:
+    """Encode `columns` so that they compress well: zigzag differences, with bytes of equal weight together."""
+    differences = np.diff(columns, prepend=0)
+    unsigned = np.ascontiguousarray((differences << 1) ^ (differences >> 63), dtype="<i8")
+    planes = unsigned.view(np.uint8).reshape(*columns.shape, 8)
+    widths = [(value.bit_length() + 7) // 8 for value in unsigned.view(np.uint64).max(axis=1, initial=1).tolist()]
+    packed = (column[:, :width].T.tobytes() for column, width in zip(planes, widths, strict=True))
+    return b"".join((bytes([len(widths), *widths]), *packed))
+
+
+def unpack_columns(data: bytes) -> Table:
+    widths = data[1 : 1 + data[0]]
+    packed = np.frombuffer(data, dtype=np.uint8, offset=1 + len(widths)).reshape(sum(widths), -1)
+    planes = np.zeros((len(widths), packed.shape[1], 8), dtype=np.uint8)
+    for column, column_planes in zip(planes, np.split(packed, np.cumsum(list(widths))[:-1]), strict=True):
+        column[:, : len(column_planes)] = column_planes.T
+    unsigned = planes.view("<u8")[:, :, 0]
+    return np.cumsum((unsigned >> 1).astype(np.int64) ^ -(unsigned & 1).astype(np.int64), axis=1)
