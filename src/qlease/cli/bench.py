@@ -1,5 +1,6 @@
 """The `bench` command."""
 
+import dataclasses
 import sys
 from contextlib import ExitStack
 from pathlib import Path
@@ -7,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
-from qlease.cli import cluster, options, output
+from qlease.cli import cluster_options, options, output
 from qlease.model.errors import InvalidInputError, QleaseError
 
 if TYPE_CHECKING:
@@ -60,7 +61,7 @@ def run_benchmark(
     rate: RateOption = None,
     load: LoadOption = None,
     burst: BurstOption = None,
-    testbed: cluster.TestbedOption = None,
+    testbed: cluster_options.TestbedOption = None,
     topology: TopologyOption = None,
     user_count: UsersOption = None,
     min_operations: MinOperationsOption = None,
@@ -73,14 +74,14 @@ def run_benchmark(
     drain_timeout_s: DrainTimeoutOption = 900.0,
     no_drain: NoDrainOption = False,
     data_directory: KeptDirectoryOption = None,
-    coordinator_count: cluster.CoordinatorsOption = None,
-    workers: cluster.WorkersOption = None,
-    shard_count: cluster.ShardsOption = None,
-    relay_count: cluster.RelaysOption = None,
-    gateway_count: cluster.GatewaysOption = None,
-    compiler_process_count: cluster.CompilersOption = None,
-    sampler_process_count: cluster.SamplersOption = None,
-    settings: cluster.SettingsOption = None,
+    coordinator_count: cluster_options.CoordinatorsOption = None,
+    workers: cluster_options.WorkersOption = None,
+    shard_count: cluster_options.ShardsOption = None,
+    relay_count: cluster_options.RelaysOption = None,
+    gateway_count: cluster_options.GatewaysOption = None,
+    compiler_process_count: cluster_options.CompilersOption = None,
+    sampler_process_count: cluster_options.SamplersOption = None,
+    settings: cluster_options.SettingsOption = None,
     use_tls: Annotated[bool | None, typer.Option("--tls", help="Encrypt the local cluster's traffic.")] = None,
 ) -> None:
     """Run a workload, check every answer, and report goodput against its bound.
@@ -94,7 +95,6 @@ def run_benchmark(
     from qlease.cli.bench_report import format_bound, print_report
     from qlease.cli.submission import interrupt_on_termination
     from qlease.client.client import Client
-    from qlease.cluster.options import ClusterOptions, parse_setting_overrides
 
     generation = _select_given(
         seed=seed,
@@ -115,18 +115,16 @@ def run_benchmark(
         return
     sizes = _select_given(
         coordinator_count=coordinator_count,
-        worker_count=cluster.parse_worker_count(workers),
         shard_count=shard_count,
         relay_count=relay_count,
         gateway_count=gateway_count,
         compiler_process_count=compiler_process_count,
         sampler_process_count=sampler_process_count,
-        setting_overrides=parse_setting_overrides(settings) if settings else None,
         use_tls=use_tls,
     )
-    if url and (sizes or data_directory):
-        raise InvalidInputError("--data-dir, --set, --tls and cluster sizes cannot change the cluster at " + url)
-    ClusterOptions(**sizes)  # Refuses invalid sizes and settings before the workload is generated.
+    if url and (sizes or workers or settings or data_directory):
+        raise InvalidInputError(f"--data-dir, --set, --tls and cluster sizes cannot change the cluster at {url}")
+    local_options = cluster_options.build_cluster_options(None, workers, settings, is_owned=True, **sizes)
     load_options = LoadOptions(
         sample_interval_s=sample_interval_s,
         drain_timeout_s=0.0 if no_drain else drain_timeout_s,
@@ -144,8 +142,8 @@ def run_benchmark(
         _print_progress(f"{len(workload.jobs):,} jobs; the bound is {format_bound(benchmark.bound)}")
         handle = None
         if client is None:
-            cluster_options = ClusterOptions(testbed=workload.testbed, is_owned=True, **sizes)
-            handle = stack.enter_context(open_local_cluster(cluster_options, data_directory))
+            local_options = dataclasses.replace(local_options, testbed=workload.testbed)
+            handle = stack.enter_context(open_local_cluster(local_options, data_directory))
             client = stack.enter_context(Client(handle.urls, handle.admin_token, ca_file=handle.ca_file))
         report = benchmark.run(client, handle, _print_progress)
     (output.print_json if as_json else print_report)(report)

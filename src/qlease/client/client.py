@@ -181,10 +181,11 @@ class Client:
         return self._connection.call("GET", "/v1/me", User)
 
     def create_user(self, name: str, **options: Unpack[UserOptions]) -> str:
-        """Create a user and return their token, which cannot be read again. Needs the admin role."""
-        body = {"name": name, **options}
-        key = _resolve_idempotency_key(None)
-        return self._connection.call("POST", "/v1/users", _IssuedToken, body=body, idempotency_key=key).token
+        """Create a user and return their token, which cannot be read again. Needs the admin role.
+
+        If a gateway fails after creating the user, the retry raises `ConflictError`; `rotate_token` then gives a token.
+        """
+        return self._connection.call("POST", "/v1/users", _IssuedToken, body={"name": name, **options}).token
 
     def list_users(self) -> list[User]:
         """Needs the admin role."""
@@ -196,8 +197,7 @@ class Client:
 
     def rotate_token(self, name: str) -> str:
         """Replace a user's token and return the new one."""
-        key = _resolve_idempotency_key(None)
-        return self._connection.call("POST", f"{_get_user_path(name)}/token", _IssuedToken, idempotency_key=key).token
+        return self._connection.call("POST", f"{_get_user_path(name)}/token", _IssuedToken).token
 
     def revoke_token(self, name: str) -> None:
         """Invalidate a user's token. Their programs stay."""

@@ -1,0 +1,3 @@
+from tests.client.conftest import start_gateway
+
+__all__ = ["start_gateway"]

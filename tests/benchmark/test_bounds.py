@@ -1,0 +1,101 @@
+"""The bound, on cases with a closed form and against an arc formulation of the link flow."""
+
+import itertools
+
+import numpy as np
+import pytest
+from scipy import optimize
+
+from qlease.benchmark.bounds import TestbedCapacity, compute_bound
+from qlease.benchmark.link_flow import compute_link_time_s
+from qlease.benchmark.workload import ProgramProfile
+from qlease.model.errors import InvalidInputError
+from qlease.model.testbed import Testbed, TestbedSpec, build_grid_links
+
+RING = {"processor_count": 6, "links": build_grid_links(1, 6)}
+
+
+def build_capacity(**keys):
+    return TestbedCapacity(Testbed(TestbedSpec(memory_loss_probability=0, **keys)))
+
+
+def build_profile(edges, is_pinned=False, remote_depth=1):
+    return ProgramProfile(10_000, remote_depth, tuple(edges), is_pinned)
+
+
+def test_adjacent_traffic_is_bound_by_all_links():
+    bound = compute_bound([build_profile([(0, 1, 1000), (1, 2, 500)])], build_capacity())
+    assert (bound.binding_term, bound.goodput) == ("links", pytest.approx(90_000))
+
+
+def test_pinned_traffic_splits_over_both_sides_of_a_ring():
+    capacity = build_capacity(**RING)
+    profile = build_profile([(0, 1, 3000)], is_pinned=True)
+    assert compute_bound([profile], capacity).goodput == pytest.approx(1000, rel=1e-3)
+    assert capacity.compute_ideal_turnaround_s(profile) == pytest.approx(3.0)
+
+
+def test_complete_part_graph_needs_two_hop_edges_only_in_a_bipartite_testbed():
+    profile = build_profile((a, b, 100) for a, b in itertools.combinations(range(4), 2))
+    assert build_capacity().count_minimum_pairs(profile) == 800
+    complete = build_capacity(processor_count=4, links=tuple(itertools.combinations(range(4), 2)))
+    assert complete.count_minimum_pairs(profile) == 600
+
+
+def test_minimum_pairs_never_exceeds_the_best_placement():
+    random = np.random.default_rng(1)
+    for links in (build_grid_links(1, 6), build_grid_links(1, 5), ((0, 1), (0, 2), (0, 3), (3, 4), (4, 5))):
+        capacity = build_capacity(processor_count=1 + max(map(max, links)), links=links)
+        for _ in range(10):
+            edges = [(a, b, int(random.integers(1, 99))) for a, b in itertools.combinations(range(5), 2)]
+            edges = [edge for edge in edges if random.random() < 0.6]
+            best = min(
+                sum(count * capacity.hop_counts[placement[a], placement[b]] for a, b, count in edges)
+                for placement in itertools.permutations(range(len(capacity.hop_counts)), 5)
+            )
+            assert sum(count for *_, count in edges) <= capacity.count_minimum_pairs(build_profile(edges)) <= best
+
+
+def test_each_other_term_can_bind():
+    serial = [build_profile([(0, 1, 1000)], remote_depth=1000)] * 400
+    bound = compute_bound(serial, build_capacity())
+    assert (bound.binding_term, bound.goodput) == ("critical_paths", pytest.approx(200 / 0.017))
+    assert compute_bound(serial[:1], build_capacity(), is_batch=True).goodput == pytest.approx(1 / 0.017)
+    bound = compute_bound(serial, build_capacity(), arrival_span_s=100)
+    assert (bound.binding_term, bound.goodput, bound.capacity) == ("arrivals", 4000, pytest.approx(200 / 0.017))
+    bound = compute_bound([build_profile([(0, 1, 1000)])], build_capacity(communication_qubits=1))
+    assert (bound.binding_term, bound.goodput) == ("memory_slots", pytest.approx(48 / 0.00211))
+
+
+def test_workloads_without_a_bound_are_refused():
+    with pytest.raises(InvalidInputError, match="no remote operation"):
+        compute_bound([build_profile([])], build_capacity())
+    with pytest.raises(InvalidInputError, match="no route"):
+        compute_bound([build_profile([(0, 2, 1)], True)], build_capacity(processor_count=3, links=((0, 1),)))
+
+
+def solve_arc_formulation(node_count, link_ends, rates, demands, free_pair_count):
+    """Return the least time, with one flow variable for each demand and directed link."""
+    incidence = np.zeros((node_count, len(rates)))
+    incidence[link_ends[:, 0], range(len(rates))], incidence[link_ends[:, 1], range(len(rates))] = 1, -1
+    conservation = np.kron(np.eye(len(demands)), np.hstack((incidence, -incidence)))
+    supplies = [count * (np.eye(node_count)[a] - np.eye(node_count)[b]) for (a, b), count in demands.items()]
+    usage = np.column_stack((np.tile(np.eye(len(rates)), 2 * len(demands)), -rates))
+    return optimize.linprog(
+        np.eye(usage.shape[1])[-1],
+        A_ub=np.vstack((usage, usage.sum(axis=0))),
+        b_ub=[*np.zeros(len(rates)), -free_pair_count],
+        A_eq=np.column_stack((conservation, np.zeros(len(conservation)))),
+        b_eq=np.concatenate(supplies),
+    ).fun
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_column_generation_agrees_with_the_arc_formulation(seed):
+    random = np.random.default_rng(seed)
+    link_ends = np.array(build_grid_links(3, 5))
+    rates = random.uniform(100, 500, len(link_ends))
+    demands = {tuple(random.choice(15, 2, replace=False).tolist()): int(random.integers(1, 5000)) for _ in range(10)}
+    arguments = (15, link_ends, rates, demands, seed % 3 * 20_000)
+    optimum_s = solve_arc_formulation(*arguments)
+    assert optimum_s * 0.998 <= compute_link_time_s(*arguments) <= optimum_s * (1 + 1e-6)

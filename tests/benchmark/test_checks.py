@@ -1,0 +1,99 @@
+"""The benchmark's checks must catch each kind of wrong answer."""
+
+import pytest
+from msgspec.structs import replace
+
+from qlease.benchmark.checks import check_outcomes, find_order_problem, find_pair_problem
+from qlease.benchmark.load import Outcome
+from qlease.benchmark.workload import ProgramProfile, WorkloadJob
+from qlease.compiler.source import parse_source
+from qlease.model.errors import OverloadedError
+from qlease.model.program import Submission
+from qlease.model.results import OperationResult, PairRecord
+from tests.client.stub_gateway import build_status
+
+SOURCE = """OPENQASM 2.0; include "qelib1.inc"; qreg q[3]; creg c[1];
+    cx q[0],q[1]; cx q[0],q[1]; measure q[0] -> c[0]; if(c==1) x q[2]; if(c==1) x q[1];"""
+RESULTS = [
+    OperationResult(0, 0, 0, "cx", (0, 1), (), (4, 5), 1.0, 0, pairs=("a",), pair_age_ms=20.0),
+    OperationResult(1, 0, 1, "cx", (0, 1), (), (4, 5), 1.0, 0, pairs=("b",), pair_age_ms=39.0),
+    OperationResult(2, 0, 2, "measure", (0,), (0,), (4,), 1.0, 0),
+    OperationResult(3, 0, 3, "x", (2,), (), (5,), 1.0, 0),
+    OperationResult(4, 0, 4, "x", (1,), (), (5,), 1.0, 0),
+]
+PAIRS = [
+    PairRecord("a", (4, 5), 0.0, 0.04, "consumed", None, 1.0, 0, 0),
+    PairRecord("b", (4, 5), 0.0, 0.04, "consumed", None, 1.0, 0, 1),
+    PairRecord("c", (4, 5), 0.0, 0.04, "discarded", "lost", 1.0, None, None),
+]
+JOB = WorkloadJob(
+    0.0, "a", Submission(SOURCE, (0, 1, 1), shots=8, ideal=True), "0", None, ProgramProfile(5, 2, ((0, 1, 2),), False)
+)
+COMPLETED = build_status(
+    state="completed",
+    operation_count=5,
+    acknowledged_operation_count=5,
+    remote_operation_count=2,
+    acknowledged_remote_operation_count=2,
+    shots=8,
+    counts={"0": 8},
+)
+
+
+def check_order(order):
+    results = [replace(RESULTS[index], sequence=sequence) for sequence, index in enumerate(order)]
+    return find_order_problem(parse_source(SOURCE), 1, results)
+
+
+def test_right_results_pass():
+    assert check_order([0, 1, 2, 3, 4]) is None
+    assert check_order([0, 1, 2, 4, 3]) is None
+    assert find_pair_problem(RESULTS, PAIRS, 40) is None
+    summary = check_outcomes([Outcome(JOB, status=COMPLETED), Outcome(JOB, refusal=OverloadedError("queue"))], False)
+    assert (summary.answer_count, summary.messages) == (1, [])
+
+
+@pytest.mark.parametrize("order", [[1, 0, 2, 3, 4], [0, 1, 3, 2, 4], [0, 1, 2, 3, 3], [0, 1, 2, 3]])
+def test_reordered_repeated_or_missing_result_is_caught(order):
+    assert check_order(order) is not None
+
+
+@pytest.mark.parametrize("change", [{"sequence": 9}, {"name": "cz"}, {"qubits": (1, 0)}, {"execution": 1}])
+def test_altered_result_is_caught(change):
+    assert "result 0" in find_order_problem(parse_source(SOURCE), 1, [replace(RESULTS[0], **change), *RESULTS[1:]])
+
+
+@pytest.mark.parametrize(
+    ("change", "message"),
+    [
+        ({"pairs": ("b",)}, "consumed twice"),
+        ({"pair_age_ms": 40.1}, "lifetime"),
+        ({"pairs": None}, "processors"),
+        ({"pairs": ("a", "c")}, "pair c is discarded"),
+        ({"pairs": ("a", "d")}, "not in the ledger"),
+    ],
+)
+def test_misused_pair_is_caught(change, message):
+    assert message in find_pair_problem([replace(RESULTS[0], **change), *RESULTS[1:]], PAIRS, 40)
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        {"counts": {"0": 7, "1": 1}},
+        {"counts": {"0": 7}},
+        {"counts": None},
+        {"acknowledged_operation_count": 4},
+        {"operation_count": 4, "acknowledged_operation_count": 4},
+        {"remote_operation_count": 3, "acknowledged_remote_operation_count": 3},
+    ],
+)
+def test_wrong_answer_is_caught(change):
+    assert check_outcomes([Outcome(JOB, status=replace(COMPLETED, **change))], False).wrong_count == 1
+
+
+def test_unfinished_program_fails_unless_allowed():
+    outcomes = [Outcome(JOB, status=replace(COMPLETED, state=state)) for state in ("cancelled", "failed", "running")]
+    outcomes.append(Outcome(JOB, error="line 1: unknown gate"))
+    assert check_outcomes(outcomes, allows_unfinished=False).failed_count == 4
+    assert check_outcomes(outcomes, allows_unfinished=True).failed_count == 3

@@ -1,0 +1,93 @@
+"""The client, the commands and the benchmark on one embedded cluster."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import msgspec
+import pytest
+import stim
+from qiskit import QuantumCircuit
+
+import qlease
+from qlease.model.testbed import BUILT_IN_TESTBEDS
+
+pytestmark = pytest.mark.cluster
+
+EXAMPLES = Path(__file__).parents[2] / "examples"
+TESTBED = msgspec.structs.replace(BUILT_IN_TESTBEDS["small"], time_scale=4.0)
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with qlease.LocalCluster(TESTBED) as client:
+        yield client
+    assert not client.data_directory.exists()
+
+
+def run_command(cluster, *arguments):
+    environment = {"QLEASE_URL": cluster.urls[0], "QLEASE_TOKEN": cluster.token}
+    command = [sys.executable, "-m", "qlease", *map(str, arguments)]
+    return subprocess.run(command, env=environment, capture_output=True, text=True, timeout=400)
+
+
+def test_qiskit_circuit_gives_results_pairs_and_counts(cluster):
+    circuit = QuantumCircuit(2)
+    circuit.h(0)
+    circuit.cx(0, 1)
+    circuit.measure_all()
+    job = cluster.submit(circuit, shots=200, ideal=True)
+    results = list(job.stream_results())
+    assert [result.name for result in results] == ["h", "cx", "measure", "measure"]
+    assert set(job.result().counts) == {"00", "11"}
+    assert {pair.id for pair in job.list_pairs() if pair.state == "consumed"} == set(results[1].pairs)
+    assert list(job.stream_results(start=2, follow=False)) == results[2:]
+
+
+def test_idempotency_key_returns_the_same_program(cluster):
+    circuit = stim.Circuit("X 0\nCX 0 1\nM 0 1")
+    first, second = (cluster.submit(circuit, shots=4, ideal=True, idempotency_key="once") for _ in range(2))
+    assert first.id == second.id
+    assert second.result().counts == {"11": 4}
+
+
+def test_user_sees_cancels_and_deletes_only_their_programs(cluster):
+    other = cluster.submit(EXAMPLES / "bell.qasm")
+    with qlease.Client(cluster.urls, cluster.create_user("alice")) as client:
+        job = client.submit(EXAMPLES / "bell.qasm", executions=10_000, shots=0)
+        assert [status.id for status in client.list_programs()] == [job.id]
+        with pytest.raises(qlease.NotFoundError):
+            client.get_job(other.id)
+        assert job.cancel().state == "cancelled"
+        job.delete()
+        assert client.list_programs() == []
+
+
+def test_infeasible_deadline_is_refused(cluster):
+    with pytest.raises(qlease.ProgramRefusedError, match="deadline"):
+        cluster.submit(EXAMPLES / "grover.qasm", deadline_s=0.01)
+
+
+def test_grover_example_finds_its_answer(cluster):
+    estimate = json.loads(run_command(cluster, "estimate", EXAMPLES / "grover.qasm", "--json").stdout)
+    process = run_command(cluster, "run", EXAMPLES / "grover.qasm", "--ideal", "--shots", 100, "--seed", 1, "--json")
+    program = json.loads(process.stdout)
+    assert program["counts"]["101010"] > 90
+    assert program["operation_count"] == estimate["operation_count"] > 2000
+
+
+def test_benchmark_exits_with_1_on_a_wrong_answer_only(cluster, tmp_path):
+    sizes = ["--min-operations", 200, "--max-operations", 300, "--duration", 0, "--burst", 6]
+    process = run_command(cluster, "bench", "mixed", *sizes, "--check-streams", 1, "--json")
+    assert process.returncode == 0, process.stderr
+    report = json.loads(process.stdout)
+    assert report["checks"]["answer_count"] == report["checks"]["stream_count"] == 6
+    assert report["goodput"] > 0
+
+    (tmp_path / "bell.qasm").write_text((EXAMPLES / "bell.qasm").read_text())
+    job = {"at_s": 0, "user": "a", "circuit": "bell.qasm", "ideal": True, "expected": "00"}
+    (tmp_path / "jobs.jsonl").write_text(json.dumps(job))
+    process = run_command(cluster, "bench", tmp_path)
+    assert process.returncode == 1
+    assert "expected ['00']" in process.stderr
