@@ -63,6 +63,17 @@ def test_announced_snapshot_stall_causes_no_election():
     assert group.wait_for_convergence().replica.term == 1
 
 
+def test_stall_in_applying_a_long_command_causes_no_election():
+    group = Group().start()
+    leader = group.wait_for_convergence()
+    group.propose(leader, 40 * group.limits.message_bytes)
+    group.wait_until(lambda: leader.replica.applier.fragment_count == 39)
+    leader.is_paused = True
+    group.run_for(600)
+    leader.resume()
+    assert group.wait_for_convergence().replica.term == 1
+
+
 def test_isolated_follower_does_not_disrupt_the_leader():
     group = Group().start()
     group.wait_for_convergence()

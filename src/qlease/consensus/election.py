@@ -21,7 +21,7 @@ class Election:
         self._failure_count = 0
         self._disk_wait_start_ns = NEVER
         self._may_drain_inbox = True
-        self._leader_valid_ns = self._grace_ns = self._grace_end_ns = 0
+        self._leader_valid_ns = 0
         # Timeouts increase with rank, to avoid split votes. The preferred leader has rank 0.
         first = member.members.index(member.preferred_leader or member.members[0])
         self._ranking = member.members[first:] + member.members[:first]
@@ -33,10 +33,7 @@ class Election:
         self._request, self._failure_count, self._may_drain_inbox = None, 0, True
         self._disk_wait_start_ns = NEVER
         self._leader_valid_ns = now_ns + self._member.election_timeout_ns * 2 // 3
-        if grace_ns:
-            # Appends sent between the warning and the stall must not cancel it.
-            self._grace_ns, self._grace_end_ns = grace_ns, now_ns + self._member.heartbeat_interval_ns
-        self._deadline_ns = now_ns + self._draw_timeout(leader) + (self._grace_ns if now_ns < self._grace_end_ns else 0)
+        self._deadline_ns = now_ns + grace_ns + self._draw_timeout(leader)
 
     def abandon_campaign(self) -> None:
         """Forget the campaign and the leader of an earlier term. The timer keeps running."""

@@ -114,7 +114,7 @@ def _read_image(directory: Path) -> _Image:
     for _ in range(_MAX_ATTEMPT_COUNT):
         if (image := _try_read_image(directory)) is not None:
             return image
-    raise StorageError(f"{directory} is corrupt: its snapshot, log and records are inconsistent")
+    raise StorageError(f"{directory} is corrupt or catching up: its snapshot, log and records are inconsistent")
 
 
 def _try_read_image(directory: Path) -> _Image | None:
@@ -140,7 +140,8 @@ def _try_read_image(directory: Path) -> _Image | None:
         for name in [*list_segments(source), VOTE_FILE]:
             copy_file(name)
         log = read_log(files, base)
-        if log.has_gap or not base.index <= covered_index <= base.index + len(log.entries):
+        is_table_ahead = max(covered_index, table.get_max_version()) > base.index + len(log.entries)
+        if log.has_gap or covered_index < base.index or is_table_ahead:
             return None
         cleanup.pop_all()
     return _Image(files, table, snapshot, log)

@@ -14,7 +14,10 @@ from qlease.consensus.snapshots import Snapshotter
 _QUORUM_TIMEOUT_FACTOR: Final = 2
 _APPLY_TIMEOUT_FACTOR: Final = 10
 _HANDOVER_STABILITY_FACTOR: Final = 20
-_MAX_SNAPSHOT_GRACE_FACTOR: Final = 10
+_MIN_GRACE_FACTOR: Final = 4
+_MAX_GRACE_FACTOR: Final = 10
+# Applying a command of this many fragments may stall the process beyond the election timeout.
+_LONG_COMMAND_FRAGMENT_COUNT: Final = 16
 # A successor may be this many entries behind in applying when a handover starts.
 _HANDOVER_MAX_LAG: Final = 16
 
@@ -75,23 +78,18 @@ class Leader:
         if self._has_batch() and now_ns >= self._batch_ns:
             self._append_batch(now_ns)
         due_ns = self._batch_ns if self._has_batch() else NEVER
-        is_transfer_active = False
+        grace_ns, is_transfer_active = self._compute_grace(), False
         for progress in self._progress.values():
-            due_ns = min(due_ns, progress.advance(now_ns))
+            due_ns = min(due_ns, progress.advance(now_ns, grace_ns))
             is_transfer_active |= progress.transfer is not None
         self._snapshotter.is_transfer_active = is_transfer_active
         return min(due_ns, self._snapshot_ns or NEVER, self._handover_deadline_ns)
 
     def prepare_snapshot(self, now_ns: int) -> bool:
         """Warn the followers that creating a snapshot will stall this process. Return True once the warning is out."""
-        timeout_ns = self._member.election_timeout_ns
         if self._snapshot_ns is None:
-            duration_ns = self._snapshotter.last_duration_ns
-            grace_ns = 2 * timeout_ns if duration_ns is None else 2 * duration_ns
-            for progress in self._progress.values():
-                progress.send_heartbeat(now_ns, min(grace_ns, _MAX_SNAPSHOT_GRACE_FACTOR * timeout_ns))
             # The driver transmits between calls to `advance`.
-            self._snapshot_ns = now_ns + timeout_ns // 100
+            self._snapshot_ns = now_ns + self._member.election_timeout_ns // 100
         if now_ns < self._snapshot_ns:
             return False
         self._snapshot_ns = None
@@ -149,6 +147,17 @@ class Leader:
             return False
         self._successor, self._handover_deadline_ns = successor, now_ns + member.election_timeout_ns // 2
         return True
+
+    def _compute_grace(self) -> int:
+        """Return the extension of the election timeout that covers a snapshot or a very long command."""
+        timeout_ns = self._member.election_timeout_ns
+        if self._member.applier.fragment_count >= _LONG_COMMAND_FRAGMENT_COUNT:
+            return _MAX_GRACE_FACTOR * timeout_ns
+        if self._snapshot_ns is None:
+            return 0
+        return min(
+            max(3 * self._snapshotter.last_duration_ns, _MIN_GRACE_FACTOR * timeout_ns), _MAX_GRACE_FACTOR * timeout_ns
+        )
 
     def _has_batch(self) -> bool:
         member, log = self._member, self._member.log

@@ -34,7 +34,7 @@ class Append(Message, frozen=True, tag=2):
     """Entries or a heartbeat.
 
     The follower with `incarnation` becomes a voter when it has applied a nonzero `recovery_index`. `generation` counts
-    the leader's retransmissions. `grace_ns` extends the election timeout once, ahead of an expected stall.
+    the leader's retransmissions. `grace_ns` extends the election timeout, ahead of an expected stall.
     """
 
     previous_index: int

@@ -24,6 +24,7 @@ class Progress:
         self._snapshotter = snapshotter
         self._sent_index = self._window_start_index = member.log.last_index
         self._generation = 0
+        self._grace_ns = 0
         self._heartbeat_ns = now_ns
 
     def handle_reply(self, reply: AppendReply, now_ns: int) -> None:
@@ -54,8 +55,10 @@ class Progress:
                 self._rewind(self.transfer.resume_index, now_ns)
                 self.transfer = None
 
-    def advance(self, now_ns: int) -> int:
+    def advance(self, now_ns: int, grace_ns: int) -> int:
         member, log = self._member, self._member.log
+        if grace_ns != self._grace_ns:
+            self._grace_ns, self._heartbeat_ns = grace_ns, now_ns
         while (
             log.base.index <= self._window_start_index <= self._sent_index < log.last_index
             and log.count_bytes(self._window_start_index, self._sent_index) < member.limits.window_bytes
@@ -64,7 +67,7 @@ class Progress:
             self._send_append(entries, now_ns)
             self._sent_index += len(entries)
         if now_ns >= self._heartbeat_ns:
-            self.send_heartbeat(now_ns)
+            self._send_append([], now_ns)
         silence_ns = now_ns - self.contact_ns
         if self.transfer is None:
             if self._sent_index < log.base.index and silence_ns < member.election_timeout_ns:
@@ -75,16 +78,13 @@ class Progress:
             self.transfer = None
         return self._heartbeat_ns if self.transfer is None else min(self._heartbeat_ns, self.transfer.advance(now_ns))
 
-    def send_heartbeat(self, now_ns: int, grace_ns: int = 0) -> None:
-        self._send_append([], now_ns, grace_ns)
-
     def _rewind(self, index: int, now_ns: int) -> None:
         self._generation += 1
         self._sent_index = self._window_start_index = min(max(index, self.match_index), self._member.log.last_index)
         if self._sent_index >= self._member.log.base.index:
             self._heartbeat_ns = now_ns
 
-    def _send_append(self, entries: list[Entry], now_ns: int, grace_ns: int = 0) -> None:
+    def _send_append(self, entries: list[Entry], now_ns: int) -> None:
         member, log = self._member, self._member.log
         previous_index = max(self._sent_index, log.base.index)
         append = Append(
@@ -97,7 +97,7 @@ class Progress:
             self._generation,
             self.incarnation,
             self.recovery_index,
-            grace_ns,
+            self._grace_ns,
         )
         member.send(self.peer, append)
         self._heartbeat_ns = now_ns + member.heartbeat_interval_ns

@@ -91,6 +91,10 @@ class RecordTable:
         with self._detect_corruption():
             return int(self.connection.execute("SELECT log_index FROM coverage").fetchone()[0])
 
+    def get_max_version(self) -> int:
+        with self._detect_corruption():
+            return int(self.connection.execute("SELECT max(version) FROM records").fetchone()[0] or 0)
+
     def get_row(self, key: str) -> Row | None:
         with self._detect_corruption():
             columns = self.connection.execute(f"{_SELECT_ROWS} WHERE key = ?", (key,)).fetchone()

@@ -15,7 +15,7 @@ class Snapshotter:
 
     def __init__(self, member: Member) -> None:
         self.is_transfer_active = False
-        self.last_duration_ns: int | None = None
+        self.last_duration_ns = 0
         self._member = member
         self._index = member.storage.snapshot_position.index
         self._save_count = 0
@@ -30,7 +30,7 @@ class Snapshotter:
 
     def is_due(self) -> bool:
         member = self._member
-        if self._save_count or member.applier.has_partial_command:
+        if self._save_count or member.applier.fragment_count:
             return False
         return self._is_requested or member.log.count_bytes(self._index, member.applied_index) > self._interval_bytes
 

@@ -33,8 +33,9 @@ class Applier:
         self._term = 0
 
     @property
-    def has_partial_command(self) -> bool:
-        return bool(self._fragments)
+    def fragment_count(self) -> int:
+        """The number of applied entries that hold parts of an incomplete command."""
+        return len(self._fragments)
 
     def restore_snapshot(self, snapshot: Snapshot) -> None:
         self.state_machine.restore_snapshot(snapshot.state)
