@@ -7,7 +7,7 @@ import msgspec
 
 from qlease.consensus.records import RecordStore
 from qlease.ledger.pages import Page
-from qlease.ledger.records import FORMAT_VERSION
+from qlease.ledger.records import FORMAT_VERSION, RunRecord
 from qlease.model.circuit import Circuit
 from qlease.model.errors import NotFoundError
 from qlease.model.program import ProgramStatus
@@ -28,6 +28,7 @@ class ArchivedProgram(msgspec.Struct):
     digest: bytes
     result_starts: list[int]
     pair_starts: list[int]
+    runs: list[RunRecord]
     format_version: int = FORMAT_VERSION
 
 

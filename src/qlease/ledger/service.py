@@ -95,10 +95,8 @@ class LedgerService(ReplicatedService):
         due_ns = self._leases.advance()
         if self.replica.applied_index != self._polled_index or now_ns - self._polled_ns >= POLL_INTERVAL_NS:
             self._polled_index, self._polled_ns = self.replica.applied_index, now_ns
-            for key, poll in list(self._long_polls.items()):
-                if now_ns >= poll.deadline_ns or poll.is_ready():
-                    del self._long_polls[key]
-                    self._answer(poll.reply, poll.compute)
+            for poll in list(self._long_polls.values()):
+                self._answer_or_hold(poll)
         if now_ns >= self._retention_due_ns:
             self._retention_due_ns = now_ns + RETENTION_INTERVAL_NS
             self._delete_expired_programs()
@@ -136,7 +134,11 @@ class LedgerService(ReplicatedService):
             case api.GetShardStatus(revision, wait_ms):
                 self._poll(reply, wait_ms, lambda: self.state.record.revision != revision, self._build_status)
             case api.ClaimSamplingJob(wait_ms):
-                self._poll(reply, wait_ms, lambda: self._find_unclaimed() is not None, self._claim_sampling_job)
+                # A claim is only a hint, so it needs no read barrier.
+                poll = self._build_poll(
+                    reply, wait_ms, lambda: self._find_unclaimed() is not None, self._claim_sampling_job
+                )
+                self._answer_or_hold(poll)
             case api.RenewSamplingClaim(program_id):
                 reply.send(self._renew_claim(program_id))
             case _:
@@ -162,15 +164,20 @@ class LedgerService(ReplicatedService):
 
     def _poll(self, reply: Reply, wait_ms: int, is_ready: Callable[[], bool], compute: Callable[[], object]) -> None:
         """Answer with `compute()` after a read barrier, once `is_ready()` holds or `wait_ms` has passed."""
-        poll = _LongPoll(reply, self.environment.read_clock() + wait_ms * MILLISECOND, is_ready, compute)
+        poll = self._build_poll(reply, wait_ms, is_ready, compute)
+        self._after_barrier(reply, lambda: self._answer_or_hold(poll))
 
-        def answer_or_hold() -> None:
-            if not wait_ms or is_ready():
-                reply.send(compute())
-            else:
-                self._long_polls.setdefault((reply.sender, reply.request_id), poll)
+    def _build_poll(
+        self, reply: Reply, wait_ms: int, is_ready: Callable[[], bool], compute: Callable[[], object]
+    ) -> _LongPoll:
+        return _LongPoll(reply, self.environment.read_clock() + wait_ms * MILLISECOND, is_ready, compute)
 
-        self._after_barrier(reply, answer_or_hold)
+    def _answer_or_hold(self, poll: _LongPoll) -> None:
+        key = (poll.reply.sender, poll.reply.request_id)
+        poll = self._long_polls.setdefault(key, poll)
+        if self.environment.read_clock() >= poll.deadline_ns or poll.is_ready():
+            del self._long_polls[key]
+            self._answer(poll.reply, poll.compute)
 
     def _holds_for(self, program_id: str, predicate: Callable[[Program], bool]) -> bool:
         """Return whether `predicate` holds, or the program is not in memory and so will not change."""

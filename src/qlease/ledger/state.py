@@ -103,8 +103,12 @@ class LedgerState:
                 self._set_incarnation(command.worker, command.incarnation)
             case ledger_api.SetRetention():
                 self.record.retention_s = command.retention_s
-            case _ if (program := self.programs.get(command.program_id)) is None:
-                pass
+            case _ if command.program_id in self.programs:
+                self._change_program(self.programs[command.program_id], command)
+        return None
+
+    def _change_program(self, program: Program, command: commands.Command) -> None:
+        match command:
             case commands.Evict():
                 self._remove_program(program)
                 history = program.record.history
@@ -118,7 +122,6 @@ class LedgerState:
             case ledger_api.CommitCounts() if program.is_sampling:
                 program.record.counts = command.counts
                 self._finish_program(program, "completed")
-        return None
 
     def _create_program(self, command: commands.Create) -> QleaseError | None:
         record, request = self.record, command.request
@@ -285,7 +288,9 @@ class LedgerState:
         program.history.store_pairs()
         history = record.history
         status = program.build_status(include_counts=False)
-        archived = ArchivedProgram(status, record.digest, history.result_starts, history.pair_starts)
+        archived = ArchivedProgram(
+            status, record.digest, history.result_starts, history.pair_starts, list(record.runs.values())
+        )
         self.archive.put_program(archived, record.counts, record.submitted_us)
         self._remove_program(program)
 
