@@ -83,12 +83,13 @@ def test_shard_outage_neither_fails_nor_moves_nor_releases_programs():
     assert (program.error, program.order.version, cluster.get_status().running_count) == (None, 1, 1)
 
 
-def test_whole_cluster_restart_fails_nothing_even_if_workers_return_late():
+@pytest.mark.parametrize("restarts_catalog", [False, True])
+def test_losing_every_worker_fails_nothing(restarts_catalog):
     cluster = CatalogCluster(unavailable_timeout_s=5)
     program = cluster.submit_program(build_demand(pinned=(0, 1)))
     for name in cluster.layout.list_workers():
         cluster.simulator.crash_node(name)
-    for name in cluster.replicas:
+    for name in cluster.replicas if restarts_catalog else ():
         cluster.crash_replica(name)
         cluster.simulator.start_node(name)
     cluster.run_for(20)

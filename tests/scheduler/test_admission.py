@@ -158,7 +158,7 @@ def test_quota_counts_unfinished_programs():
     ("name", "value", "resource"),
     [
         ("free_disk_bytes", 100 << 20, "disk"),
-        ("sampler_backlog_s", 100.0, "sampler backlog"),
+        ("sampler_backlogs_s", {"user": 100.0}, "sampler backlog"),
         ("runtime_latency_ns", 38 * MILLISECOND, "worker latency"),
     ],
 )
@@ -167,6 +167,12 @@ def test_measured_condition_refuses_and_names_the_resource(name, value, resource
     setattr(scheduler.admission.conditions, name, value)
     programs, error = scheduler.admit_until_refused("user", build_demand(sampling_cost_s=1.0))
     assert (programs, error.resource) == ([], resource)
+
+
+def test_sampler_backlog_of_another_user_does_not_refuse():
+    scheduler = Scheduler(SMALL)
+    scheduler.admission.conditions.sampler_backlogs_s = {"flooder": 35.0, "light": 1.0}
+    assert scheduler.admit_program("light", build_demand(sampling_cost_s=1.0)).is_running
 
 
 def test_impossible_deadline_is_not_retryable():

@@ -157,11 +157,13 @@ class CatalogLeader:
         self._update_running_limit()
         conditions = self.admission.conditions
         conditions.free_disk_bytes = min([self._storage.get_free_bytes(), *(s.free_disk_bytes for s in statuses)])
-        conditions.sampler_backlog_s = keeper.sampling_cost_s / max(len(self._layout.list_samplers()), 1)
+        sampler_count = max(len(self._layout.list_samplers()), 1)
+        conditions.sampler_backlogs_s = {
+            user: cost_s / sampler_count for user, cost_s in keeper.sum_sampling_costs_s().items()
+        }
         conditions.runtime_latency_ns = self.workers.runtime_latency_ns
         conditions.capacity = self._measure_capacity() if len(statuses) == len(keeper.shards) else None
-        # After a restart of the whole cluster, workers may come up any time after the coordinators.
-        if self.workers.has_heard_any_worker or not self.workers.down_workers:
+        if not self.workers.is_isolated:
             keeper.fail_unavailable_programs(self._tick_ns / SECOND)
         keeper.needs_dispatch = True
 

@@ -47,13 +47,15 @@ class ProgramKeeper:
         self._lapse_s = ADMISSION_LAPSE_S * max(layout.testbed.time_scale, 1.0)
         self._versions: dict[str, int] = {}
         self._shard_ids: list[set[str]] = [set() for _ in self.shards]
-        self._sampling_costs_s: dict[str, float] = {}
+        self._sampling_costs_s: dict[str, tuple[str, float]] = {}
         self._unavailable_s: dict[str, float] = {}
 
-    @property
-    def sampling_cost_s(self) -> float:
-        """The estimated CPU time of the programs that have finished on the testbed and still lack their counts."""
-        return sum(self._sampling_costs_s.values())
+    def sum_sampling_costs_s(self) -> dict[str, float]:
+        """Return, by user, the CPU time of the programs that have finished on the testbed and lack their counts."""
+        costs_s: dict[str, float] = {}
+        for user, cost_s in self._sampling_costs_s.values():
+            costs_s[user] = costs_s.get(user, 0.0) + cost_s
+        return costs_s
 
     def read_time_s(self) -> float:
         return self._replica.read_log_time() / SECOND
@@ -101,7 +103,7 @@ class ProgramKeeper:
                 if program_id in shard.departed_ids or program.admitted_at_s < lapsed_before_s:
                     released.append(program)
             elif progress.is_sampling:
-                self._sampling_costs_s[program_id] = program.demand.sampling_cost_s
+                self._sampling_costs_s[program_id] = (program.user, program.demand.sampling_cost_s)
                 released.append(program)
             else:
                 self._update_progress(program, progress)

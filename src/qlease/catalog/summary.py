@@ -29,7 +29,7 @@ def build_cluster_status(leader: CatalogLeader) -> ClusterStatus:
         suspended_count=suspended_count,
         sampling_count=sum(progress.is_sampling for shard in keeper.shards for progress in shard.programs.values()),
         running_limit=keeper.dispatcher.running_limit,
-        sampler_backlog_s=leader.admission.conditions.sampler_backlog_s,
+        sampler_backlog_s=sum(leader.admission.conditions.sampler_backlogs_s.values()),
         retention_s=next((shard.status.retention_s for shard in keeper.shards if shard.status), None),
         links=links,
         processors=_summarize_processors(leader),

@@ -19,6 +19,8 @@ DOWN_AFTER_NS = 2 * SECOND
 FRESH_NS = SECOND
 # Latency is persistent if it shows in every sample over this long.
 LATENCY_WINDOW_NS = 5 * SECOND
+# While a worker is down, random others are probed until this many are heard, to tell that the fault is the worker's.
+_WITNESS_COUNT = 3
 
 
 @dataclass(slots=True)
@@ -42,6 +44,7 @@ class WorkerMonitor:
         self._layout = layout
         self._testbed = testbed
         self._client = client
+        self._worker_count = layout.worker_count
         self._time_scale = max(testbed.spec.time_scale, 1.0)
         self._observations: dict[int, _Observation] = {}
         self._answered_at_ns: dict[int, int] = {}
@@ -54,8 +57,11 @@ class WorkerMonitor:
         self._latency_history: deque[tuple[int, int]] = deque()
 
     @property
-    def has_heard_any_worker(self) -> bool:
-        return bool(self._observations)
+    def is_isolated(self) -> bool:
+        """Whether no worker is heard, which points to the coordinators' network or to a restart of the cluster."""
+        if not self.down_workers or (self._observations and self._worker_count == 1):
+            return False
+        return not self.list_statuses(only_fresh=True)
 
     def list_statuses(self, *, only_fresh: bool) -> dict[int, WorkerStatus]:
         observations = self._observations.items()
@@ -96,6 +102,8 @@ class WorkerMonitor:
         down_keys = {key for key, since_ns in self._suspect_since_ns.items() if since_ns <= limit_ns}
         if down_keys != self._down_keys:
             self._set_down_keys(down_keys)
+        if self.down_workers and len(statuses) < _WITNESS_COUNT:
+            doubted.add(self._environment.random.randrange(self._worker_count))
         for worker in sorted((doubted | silent) - self._probed_workers):
             self._probed_workers.add(worker)
             callback = functools.partial(self._handle_probe_result, worker)

@@ -1,7 +1,7 @@
 """Accepts a program only if it can finish, and refuses the heaviest users first when a resource is exhausted."""
 
 import copy
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from qlease.model.errors import OverloadedError, ProgramRefusedError
 from qlease.model.node import MILLISECOND
@@ -43,13 +43,18 @@ class Conditions:
     """What the catalog measures.
 
     `capacity` is the goodput while the cluster is saturated, and None otherwise. `runtime_latency_ns` is the latency
-    that workers and relays have persistently added to feed-forward.
+    that workers and relays have persistently added to feed-forward. `sampler_backlogs_s` is keyed by user.
     """
 
     free_disk_bytes: int | None = None
-    sampler_backlog_s: float = 0.0
+    sampler_backlogs_s: dict[str, float] = field(default_factory=dict)
     capacity: float | None = None
     runtime_latency_ns: int = 0
+
+
+def _is_among_heaviest(usage: float, heaviest_usage: float, overload: float) -> bool:
+    """At an `overload` of 0 this selects users with half of `heaviest_usage`; at 1, every user with any usage."""
+    return usage > 0 and usage >= heaviest_usage / 2 * (1 - overload)
 
 
 class Admission:
@@ -95,7 +100,7 @@ class Admission:
         # Other programs may have been admitted between the steps above.
         self.check_user(program.user)
         self._check_latency(plan.footprint)
-        self._check_sampler_backlog(program.demand)
+        self._check_sampler_backlog(program.user, program.demand)
         self._check_deadlines(program, plan.footprint, blocker)
         if blocker is None or blocker.resource == "link" or program.demand.pinned_processors is not None:
             self._check_resource_backlog(program.user, plan.footprint)
@@ -166,11 +171,10 @@ class Admission:
             )
 
     def _check_resource_backlog(self, user: str, footprint: Footprint) -> None:
-        """Refuse what would add to a link, or a processor's communication qubits, far busier than the rest."""
+        """Refuse what would add to a link that is far busier than the rest."""
         network, load = self._complete_network, self._table.committed_load
         if not len(footprint.resources):
             return
-        # Every program that uses a link of a processor also counts on that processor, so only links are counted.
         links = footprint.resources[footprint.resources < network.link_count]
         excess_counts = load.program_counts[links] - HOT_FACTOR * load.program_counts[: network.link_count].mean()
         max_backlog_s = self._max_backlog_s + HOT_FACTOR * float(load.backlog_s[: network.link_count].mean())
@@ -184,19 +188,22 @@ class Admission:
                 raise self._build_share_error("link", detail, user, backlog_s / count)
 
     def _exceeds_fair_share(self, user: str, overload: float) -> bool:
-        """Decide for a resource that `overload` fills: from 0 the heaviest users are refused, and at 1 all active."""
-        if overload < 0 or not self._table.active_counts[user]:
+        if overload < 0:
             return False
-        heaviest = max(map(self._table.get_weighted_count, self._table.active_counts))
-        return self._table.get_weighted_count(user) >= heaviest / 2 * (1 - overload)
+        heaviest = max(map(self._table.get_weighted_count, self._table.active_counts), default=0.0)
+        return _is_among_heaviest(self._table.get_weighted_count(user), heaviest, overload)
 
     def _build_share_error(self, resource: Resource, detail: str, user: str, retry_after_s: float) -> OverloadedError:
         share = f"user {user} has {self._table.active_counts[user]} of {len(self._table.programs)} unfinished programs"
         return ResourceExhaustedError(resource, f"{detail}; {share}", retry_after_s)
 
-    def _check_sampler_backlog(self, demand: Demand) -> None:
-        backlog_s = self.conditions.sampler_backlog_s
-        if demand.sampling_cost_s > 0 and backlog_s > self._max_backlog_s:
+    def _check_sampler_backlog(self, user: str, demand: Demand) -> None:
+        backlogs_s = self.conditions.sampler_backlogs_s
+        backlog_s = sum(backlogs_s.values())
+        if demand.sampling_cost_s <= 0 or backlog_s <= self._max_backlog_s:
+            return
+        shares = {name: user_s / self._table.get_user(name).weight for name, user_s in backlogs_s.items()}
+        if _is_among_heaviest(shares.get(user, 0.0), max(shares.values()), backlog_s / self._max_backlog_s - 1):
             detail = f"finished programs wait for {backlog_s:.0f} s of sampling (limit {self._max_backlog_s:g} s)"
             raise ResourceExhaustedError("sampler backlog", detail, backlog_s - self._max_backlog_s)
 

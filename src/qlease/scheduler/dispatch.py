@@ -25,6 +25,8 @@ HOT_FACTOR = 4.0
 LIGHT_PROGRAM_COUNT = 2
 ALLOWANCE_PER_DOUBLING_NS = 20 * MILLISECOND
 MAX_ALLOWANCE_NS = 80 * MILLISECOND
+# Added for a program that shares a resource with one that has a deadline.
+DEADLINE_ALLOWANCE_NS = 30 * MILLISECOND
 # After this wait, the oldest program that lacks data qubits gets a reservation.
 RESERVATION_WAIT_S = 5.0
 # A program may use reserved data qubits if it is this many times shorter than the wait for the reservation.
@@ -211,11 +213,12 @@ class Dispatcher:
     def _compute_delay_allowance_ns(self, program: ScheduledProgram, footprint: Footprint) -> int:
         if program.demand.deadline_s is not None:
             return 0
-        for other in self.table.programs.values():
-            if other.demand.deadline_s is not None and other.plan and other.plan.footprint.shares_resource(footprint):
-                return self.network.testbed.scale(MAX_ALLOWANCE_NS)
         doubling_count = math.log2(max(self.table.get_weighted_count(program.user) / LIGHT_PROGRAM_COUNT, 1))
-        return self.network.testbed.scale(min(doubling_count * ALLOWANCE_PER_DOUBLING_NS, MAX_ALLOWANCE_NS))
+        allowance_ns = min(doubling_count * ALLOWANCE_PER_DOUBLING_NS, MAX_ALLOWANCE_NS)
+        urgent_plans = (other.plan for other in self.table.programs.values() if other.demand.deadline_s is not None)
+        if any(plan and plan.footprint.shares_resource(footprint) for plan in urgent_plans):
+            allowance_ns += DEADLINE_ALLOWANCE_NS
+        return self.network.testbed.scale(allowance_ns)
 
     def _rank_programs(
         self, programs: list[ScheduledProgram], initial_counts: Counter[str]

@@ -12,6 +12,8 @@ _BEAM_AREA = 1024
 _MIN_BEAM_WIDTH = 6
 _MAX_BEAM_WIDTH = 160
 _MAX_EXCHANGE_COUNT = 48
+# The search counts only a part's heaviest edges; the exchanges count all.
+_MAX_NEIGHBOR_COUNT = 24
 _MAX_LOOKAHEAD_PART_COUNT = 12
 
 
@@ -65,6 +67,8 @@ def _search_beam(problem: EmbeddingProblem, order: IntArray) -> IntArray | None:
     for step, part in enumerate(order):
         totals = costs[:, None] + problem.part_costs[part]
         neighbors = np.flatnonzero(is_edge[step, :step])
+        if len(neighbors) > _MAX_NEIGHBOR_COUNT:
+            neighbors = neighbors[weights[step, neighbors].argsort(kind="stable")[-_MAX_NEIGHBOR_COUNT:]]
         if len(neighbors):
             totals += weights[step, neighbors] @ problem.distances[beam[:, neighbors]]
         totals[np.arange(len(beam))[:, None], beam] = np.inf

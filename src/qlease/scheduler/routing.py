@@ -13,11 +13,14 @@ MAX_ROUTE_COUNT = 6
 OPERATIONS_PER_ROUTE = 12
 # The price of one more hop, in typical generation times. It keeps routes minimal unless links are congested.
 HOP_PENALTY = 6.0
+# The coefficients of `compute_congestion`.
+QUADRATIC_PRICE = 4.0
+CUBIC_PRICE = 8.0
 
 
 def compute_congestion(relative_load: FloatArray | float) -> FloatArray | float:
     """Return the cost of a second of work on a resource: the work itself and the queueing that it meets and causes."""
-    return 1 + relative_load * relative_load * (4 + 8 * relative_load)
+    return 1 + relative_load * relative_load * (QUADRATIC_PRICE + CUBIC_PRICE * relative_load)
 
 
 def compute_load_unit(network: Network, utilization: FloatArray) -> float:
