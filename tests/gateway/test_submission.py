@@ -122,7 +122,7 @@ def test_admission_is_checked_again_after_a_queue_wait(gateway, monkeypatch):
         await asyncio.sleep(0)
         gateway.cluster.fail_requests(CheckAdmission, OverloadedError("queue is full", 1))
 
-    monkeypatch.setattr(submission, "ADMISSION_RECHECK_S", -1)
+    monkeypatch.setattr(submission, "RECHECK_AFTER_S", -1)
     gateway.cluster.interceptors[CheckAdmission] = refuse_second_check
     assert_error(submit_source(gateway.alice), 429, "overloaded")
     assert not gateway.pool.sources

@@ -23,8 +23,17 @@ from qlease.model.program import ProgramStatus, derive_program_id
 # A larger body is not decoded on the event loop. Its compiler process validates it.
 MAX_INLINE_DECODE_BYTES = 4 * MIB
 
-# After a longer wait for a compiler, admission is checked again, so that an overloaded cluster compiles little in vain.
-ADMISSION_RECHECK_S = 0.5
+# During a longer wait for a compiler the cluster may have filled up, or the client may have succeeded on another
+# gateway. Both are checked again, because needless compilation would lengthen the queue further.
+RECHECK_AFTER_S = 0.5
+
+
+class _Attempt(NamedTuple):
+    program_id: str
+    user: str
+    body: bytes
+    digest: bytes
+    may_be_retry: bool
 
 
 class _PendingSubmission(NamedTuple):
@@ -55,7 +64,8 @@ class Submitter:
         key = idempotency_key or secrets.token_hex(16)
         program_id = derive_program_id(user, key)
         if program_id not in self._pending:
-            task = asyncio.create_task(self._run_submission(program_id, user, body, digest, key == idempotency_key))
+            attempt = _Attempt(program_id, user, body, digest, may_be_retry=idempotency_key is not None)
+            task = asyncio.create_task(self._run_submission(attempt))
             task.add_done_callback(mark_exception_retrieved)
             self._pending[program_id] = _PendingSubmission(digest, task)
         pending = self._pending[program_id]
@@ -79,39 +89,38 @@ class Submitter:
             "partition": summary.parts,
         }
 
-    async def _run_submission(
-        self, program_id: str, user: str, body: bytes, digest: bytes, may_be_retry: bool
-    ) -> ProgramStatus:
+    async def _run_submission(self, attempt: _Attempt) -> ProgramStatus:
         try:
-            if may_be_retry and (status := await self._find_program(program_id, user, digest)):
+            return await self._find_program(attempt) or await self._accept_program(attempt)
+        except ProgramRefusedError:
+            # Another gateway may have accepted the same key meanwhile, and with it the last of the capacity.
+            if status := await self._find_program(attempt):
                 return status
-            try:
-                compiled = await self._admit_program(program_id, user, body)
-            except ProgramRefusedError:
-                # Another gateway may have accepted the same key meanwhile, and with it the last of the capacity.
-                if may_be_retry and (status := await self._find_program(program_id, user, digest)):
-                    return status
-                raise
-            return await self._create_program(CreateProgram(program_id, user, digest, compiled.program))
+            raise
         finally:
-            del self._pending[program_id]
+            del self._pending[attempt.program_id]
 
-    async def _find_program(self, program_id: str, user: str, digest: bytes) -> ProgramStatus | None:
+    async def _find_program(self, attempt: _Attempt) -> ProgramStatus | None:
+        if not attempt.may_be_retry:
+            return None
+        request = GetProgram(attempt.program_id, attempt.user, digest=attempt.digest)
         try:
-            request = GetProgram(program_id, user, digest=digest)
-            return await self._backend.call_shard(program_id, request, ProgramStatus)
+            return await self._backend.call_shard(attempt.program_id, request, ProgramStatus)
         except NotFoundError:
             return None
 
-    async def _admit_program(self, program_id: str, user: str, body: bytes) -> CompileResponse:
+    async def _accept_program(self, attempt: _Attempt) -> ProgramStatus:
+        program_id, user = attempt.program_id, attempt.user
         await self._backend.call_catalog(CheckAdmission(user), NoneType)
         queued_at = time.monotonic()
         async with self._queue.hold_slot(user):
-            if time.monotonic() - queued_at > ADMISSION_RECHECK_S:
+            if time.monotonic() - queued_at > RECHECK_AFTER_S:
+                if status := await self._find_program(attempt):
+                    return status
                 await self._backend.call_catalog(CheckAdmission(user), NoneType)
-            compiled = await self._compile_body(body)
+            compiled = await self._compile_body(attempt.body)
         await self._backend.call_catalog(AdmitProgram(program_id, user, compiled.demand), NoneType)
-        return compiled
+        return await self._create_program(CreateProgram(program_id, user, attempt.digest, compiled.program))
 
     async def _create_program(self, request: CreateProgram) -> ProgramStatus:
         try:
