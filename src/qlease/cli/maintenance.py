@@ -100,9 +100,7 @@ def _print_measurements(report: "DoctorReport", hosts: dict[str, str]) -> None:
 def _print_verdict(report: "DoctorReport") -> None:
     print()
     if report.added_latency_ms is not None and report.latency_budget_ms is not None:
-        print(
-            f"The hosts add {report.added_latency_ms:.1f} ms; the slowest link allows {report.latency_budget_ms:.1f} ms."
-        )
+        print(f"Added latency: {report.added_latency_ms:.1f} ms. Every link allows {report.latency_budget_ms:.1f} ms.")
     for warning in report.warnings:
         print(f"Warning: {warning}")
     print(f"The declared pair lifetime {'can' if report.can_meet_lifetime else 'cannot'} be met.")

@@ -16,8 +16,10 @@ from qlease.cluster.control import NotRunningError, lock_directory
 from qlease.cluster.credentials import create_cluster_secret
 from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.handle import ClusterHandle
-from qlease.cluster.replica_copy import copy_replica, read_last_position
-from qlease.consensus.file_system import sync_path
+from qlease.consensus.encoding import Position, StorageError
+from qlease.consensus.file_system import DiskFileSystem, sync_path
+from qlease.consensus.inspection import copy_replica
+from qlease.consensus.recovery import read_log, read_snapshot
 from qlease.model.errors import InvalidInputError, QleaseError
 
 BACKUP_VERSION: Final = 1
@@ -54,7 +56,7 @@ def create_backup(cluster: ClusterHandle, output_path: Path) -> list[str]:
                 name, min_index = _choose_stopped_replica(cluster, group)
             else:
                 name, min_index = _choose_running_replica(cluster, group, running_names)
-            copy_replica(cluster.directory.get_node_directory(name), backup.get_node_directory(name), min_index)
+            _copy_through_index(cluster.directory.get_node_directory(name), backup.get_node_directory(name), min_index)
             names.append(name)
         if not names:
             raise InvalidInputError(f"{cluster.data_directory} holds no replica; back up a coordinator's hosts")
@@ -85,7 +87,7 @@ def restore_backup(backup_path: Path, data_directory: Path) -> None:
 
 def _choose_stopped_replica(cluster: ClusterHandle, group: list[str]) -> tuple[str, int]:
     """Return the replica with the most recent log, which has every committed entry if a majority is present."""
-    positions = {name: read_last_position(cluster.directory.get_node_directory(name)) for name in group}
+    positions = {name: _read_last_position(cluster.directory.get_node_directory(name)) for name in group}
     if sum(index > 0 for _, index in positions.values()) <= len(group) // 2:
         raise QleaseError(f"most replicas of {', '.join(group)} have no data here; back up while the cluster runs")
     name = max(group, key=positions.__getitem__)
@@ -105,6 +107,31 @@ def _choose_running_replica(cluster: ClusterHandle, group: list[str], running_na
                 return name, min_index
         time.sleep(0.05)
     raise QleaseError(f"none of {', '.join(group)} is up to date on this machine after {CATCH_UP_TIMEOUT_S:g} s")
+
+
+def _read_last_position(directory: Path) -> tuple[int, int]:
+    """Return the term and index of the last entry that a replica would recover. Raft orders logs by this pair."""
+    if not directory.is_dir():
+        return 0, 0
+    files = DiskFileSystem(directory)
+    snapshot = read_snapshot(files)
+    log = read_log(files, snapshot.position if snapshot else Position())
+    return log.entries[-1].term if log.entries else log.base.term, log.base.index + len(log.entries)
+
+
+def _copy_through_index(source: Path, destination: Path, min_index: int) -> None:
+    """Copy a replica until the copy reaches `min_index`. A replica can apply an entry before its own write ends."""
+    deadline = time.monotonic() + CATCH_UP_TIMEOUT_S
+    while time.monotonic() < deadline:
+        try:
+            copy_replica(source, destination)
+        except StorageError as error:
+            raise QleaseError(str(error)) from None
+        if _read_last_position(destination)[1] >= min_index:
+            return
+        shutil.rmtree(destination)
+        time.sleep(0.05)
+    raise QleaseError(f"the log in {source} did not reach index {min_index} in {CATCH_UP_TIMEOUT_S:g} s")
 
 
 def _copy_cluster_files(source: ClusterDirectory, destination: ClusterDirectory) -> None:

@@ -2,9 +2,6 @@
 
 import os
 from pathlib import Path
-from typing import Final
-
-FORCE_RECOVERY_MARKER: Final = "force-recovery"
 
 
 class ClusterDirectory:

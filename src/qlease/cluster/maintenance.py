@@ -1,18 +1,22 @@
 """Rolling restarts and the recovery override, for the nodes on this machine."""
 
 import math
+import time
 from collections.abc import Callable, Sequence
 from typing import Final
 
-from qlease.cluster.config import list_replica_groups
-from qlease.cluster.directory import FORCE_RECOVERY_MARKER
+from qlease.cluster.config import list_replica_groups, list_replicas
 from qlease.cluster.handle import ClusterHandle
+from qlease.cluster.queries import query_nodes
+from qlease.consensus.disk_storage import request_force_recovery
+from qlease.consensus.service import TransferLeadership
 from qlease.model.errors import ConflictError, QleaseError
 from qlease.model.layout import get_coordinator
 
 # Every batch of workers rolls back the programs that use it, so workers restart in few batches.
 WORKER_BATCH_COUNT: Final = 4
 PRECONDITION_TIMEOUT_S: Final = 10.0
+HANDOVER_TIMEOUT_S: Final = 1.0
 
 
 def restart_cluster(
@@ -38,7 +42,7 @@ def force_recovery(cluster: ClusterHandle) -> list[str]:
         statuses = cluster.query_replicas(group)
         if not any(status.is_leader for status in statuses.values()):
             names += [name for name, status in statuses.items() if name in processes and not status.is_voter]
-    _restart_nodes(cluster, names, marker_name=FORCE_RECOVERY_MARKER)
+    _restart_nodes(cluster, names, is_forced=True)
     return names
 
 
@@ -61,11 +65,23 @@ def _check_other_replicas(cluster: ClusterHandle, batch: list[str]) -> None:
         raise ConflictError(f"a rolling restart needs every other replica to be a voter; {error.message}") from None
 
 
-def _restart_nodes(cluster: ClusterHandle, names: list[str], marker_name: str | None = None) -> None:
+def _transfer_leadership(cluster: ClusterHandle, name: str) -> None:
+    """Spare the group an election timeout if `name` leads it. Stopping is safe even if the handover fails."""
+    deadline = time.monotonic() + HANDOVER_TIMEOUT_S
+    if query_nodes(cluster.directory, {name: TransferLeadership()}, bool, HANDOVER_TIMEOUT_S).get(name):
+        while (
+            any(status.is_leader for status in cluster.query_replicas([name]).values()) and time.monotonic() < deadline
+        ):
+            time.sleep(0.01)
+
+
+def _restart_nodes(cluster: ClusterHandle, names: list[str], is_forced: bool = False) -> None:
     for name in names:
         try:
+            if name in list_replicas(cluster.layout):
+                _transfer_leadership(cluster, name)
             cluster.stop_node(name)
-            if marker_name is not None:
-                (cluster.directory.get_node_directory(name) / marker_name).touch()
+            if is_forced:
+                request_force_recovery(cluster.directory.get_node_directory(name))
         finally:
             cluster.start_node(name)

@@ -18,7 +18,7 @@ import uvloop
 
 from qlease.cluster.config import AddressBook, ClusterConfig
 from qlease.cluster.credentials import load_credentials, load_server_context
-from qlease.cluster.directory import FORCE_RECOVERY_MARKER, ClusterDirectory
+from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.probe import ProbeService
 from qlease.cluster.trace_file import TraceWriter
 from qlease.model.layout import get_role
@@ -56,11 +56,7 @@ def build_protocol_node(runner: SocketRunner, config: ClusterConfig, data_direct
 
     from qlease.consensus.disk_storage import DiskStorage
 
-    # The override applies to one start only.
-    marker = data_directory / FORCE_RECOVERY_MARKER
-    force_recovery = marker.exists()
-    marker.unlink(missing_ok=True)
-    storage = DiskStorage(data_directory, runner.call_soon_threadsafe, force_recovery=force_recovery)
+    storage = DiskStorage(data_directory, runner.call_soon_threadsafe)
     if role == "ledger":
         from qlease.ledger.service import LedgerService
 

@@ -2,13 +2,16 @@
 
 import math
 from pathlib import Path
-from typing import Any
+from typing import Any, Final
 
 import msgspec
 
 from qlease.model.errors import InvalidInputError
 from qlease.model.schema import convert_document, read_toml
-from qlease.model.testbed import BUILT_IN_TESTBEDS, TestbedSpec, build_grid_links
+from qlease.model.testbed import BUILT_IN_TESTBEDS, Testbed, TestbedSpec, build_grid_links
+
+# Sampled waiting times must fit in 64-bit nanoseconds.
+MAX_GENERATION_NS: Final = 1e16
 
 
 def load_testbed(name_or_path: str | Path) -> TestbedSpec:
@@ -45,6 +48,13 @@ def validate_testbed(spec: TestbedSpec, location: str = "testbed") -> None:
         raise InvalidInputError(f"{location}: coordinator_round_trip_ms is [{low_ms:g}, {high_ms:g}], not [min, max]")
     links = _check_links(spec, location)
     _check_overrides(spec, links, location)
+    if not -(2**63) <= spec.seed < 2**63:
+        raise InvalidInputError(f"{location}: seed does not fit in 64 bits")
+    for link in Testbed(spec).links:
+        if link.mean_generation_ns > MAX_GENERATION_NS:
+            raise InvalidInputError(
+                f"{location}: link {list(link.ends)} has a mean generation time above {MAX_GENERATION_NS / 1e9:g} s"
+            )
 
 
 def format_testbed(spec: TestbedSpec) -> str:

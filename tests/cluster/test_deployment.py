@@ -1,0 +1,64 @@
+"""A planned deployment whose hosts are loopback addresses of this machine."""
+
+import contextlib
+import json
+import socket
+import subprocess
+
+import pytest
+
+from qlease.cluster.doctor import examine_cluster
+from qlease.cluster.launcher import open_cluster
+from qlease.model.testbed_file import write_testbed
+from tests.cluster.harness import QLEASE_COMMAND, SLOW_TESTBED, read_counts, run_circuit, run_qlease
+
+pytestmark = pytest.mark.cluster
+
+HOSTS = [f"127.0.0.{number}" for number in range(11, 16)]
+
+
+def find_free_base_port():
+    for base_port in range(12_000, 16_000, 20):
+        with contextlib.suppress(OSError):
+            for host in HOSTS:
+                for port in range(base_port, base_port + 20):
+                    socket.create_server((host, port)).close()
+            return base_port
+    raise AssertionError("no range of 20 free ports")
+
+
+@contextlib.contextmanager
+def run_host(tmp_path, host):
+    arguments = ["node", "--config-dir", tmp_path / "plan", "--data-dir", tmp_path / host, "--host", host]
+    with subprocess.Popen([*QLEASE_COMMAND, *arguments]) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
+
+
+def test_deployment_serves_over_tls_and_a_dead_host_is_replaced(tmp_path):
+    (tmp_path / "hosts.toml").write_text('hosts = ["127.0.0.[11-14]"]\ncores = 2\nmemory_gib = 8\n')
+    write_testbed(SLOW_TESTBED, tmp_path / "testbed.toml")
+    arguments = ["--inventory", tmp_path / "hosts.toml", "--testbed", tmp_path / "testbed.toml", "--compilers", 1]
+    arguments += ["--output", tmp_path / "plan", "--base-port", find_free_base_port(), "--json"]
+    plan = json.loads(run_qlease("cluster", "plan", *arguments).stdout)
+    assert plan["hosts_suffice"] and plan["urls"][0].startswith("https://127.0.0.11:")
+    with contextlib.ExitStack() as stack:
+        processes = {host: stack.enter_context(run_host(tmp_path, host)) for host in reversed(plan["hosts"])}
+        cluster = open_cluster(tmp_path / "plan")
+        cluster.wait_until_ready()
+        program_id = run_circuit(cluster)
+
+        processes[HOSTS[0]].kill()
+        run_qlease("cluster", "replace-host", HOSTS[0], HOSTS[4], "--data-dir", tmp_path / "plan")
+        stack.enter_context(run_host(tmp_path, HOSTS[4]))
+        cluster = open_cluster(tmp_path / "plan")
+        cluster.wait_until_ready()
+        report = examine_cluster(cluster)
+        assert {cluster.config.addresses[name].host for name in report.measurements} == set(HOSTS[1:])
+        assert all(all(measured.round_trips.values()) for measured in report.measurements.values())
+
+        processes[HOSTS[1]].kill()
+        assert read_counts(cluster, program_id) == {"11": 10}
+        run_circuit(cluster)

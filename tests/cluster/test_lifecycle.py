@@ -1,0 +1,130 @@
+"""Real clusters on one machine: start, crash, restart, back up and stop."""
+
+import dataclasses
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+
+import pytest
+
+from qlease.cluster.backup import create_backup, restore_backup
+from qlease.cluster.launcher import open_cluster, start_cluster
+from qlease.cluster.maintenance import restart_cluster
+from qlease.model.errors import InvalidInputError
+from qlease.model.testbed_file import write_testbed
+from tests.cluster.harness import (
+    CIRCUIT,
+    OPTIONS,
+    SLOW_TESTBED,
+    connect,
+    is_alive,
+    list_cluster_processes,
+    read_counts,
+    run_circuit,
+    run_qlease,
+    wait_until,
+)
+
+pytestmark = pytest.mark.cluster
+
+
+def test_commands_start_inspect_and_stop_a_cluster(tmp_path):
+    data_directory = tmp_path / ("long-path-" * 12)
+    write_testbed(SLOW_TESTBED, tmp_path / "testbed.toml")
+    location = ("--data-dir", data_directory)
+    run_qlease("cluster", "up", *location, "--testbed", tmp_path / "testbed.toml", "--coordinators", 3, "--no-restart")
+    with open_cluster(data_directory) as cluster:
+        assert (data_directory / "admin.token").stat().st_mode & 0o777 == 0o600
+        assert "already running" in run_qlease("cluster", "up", *location, expected_status=1).stderr
+        status = json.loads(run_qlease("cluster", "status", *location, "--json").stdout)
+        nodes = {node["name"]: node for node in status["nodes"]}
+        assert len(status["urls"]) == 3
+        assert sorted(node["role"] for node in nodes.values() if node["is_leader"]) == ["catalog", "ledger"]
+        assert (nodes["worker-0"]["coordinator"], nodes["worker-0"]["is_leader"]) == (None, None)
+        program_id = run_circuit(cluster)
+
+        os.kill(nodes["ledger-0-c1"]["pid"], signal.SIGKILL)
+        wait_until(lambda: cluster.get_processes()["ledger-0-c1"].crash_count)
+        assert not cluster.get_processes()["ledger-0-c1"].is_restarting
+        shutil.rmtree(nodes["ledger-0-c1"]["data_directory"])
+        run_qlease("cluster", "start-node", "ledger-0-c1", *location)
+        cluster.wait_until_ready(["ledger-0-c1"])
+        assert read_counts(cluster, program_id) == {"11": 10}
+        run_qlease("cluster", "start-node", "ledger-9-c1", *location, expected_status=2)
+
+        processes = list_cluster_processes(cluster)
+        secrets = (cluster.admin_token, cluster.directory.secret_file.read_text().strip())
+        visible_text = " ".join(argument for process in processes for argument in process.cmdline())
+        visible_text += "".join(path.read_text() for path in cluster.directory.logs.iterdir())
+        assert not any(secret in visible_text for secret in secrets)
+        for process in processes[1::2]:
+            process.suspend()
+        run_qlease("cluster", "down", *location)
+        assert not any(map(is_alive, processes))
+    run_qlease("cluster", "status", *location, expected_status=1)
+    run_qlease("cluster", "up", *location, "--coordinators", 5, expected_status=2)
+
+
+def test_programs_survive_a_crash_a_rolling_restart_and_a_restore(tmp_path):
+    with start_cluster(tmp_path / "original", OPTIONS) as cluster:
+        os.kill(cluster.get_processes()["worker-1"].pid, signal.SIGKILL)
+        wait_until(lambda: cluster.get_processes()["worker-1"].crash_count)
+        cluster.wait_until_ready()
+        old_pids = {process.pid for process in cluster.get_processes().values()}
+        with connect(cluster) as client:
+            jobs = []
+            restart_cluster(cluster, report_batch=lambda _: jobs.append(client.submit(CIRCUIT, shots=10, ideal=True)))
+            assert [job.result().counts for job in jobs] == [{"11": 10}] * 5
+        assert old_pids.isdisjoint(process.pid for process in cluster.get_processes().values())
+        program_id = run_circuit(cluster)
+        run_qlease("cluster", "backup", tmp_path / "backup", "--data-dir", cluster.data_directory)
+        run_qlease("cluster", "restore", tmp_path / "backup", "--data-dir", tmp_path / "restored")
+        with start_cluster(tmp_path / "restored", OPTIONS) as restored:
+            assert set(restored.urls).isdisjoint(cluster.urls)
+            assert read_counts(restored, program_id) == {"11": 10}
+            run_circuit(restored)
+
+    assert len(create_backup(cluster, tmp_path / "offline")) == 2
+    next((tmp_path / "offline").rglob("log-*")).write_bytes(b"corrupt")
+    with pytest.raises(InvalidInputError, match="backup is corrupt"):
+        restore_backup(tmp_path / "offline", tmp_path / "unused")
+
+
+def test_reopened_cluster_keeps_results_and_can_be_forced_to_recover(tmp_path):
+    with start_cluster(tmp_path, OPTIONS) as cluster:
+        program_id, urls = run_circuit(cluster), cluster.urls
+    with start_cluster(tmp_path, dataclasses.replace(OPTIONS, use_tls=True)) as cluster:
+        assert len(cluster.urls) == len(urls) and cluster.urls[0].startswith("https://")
+        for name in cluster.layout.list_ledger_replicas(0):
+            cluster.stop_node(name)
+        survivors = ["ledger-0-c0", "ledger-0-c1"]
+        for name in survivors:
+            cluster.start_node(name)
+        wait_until(lambda: len(cluster.query_replicas(survivors)) == 2)
+        assert cluster.find_unready_nodes(survivors) == survivors
+        run_qlease("cluster", "force-recovery", "--data-dir", tmp_path, expected_status=2)
+        run_qlease("cluster", "force-recovery", "--data-dir", tmp_path, "--accept-data-loss")
+        cluster.wait_until_ready(survivors)
+        assert read_counts(cluster, program_id) == {"11": 10}
+
+
+def test_embedded_cluster_ends_with_its_killed_owner(tmp_path):
+    script = """
+import dataclasses, sys
+from qlease.cluster.launcher import start_cluster
+from tests.cluster.harness import OPTIONS
+start_cluster(sys.argv[1], dataclasses.replace(OPTIONS, is_owned=False, is_embedded=True))
+print(flush=True)
+sys.stdin.read()
+"""
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
+    command = [sys.executable, "-c", script, tmp_path / "data"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=environment) as owner:
+        assert owner.stdout.readline()
+        processes = list_cluster_processes(open_cluster(tmp_path / "data"))
+        owner.kill()
+    wait_until(lambda: not any(map(is_alive, processes)))
+    assert not (tmp_path / "data").exists()

@@ -1,0 +1,72 @@
+import asyncio
+import os
+
+import psutil
+import pytest
+import uvloop
+
+from qlease.model.errors import LimitExceededError, OverloadedError, QleaseError, UnavailableError
+from qlease.transport.pool import ChildExitedError, JobTimeoutError, ProcessPool
+
+pytestmark = pytest.mark.cluster
+
+
+def run_with_pool(scenario):
+    async def run_scenario():
+        pool = ProcessPool("tests.transport.pool_jobs:run_job", 1, memory_limit_bytes=256 << 20)
+        await pool.start()
+        try:
+            await scenario(pool)
+        finally:
+            await pool.close()
+
+    uvloop.run(run_scenario())
+
+
+def test_results_and_errors_come_from_one_low_priority_child():
+    async def scenario(pool):
+        pid = await pool.run(b"pid", 60)
+        assert psutil.Process(int(pid)).nice() == min(19, os.nice(0) + 12)
+        payloads = [b"", b"a", bytes(10 << 20)]
+        assert await asyncio.gather(*(pool.run(payload, 60) for payload in payloads)) == payloads
+        with pytest.raises(OverloadedError, match="busy") as raised:
+            await pool.run(b"refuse", 60)
+        assert raised.value.retry_after_s == 2
+        assert await pool.run(b"pid", 60) == pid
+
+    run_with_pool(scenario)
+
+
+@pytest.mark.parametrize(
+    ("payload", "timeout_s", "error_type", "message"),
+    [
+        (b"crash", 60, ChildExitedError, "status 7"),
+        (b"defect", 60, QleaseError, "failed with KeyError$"),
+        (b"sleep", 0.05, JobTimeoutError, "time limit of 0.05 s"),
+        (b"allocate", 60, LimitExceededError, "256 MiB"),
+    ],
+)
+def test_failed_child_is_replaced(payload, timeout_s, error_type, message):
+    async def scenario(pool):
+        pid = await pool.run(b"pid", 60)
+        with pytest.raises(error_type, match=message):
+            await pool.run(payload, timeout_s)
+        assert await pool.run(b"pid", 60) != pid
+        assert not psutil.pid_exists(int(pid))
+
+    run_with_pool(scenario)
+
+
+def test_cancellation_kills_the_job_and_close_fails_the_rest():
+    async def scenario(pool):
+        jobs = [asyncio.create_task(pool.run(payload, 600)) for payload in (b"sleep", b"pid", b"sleep", b"pid")]
+        await asyncio.sleep(0.05)
+        jobs[0].cancel()
+        pid = int(await jobs[1])
+        await pool.close()
+        for job in jobs[2:]:
+            with pytest.raises(UnavailableError):
+                await job
+        assert not psutil.pid_exists(pid)
+
+    run_with_pool(scenario)

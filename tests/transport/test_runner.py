@@ -1,0 +1,227 @@
+"""Socket runners on loopback, in one event loop."""
+
+import asyncio
+import contextlib
+import socket
+import time
+
+import msgspec
+import pytest
+import uvloop
+
+from qlease.cluster.certificates import issue_certificates
+from qlease.cluster.credentials import create_secrets, load_credentials
+from qlease.cluster.directory import ClusterDirectory
+from qlease.model.node import MILLISECOND, SECOND
+from qlease.transport import network
+from qlease.transport.connection import MAX_WRITE_BUFFER_BYTES, USER_TIMEOUT_MS
+from qlease.transport.framing import HEADER, encode_frame
+from qlease.transport.network import Credentials
+from qlease.transport.runner import SocketRunner
+
+PLAINTEXT = Credentials(b"s" * 32)
+
+
+class RecordingNode:
+    def __init__(self, runner):
+        self.runner = runner
+        self.received, self.advance_times_ns = [], []
+        self.deadline_ns = 1 << 80
+
+    def handle_message(self, sender, payload):
+        if payload == b"malformed":
+            msgspec.msgpack.decode(b"\xc1")
+        if payload == b"defect":
+            self.runner.send(sender, b"unsafe")
+            raise KeyError("defect")
+        self.received.append((sender, payload))
+
+    def advance(self):
+        self.advance_times_ns.append(time.monotonic_ns())
+        if self.deadline_ns <= self.advance_times_ns[-1]:
+            self.deadline_ns = 1 << 80
+        return self.deadline_ns
+
+
+class Loopback:
+    def __init__(self, stack):
+        self.addresses, self._stack = {}, stack
+
+    async def start_node(self, name, credentials=PLAINTEXT, is_listening=True):
+        runner = SocketRunner(name, credentials, self.addresses.get)
+        self._stack.callback(runner.close)
+        runner.start(node := RecordingNode(runner))
+        if is_listening:
+            self.addresses[name] = ("localhost", await runner.network.listen("127.0.0.1", 0))
+        return node
+
+
+def run_on_loopback(scenario):
+    async def run_scenario():
+        with contextlib.ExitStack() as stack:
+            async with asyncio.timeout(60):
+                await scenario(Loopback(stack))
+
+    uvloop.run(run_scenario())
+
+
+async def wait_until(condition, action=lambda: None):
+    while not condition():
+        action()
+        await asyncio.sleep(0.005)
+
+
+def create_tls_credentials(path):
+    directory = ClusterDirectory(path)
+    path.mkdir()
+    create_secrets(directory)
+    issue_certificates(directory, ["localhost"])
+    return load_credentials(directory, use_tls=True)
+
+
+@pytest.mark.parametrize("use_tls", [False, True])
+def test_payloads_arrive_in_order_and_a_client_gets_responses(tmp_path, use_tls):
+    credentials = create_tls_credentials(tmp_path / "tls") if use_tls else PLAINTEXT
+    payloads = [b"x", bytes(range(256)) * 20_000, *(b"%d" % index for index in range(1000))]
+
+    async def scenario(loopback):
+        server = await loopback.start_node("server", credentials)
+        client = await loopback.start_node("client", credentials, is_listening=False)
+        for payload in payloads:
+            client.runner.send("server", payload)
+        await wait_until(lambda: len(server.received) == len(payloads))
+        assert server.received == [("client", payload) for payload in payloads]
+        assert len(server.advance_times_ns) < len(payloads) / 4
+        server.runner.send("client", b"response")
+        await wait_until(lambda: client.received == [("server", b"response")])
+
+    run_on_loopback(scenario)
+
+
+@pytest.mark.parametrize("mismatch", ["secret", "authority", "plaintext"])
+def test_peer_with_other_credentials_delivers_nothing(tmp_path, mismatch):
+    own, other = create_tls_credentials(tmp_path / "own"), create_tls_credentials(tmp_path / "other")
+    credentials = {
+        "secret": Credentials(other.secret, own.server_context, own.client_context),
+        "authority": Credentials(own.secret, other.server_context, other.client_context),
+        "plaintext": Credentials(own.secret),
+    }[mismatch]
+
+    async def scenario(loopback):
+        receiver, sender = await loopback.start_node("a", own), await loopback.start_node("b", credentials)
+        sender.runner.send("a", b"payload")
+        await wait_until(lambda: sender.runner.network.dropped_write_count)
+        assert receiver.received == []
+
+    run_on_loopback(scenario)
+
+
+@pytest.mark.parametrize("data", [b"GET / HTTP/1.1\r\n\r\n", HEADER.pack(513), HEADER.pack(0), encode_frame(b"\xc1")])
+def test_malformed_handshake_closes_only_that_connection(data):
+    async def scenario(loopback):
+        receiver, sender = await loopback.start_node("a"), await loopback.start_node("b")
+        reader, writer = await asyncio.open_connection("127.0.0.1", loopback.addresses["a"][1])
+        writer.write(data)
+        with contextlib.suppress(ConnectionResetError):
+            assert await reader.read() == b""
+        writer.close()
+        sender.runner.send("a", b"valid")
+        await wait_until(lambda: receiver.received == [("b", b"valid")])
+
+    run_on_loopback(scenario)
+
+
+def test_malformed_payload_closes_the_connection_and_the_peer_redials(caplog):
+    async def scenario(loopback):
+        receiver, sender = await loopback.start_node("a"), await loopback.start_node("b")
+        sender.runner.send("a", b"malformed")
+        await wait_until(lambda: "closed a connection" in caplog.text)
+        await wait_until(lambda: receiver.received, lambda: sender.runner.send("a", b"valid"))
+        assert receiver.received[0] == ("b", b"valid")
+
+    run_on_loopback(scenario)
+
+
+def test_unexpected_exception_stops_the_node_before_it_sends():
+    async def scenario(loopback):
+        receiver, sender = await loopback.start_node("a"), await loopback.start_node("b")
+        sender.runner.send("a", b"defect")
+        with pytest.raises(KeyError, match="defect"):
+            await receiver.runner.wait_for_failure()
+        await wait_until(lambda: not sender.runner.network.connections)
+        assert sender.received == []
+
+    run_on_loopback(scenario)
+
+
+def test_restarted_peer_is_redialed_at_its_new_address():
+    async def scenario(loopback):
+        sender = await loopback.start_node("sender")
+        for _ in range(2):
+            receiver = await loopback.start_node("receiver")
+            await wait_until(receiver.received.copy, lambda: sender.runner.send("receiver", b"payload"))
+            (connection,) = sender.runner.network.connections
+            tcp_socket = connection.transport.get_extra_info("socket")
+            assert tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT) == USER_TIMEOUT_MS
+            receiver.runner.close()
+
+    run_on_loopback(scenario)
+
+
+def test_buffer_for_a_paused_peer_is_bounded_and_delivery_resumes():
+    async def scenario(loopback):
+        receiver, sender = await loopback.start_node("a"), await loopback.start_node("b")
+        await wait_until(lambda: receiver.received, lambda: sender.runner.send("a", b"first"))
+        (inbound,), (outbound,) = receiver.runner.network.connections, sender.runner.network.connections
+        inbound.transport.pause_reading()
+        payload = bytes(1 << 20)
+        for _ in range(80):
+            sender.runner.send("a", payload)
+            await asyncio.sleep(0)
+        assert outbound.transport.get_write_buffer_size() <= MAX_WRITE_BUFFER_BYTES + 4 * len(payload)
+        assert sender.runner.network.dropped_write_count > 0
+        inbound.transport.resume_reading()
+        await wait_until(lambda: receiver.received[-1] == ("b", b"last"), lambda: sender.runner.send("a", b"last"))
+
+    run_on_loopback(scenario)
+
+
+def test_simultaneous_dials_lose_nothing_and_idle_connections_close(monkeypatch):
+    monkeypatch.setattr(network, "IDLE_TIMEOUT_S", 0.3)
+
+    async def scenario(loopback):
+        first, second = await loopback.start_node("a"), await loopback.start_node("b")
+        first.runner.send("b", b"1")
+        second.runner.send("a", b"2")
+        await wait_until(lambda: first.received and second.received)
+        assert (first.received, second.received) == ([("b", b"2")], [("a", b"1")])
+        await wait_until(lambda: not first.runner.network.connections and not second.runner.network.connections)
+
+    run_on_loopback(scenario)
+
+
+@pytest.mark.parametrize("coalescing_ns", [0, SECOND])
+def test_send_to_self_and_deadline_both_advance_the_node(coalescing_ns):
+    async def scenario(loopback):
+        node = await loopback.start_node("a", is_listening=False)
+        node.runner.coalescing_ns = coalescing_ns
+        node.deadline_ns = deadline_ns = time.monotonic_ns() + 20 * MILLISECOND
+        node.runner.send("a", b"own")
+        await wait_until(lambda: node.received and node.advance_times_ns[-1] >= deadline_ns)
+        await asyncio.sleep(0.02)
+        assert node.received == [("a", b"own")]
+        assert len(node.advance_times_ns) <= 3
+
+    run_on_loopback(scenario)
+
+
+def test_node_that_is_always_due_still_receives():
+    async def scenario(loopback):
+        receiver, sender = await loopback.start_node("a"), await loopback.start_node("b")
+        receiver.advance = lambda: 0
+        receiver.runner.wake()
+        sender.runner.send("a", b"payload")
+        await wait_until(lambda: receiver.received and receiver.runner.wake_count > 100)
+        assert receiver.received == [("b", b"payload")]
+
+    run_on_loopback(scenario)
