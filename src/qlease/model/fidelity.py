@@ -20,4 +20,4 @@ def compute_stored_fidelity(werner_parameter: Value, storage_ns: Value, coherenc
 def compute_pair_fidelity(initial_fidelities: Iterable[float], storage_ns: float, coherence_ns: float) -> float:
     """Return the fidelity of the pair that swapping makes from one pair on each hop."""
     werner_parameter = math.prod(convert_to_werner(fidelity) for fidelity in initial_fidelities)
-    return compute_stored_fidelity(werner_parameter, storage_ns, coherence_ns)
+    return float(compute_stored_fidelity(werner_parameter, storage_ns, coherence_ns))

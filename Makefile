@@ -1,0 +1,30 @@
+PYTHON ?= python3
+BIN := .venv/bin
+
+.PHONY: run test lint install lock
+
+run: install
+	$(BIN)/qlease run examples/grover.qasm
+
+# Tests that start clusters run apart from the CPU-bound ones, which would otherwise delay their timers.
+test: lint
+	$(BIN)/pytest -m "not cluster" --numprocesses auto --maxprocesses 24 --dist worksteal
+	$(BIN)/pytest -m cluster --numprocesses $$(( ($$(nproc) + 7) / 8 )) --dist loadfile
+
+lint: install
+	$(BIN)/ruff check .
+	$(BIN)/ruff format --check .
+	$(BIN)/mypy
+	$(BIN)/lint-imports
+
+install: .venv/installed
+
+.venv/installed: pyproject.toml requirements.lock
+	test -x $(BIN)/python || $(PYTHON) -m venv .venv
+	$(BIN)/pip install --quiet --no-compile --constraint requirements.lock --editable ".[dev]"
+	touch $@
+
+# Needs uv.
+lock:
+	uv pip compile pyproject.toml --extra dev --universal --python-version 3.11 --no-header --no-annotate \
+		--output-file requirements.lock
