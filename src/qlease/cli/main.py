@@ -5,10 +5,10 @@ from typing import Annotated
 
 import typer
 
-from qlease.cli import admin, bench, cluster, programs
+from qlease.cli import admin, bench, cluster, programs, verify
 from qlease.model.errors import QleaseError
 
-COMMAND_MODULES = (programs, admin, cluster, bench)
+COMMAND_MODULES = (programs, admin, cluster, bench, verify)
 
 
 def _print_version(is_requested: bool) -> None:

@@ -1,7 +1,7 @@
 """What the audit reads, and what it reports."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
@@ -11,10 +11,10 @@ from qlease.devices.trace import AnyTrace
 from qlease.model.circuit import Circuit
 from qlease.model.program import ProgramStatus
 from qlease.model.results import OperationResult, PairRecord
+from qlease.model.testbed import Testbed
 
 # `answer` is a wrong bitstring or correction, and `liveness` a program or replica that does not finish recovering.
 Promise = Literal["P1", "P2", "P3", "P4", "P5", "P6", "answer", "liveness"]
-PROMISES: tuple[Promise, ...] = ("P1", "P2", "P3", "P4", "P5", "P6", "answer")
 MAX_LISTED_VIOLATIONS = 20
 
 
@@ -59,13 +59,17 @@ class AuditReport(msgspec.Struct):
 
 @dataclass
 class StoredProgram:
-    """One replica's copy of a program, in its public form."""
+    """One replica's copy of a program, in its public form.
+
+    `epoch_end_times` gives, by epoch, the Unix time at which its unreported pair entries were discarded.
+    """
 
     status: ProgramStatus
     circuit: Circuit
     parts: tuple[int, ...]
     results: list[OperationResult]
     pairs: list[PairRecord]
+    epoch_end_times: dict[int, float]
 
     def name_operation(self, execution: int | None, operation: int | None) -> str:
         return f"operation {operation} of execution {execution} of program {self.status.id}"
@@ -77,16 +81,32 @@ class StoredProgram:
 class DeviceEvent(NamedTuple):
     """A trace record, with its time on a clock that all workers share.
 
-    `process_end_ns` is when the worker process was killed or stopped, or None if it still runs.
+    `process` identifies the worker process. `may_be_unreported` is set if that has ended,
+    or if its report may still be on its way.
     """
 
     record: AnyTrace
     time_ns: int
-    process_end_ns: int | None
+    process: int
+    may_be_unreported: bool
 
 
 class Outage(NamedTuple):
-    """A period, in Unix seconds, in which a majority of coordinators was not available."""
+    """A period, in Unix seconds of log time, in which a majority of coordinators was not available."""
 
     start: float
     end: float
+
+
+class ShardContext(NamedTuple):
+    """`newest_replica` has the most advanced log, which ends at log time `now`.
+
+    `clock_error_ns` bounds the disagreement between the `DeviceEvent.time_ns` of different workers.
+    """
+
+    testbed: Testbed
+    replica_count: int
+    newest_replica: str
+    now: float
+    outages: Sequence[Outage]
+    clock_error_ns: int = 0

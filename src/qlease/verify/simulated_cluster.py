@@ -149,6 +149,11 @@ class SimulatedCluster:
         leaders = [name for name, node in nodes.items() if node and node.replica.is_leader]
         return max(leaders, key=lambda name: nodes[name].replica.term, default=None)
 
+    def is_voter(self, name: str) -> bool:
+        """Return whether the replica is running and has caught up since it started."""
+        node = self.simulator.get_node(name)
+        return bool(node and node.replica.is_voter)
+
     def call(self, replicas: list[str], request: object, response_type: Any) -> Any:
         """Run until the leader of `replicas` answers, and return the response or raise its error."""
         return self.client.run_task(self.client.call(replicas, request, response_type), READ_TIMEOUT_NS)

@@ -33,6 +33,20 @@ class NetworkFaults:
     delay_probability: float = 0.0
     max_delay_ns: int = 20 * MILLISECOND
 
+    @property
+    def is_severe(self) -> bool:
+        """Whether the faults can keep any majority from communicating for longer than an election timeout."""
+        return self.loss_probability > 0.1 or (self.delay_probability > 0.1 and self.max_delay_ns > 100 * MILLISECOND)
+
+    def draw_delays(self, random: Random) -> list[int]:
+        """Return the extra delay of each copy of one message."""
+        if random.random() < self.loss_probability:
+            return []
+        delays = [random.randint(0, self.max_delay_ns) if random.random() < self.delay_probability else 0]
+        if random.random() < self.duplicate_probability:
+            delays.append(random.randint(0, self.max_delay_ns))
+        return delays
+
 
 class Host:
     """What outlives a node's process: its clocks, its factory and its message statistics.
@@ -210,6 +224,14 @@ class Simulator:
         process = self.hosts[name].process
         return process and process.node
 
+    def is_paused(self, name: str) -> bool:
+        process = self.hosts[name].process
+        return process is not None and process.local_time_ns > self.time_ns
+
+    def is_reachable(self, source: str, destination: str) -> bool:
+        """Return whether no partition blocks messages from `source` to `destination`."""
+        return (source, destination) not in self._blocked_paths
+
     def partition_network(
         self, sources: Iterable[str], destinations: Iterable[str], is_one_way: bool = False
     ) -> Callable[[], None]:
@@ -239,18 +261,8 @@ class Simulator:
         if self.network_faults is None:
             self.schedule(arrival_ns, self._deliver, source, destination, payload)
             return
-        for delay_ns in self._draw_delays(self.network_faults):
+        for delay_ns in self.network_faults.draw_delays(self._random):
             self.schedule(arrival_ns + delay_ns, self._deliver, source, destination, payload)
-
-    def _draw_delays(self, faults: NetworkFaults) -> list[int]:
-        """Return the extra delay of each copy of one message."""
-        random = self._random
-        if random.random() < faults.loss_probability:
-            return []
-        delays = [random.randint(0, faults.max_delay_ns) if random.random() < faults.delay_probability else 0]
-        if random.random() < faults.duplicate_probability:
-            delays.append(random.randint(0, faults.max_delay_ns))
-        return delays
 
     def _deliver(self, source: str, destination: str, payload: bytes) -> None:
         host = self.hosts.get(destination)

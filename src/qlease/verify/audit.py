@@ -1,0 +1,251 @@
+"""The audit of a cluster's data directory, running or stopped. It only reads.
+
+Replicas and trace files are first split by program into a temporary directory, and then each program is checked.
+The sources are read in the order clients, ledger, traces, so that each holds whatever the one before depends on.
+"""
+
+import contextlib
+import hashlib
+import itertools
+import os
+import tempfile
+import time
+from collections import defaultdict
+from collections.abc import Collection, Iterator, Sequence
+from concurrent.futures import Executor
+from pathlib import Path
+from typing import Final, NamedTuple
+
+import msgspec
+
+from qlease.cluster.control import NotRunningError
+from qlease.cluster.handle import ClusterHandle
+from qlease.cluster.launcher import open_cluster
+from qlease.cluster.options import count_usable_cores
+from qlease.cluster.trace_file import list_trace_files, read_trace_records
+from qlease.devices.trace import AnyTrace
+from qlease.model.errors import QleaseError
+from qlease.model.layout import Layout
+from qlease.model.node import MILLISECOND, SECOND
+from qlease.model.testbed import Testbed
+from qlease.verify.audit_records import read_client_records, read_outages
+from qlease.verify.evidence import AuditReport, DeviceEvent, Outage, ShardContext, Violation
+from qlease.verify.history import ClientRecord
+from qlease.verify.lines import decode_trace
+from qlease.verify.parallel import open_executor
+from qlease.verify.program_audit import ProgramEvidence, audit_program
+from qlease.verify.replica_reader import ReplicaExport, decode_program, export_replica
+from qlease.verify.trace_checks import get_program_id
+
+# Workers on different machines are compared by their estimates of log time, which are off by a message's latency.
+REMOTE_CLOCK_ERROR_NS: Final = 2 * MILLISECOND
+# How long a running worker's report may take to reach the replica's disk.
+REPORT_DELAY_NS: Final = 2 * SECOND
+TRACE_BATCH_RECORDS: Final = 200_000
+BYTES_PER_PROCESS: Final = 4 << 20
+
+
+class _TraceSource(NamedTuple):
+    """Events of `path` from shared time `unreported_from_ns` on may be missing from the ledger."""
+
+    path: Path
+    number: int
+    is_local: bool
+    unreported_from_ns: int
+
+
+class _ProgramTask(NamedTuple):
+    """The copies are names of files in `work_directory`."""
+
+    program_id: str
+    work_directory: Path
+    copies: dict[str, bytes | None]
+    committed_copies: dict[str, bytes | None]
+    client_records: list[ClientRecord]
+    trace_sources: list[_TraceSource] | None
+    context: ShardContext
+
+
+def audit_cluster(
+    data_directory: str | os.PathLike[str],
+    *,
+    outages: Sequence[Outage] = (),
+    process_count: int | None = None,
+    running_nodes: Collection[str] | None = None,
+) -> AuditReport:
+    """Check every stored program. `outages` adds to the recorded ones; `running_nodes` overrides the supervisor."""
+    cluster = open_cluster(data_directory)
+    if running_nodes is None:
+        running_nodes = _list_running_nodes(cluster)
+    if process_count is None:
+        size = sum(path.stat().st_size for path in cluster.directory.nodes.glob("*/*") if path.exists())
+        process_count = min(count_usable_cores(), 1 + size // BYTES_PER_PROCESS)
+    with tempfile.TemporaryDirectory(prefix="qlease-audit-") as path, open_executor(process_count) as executor:
+        return _Auditor(cluster, Path(path), executor, running_nodes, outages).run()
+
+
+def _list_running_nodes(cluster: ClusterHandle) -> list[str]:
+    with contextlib.suppress(NotRunningError):
+        return [name for name, process in cluster.get_processes().items() if process.pid]
+    return []
+
+
+class _Auditor:
+    def __init__(
+        self,
+        cluster: ClusterHandle,
+        work_directory: Path,
+        executor: Executor,
+        running_nodes: Collection[str],
+        outages: Sequence[Outage],
+    ) -> None:
+        self._cluster = cluster
+        self._layout = cluster.layout
+        self._testbed = Testbed(cluster.layout.testbed)
+        self._work_directory = work_directory
+        self._executor = executor
+        self._running_nodes = running_nodes
+        self._outages = outages
+        self._report = AuditReport()
+        self._client_records: defaultdict[str, list[ClientRecord]] = defaultdict(list)
+        self._trace_sources: defaultdict[str, list[_TraceSource]] = defaultdict(list)
+
+    def run(self) -> AuditReport:
+        for record in read_client_records(self._cluster.directory):
+            self._client_records[record.program_id].append(record)
+        started_ns = time.monotonic_ns()
+        groups = list(map(self._layout.list_ledger_replicas, range(self._layout.shard_count)))
+        exports = self._export_replicas([name for group in groups for name in group], committed_only=False)
+        self._split_traces(started_ns)
+        tasks = [
+            task
+            for shard, group in enumerate(groups)
+            for task in self._list_tasks(shard, {name: exports[name] for name in group if name in exports})
+        ]
+        for report in self._executor.map(_audit_task, tasks):
+            self._report.merge(report)
+        self._report.add_count("replicas", len(exports))
+        self._report.add_count("unreadable_replicas", sum(map(len, groups)) - len(exports))
+        return self._report
+
+    def _export_replicas(self, names: list[str], committed_only: bool) -> dict[str, ReplicaExport]:
+        futures = {
+            name: self._executor.submit(
+                _export_to_files,
+                self._cluster.directory.get_node_directory(name),
+                self._layout,
+                committed_only,
+                self._work_directory,
+            )
+            for name in names
+        }
+        return {name: export for name, future in futures.items() if (export := future.result())}
+
+    def _split_traces(self, started_ns: int) -> None:
+        sources: list[_TraceSource] = []
+        for worker in self._layout.list_workers():
+            paths = list_trace_files(self._cluster.directory.get_node_directory(worker))
+            for path in paths:
+                is_running = path == paths[-1] and worker in self._running_nodes and self._cluster.config.is_local
+                unreported_from_ns = started_ns - self._testbed.scale(REPORT_DELAY_NS) if is_running else 0
+                sources.append(_TraceSource(path, len(sources), self._cluster.config.is_local, unreported_from_ns))
+        futures = [self._executor.submit(_split_trace_file, source, self._work_directory) for source in sources]
+        for source, future in zip(sources, futures, strict=True):
+            for program_id in future.result():
+                self._trace_sources[program_id].append(source)
+
+    def _list_tasks(self, shard: int, exports: dict[str, ReplicaExport]) -> Iterator[_ProgramTask]:
+        replicas = self._layout.list_ledger_replicas(shard)
+        if 2 * len(exports) <= len(replicas):
+            message = f"only {len(exports)} of its {len(replicas)} replicas are readable"
+            self._report.add_violation(Violation("P3", f"shard {shard}", message))
+        if not exports:
+            return
+        newest = max(exports, key=lambda name: exports[name].position)
+        # A log that ends in the newest one's term is a prefix of it. Any other may end in overwritten entries.
+        stale_names = [name for name, export in exports.items() if export.position[0] != exports[newest].position[0]]
+        committed = self._export_replicas(stale_names, committed_only=True)
+        if not self._running_nodes:
+            self._check_commit_indices(shard, exports, len(replicas))
+        context = ShardContext(
+            self._testbed,
+            len(replicas),
+            newest,
+            exports[newest].now,
+            [*self._outages, *read_outages(self._cluster.directory, shard, replicas)],
+            0 if self._cluster.config.is_local else REMOTE_CLOCK_ERROR_NS,
+        )
+        for program_id in sorted({*exports[newest].programs, *self._client_records, *self._trace_sources}):
+            if self._layout.get_shard(program_id) == shard:
+                yield _ProgramTask(
+                    program_id,
+                    self._work_directory,
+                    {name: export.programs.get(program_id) for name, export in exports.items()},
+                    {
+                        name: committed[name].programs.get(program_id) if name in committed else None
+                        for name in stale_names
+                    },
+                    self._client_records.get(program_id, []),
+                    self._trace_sources.get(program_id),
+                    context,
+                )
+
+    def _check_commit_indices(self, shard: int, exports: dict[str, ReplicaExport], replica_count: int) -> None:
+        commit_index = max(export.commit_index for export in exports.values())
+        holders = [name for name, export in exports.items() if export.position[1] >= commit_index]
+        if 2 * len(holders) <= replica_count:
+            message = f"log entry {commit_index} is committed, but it is stored only on {', '.join(holders)}"
+            self._report.add_violation(Violation("P3", f"shard {shard}", message))
+
+
+def _export_to_files(
+    directory: Path, layout: Layout, committed_only: bool, work_directory: Path
+) -> ReplicaExport | None:
+    """Export a replica. Each program goes to a file that is named by its digest, so equal copies share one."""
+
+    def store_program(encoded: bytes) -> bytes:
+        digest = hashlib.sha256(encoded).digest()
+        with contextlib.suppress(FileExistsError), (work_directory / digest.hex()).open("xb") as file:
+            file.write(encoded)
+        return digest
+
+    try:
+        return export_replica(directory, layout, committed_only, store_program)
+    except QleaseError:
+        return None
+
+
+def _split_trace_file(source: _TraceSource, work_directory: Path) -> set[str]:
+    """Write the records of each program to a file of their own, as JSON lines, and return the programs' IDs."""
+    program_ids: set[str] = set()
+    records, encoder = read_trace_records(source.path), msgspec.json.Encoder()
+    while True:
+        batches: defaultdict[str, list[AnyTrace]] = defaultdict(list)
+        for record in map(decode_trace, itertools.islice(records, TRACE_BATCH_RECORDS)):
+            batches[get_program_id(record.pair_id)].append(record)
+        if not batches:
+            return program_ids
+        program_ids.update(batches)
+        for program_id, batch in batches.items():
+            with (work_directory / f"{program_id}.{source.number}").open("ab") as file:
+                file.write(encoder.encode_lines(batch))
+
+
+def _read_events(task: _ProgramTask, source: _TraceSource) -> Iterator[DeviceEvent]:
+    content = (task.work_directory / f"{task.program_id}.{source.number}").read_bytes()
+    for record in msgspec.json.Decoder(AnyTrace).decode_lines(content):
+        time_ns = record.clock_ns if source.is_local else record.time_ns
+        yield DeviceEvent(record, time_ns, source.number, time_ns >= source.unreported_from_ns)
+
+
+def _audit_task(task: _ProgramTask) -> AuditReport:
+    digests = {digest for digest in (*task.copies.values(), *task.committed_copies.values()) if digest}
+    programs = {digest: decode_program((task.work_directory / digest.hex()).read_bytes()) for digest in digests}
+    copies, committed_copies = (
+        {name: programs[digest] if digest else None for name, digest in digests_by_replica.items()}
+        for digests_by_replica in (task.copies, task.committed_copies)
+    )
+    events = None
+    if task.trace_sources is not None:
+        events = [event for source in task.trace_sources for event in _read_events(task, source)]
+    return audit_program(ProgramEvidence(copies, committed_copies, task.client_records, events), task.context)

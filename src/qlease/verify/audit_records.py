@@ -1,0 +1,97 @@
+"""The files in `DATA_DIRECTORY/audit`, where clients and fault injectors leave their records for the audit."""
+
+import contextlib
+import itertools
+import math
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import Any, Final
+
+import msgspec
+
+from qlease.cluster.directory import ClusterDirectory
+from qlease.model.errors import InvalidInputError
+from qlease.verify.evidence import Outage
+from qlease.verify.history import ClientRecord
+
+CLIENT_SUFFIX: Final = ".clients-v1.jsonl"
+OUTAGE_FILE: Final = "outages-v1.jsonl"
+
+
+class ShardOutage(msgspec.Struct, frozen=True):
+    shard: int
+    start: float
+    end: float
+
+
+class _LogLine(msgspec.Struct):
+    time: float
+    message: str
+    node_name: str | None = None
+
+
+def get_audit_directory(directory: ClusterDirectory) -> Path:
+    return directory.path / "audit"
+
+
+def append_records(path: Path, records: Iterable[ClientRecord | ShardOutage]) -> None:
+    """Append with one write, so that threads and processes can share `path`."""
+    path.parent.mkdir(exist_ok=True)
+    with path.open("ab", buffering=0) as file:
+        file.write(msgspec.json.Encoder().encode_lines(records))
+
+
+def read_client_records(directory: ClusterDirectory) -> list[ClientRecord]:
+    paths = sorted(get_audit_directory(directory).glob(f"*{CLIENT_SUFFIX}"))
+    return [record for path in paths for record in _read_records(path, ClientRecord)]
+
+
+def read_outages(directory: ClusterDirectory, shard: int, replicas: list[str]) -> list[Outage]:
+    """Return the recorded outages of `shard`. If nothing records them, return those that the node logs show."""
+    path = get_audit_directory(directory) / OUTAGE_FILE
+    if path.exists():
+        return [
+            Outage(record.start, record.end) for record in _read_records(path, ShardOutage) if record.shard == shard
+        ]
+    changes = sorted(change for name in replicas for change in _list_process_changes(directory, name))
+    outages = []
+    start = None
+    down_counts = itertools.accumulate(step for _, step in changes)
+    for (time, _), down_count in zip(changes, down_counts, strict=True):
+        if start is None and 2 * down_count > len(replicas):
+            start = time
+        # Once a majority has restarted, an election needs every replica.
+        elif start is not None and down_count == 0:
+            outages.append(Outage(start, time))
+            start = None
+    return outages if start is None else [*outages, Outage(start, math.inf)]
+
+
+def _list_process_changes(directory: ClusterDirectory, name: str) -> Iterator[tuple[float, int]]:
+    """Yield (time, 1) for each end of the node's process and (time, -1) for each restart.
+
+    A process is taken to end at the last log line about it, which is early only if the supervisor died with it.
+    """
+    exits = [line for line in _read_log(directory.get_log_file("supervisor")) if line.node_name == name]
+    lines = [line for line in _read_log(directory.get_log_file(name)) if line.message in ("started", "stopped")]
+    ordered = sorted([*exits, *lines], key=lambda line: line.time)
+    for previous, line in itertools.pairwise(ordered):
+        if line.message == "started":
+            yield from ((previous.time, 1), (line.time, -1))
+    if ordered and ordered[-1].message != "started":
+        yield ordered[-1].time, 1
+
+
+def _read_log(path: Path) -> Iterator[_LogLine]:
+    with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+        for line in file:
+            with contextlib.suppress(msgspec.DecodeError):
+                yield msgspec.json.decode(line, type=_LogLine)
+
+
+def _read_records(path: Path, record_type: Any) -> list[Any]:
+    """Return the complete lines of `path`. A writer may be in the middle of the last."""
+    try:
+        return msgspec.json.Decoder(record_type).decode_lines(path.read_bytes().rpartition(b"\n")[0])
+    except msgspec.DecodeError as error:
+        raise InvalidInputError(f"{path}: {error}") from None

@@ -1,0 +1,79 @@
+"""The load of a chaos run: users who submit through the public API and record everything that they are told."""
+
+import itertools
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Final, NamedTuple
+
+from qlease.benchmark.workload import WorkloadJob
+from qlease.client.client import Client
+from qlease.client.job import Job, ProgramFailedError
+from qlease.model.errors import ProgramRefusedError, QleaseError
+from qlease.model.program import derive_program_id
+from qlease.verify.audit_records import append_records
+from qlease.verify.evidence import Violation
+from qlease.verify.history import Accepted, Refused, StatusRead, record_pairs, record_results
+
+RESULT_BATCH_LINES: Final = 1000
+ATTEMPT_TIMEOUT_S: Final = 2.0
+
+
+class LoadShare(NamedTuple):
+    """The jobs of one client process, by idempotency key. `start_time` is on the monotonic clock."""
+
+    jobs: dict[str, WorkloadJob]
+    urls: list[str]
+    tokens: dict[str, str]
+    record_file: Path
+    start_time: float
+    timeout_s: float
+
+
+def run_load(share: LoadShare) -> list[Violation]:
+    """Submit each job at its time, follow it to its end, and return what the audit cannot see in the records."""
+    futures = []
+    with ThreadPoolExecutor(len(share.jobs) + 1) as executor:
+        for key, job in share.jobs.items():
+            time.sleep(max(0.0, share.start_time + job.at_s - time.monotonic()))
+            futures.append(executor.submit(_run_job, share, key, job))
+    return [violation for future in futures if (violation := future.result())]
+
+
+def _run_job(share: LoadShare, key: str, job: WorkloadJob) -> Violation | None:
+    program_id = derive_program_id(job.user, key)
+    # Status reads go to another gateway than the stream, to test that no gateway returns less than another did.
+    with _connect(share, job.user) as client, _connect(share, job.user) as observer:
+        try:
+            handle = client.submit(job.submission, idempotency_key=key)
+        except ProgramRefusedError as error:
+            append_records(share.record_file, [Refused(program_id, error.message)])
+            return None
+        except QleaseError as error:
+            return Violation("liveness", f"program {program_id}", f"its submission failed: {error.message}")
+        append_records(
+            share.record_file, [Accepted(handle.id, job.expected), StatusRead(handle.id, handle.last_status)]
+        )
+        try:
+            _follow_job(share, handle, observer.get_job(handle.id))
+        except ProgramFailedError as error:
+            return Violation("P6", f"program {handle.id}", f"it was accepted, but {error.message}")
+        except (QleaseError, TimeoutError) as error:
+            return Violation("liveness", f"program {handle.id}", str(error))
+    return None
+
+
+def _follow_job(share: LoadShare, job: Job, observed_job: Job) -> None:
+    stream, count = job.stream_results(), 0
+    while batch := list(itertools.islice(stream, RESULT_BATCH_LINES)):
+        append_records(share.record_file, [record_results(job.id, count, batch)])
+        count += len(batch)
+        append_records(share.record_file, [StatusRead(job.id, observed_job.get_status(), count)])
+    status = job.result(share.timeout_s)
+    append_records(share.record_file, [StatusRead(job.id, status, count), record_pairs(job.id, job.list_pairs())])
+
+
+def _connect(share: LoadShare, user: str) -> Client:
+    urls = random.sample(share.urls, len(share.urls))
+    return Client(urls, share.tokens[user], attempt_timeout_s=ATTEMPT_TIMEOUT_S, retry_timeout_s=share.timeout_s)

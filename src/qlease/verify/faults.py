@@ -1,0 +1,171 @@
+"""Faults for a simulated cluster. Each stays within the fault model of docs/guarantees.md."""
+
+from collections import Counter
+from collections.abc import Callable
+from random import Random
+from typing import Final
+
+from qlease.consensus.memory_storage import MemoryDisk
+from qlease.model.layout import get_coordinator, get_role
+from qlease.model.node import CLOCK_DRIFT_DIVISOR, MILLISECOND, SECOND
+from qlease.verify.simulated_cluster import SimulatedCluster
+from qlease.verify.simulator import PARTS_PER_MILLION, NetworkFaults
+
+# Two clocks that drift this much in opposite directions differ by the tolerated rate.
+MAX_DRIFT_PPM: Final = PARTS_PER_MILLION // CLOCK_DRIFT_DIVISOR // 2
+
+Undo = Callable[[], None]
+
+
+class FaultInjector:
+    """Injects random faults. `log` describes each, and `counts` totals them by kind."""
+
+    def __init__(self, cluster: SimulatedCluster, random: Random) -> None:
+        self.log: list[str] = []
+        self.counts: Counter[str] = Counter()
+        self._cluster = cluster
+        self._simulator = cluster.simulator
+        self._random = random
+        self._crash_counts: Counter[str] = Counter()
+        self._old_disks: dict[str, MemoryDisk] = {}
+        self._damaged_replicas: set[str] = set()
+        self._injectors: dict[str, Callable[[list[str], int], Undo | None]] = {
+            "crash": self._crash_nodes,
+            "pause": self._pause_nodes,
+            "pause within a turn": self._pause_within_turn,
+            "partition": lambda names, _: self._partition_nodes(names, is_one_way=False),
+            "one-way partition": lambda names, _: self._partition_nodes(names, is_one_way=True),
+            "lossy network": self._degrade_network,
+            "empty disk": lambda names, _: self._damage_disks(names, lambda name: MemoryDisk()),
+            "rolled-back disk": lambda names, _: self._damage_disks(names, self._restore_old_disk),
+            "corrupt disk": lambda names, _: self._damage_disks(names, self._corrupt_disk),
+            "full disk": self._fill_disks,
+            "wall-clock jump": self._jump_wall_clocks,
+            "cluster restart": self._restart_cluster,
+        }
+
+    @property
+    def kinds(self) -> list[str]:
+        return list(self._injectors)
+
+    def skew_clocks(self) -> None:
+        """Restart every node with a wall clock that is up to 10 s wrong and a monotonic clock that drifts."""
+        for name, host in self._simulator.hosts.items():
+            host.wall_clock_offset_ns = self._random.randint(-10 * SECOND, 10 * SECOND)
+            host.drift_ppm = self._random.choice((-MAX_DRIFT_PPM, 0, MAX_DRIFT_PPM))
+            self._cluster.crash_node(name)
+            self._cluster.start_node(name)
+
+    def inject_fault(self, kind: str, duration_ns: int, names: list[str] | None = None) -> None:
+        """Apply a fault to the nodes `names`, by default random ones, and undo it after `duration_ns`."""
+        names = names or self._choose_nodes(needs_disk=kind.endswith("disk"))
+        self.counts[kind] += 1
+        self.log.append(f"{self._simulator.time_ns / SECOND:.4f} s: {kind}, {duration_ns / SECOND:.4f} s, {names}")
+        if undo := self._injectors[kind](names, duration_ns):
+            self._simulator.schedule(self._simulator.time_ns + duration_ns, undo)
+
+    def copy_disks(self) -> None:
+        """Keep the present disks for later rolled-back disk faults."""
+        self._old_disks = {name: disk.clone() for name, disk in self._cluster.disks.items()}
+
+    def _choose_nodes(self, needs_disk: bool) -> list[str]:
+        cluster, random = self._cluster, self._random
+        hosts = list(cluster.disks if needs_disk else self._simulator.hosts)
+        group = random.choice(cluster.groups + cluster.groups[1:])
+        leader = cluster.find_leader(group) or random.choice(group)
+        coordinator = get_coordinator(random.choice((leader, random.choice(group))))
+        choices = [
+            [leader],
+            [name for name in hosts if get_coordinator(name) == coordinator],
+            [random.choice(hosts)],
+            random.sample(group, random.randint(1, len(group))),
+        ]
+        if not needs_disk:
+            workers = cluster.layout.list_workers()
+            choices += [[random.choice(workers)], [random.choice(workers)], random.sample(hosts, len(hosts) // 3)]
+        return random.choice(choices)
+
+    def _crash_nodes(self, names: list[str], _duration_ns: int = 0) -> Undo:
+        self._damaged_replicas -= {name for name in self._damaged_replicas if self._cluster.is_voter(name)}
+        for name in names:
+            self._crash_counts[name] += 1
+            self._cluster.crash_node(name, tear_writes=self._random.random() < 0.5)
+
+        def start_nodes() -> None:
+            for name in names:
+                self._crash_counts[name] -= 1
+                if not self._crash_counts[name]:
+                    self._cluster.start_node(name)
+
+        return start_nodes
+
+    def _restart_cluster(self, names: list[str], _duration_ns: int) -> Undo:
+        """Crash every coordinator, and half of the time every worker."""
+        spares_workers = self._random.random() < 0.5
+        return self._crash_nodes(
+            [name for name in self._simulator.hosts if not (spares_workers and get_role(name) == "worker")]
+        )
+
+    def _pause_nodes(self, names: list[str], duration_ns: int) -> None:
+        for name in names:
+            self._simulator.pause_node(name, duration_ns)
+
+    def _pause_within_turn(self, names: list[str], duration_ns: int) -> None:
+        for name in names:
+            self._simulator.pause_node(name, duration_ns, after_clock_reads=self._random.randint(1, 40))
+
+    def _partition_nodes(self, names: list[str], is_one_way: bool) -> Undo:
+        others = [name for name in self._simulator.hosts if name not in names]
+        if self._random.random() < 0.3:
+            others = self._random.sample(others, len(others) // 2)
+        sources, destinations = self._random.choice(((names, others), (others, names)))
+        return self._simulator.partition_network(sources, destinations, is_one_way)
+
+    def _degrade_network(self, _names: list[str], _duration_ns: int) -> Undo:
+        random = self._random
+        faults = self._simulator.network_faults = NetworkFaults(
+            loss_probability=random.choice((0, 0.01, 0.05, 0.3)),
+            duplicate_probability=random.choice((0, 0.05, 0.5)),
+            delay_probability=random.choice((0, 0.05, 0.5)),
+            max_delay_ns=random.choice((2, 20, 400)) * MILLISECOND,
+        )
+        self.log[-1] += f", {faults}"
+
+        def restore_network() -> None:
+            if self._simulator.network_faults is faults:
+                self._simulator.network_faults = None
+
+        return restore_network
+
+    def _damage_disks(self, names: list[str], create_disk: Callable[[str], MemoryDisk]) -> Undo:
+        """Crash `names`, and replace their disks while only a minority of each group has lost data."""
+        start_nodes = self._crash_nodes(names)
+        for name in names:
+            group = next(group for group in self._cluster.groups if name in group)
+            if 2 * len((self._damaged_replicas | {name}).intersection(group)) < len(group):
+                self._damaged_replicas.add(name)
+                self._cluster.disks[name] = create_disk(name)
+        return start_nodes
+
+    def _restore_old_disk(self, name: str) -> MemoryDisk:
+        return self._old_disks.get(name, self._cluster.disks[name]).clone()
+
+    def _corrupt_disk(self, name: str) -> MemoryDisk:
+        disk = self._cluster.disks[name]
+        disk.corrupt_file(self._random, self._random.choice(("log", "log", "snapshot", "vote")))
+        return disk
+
+    def _fill_disks(self, names: list[str], _duration_ns: int) -> Undo:
+        disks = [self._cluster.disks[name] for name in names]
+        for disk in disks:
+            disk.is_full = True
+
+        def free_disks() -> None:
+            for disk in disks:
+                disk.is_full = False
+
+        return free_disks
+
+    def _jump_wall_clocks(self, names: list[str], _duration_ns: int) -> None:
+        for name in names:
+            self._simulator.hosts[name].wall_clock_offset_ns += self._random.randint(-10 * SECOND, 10 * SECOND)

@@ -1,0 +1,64 @@
+"""Records when a simulated shard had no healthy, connected majority. P5's limit is not promised then."""
+
+import itertools
+import math
+from typing import Final
+
+from qlease.model.node import MILLISECOND, SECOND
+from qlease.verify.evidence import Outage
+from qlease.verify.simulated_cluster import SimulatedCluster
+
+INTERVAL_NS: Final = 10 * MILLISECOND
+
+
+class OutageMonitor:
+    """Decides from the injected faults alone, and never from whether the shard made progress.
+
+    The leader is consulted only to convert simulator time to log time, which can jump during an outage.
+    """
+
+    def __init__(self, cluster: SimulatedCluster, shard: int) -> None:
+        self._cluster = cluster
+        self._simulator = cluster.simulator
+        self._replicas = cluster.layout.list_ledger_replicas(shard)
+        self._outages: list[Outage] = []
+        self._log_offset_ns = 0
+        self._open_start: float | None = None
+        self._last_unavailable_ns = 0
+        self._sample_availability()
+
+    def list_outages(self) -> list[Outage]:
+        return self._outages if self._open_start is None else [*self._outages, Outage(self._open_start, math.inf)]
+
+    def _sample_availability(self) -> None:
+        now_ns = self._simulator.time_ns
+        if not self._has_majority():
+            self._last_unavailable_ns = now_ns
+            if self._open_start is None:
+                self._open_start = (now_ns - INTERVAL_NS + self._log_offset_ns) / SECOND
+        elif self._update_log_offset() and self._open_start is not None:
+            end = (self._last_unavailable_ns + INTERVAL_NS + self._log_offset_ns) / SECOND
+            self._outages.append(Outage(self._open_start, max(end, self._open_start)))
+            self._open_start = None
+        self._simulator.schedule(now_ns + INTERVAL_NS, self._sample_availability)
+
+    def _update_log_offset(self) -> bool:
+        leader = self._cluster.find_leader(self._replicas)
+        if leader is None or (process := self._simulator.hosts[leader].process) is None:
+            return False
+        self._log_offset_ns = self._simulator.get_node(leader).replica.clock.read_time() - process.local_time_ns
+        return True
+
+    def _has_majority(self) -> bool:
+        cluster, simulator = self._cluster, self._simulator
+        if simulator.network_faults and simulator.network_faults.is_severe:
+            return False
+        healthy = [
+            name
+            for name in self._replicas
+            if cluster.is_voter(name) and not simulator.is_paused(name) and not cluster.disks[name].is_full
+        ]
+        return any(
+            all(itertools.starmap(simulator.is_reachable, itertools.permutations(majority, 2)))
+            for majority in itertools.combinations(healthy, len(self._replicas) // 2 + 1)
+        )

@@ -1,0 +1,95 @@
+"""Runs every check on one program. The simulator and the audit of a data directory share it."""
+
+import itertools
+from collections.abc import Iterator, Mapping, Sequence
+from typing import NamedTuple
+
+from qlease.verify import pair_checks, result_checks
+from qlease.verify.evidence import AuditReport, DeviceEvent, ShardContext, StoredProgram, Violation
+from qlease.verify.history import ClientRecord, check_history, find_status_regression, list_final_pairs
+from qlease.verify.trace_checks import TraceChecker
+
+
+class ProgramEvidence(NamedTuple):
+    """Everything known about one program. `events` is None without tracing.
+
+    `copies` has each readable replica's copy, or None. Replicas with equal copies share one object.
+    `committed_copies` overrides it for the replicas whose log may end in entries that will never commit.
+    """
+
+    copies: Mapping[str, StoredProgram | None]
+    committed_copies: Mapping[str, StoredProgram | None]
+    client_records: Sequence[ClientRecord]
+    events: Sequence[DeviceEvent] | None
+
+
+def audit_program(evidence: ProgramEvidence, context: ShardContext) -> AuditReport:
+    report = AuditReport()
+    program = evidence.copies[context.newest_replica]
+    report.add_count("client_records", len(evidence.client_records))
+    checks = [_check_client_records(evidence, context)]
+    tracer = None
+    if program is not None:
+        report.add_count("programs")
+        report.add_count("operations", len(program.results))
+        report.add_count("pairs", len(program.pairs))
+        report.add_count("rollbacks", program.status.rollback_count)
+        checks += [
+            pair_checks.check_single_use(program),
+            pair_checks.check_lifetimes(program, context.testbed),
+            pair_checks.check_final_states(program, context.testbed, context.now, context.outages),
+            result_checks.check_order(program),
+            result_checks.check_operations(program),
+            result_checks.check_corrections(program),
+            result_checks.check_status(program),
+            _compare_replicas(program, {**evidence.copies, **evidence.committed_copies}, context.newest_replica),
+        ]
+        if evidence.events is not None:
+            report.add_count("device_events", len(evidence.events))
+            tracer = TraceChecker(program, context)
+            checks.append(tracer.check_events(evidence.events))
+    elif evidence.events:
+        report.add_count("traced_programs_not_stored")
+    for violation in itertools.chain(*checks):
+        report.add_violation(violation)
+    if tracer is not None:
+        report.add_count("unreported_heralds", tracer.unreported_count)
+    return report
+
+
+def _check_client_records(evidence: ProgramEvidence, context: ShardContext) -> Iterator[Violation]:
+    """Check that the newest replica, and a majority of the replicas, hold everything that clients were told."""
+    if not evidence.client_records:
+        return
+    distinct_copies = {id(copy): copy for copy in evidence.copies.values()}
+    violations = {key: list(check_history(copy, evidence.client_records)) for key, copy in distinct_copies.items()}
+    if newest_violations := violations[id(evidence.copies[context.newest_replica])]:
+        yield from newest_violations
+        return
+    holders = [name for name, copy in evidence.copies.items() if not violations[id(copy)]]
+    if 2 * len(holders) <= context.replica_count:
+        subject = f"program {evidence.client_records[0].program_id}"
+        yield Violation("P3", subject, f"what clients saw acknowledged is stored only on {', '.join(holders)}")
+
+
+def _compare_replicas(
+    newest: StoredProgram, copies: Mapping[str, StoredProgram | None], newest_replica: str
+) -> Iterator[Violation]:
+    """Check that every other copy is an earlier state of the newest."""
+    for name, copy in copies.items():
+        if copy is None or copy is newest:
+            continue
+        problem = (
+            _find_difference("result", copy.results, newest.results)
+            or _find_difference("final pair", list_final_pairs(copy.pairs), list_final_pairs(newest.pairs))
+            or find_status_regression(copy.status, newest.status)
+        )
+        if problem:
+            yield Violation("P3", f"program {newest.status.id}", f"from {name} to {newest_replica}, {problem}")
+
+
+def _find_difference(noun: str, earlier: Sequence[object], later: Sequence[object]) -> str | None:
+    for index, line in enumerate(earlier):
+        if index >= len(later) or line != later[index]:
+            return f"{noun} {index} {'is missing' if index >= len(later) else 'changed'}: {line}"
+    return None

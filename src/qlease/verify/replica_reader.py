@@ -1,0 +1,94 @@
+"""Reads a ledger replica's programs. This is the audit's only use of the ledger's code."""
+
+import contextlib
+from collections.abc import Callable, Iterator
+from functools import partial
+from pathlib import Path
+from typing import Final, NamedTuple
+
+import msgspec
+
+from qlease.consensus.inspection import LoadedReplica, load_memory_disk, load_replica
+from qlease.consensus.memory_storage import MemoryDisk
+from qlease.ledger.archive import ArchivedProgram, StoredCircuit
+from qlease.ledger.pages import PairPage, ResultPage, iterate_pairs, iterate_results
+from qlease.ledger.queries import LedgerQueries
+from qlease.ledger.state import LedgerState
+from qlease.model.layout import Layout, get_node_index
+from qlease.model.program import ProgramStatus
+from qlease.verify.evidence import StoredProgram
+
+_ALL_PROGRAMS: Final = 1 << 40
+
+
+class ReplicaExport(NamedTuple):
+    """`position` is the (term, index) of the last log entry, and `now` its log time in Unix seconds."""
+
+    position: tuple[int, int]
+    commit_index: int
+    now: float
+    programs: dict[str, bytes]
+
+
+class _ProgramPages(msgspec.Struct):
+    status: ProgramStatus
+    circuit: StoredCircuit
+    result_pages: list[ResultPage]
+    pair_pages: list[PairPage]
+    epoch_end_times: dict[int, float]
+
+
+def export_replica(
+    directory: Path, layout: Layout, committed_only: bool, store_program: Callable[[bytes], bytes]
+) -> ReplicaExport:
+    """Replay the replica in `directory`. `programs` holds what `store_program` returns for each encoded program."""
+    create_state = partial(LedgerState, layout, get_node_index(directory.name))
+    with contextlib.closing(load_replica(directory, create_state, committed_only=committed_only)) as replica:
+        return _export_programs(replica, store_program)
+
+
+def export_simulated_replica(disk: MemoryDisk, layout: Layout, shard: int) -> ReplicaExport:
+    """Replay the replica on `disk`. `programs` holds the encoded programs."""
+    with contextlib.closing(load_memory_disk(disk, partial(LedgerState, layout, shard))) as replica:
+        return _export_programs(replica, bytes)
+
+
+def decode_program(encoded: bytes) -> StoredProgram:
+    pages = msgspec.msgpack.decode(encoded, type=_ProgramPages)
+    return StoredProgram(
+        pages.status,
+        pages.circuit.circuit,
+        pages.circuit.parts,
+        [result for page in pages.result_pages for result in iterate_results(page)],
+        [pair for page in pages.pair_pages for pair in iterate_pairs(page)],
+        pages.epoch_end_times,
+    )
+
+
+def _export_programs(replica: LoadedReplica[LedgerState], store_program: Callable[[bytes], bytes]) -> ReplicaExport:
+    state = replica.state_machine
+    program_ids = [status.id for status in LedgerQueries(state).list_statuses(None, _ALL_PROGRAMS, None)]
+    programs = {program_id: store_program(_encode_program(state, program_id)) for program_id in program_ids}
+    position = (replica.last_term, replica.last_index)
+    return ReplicaExport(position, replica.commit_index, state.record.time_us / 1e6, programs)
+
+
+def _encode_program(state: LedgerState, program_id: str) -> bytes:
+    queries = LedgerQueries(state)
+    program = queries.find_program(program_id, None)
+    runs = program.runs if isinstance(program, ArchivedProgram) else program.record.runs.values()
+    return msgspec.msgpack.encode(
+        _ProgramPages(
+            queries.get_status(program_id, None),
+            state.archive.get_circuit(program_id),
+            list(queries.iterate_result_pages(program_id)),
+            list(_iterate_pair_pages(queries, program_id)),
+            {run.epoch: run.closed_us / 1e6 for run in runs if run.closed_us is not None},
+        )
+    )
+
+
+def _iterate_pair_pages(queries: LedgerQueries, program_id: str) -> Iterator[PairPage]:
+    yield (page := queries.read_pairs(program_id, None, 0))
+    while not page.is_last:
+        yield (page := queries.read_pairs(program_id, None, page.next_start))

@@ -1,0 +1,141 @@
+"""One seeded simulation: a random cluster, workload and fault schedule, then recovery and an audit."""
+
+import traceback
+from random import Random
+from typing import Final
+
+import msgspec
+
+from qlease.consensus.storage import DEFAULT_LIMITS, Limits
+from qlease.model.layout import Layout
+from qlease.model.node import MICROSECOND, MILLISECOND, SECOND
+from qlease.model.settings import Settings
+from qlease.model.testbed import TestbedSpec, build_grid_links
+from qlease.verify.circuits import generate_mirror_program
+from qlease.verify.evidence import AuditReport, Violation
+from qlease.verify.faults import FaultInjector
+from qlease.verify.simulated_audit import SimulatedAuditor
+from qlease.verify.simulated_cluster import NodeTypes, SimulatedCluster, build_layout
+
+FAULT_PERIOD_NS: Final = 2 * SECOND
+MAX_FAULT_DURATION_NS: Final = 2 * SECOND
+# Small limits make short runs split commands, roll segments, compact the log and transfer snapshots.
+SMALL_LIMITS: Final = Limits(
+    message_bytes=4096, window_bytes=32_768, segment_bytes=8192, snapshot_interval_bytes=16_384
+)
+
+
+class SeedResult(msgspec.Struct):
+    """`fingerprint` digests the final replicated state and the event count, so equal runs have equal ones."""
+
+    seed: int
+    description: str
+    faults: list[str]
+    fault_counts: dict[str, int]
+    report: AuditReport
+    virtual_time_s: float
+    fingerprint: str
+
+
+def run_seed(seed: int, node_types: NodeTypes | None = None) -> SeedResult:
+    """Run the scenario of `seed`. An exception of a node is reported as a violation."""
+    random = Random(seed)
+    layout = _draw_layout(random)
+    cluster = SimulatedCluster(
+        layout,
+        seed,
+        latency_ns=random.choice((20, 100, 400)) * MICROSECOND,
+        sync_ns=(200 * MICROSECOND, random.choice((1, 5, 20)) * MILLISECOND),
+        storage_limits=random.choice((DEFAULT_LIMITS, SMALL_LIMITS)),
+        node_types=node_types,
+    )
+    injector, auditor = FaultInjector(cluster, random), SimulatedAuditor(cluster)
+    if random.random() < 0.5:
+        injector.skew_clocks()
+    _submit_programs(cluster, random)
+    _schedule_faults(cluster, injector, random)
+    try:
+        cluster.run_until(FAULT_PERIOD_NS + MAX_FAULT_DURATION_NS)
+        report = auditor.audit_after_recovery()
+    except Exception:
+        report = AuditReport()
+        report.add_violation(Violation("liveness", f"at {cluster.time_ns / SECOND:.6f} s", traceback.format_exc()))
+    return SeedResult(
+        seed,
+        _describe_layout(layout),
+        injector.log,
+        dict(injector.counts),
+        report,
+        cluster.time_ns / SECOND,
+        auditor.compute_fingerprint(),
+    )
+
+
+def _draw_layout(random: Random) -> Layout:
+    row_count, column_count = random.choice(((1, 3), (1, 6), (2, 3), (2, 4), (4, 1)))
+    testbed = TestbedSpec(
+        processor_count=row_count * column_count,
+        links=build_grid_links(row_count, column_count),
+        communication_qubits=random.choice((2, 3, 8, 8)),
+        memory_loss_probability=random.choice((0.001, 0.2)),
+        swap_success_probability=random.choice((1.0, 0.8)),
+        seed=random.randrange(1000),
+    )
+    settings = Settings(
+        swapping=random.choice(("parallel", "parallel", "sequential")),
+        feed_forward=random.choice(("relay",) * 7 + ("ledger",)),
+        lease_window=random.choice((16, 2048)),
+        max_running_programs=random.choice((2, 400, 400)),
+        max_queued_programs=random.choice((1, 200, 200)),
+        trace=True,
+    )
+    worker_count = random.choice((1, 2, 2, 3, 4, None if len(testbed.links) <= 3 else 3))
+    coordinator_count, shard_count = random.choice(((3, 1), (3, 1), (3, 2), (5, 1)))
+    return build_layout(
+        testbed, worker_count, coordinator_count=coordinator_count, shard_count=shard_count, settings=settings
+    )
+
+
+def _describe_layout(layout: Layout) -> str:
+    testbed = layout.testbed
+    return (
+        f"{layout.coordinator_count} coordinators, {layout.shard_count} shards, {layout.worker_count} workers, "
+        f"{testbed.processor_count} processors with {testbed.communication_qubits} slots, {len(testbed.links)} links, "
+        f"{layout.settings.swapping} swapping, feed-forward through the {layout.settings.feed_forward}"
+    )
+
+
+def _submit_programs(cluster: SimulatedCluster, random: Random) -> None:
+    processor_count = cluster.layout.testbed.processor_count
+    for index in range(random.randint(2, 5)):
+        processors = random.sample(range(processor_count), random.randint(2, 3))
+        program = generate_mirror_program(
+            random,
+            partition=processors * random.randint(1, 2),
+            gate_count=random.randint(10, 50),
+            pinned=random.random() < 0.6,
+            executions=random.choice((1, 1, 2, 3)),
+            condition_count=random.choice((0, 3)),
+            is_clifford=random.random() < 0.8,
+        )
+        at_ns = random.randrange(FAULT_PERIOD_NS * 3 // 4) if index else 0
+        job = cluster.submit(
+            program.submission,
+            f"user-{random.randrange(2)}",
+            at_ns=at_ns,
+            expected=program.expected,
+            retry_overload=random.random() < 0.7,
+            follow_results=random.random() < 0.7,
+        )
+        if random.random() < 0.15:
+            cluster.cancel(job, at_ns + random.randrange(SECOND))
+
+
+def _schedule_faults(cluster: SimulatedCluster, injector: FaultInjector, random: Random) -> None:
+    # A seed uses few kinds, so that rare combinations of them repeat within one run.
+    kinds = random.sample(injector.kinds, random.randint(1, 5))
+    cluster.simulator.schedule(random.randrange(FAULT_PERIOD_NS // 2), injector.copy_disks)
+    for _ in range(random.randint(1, 7)):
+        duration_ns = round(MAX_FAULT_DURATION_NS / 400 ** random.random() ** 2)
+        time_ns = random.randrange(FAULT_PERIOD_NS)
+        cluster.simulator.schedule(time_ns, injector.inject_fault, random.choice(kinds), duration_ns)

@@ -1,0 +1,113 @@
+"""The end of a simulation: recovery, convergence of the replicas, and the audit."""
+
+import hashlib
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import Final
+
+from qlease.consensus.replica import Replica
+from qlease.devices.trace import HeraldTrace
+from qlease.model.node import MILLISECOND, SECOND
+from qlease.verify.evidence import AuditReport, DeviceEvent, ShardContext, Violation
+from qlease.verify.lines import decode_trace
+from qlease.verify.outage_monitor import OutageMonitor
+from qlease.verify.program_audit import ProgramEvidence, audit_program
+from qlease.verify.replica_reader import decode_program, export_simulated_replica
+from qlease.verify.simulated_cluster import SimulatedCluster
+from qlease.verify.trace_checks import get_program_id
+
+RECOVERY_TIMEOUT_NS: Final = 60 * SECOND
+# Long enough for the last reports to be resent, and for the last pairs to pass the limit of P5.
+SETTLING_NS: Final = 1500 * MILLISECOND
+
+
+class SimulatedAuditor:
+    """Create it before the first fault, so that it sees every outage."""
+
+    def __init__(self, cluster: SimulatedCluster) -> None:
+        self._cluster = cluster
+        self._monitors = [OutageMonitor(cluster, shard) for shard in range(cluster.layout.shard_count)]
+
+    def audit_after_recovery(self) -> AuditReport:
+        """With no fault left, wait until every program has finished and the replicas agree, and audit."""
+        cluster, report = self._cluster, AuditReport()
+        cluster.run_until_done(RECOVERY_TIMEOUT_NS)
+        cluster.simulator.run_for(SETTLING_NS)
+        for violation in (*self._check_jobs(), *self._check_convergence()):
+            report.add_violation(violation)
+        report.merge(self.audit_disks())
+        return report
+
+    def audit_disks(self) -> AuditReport:
+        """Audit what the ledger replicas have on their disks, against the devices' and the clients' records."""
+        layout, report, events = self._cluster.layout, AuditReport(), self._group_events()
+        for shard, monitor in enumerate(self._monitors):
+            replicas = {
+                name: export_simulated_replica(self._cluster.disks[name], layout, shard)
+                for name in layout.list_ledger_replicas(shard)
+            }
+            newest = max(replicas, key=lambda name: replicas[name].position)
+            outages = monitor.list_outages()
+            context = ShardContext(self._cluster.testbed, len(replicas), newest, replicas[newest].now, outages)
+            for job in self._cluster.jobs:
+                if layout.get_shard(job.id) == shard:
+                    encoded = {name: replica.programs.get(job.id) for name, replica in replicas.items()}
+                    decoded = {copy: decode_program(copy) if copy else None for copy in set(encoded.values())}
+                    copies = {name: decoded[copy] for name, copy in encoded.items()}
+                    traced = events[job.id] if layout.settings.trace else None
+                    report.merge(audit_program(ProgramEvidence(copies, {}, job.records, traced), context))
+        return report
+
+    def compute_fingerprint(self) -> str:
+        """Return a digest of the event count and of every replica's files."""
+        digest = hashlib.blake2b(str(self._cluster.simulator.event_count).encode(), digest_size=8)
+        for disk in self._cluster.disks.values():
+            for name in disk.list_files():
+                digest.update(disk.files[name])
+        return digest.hexdigest()
+
+    def _check_jobs(self) -> Iterator[Violation]:
+        for job in self._cluster.jobs:
+            subject, status = f"program {job.id}", job.status
+            if not job.is_done:
+                yield Violation("liveness", subject, f"it did not finish after the faults stopped: {status}")
+            elif status is not None:
+                if status.state != "completed" and not (status.state == "cancelled" and job.is_cancel_requested):
+                    yield Violation("P6", subject, f"it was accepted, but it is {status.state}: {status.error}")
+                self._cluster.read_results(job)
+                if live_pairs := [pair for pair in self._cluster.read_pairs(job) if pair.state == "live"]:
+                    yield Violation("P5", f"pair {live_pairs[0].id}", "it is still live after its program finished")
+
+    def _check_convergence(self) -> Iterator[Violation]:
+        cluster, simulator = self._cluster, self._cluster.simulator
+        for group in cluster.groups:
+            replicas = [simulator.get_node(name).replica for name in group]
+
+            def has_converged(replicas: list[Replica] = replicas) -> bool:
+                indices = {index for item in replicas for index in (item.applied_index, item.log.last_index)}
+                return len(indices) == 1 and all(replica.is_voter for replica in replicas)
+
+            if not simulator.wait_until(has_converged, RECOVERY_TIMEOUT_NS):
+                indices = {item.name: (item.is_voter, item.applied_index, item.log.last_index) for item in replicas}
+                yield Violation("liveness", group[0], f"(is_voter, applied_index, last_index) stay at {indices}")
+                continue
+            states = [_read_state(replica) for replica in replicas]
+            for name, state in zip(group, states, strict=True):
+                if state != states[0]:
+                    yield Violation("P3", name, f"at equal log indices, its state differs from that of {group[0]}")
+
+    def _group_events(self) -> defaultdict[str, list[DeviceEvent]]:
+        events: defaultdict[str, list[DeviceEvent]] = defaultdict(list)
+        for encoded, process, time_ns in self._cluster.traces:
+            record = decode_trace(encoded)
+            # A pair is born at its drawn time, however late its worker notices. A use happens when it is traced.
+            if isinstance(record, HeraldTrace):
+                time_ns = process.convert_to_simulator_time(record.clock_ns)
+            events[get_program_id(record.pair_id)].append(
+                DeviceEvent(record, time_ns, id(process), not process.is_alive)
+            )
+        return events
+
+
+def _read_state(replica: Replica) -> tuple[bytes, object]:
+    return replica.applier.state_machine.create_snapshot(), replica.storage.records.scan("", None, None, 1 << 30)
