@@ -1,7 +1,10 @@
 """Collects lowered operations and turns them into the columns of a `Circuit`."""
 
 from array import array
+from collections.abc import Sequence
+from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from qlease.compiler import limits
@@ -11,12 +14,38 @@ from qlease.model.errors import LimitExceededError
 # A row packs one operation into an integer: the gate, the first qubit, and the second qubit or the classical bit.
 FIRST_SHIFT = 8
 SECOND_SHIFT = 32
-_MEASURE = int(Gate.MEASURE)
+# Registers may be declared after a scratch bit is allocated, so scratch bits get their final indices in `build`.
+_SCRATCH_BASE = limits.MAX_CLBITS
+
+
+class Template(NamedTuple):
+    """A lowered gate. `operations` lists (gate, first operand, second operand or 0); `parameters` has their angles."""
+
+    operations: list[tuple[int, int, int]]
+    parameters: list[float]
+
+    def add(self, gate: int, first: int, second: int = 0, parameters: tuple[float, ...] = ()) -> None:
+        """Append one operation."""
+        self.operations.append((gate, first, second))
+        self.parameters.extend(parameters)
+
+    def pack_rows(self, qubits: Sequence[int]) -> list[int]:
+        """Return the rows of the template on `qubits`."""
+        return [
+            gate | qubits[first] << FIRST_SHIFT | qubits[second] << SECOND_SHIFT
+            for gate, first, second in self.operations
+        ]
 
 
 def pack_row(gate: int, first: int, second: int = 0) -> int:
     """Return the row of one operation. `second` is the second qubit, or the classical bit of a measurement."""
     return gate | first << FIRST_SHIFT | second << SECOND_SHIFT
+
+
+def check_nesting(depth: int, description: str) -> None:
+    """Raise `LimitExceededError` if `depth` levels of `description` are too many."""
+    if depth > limits.MAX_NESTING:
+        check_limit(depth, limits.MAX_NESTING, f"levels of nested {description}")
 
 
 def check_limit(count: float, limit: int, description: str) -> None:
@@ -40,7 +69,9 @@ class CircuitBuilder:
         self._condition_indices: dict[Condition, int] = {}
         self._conditioned_ranges: list[tuple[int, int, int]] = []
         self._condition_read_count = 0
+        self._scratch_count = 0
         self._step_count = 0
+        self._iteration_count = 0
 
     def add_qubits(self, count: int) -> range:
         """Allocate `count` qubits."""
@@ -50,26 +81,51 @@ class CircuitBuilder:
 
     def add_register(self, name: str, size: int) -> range:
         """Allocate a classical register."""
-        check_limit(self.clbit_count + size, limits.MAX_CLBITS, "classical bits")
+        self._check_clbits(size)
         self.registers.append((name, size))
         self.clbit_count += size
         return range(self.clbit_count - size, self.clbit_count)
 
+    def add_scratch_bits(self, count: int) -> range:
+        """Allocate classical bits that appear in no count."""
+        self._check_clbits(count)
+        self._scratch_count += count
+        return range(_SCRATCH_BASE + self._scratch_count - count, _SCRATCH_BASE + self._scratch_count)
+
+    def _check_clbits(self, count: int) -> None:
+        check_limit(self.clbit_count + self._scratch_count + count, limits.MAX_CLBITS, "classical bits")
+
     def reserve(self, operation_count: float) -> None:
         """Check that `operation_count` more operations fit the limit."""
-        check_limit(len(self.rows) + operation_count, limits.MAX_OPERATIONS, "operations after expansion")
+        if len(self.rows) + operation_count > limits.MAX_OPERATIONS:
+            check_limit(len(self.rows) + operation_count, limits.MAX_OPERATIONS, "operations after expansion")
 
     def count_steps(self, step_count: int) -> None:
         """Account for work that may emit no operation, which bounds the compile time of any source."""
         self._step_count += step_count
-        check_limit(self._step_count, limits.MAX_EXPANSION_STEPS, "expansion steps")
+        if self._step_count > limits.MAX_EXPANSION_STEPS:
+            check_limit(self._step_count, limits.MAX_EXPANSION_STEPS, "expansion steps")
 
-    def add(self, gate: int, first: int, second: int = 0, parameters: tuple[float, ...] = ()) -> None:
-        """Append one operation under the current condition."""
-        if len(self.rows) >= limits.MAX_OPERATIONS:
-            self.reserve(1)
-        self.rows.append(gate | first << FIRST_SHIFT | second << SECOND_SHIFT)
-        self.parameters += parameters
+    def count_iterations(self, iteration_count: int) -> None:
+        """Account for loop iterations before they run."""
+        self._iteration_count += iteration_count
+        check_limit(self._iteration_count, limits.MAX_LOOP_ITERATIONS, "loop iterations")
+
+    def add(self, gate: int, first: int, second: int = 0) -> None:
+        """Append one operation that has no angle."""
+        self.reserve(1)
+        self.rows.append(pack_row(gate, first, second))
+
+    def add_template(self, template: Template, qubits: Sequence[int]) -> None:
+        """Append the operations of `template` on `qubits`."""
+        self.reserve(len(template.operations))
+        self.rows += template.pack_rows(qubits)
+        self.parameters += template.parameters
+
+    def is_written(self, clbits: set[int], start: int) -> bool:
+        """Return whether an operation from index `start` on measures into one of `clbits`."""
+        self.count_steps(len(self.rows) - start)
+        return any(row & 0xFF == Gate.MEASURE and row >> SECOND_SHIFT in clbits for row in self.rows[start:])
 
     def add_noise(self, qubits: tuple[int, ...], probabilities: tuple[float, ...]) -> None:
         """Append a Pauli channel before the next operation."""
@@ -94,19 +150,29 @@ class CircuitBuilder:
         rows = np.frombuffer(array("q", self.rows), dtype=np.int64)
         gates = rows.astype(np.uint8)
         seconds = (rows >> SECOND_SHIFT).astype(np.int32)
+        seconds[seconds >= _SCRATCH_BASE] += self.clbit_count - _SCRATCH_BASE
+        conditions = tuple(self._condition_indices)
         condition_indices = np.full(len(rows), -1, dtype=np.int32)
         for start, end, index in self._conditioned_ranges:
             condition_indices[start:end] = index
         return Circuit(
             qubit_count=self.qubit_count,
-            clbit_count=self.clbit_count,
+            clbit_count=self.clbit_count + self._scratch_count,
             registers=tuple(self.registers),
             gates=gates.tobytes(),
             first_qubits=(rows.astype(np.int32) >> FIRST_SHIFT).tobytes(),
             second_qubits=np.where((gates == Gate.CX) | (gates == Gate.CZ), seconds, -1).tobytes(),
-            clbits=np.where(gates == _MEASURE, seconds, -1).tobytes(),
+            clbits=np.where(gates == Gate.MEASURE, seconds, -1).tobytes(),
             condition_indices=condition_indices.tobytes(),
             parameters=array("d", self.parameters).tobytes(),
-            conditions=tuple(self._condition_indices),
+            conditions=tuple(map(self._renumber_scratch_bits, conditions)) if self._scratch_count else conditions,
             noise_channels=tuple(self.noise_channels),
+        )
+
+    def _renumber_scratch_bits(self, condition: Condition) -> Condition:
+        offset = self.clbit_count - _SCRATCH_BASE
+        return msgspec.structs.replace(
+            condition,
+            clbits=tuple(clbit + offset if clbit >= _SCRATCH_BASE else clbit for clbit in condition.clbits),
+            operands=tuple(map(self._renumber_scratch_bits, condition.operands)),
         )

@@ -16,9 +16,11 @@ MAX_SEED = 2**63 - 1
 MAX_NESTING = 64
 # Iterations of all loops together.
 MAX_LOOP_ITERATIONS = 2_000_000
-# Work that may emit no operation: gate expansions, statements in loops and evaluated expression terms.
-MAX_EXPANSION_STEPS = 20_000_000
+# Work that may emit no operation. One step is about the time to evaluate one token.
+MAX_EXPANSION_STEPS = 50_000_000
 # Classical bits that the conditions of all operations read together. Each is an edge of the dependency graph.
 MAX_CONDITION_READS = 4_000_000
+MAX_CONDITION_TERMS = 100_000
 MAX_INTEGER_BITS = 4096
 MAX_CONTROLS = 64
+MAX_EXPONENT = 2**40

@@ -1,11 +1,107 @@
-"""Balanced partitioning of a circuit's interaction graph."""
+"""Balanced partitioning of a circuit's interaction graph, with few two-qubit gates between parts."""
 
-from qlease.model.circuit import Circuit
+import bisect
+import functools
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from qlease.model.circuit import Circuit, view_int32
+
+Integers = NDArray[np.int64]
+
+# From this mean degree on, Mt-KaHyPar's fastest preset finds equal cuts in a third of the time.
+_DENSE_DEGREE = 16
+
+
+class _Edges(NamedTuple):
+    """The pairs of qubits that interact. A weight counts two-qubit gates."""
+
+    firsts: Integers
+    seconds: Integers
+    weights: Integers
+
+    def compute_cut(self, parts: Integers) -> int:
+        return int(self.weights[parts[self.firsts] != parts[self.seconds]].sum())
 
 
 def partition_qubits(circuit: Circuit, capacities: list[int]) -> tuple[int, ...]:
-    """Return each qubit's part: consecutive blocks. `capacities` is descending and holds every qubit."""
-    parts: list[int] = []
-    for part in reversed(range(len(capacities))):
-        parts += [part] * min(capacities[part], (circuit.qubit_count - len(parts)) // (part + 1))
-    return tuple(reversed(parts))
+    """Return each qubit's part. No part is empty or above its capacity, and the largest is as small as possible.
+
+    `capacities` is descending, positive, at most as long as the number of qubits, and holds them all.
+    """
+    qubit_count = circuit.qubit_count
+    edges = _list_edges(circuit)
+    parts = _split_consecutively(qubit_count, capacities)
+    # No partition of a connected graph cuts fewer than one gate for each part after the first.
+    if edges.compute_cut(parts) >= len(capacities) and len(capacities) < qubit_count:
+        level = bisect.bisect_left(range(qubit_count), qubit_count, key=lambda size: np.minimum(capacities, size).sum())
+        max_sizes = np.minimum(capacities, level)
+        candidate = _run_mtkahypar(qubit_count, edges, max_sizes)
+        _repair_sizes(candidate, edges, max_sizes)
+        parts = min(parts, candidate, key=edges.compute_cut)
+    return tuple(parts.tolist())
+
+
+def _list_edges(circuit: Circuit) -> _Edges:
+    seconds = view_int32(circuit.second_qubits)
+    firsts = view_int32(circuit.first_qubits)[seconds >= 0].astype(np.int64)
+    seconds = seconds[seconds >= 0]
+    keys = np.minimum(firsts, seconds) * circuit.qubit_count + np.maximum(firsts, seconds)
+    keys, weights = np.unique(keys, return_counts=True)
+    return _Edges(keys // circuit.qubit_count, keys % circuit.qubit_count, weights)
+
+
+def _split_consecutively(qubit_count: int, capacities: list[int]) -> Integers:
+    sizes = list(capacities)
+    for part in reversed(range(len(sizes))):
+        sizes[part] = min(sizes[part], qubit_count // (part + 1))
+        qubit_count -= sizes[part]
+    return np.repeat(np.arange(len(sizes)), sizes)
+
+
+@functools.cache
+def _initialize_mtkahypar() -> Any:
+    import mtkahypar
+
+    # With one thread and a fixed seed, every preset is deterministic.
+    return mtkahypar.initialize(1, False)
+
+
+def _run_mtkahypar(qubit_count: int, edges: _Edges, max_sizes: Integers) -> Integers:
+    import mtkahypar
+
+    library = _initialize_mtkahypar()
+    mtkahypar.set_seed(1)
+    is_dense = 2 * len(edges.weights) >= _DENSE_DEGREE * qubit_count
+    context = library.context_from_preset(
+        mtkahypar.PresetType.LARGE_K if is_dense else mtkahypar.PresetType.DETERMINISTIC
+    )
+    context.set_partitioning_parameters(len(max_sizes), 0.0, mtkahypar.Objective.CUT)
+    if max_sizes.min() < max_sizes.max():
+        context.set_individual_target_block_weights(max_sizes.tolist())
+    context.logging = False
+    pairs = list(zip(edges.firsts.tolist(), edges.seconds.tolist(), strict=True))
+    graph = library.create_graph(context, qubit_count, len(pairs), pairs, [1] * qubit_count, edges.weights.tolist())
+    return np.array(graph.partition(context).get_partition(), dtype=np.int64)
+
+
+def _repair_sizes(parts: Integers, edges: _Edges, max_sizes: Integers) -> None:
+    """Move the most weakly connected qubits until no part is empty or too large; Mt-KaHyPar guarantees neither."""
+    sizes = np.bincount(parts, minlength=len(max_sizes))
+    if sizes.all() and (sizes <= max_sizes).all():
+        return
+    inner_weights = edges.weights * (parts[edges.firsts] == parts[edges.seconds])
+    costs = sum(np.bincount(ends, inner_weights, len(parts)) for ends in (edges.firsts, edges.seconds))
+    for qubit in np.argsort(costs, kind="stable").tolist():
+        source = parts[qubit]
+        if sizes[source] > 1 and not sizes.all():
+            destination = sizes.argmin()
+        elif sizes[source] > max_sizes[source]:
+            destination = (sizes - max_sizes).argmin()
+        else:
+            continue
+        parts[qubit] = destination
+        sizes[source] -= 1
+        sizes[destination] += 1

@@ -55,7 +55,7 @@ def _check_pinned_sizes(sizes: Counter[int], capacities: list[int]) -> None:
 
 
 def _check_virtual_sizes(sizes: Counter[int], capacities: list[int]) -> None:
-    _check_part_count(len(sizes), len(capacities))
+    _check_part_count(len(sizes), sum(map(bool, capacities)))
     for (label, size), capacity in zip(sizes.most_common(), sorted(capacities, reverse=True), strict=False):
         if size > capacity:
             raise ProgramRefusedError(

@@ -10,10 +10,11 @@ from qlease.compiler.partition import choose_partition
 from qlease.compiler.payload import CompileRequest, CompileResponse
 from qlease.compiler.source import parse_source
 from qlease.compiler.submission import decode_submission, validate_submission
+from qlease.model.circuit import Gate
 from qlease.model.errors import InvalidInputError
 from qlease.model.program import MAX_TOTAL_OPERATIONS, CompiledProgram, Submission
 from qlease.model.testbed import Testbed, TestbedSpec
-from qlease.sampler.plan import plan_sampling
+from qlease.sampler.plan import SamplingPlan, plan_sampling
 
 __all__ = ["compile_payload", "compile_submission", "parse_source"]
 
@@ -28,7 +29,10 @@ def compile_submission(submission: Submission, testbed: Testbed) -> CompiledProg
     check_limit(circuit.operation_count * executions, MAX_TOTAL_OPERATIONS, f"operations over {executions} executions")
     parts, pinned_processors = choose_partition(circuit, submission, testbed)
     graph, demand = build_graph(circuit, parts, executions, testbed)
-    plan = plan_sampling(circuit, executions, submission.shots, submission.ideal, demand.remote_operation_count)
+    if Gate.MEASURE in circuit.gates:
+        plan = plan_sampling(circuit, executions, submission.shots, submission.ideal, demand.remote_operation_count)
+    else:
+        plan = SamplingPlan(0, 0.0, "timing only: the circuit has no measurement; measure its qubits to get counts")
     return CompiledProgram(
         circuit=circuit,
         parts=parts,

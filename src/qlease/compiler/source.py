@@ -1,43 +1,28 @@
-"""Parses OpenQASM 2 with Qiskit's loader and converts the result."""
+"""Detects the language of a circuit's text and parses it."""
 
-from typing import Any
+import re
 
-from qlease.compiler.builder import CircuitBuilder
-from qlease.model.circuit import GATE_NAMES, Circuit, Condition, Gate
+from qlease.compiler import limits
+from qlease.compiler.builder import check_limit
+from qlease.compiler.qasm.loader import parse_qasm
+from qlease.compiler.stim_text.loader import parse_stim
+from qlease.model.circuit import Circuit
 from qlease.model.errors import InvalidInputError
 
-_GATES = {name: code for code, name in enumerate(GATE_NAMES)} | {"u3": int(Gate.U), "u1": int(Gate.P)}
+# Every OpenQASM program starts with one of these, and no Stim instruction does.
+_QASM_START = re.compile(
+    r"(?:\s++|\#(?!pragma)[^\n]*+)*+(?:/|\#pragma|[^\n\#\[]*?[;$]"
+    r"|(?i:openqasm|include|qreg|creg|qubit|bit|gate|opaque|const|input|pragma|u?int|float|angle|array|for|def)\b)"
+)
 
 
 def parse_source(source: str) -> Circuit:
-    """Return the lowered form of `source`."""
-    from qiskit import qasm2
-
-    try:
-        loaded = qasm2.loads(source, include_path=(), custom_instructions=qasm2.LEGACY_CUSTOM_INSTRUCTIONS)
-    except qasm2.QASM2ParseError as error:
-        raise InvalidInputError(error.message) from None
-    builder = CircuitBuilder()
-    qubits = builder.add_qubits(loaded.num_qubits)
-    for register in loaded.cregs:
-        builder.add_register(register.name, register.size)
-    _convert(builder, loaded, list(qubits), list(range(loaded.num_clbits)))
-    return builder.build()
-
-
-def _convert(builder: CircuitBuilder, loaded: Any, qubits: list[int], clbits: list[int]) -> None:
-    indices = dict(zip([*loaded.qubits, *loaded.clbits], qubits + clbits, strict=True))
-    for item in loaded.data:
-        operands = [indices[bit] for bit in item.qubits]
-        bits = [indices[bit] for bit in item.clbits]
-        if item.name in _GATES:
-            first, second, *_ = (*operands, *bits, 0)
-            builder.add(_GATES[item.name], first, second, tuple(item.params))
-        elif item.name == "if_else":
-            register, value = item.operation.condition
-            value_bits = tuple(value >> index & 1 for index in range(register.size))
-            builder.set_condition(Condition("equals", tuple(indices[bit] for bit in register), value_bits))
-            _convert(builder, item.operation.blocks[0], operands, bits)
-            builder.set_condition(None)
-        elif item.name != "barrier":
-            _convert(builder, item.operation.definition, operands, bits)
+    """Return the lowered form of OpenQASM 2, OpenQASM 3 or Stim text, or raise `InvalidInputError`."""
+    byte_count = len(source) if source.isascii() else len(source.encode(errors="replace"))
+    check_limit(byte_count, limits.MAX_SOURCE_BYTES, "bytes of source")
+    source = source.removeprefix("\ufeff")
+    if "\r" in source:
+        source = source.replace("\r\n", "\n").replace("\r", "\n")
+    if not source or source.isspace():
+        raise InvalidInputError("source is empty")
+    return parse_qasm(source) if _QASM_START.match(source) else parse_stim(source)

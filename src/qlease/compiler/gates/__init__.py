@@ -1,0 +1,1 @@
+"""Unitary gates: the standard library, modifiers, and synthesis into the operations of `Gate`."""

@@ -1,0 +1,1 @@
+"""The OpenQASM 2 and OpenQASM 3 front end."""

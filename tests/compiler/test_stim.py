@@ -1,0 +1,92 @@
+"""Stim text, compared with Stim."""
+
+from collections import Counter
+
+import pytest
+import stim
+from qiskit.quantum_info import Clifford, Operator
+
+from qlease.compiler.source import parse_source
+from qlease.model.circuit import NoiseChannel
+from qlease.model.errors import InvalidInputError
+from tests.compiler.reference import compute_distribution, convert_to_qiskit, count_two_qubit_gates, format_operations
+
+UNITARY_INSTRUCTIONS = [
+    f"{alias} {'1 0' if gate.is_two_qubit_gate else '0'}"
+    for gate in stim.gate_data().values()
+    if gate.is_unitary and not gate.takes_pauli_targets
+    for alias in gate.aliases
+]
+
+
+@pytest.mark.parametrize("source", [*UNITARY_INSTRUCTIONS, "SPP X0*Y2*Z1 !Y1", "SPP_DAG !X0 * Y1 Z0"])
+def test_unitary_instruction_matches_stim(source):
+    circuit = parse_source(source)
+    expected = stim.Circuit(source).to_tableau().to_unitary_matrix(endian="little")
+    assert Operator(Clifford(convert_to_qiskit(circuit))).equiv(Operator(expected), atol=1e-6)
+    if not source.startswith("SPP"):
+        assert count_two_qubit_gates(circuit) <= (3 if source == "SWAP 1 0" else 2 if "SWAP" in source else 1)
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "RX 0\nRY 1\nMX 0 !0\nMY 1 !1\nM 0",
+        "H 0\nCX 0 1\nMR !0\nMRX 1\nMX 1\nMRY !0\nMY 0\nM 1",
+        "H 0\nCX 0 1\nMXX 0 1\nMYY 0 1\nMZZ !0 1 !0 !1\nM 0 1",
+        "H 0\nCX 0 1 1 2\nMPP X0*Y1*Y2 !Z0*Z2 X0*X1*X2 Y0\nMY 0",
+        "H 0\nM 0\nCX rec[-1] 1 1 2\nCY rec[-1] 0\nRX 3\nCZ 3 rec[-1]\nXCZ 2 rec[-1]\nYCZ 1 rec[-1]\nM 0 1 2\nMX 3",
+        "M(0.2) 0 0 !0\nRX 1\nMX(0.3) 1\nMX 1\nMR(0.1) 0\nM 0",
+        "X_ERROR(0.1) 0\nY_ERROR(0.2) 1\nZ_ERROR(0.3) 0\nDEPOLARIZE1(0.3) 2\nM 0 1 2",
+        "DEPOLARIZE2(0.3) 0 1\nPAULI_CHANNEL_1(0.1, 0.2, 0.3) 2\nM 0 1 2",
+        "PAULI_CHANNEL_2(0.3, 0, 0, 0, 0, 0, 0.1, 0, 0, 0, 0, 0, 0, 0, 0) 1 0\nE(0.2) X1 Z0\nM 0\nMPAD 0\nM 1",
+        "H 0\nREPEAT 2 {\n REPEAT 2 {\n  SQRT_X 1\n }\n M 0 1\n CX rec[-2] 0\n}",
+    ],
+)
+def test_measurement_distribution_matches_stim(source):
+    shot_count = 20_000
+    samples = stim.Circuit(source).compile_sampler(seed=1).sample(shot_count).astype(int).tolist()
+    expected = {"".join(map(str, bits)): count / shot_count for bits, count in Counter(map(tuple, samples)).items()}
+    distribution = compute_distribution(parse_source(source))
+    assert set(expected) <= set(distribution)
+    assert distribution == pytest.approx({key: expected.get(key, 0) for key in distribution}, abs=0.02)
+
+
+def test_generated_surface_code_has_the_same_size():
+    expected = stim.Circuit.generated(
+        "surface_code:rotated_memory_x", distance=3, rounds=4, after_clifford_depolarization=0.01
+    )
+    circuit = parse_source(str(expected))
+    assert (circuit.qubit_count, circuit.registers) == (expected.num_qubits, (("m", expected.num_measurements),))
+
+
+def test_comments_tags_case_and_annotations():
+    circuit = parse_source(
+        "# a; b\r\n\r\nh[t#1] 0 # c;\nTICK\nREPEAT 2 { cnot 0 1\n} X_ERROR(0.5) 1\nM 1\nDETECTOR rec[-1]"
+    )
+    assert format_operations(circuit) == "h0 cx0,1 cx0,1 measure1"
+    assert circuit.noise_channels == (NoiseChannel(3, (1,), (0.5, 0, 0)),)
+
+
+@pytest.mark.parametrize(
+    ("line", "message"),
+    [
+        ("T 0", "'T' is not a Stim instruction"),
+        ("CX 0", "even number of targets"),
+        ("CX 1 1", "distinct"),
+        ("H rec[-1]", "expected a qubit index"),
+        ("CX 0 rec[-1]", "cannot be target 2 of CX"),
+        ("CX rec[-2] 0", "before the start"),
+        ("X_ERROR(1.5) 0", "probabilities"),
+        ("PAULI_CHANNEL_1(0, nan, 0) 0", "probabilities"),
+        ("X_ERROR 0", "takes 1 argument"),
+        ("HERALDED_ERASE(0.1) 0", "not supported"),
+        ("MPP X0*Z0", "distinct"),
+        ("REPEAT 0 {\n}", "at least 1"),
+        ("REPEAT 2 {\nH 0", "no closing"),
+        ("}", "no matching REPEAT"),
+    ],
+)
+def test_invalid_instruction_is_refused_with_line_and_column(line, message):
+    with pytest.raises(InvalidInputError, match=f"^line 3, column 3: .*{message}"):
+        parse_source(f"M 0\n\n  {line}\n")
