@@ -79,6 +79,7 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     goodput: float
     bound: Bound
     bound_share: float
+    capacity_share: float
     window_s: tuple[float, float]
     goodput_per_second: Percentiles | None
     min_goodput_per_second: float | None
@@ -145,6 +146,7 @@ def build_report(
         goodput=goodput,
         bound=bound,
         bound_share=goodput / bound.goodput,
+        capacity_share=goodput / bound.capacity,
         window_s=interval_s,
         goodput_per_second=compute_percentiles(rates),
         min_goodput_per_second=min(rates, default=None),

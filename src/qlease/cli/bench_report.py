@@ -48,7 +48,7 @@ def _list_summary_rows(report: Report) -> list[tuple[str, str]]:
     rows += [(f"  {phase}", f"{rate:,.0f}") for phase, rate in report.goodput_by_phase.items()]
     rows += [
         ("Bound", format_bound(report.bound)),
-        ("Share of bound", f"{report.bound_share:.1%}"),
+        ("Share of bound", f"{report.bound_share:.1%}; {report.capacity_share:.1%} of the bound without the arrivals"),
         ("Programs", f"{concurrency} on average; the bound assumes {report.bound.concurrency} running"),
         ("Reservations", f"{report.reservation_rate:,.0f}/s"),
         ("On time", _format_share(report.on_time_share) + " of attempts"),
