@@ -17,13 +17,18 @@ class VotesBeforeCatchUp(Replica):
         return True
 
 
+class VotesAfterHearingALeader(Replica):
+    def may_vote(self):
+        return self.clock.read_time() is not None
+
+
 @pytest.mark.parametrize("first_seed", range(0, 60, 10))
 def test_no_acknowledged_command_is_lost(first_seed):
     for seed in range(first_seed, first_seed + 10):
         assert FaultRun(seed).run().acknowledged
 
 
-@pytest.mark.parametrize("replica_class", [CommitsWithoutQuorum, VotesBeforeCatchUp])
+@pytest.mark.parametrize("replica_class", [CommitsWithoutQuorum, VotesBeforeCatchUp, VotesAfterHearingALeader])
 def test_planted_defect_is_detected(replica_class):
     with pytest.raises((AssertionError, StorageError), match=r"different entries|lacks entry|missed|lost|two leaders"):
         for seed in range(200):

@@ -247,6 +247,21 @@ def test_leader_repairs_its_corrupt_snapshot_and_record_during_a_transfer():
     group.start("e", disk=MemoryDisk()).check_final_state()
 
 
+def test_corrupt_snapshot_is_replaced_in_the_middle_of_a_long_command():
+    group = Group().start()
+    leader = group.wait_for_convergence()
+    group.isolate("c")
+    group.commit(60)
+    command = group.propose(leader, 30_000)
+    group.wait_until(lambda: leader.replica.applier.fragment_count == 10)
+    group.crash("b")
+    group.cut_links.clear()
+    group.disks["a"].corrupt_file(group.random, "snapshot")
+    group.wait_until(lambda: command in group.acknowledged)
+    group.crash()
+    group.start().check_final_state()
+
+
 @pytest.mark.parametrize("name", "ab")
 def test_full_disk_stalls_one_replica_until_space_returns(name):
     group = Group().start()

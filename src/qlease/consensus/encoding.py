@@ -47,11 +47,15 @@ class Vote(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Position(msgspec.Struct, frozen=True, array_like=True):
-    """The index, term and log time of an entry."""
+    """The index, term and log time of an entry.
+
+    In a snapshot, the first `partial_bytes` of the state are the start of a command that later entries complete.
+    """
 
     index: int = 0
     term: int = 0
     time_ns: int = 0
+    partial_bytes: int = 0
 
 
 class Snapshot(msgspec.Struct, frozen=True):

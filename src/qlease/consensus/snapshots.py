@@ -30,16 +30,16 @@ class Snapshotter:
 
     def is_due(self) -> bool:
         member = self._member
-        if self._save_count or member.applier.fragment_count:
+        if self._save_count:
             return False
-        return self._is_requested or member.log.count_bytes(self._index, member.applied_index) > self._interval_bytes
+        # A routine snapshot waits for the end of a long command. A repair cannot, because the quorum may need it.
+        has_grown = member.log.count_bytes(self._index, member.applied_index) > self._interval_bytes
+        return self._is_requested or (has_grown and not member.applier.fragment_count)
 
     def create_snapshot(self) -> None:
         member = self._member
         start_ns = member.environment.read_clock()
-        snapshot = Snapshot(
-            member.log.get_position(member.applied_index), member.applier.state_machine.create_snapshot()
-        )
+        snapshot = member.applier.create_snapshot(member.log.get_position(member.applied_index))
         self.last_duration_ns = member.environment.read_clock() - start_ns
         self._is_requested = False
         self._save_snapshot(snapshot, None)

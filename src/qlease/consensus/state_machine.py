@@ -2,7 +2,7 @@
 
 from typing import Protocol
 
-from qlease.consensus.encoding import Entry, Snapshot
+from qlease.consensus.encoding import Entry, Position, Snapshot
 from qlease.consensus.records import RecordStore
 
 
@@ -37,10 +37,16 @@ class Applier:
         """The number of applied entries that hold parts of an incomplete command."""
         return len(self._fragments)
 
+    def create_snapshot(self, position: Position) -> Snapshot:
+        """Return the state at `position`, which is that of the last applied entry."""
+        position = Position(position.index, position.term, position.time_ns, sum(map(len, self._fragments)))
+        return Snapshot(position, b"".join([*self._fragments, self.state_machine.create_snapshot()]))
+
     def restore_snapshot(self, snapshot: Snapshot) -> None:
-        self.state_machine.restore_snapshot(snapshot.state)
-        self.applied_index = snapshot.position.index
-        self._fragments = []
+        position = snapshot.position
+        self.state_machine.restore_snapshot(snapshot.state[position.partial_bytes :])
+        self.applied_index, self._term = position.index, position.term
+        self._fragments = [snapshot.state[: position.partial_bytes]] if position.partial_bytes else []
 
     def apply_entry(self, entry: Entry) -> list[object]:
         """Apply the next entry and return the result of each command that it completes."""
