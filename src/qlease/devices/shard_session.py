@@ -43,7 +43,7 @@ class ShardSession:
         self.sent_frame_count = 0
         self._leader = replicas[0]
         self._grant_order = (0, 0)
-        self._granted_ns = self._resend_ns = timeline.now_ns
+        self._granted_ns = self._resend_ns = self._complete_ns = timeline.now_ns
         self._heartbeat_ns = timeline.now_ns - HEARTBEAT_INTERVAL_NS
         self._sealed_sequence = self._acknowledged_sequence = 0
         self._unacknowledged: deque[tuple[int, bytes]] = deque()
@@ -60,7 +60,10 @@ class ShardSession:
             return False
         self._grant_order = (grant.index, grant.time_ns)
         drift_ns = (now_ns - self._granted_ns) // CLOCK_DRIFT_DIVISOR
-        self.log_offset_ns = max(self.log_offset_ns - drift_ns, grant.time_ns - now_ns)
+        # Log time can stand still while every coordinator is down, so after a gap the old estimate is no lower bound.
+        is_continuous = now_ns - self._granted_ns < 2 * HEARTBEAT_INTERVAL_NS
+        offset_ns = grant.time_ns - now_ns
+        self.log_offset_ns = max(self.log_offset_ns - drift_ns, offset_ns) if is_continuous else offset_ns
         self._granted_ns = now_ns
         is_new_leader, self._leader = sender != self._leader, sender
         is_addressee = grant.incarnation == self.report.incarnation
@@ -81,6 +84,12 @@ class ShardSession:
         payload = encode_payload(Kind.HEARTBEAT, Heartbeat(now_ns, sorted(self.missing_runs), self._get_status()))
         for replica in self._replicas if now_ns - self._granted_ns > LEADER_TIMEOUT_NS else [self._leader]:
             self._send(replica, payload)
+
+    def mark_complete(self, time_ns: int) -> None:
+        """Declare that every herald before `time_ns` is recorded. A worker with leases must, even with no news."""
+        is_due = self.leased_runs and time_ns - self._complete_ns >= HEARTBEAT_INTERVAL_NS
+        if is_due or self.report != self._empty_report:
+            self._complete_ns, self.report.complete_us = time_ns, time_ns // 1000
 
     def seal_report(self) -> None:
         report = self.report

@@ -152,6 +152,7 @@ class Worker:
         plans = {plan.run: plan for plan in grant.plans}
         leased_runs = {lease.run for lease in grant.leases}
         for number in sorted(session.leased_runs - leased_runs):
+            session.report.stopped_runs.append(number)
             if number in host.runs:
                 self._stop_run(host.runs[number])
         session.missing_runs = (session.missing_runs & leased_runs) | (leased_runs - session.leased_runs)
@@ -214,6 +215,7 @@ class Worker:
             channel.run_timers()
         sessions = [session for session in self._host.sessions.values() if not session.is_idle]
         for session in sessions:
+            session.mark_complete(due_ns)
             session.seal_report()
             session.run_timers()
         self._relay.run_timers(is_idle=not sessions)

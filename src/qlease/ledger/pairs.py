@@ -59,11 +59,11 @@ class PairLedger:
             attempt.outcome = outcome
             self._finalize_attempt(attempt, outcome, now_us)
 
-    def add_revoked_herald(self, herald: HeraldReport, epoch: int, closed_us: int | None, now_us: int) -> None:
+    def add_revoked_herald(self, herald: HeraldReport, epoch: int, revoked_us: int, now_us: int) -> None:
         """Attach a herald to its entry in a revoked run. If the report is overdue, the entry closed with the run."""
-        is_overdue = closed_us is not None and now_us > herald.birth_us + self._timeout_us
+        is_overdue = now_us > herald.birth_us + self._timeout_us
         outcome = Outcome.MEMORY_LOSS if herald.is_lost else Outcome.LEASE_REVOKED
-        self._finalize(herald, epoch, outcome, closed_us if is_overdue and closed_us else now_us)
+        self._finalize(herald, epoch, outcome, revoked_us if is_overdue else now_us)
 
     def record_commits(self, now_us: int) -> None:
         """Append the newly committed results, and consume their pairs in the same step."""

@@ -50,7 +50,7 @@ class Program:
     def start_run(self, run: int, now_us: int) -> None:
         record = self.record
         record.run, record.progress_us = run, now_us
-        record.runs[run] = RunRecord(record.epoch)
+        record.runs[run] = RunRecord(record.epoch, now_us, list(self.workers))
         record.arrivals = self.progress.list_arrivals()
         record.rank_limit = 0
         self.extend_lease()

@@ -19,11 +19,12 @@ class OpenAttempt(msgspec.Struct, array_like=True, gc=False):
 
 
 class RunRecord(msgspec.Struct, array_like=True):
-    """One leased epoch. A revoked run's entries stay open for late reports until `closed_us`."""
+    """One leased epoch. Revoking it discards its unreported entries. `open_workers` may still report heralds."""
 
     epoch: int
+    started_us: int
+    open_workers: list[int]
     revoked_us: int | None = None
-    closed_us: int | None = None
 
 
 class HistoryRecord(msgspec.Struct):
@@ -83,7 +84,6 @@ class ProgramRecord(msgspec.Struct):
     joined_keys: dict[int, int] = {}
     progress_us: int = 0
     stall_count: int = 0
-    has_lost_worker: bool = False
     rollback_count: int = 0
     remote_count: int = 0
     reservation_count: int = 0
@@ -92,10 +92,14 @@ class ProgramRecord(msgspec.Struct):
 
 
 class WorkerRecord(msgspec.Struct, array_like=True):
-    """`incarnation` is 0 while the worker is lost. `sequences` has the last applied report of recent incarnations."""
+    """`incarnation` is 0 while the worker is lost. `sequences` has the last applied report of recent incarnations.
+
+    Every herald of the worker before `complete_us` is applied.
+    """
 
     incarnation: int = 0
     sequences: dict[int, int] = {}
+    complete_us: int = 0
 
 
 class ShardRecord(msgspec.Struct):

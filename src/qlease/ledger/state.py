@@ -9,7 +9,7 @@ from qlease.ledger import commands
 from qlease.ledger.archive import Archive, ArchivedProgram, StoredCircuit
 from qlease.ledger.program import Program
 from qlease.ledger.progress import create_progress_record
-from qlease.ledger.records import FORMAT_VERSION, HistoryRecord, ProgramRecord, RunRecord, ShardRecord, WorkerRecord
+from qlease.ledger.records import FORMAT_VERSION, HistoryRecord, ProgramRecord, ShardRecord, WorkerRecord
 from qlease.model import ledger_api
 from qlease.model.errors import QleaseError, UnavailableError
 from qlease.model.layout import Layout
@@ -19,13 +19,13 @@ from qlease.model.reports import Report
 from qlease.model.testbed import Testbed
 
 SWEEP_INTERVAL_NS = 25 * MILLISECOND
-# After a revocation, heralds in flight are finalized as they arrive. Then all other entries of the run are discarded.
-REVOCATION_GRACE_NS = 100 * MILLISECOND
+# A run is revoked when a worker's reports are this far behind, so that even its unreported heralds are final in time.
+REPORT_TIMEOUT_NS = 600 * MILLISECOND
 # A run without progress has lost a message. The timeout doubles each time, in case the run is only slow.
 STALL_TIMEOUT_NS = 5 * SECOND
-# A finished program stays in memory for late heralds, and much longer if a paused worker may still hold some.
+# A finished program stays in memory for late heralds, and much longer if a worker may still hold some.
 LINGER_NS = 2 * SECOND
-LOST_WORKER_LINGER_NS = 120 * SECOND
+OPEN_WORKER_LINGER_NS = 120 * SECOND
 REMEMBERED_INCARNATION_COUNT = 8
 REMEMBERED_ARCHIVE_COUNT = 1024
 
@@ -78,8 +78,10 @@ class LedgerState:
         record.time_us = now_us = time_ns // 1000
         if now_us - record.swept_us >= self._scale_to_us(SWEEP_INTERVAL_NS):
             record.swept_us = now_us
+            oldest_us = now_us - self._scale_to_us(REPORT_TIMEOUT_NS)
+            late_workers = {index for index, worker in record.workers.items() if worker.complete_us < oldest_us}
             for program in list(self.programs.values()):
-                self._sweep(program, now_us)
+                self._sweep(program, now_us, late_workers)
 
     def _load(self, record: ShardRecord) -> None:
         self.record = record
@@ -175,8 +177,6 @@ class LedgerState:
         self.changed_workers.add(worker)
         for program in self.programs.values():
             if worker in program.workers:
-                if program.record.runs and not incarnation:
-                    program.record.has_lost_worker = True
                 self._roll_back(program)
 
     def _start_run(self, program: Program) -> None:
@@ -223,7 +223,7 @@ class LedgerState:
                 program.pairs.add_herald(herald, now_us)
             elif (program := self._runs.get(herald.run)) is not None:
                 revoked = program.record.runs[herald.run]
-                program.pairs.add_revoked_herald(herald, revoked.epoch, revoked.closed_us, now_us)
+                program.pairs.add_revoked_herald(herald, revoked.epoch, revoked.revoked_us or now_us, now_us)
         for run, operations in report.local_operations:
             if (program := live_runs.get(run)) is not None:
                 touched[run] = program
@@ -248,6 +248,16 @@ class LedgerState:
         for run in report.faulted_runs:
             if (program := live_runs.get(run)) is not None:
                 self._roll_back(program)
+        self._record_completeness(report)
+
+    def _record_completeness(self, report: Report) -> None:
+        worker = self.record.workers[report.worker]
+        if report.complete_us is not None and report.incarnation == worker.incarnation:
+            worker.complete_us = min(report.complete_us + report.offset_us, self.record.time_us)
+        for run in report.stopped_runs:
+            if (program := self._runs.get(run)) is not None:
+                stopped = program.record.runs[run]
+                stopped.open_workers = [index for index in stopped.open_workers if index != report.worker]
 
     def _record_commits(self, program: Program, now_us: int) -> None:
         record = program.record
@@ -260,28 +270,23 @@ class LedgerState:
             if not record.program.shots:
                 self._finish_program(program, "completed")
 
-    def _sweep(self, program: Program, now_us: int) -> None:
+    def _sweep(self, program: Program, now_us: int, late_workers: set[int]) -> None:
         record = program.record
         if record.run is not None:
+            is_new = now_us - record.runs[record.run].started_us <= self._scale_to_us(REPORT_TIMEOUT_NS)
+            has_late_worker = not (is_new or late_workers.isdisjoint(program.workers))
             is_stalled = now_us - record.progress_us > self._scale_to_us(STALL_TIMEOUT_NS) << record.stall_count
             record.stall_count += is_stalled
-            if program.pairs.expire_attempts(now_us) or is_stalled:
+            if program.pairs.expire_attempts(now_us) or is_stalled or has_late_worker:
                 self._roll_back(program)
             elif program.extend_lease():
                 self.changed_workers.update(program.workers)
         program.history.store_full_pages()
-        for run in reversed(record.runs.values()):
-            if run.closed_us is not None:
-                break
-            self._close_run(run, now_us)
         if record.finished_us is not None:
-            linger_ns = LOST_WORKER_LINGER_NS if record.has_lost_worker else LINGER_NS
+            has_open_worker = any(run.open_workers for run in record.runs.values())
+            linger_ns = OPEN_WORKER_LINGER_NS if has_open_worker else LINGER_NS
             if now_us - record.finished_us > self._scale_to_us(linger_ns):
                 self._archive_program(program)
-
-    def _close_run(self, run: RunRecord, now_us: int) -> None:
-        if run.revoked_us is not None and now_us - run.revoked_us >= self._scale_to_us(REVOCATION_GRACE_NS):
-            run.closed_us = now_us
 
     def _archive_program(self, program: Program) -> None:
         record = program.record

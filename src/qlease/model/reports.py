@@ -80,7 +80,8 @@ class Report(msgspec.Struct, array_like=True):
     """A batch of what a worker's devices did, resent until acknowledged. Its times plus `offset_us` are log time.
 
     `local_operations` lists (run, [number, finish time, number, finish time, ...]). `aborts` lists
-    (run, key, `Outcome`), and `faulted_runs` the runs that need a rollback.
+    (run, key, `Outcome`), and `faulted_runs` the runs that need a rollback. No later report has a herald of
+    `stopped_runs`, or one from before `complete_us`.
     """
 
     worker: int
@@ -94,6 +95,8 @@ class Report(msgspec.Struct, array_like=True):
     local_operations: list[tuple[int, list[int]]] = []
     aborts: list[tuple[int, int, int]] = []
     faulted_runs: list[int] = []
+    stopped_runs: list[int] = []
+    complete_us: int | None = None
 
 
 class Heartbeat(msgspec.Struct, array_like=True):

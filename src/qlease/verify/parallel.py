@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import contextmanager
 
-from qlease.transport.process import SINGLE_THREAD_ENVIRONMENT, exit_with_parent
+from qlease.transport.process import build_child_environment, exit_with_parent
 
 # A running cluster on the same machine has deadlines, and this work has none.
 NICENESS = 10
@@ -14,7 +14,7 @@ NICENESS = 10
 
 def _prepare_child(parent_pid: int) -> None:
     exit_with_parent(parent_pid)
-    os.environ.update(SINGLE_THREAD_ENVIRONMENT)
+    os.environ.update(build_child_environment())
     os.nice(NICENESS)
 
 

@@ -19,7 +19,7 @@ from qlease.cluster.directory import write_file_atomically
 from qlease.cluster.handle import ClusterHandle
 from qlease.consensus.inspection import copy_replica
 from qlease.model.node import MILLISECOND, SECOND
-from qlease.transport.process import SINGLE_THREAD_ENVIRONMENT
+from qlease.transport.process import build_child_environment
 from qlease.verify.node_faults import NodeFaults, get_fault_file
 from qlease.verify.simulator import NetworkFaults
 
@@ -91,7 +91,7 @@ class FaultyProcesses:
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
-                env=os.environ | SINGLE_THREAD_ENVIRONMENT,
+                env=build_child_environment(),
                 process_group=0,
             )
 

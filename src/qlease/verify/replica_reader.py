@@ -83,7 +83,7 @@ def _encode_program(state: LedgerState, program_id: str) -> bytes:
             state.archive.get_circuit(program_id),
             list(queries.iterate_result_pages(program_id)),
             list(_iterate_pair_pages(queries, program_id)),
-            {run.epoch: run.closed_us / 1e6 for run in runs if run.closed_us is not None},
+            {run.epoch: run.revoked_us / 1e6 for run in runs if run.revoked_us is not None},
         )
     )
 
