@@ -3,9 +3,13 @@
 from collections import Counter
 from collections.abc import Callable
 from random import Random
+from types import NoneType
 from typing import Final
 
+import msgspec
+
 from qlease.consensus.memory_storage import MemoryDisk
+from qlease.model.catalog_api import SetDrained
 from qlease.model.layout import get_coordinator, get_role
 from qlease.model.node import CLOCK_DRIFT_DIVISOR, MILLISECOND, SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster
@@ -42,6 +46,7 @@ class FaultInjector:
             "full disk": self._fill_disks,
             "wall-clock jump": self._jump_wall_clocks,
             "cluster restart": self._restart_cluster,
+            "drained device": self._drain_device,
         }
 
     @property
@@ -165,6 +170,19 @@ class FaultInjector:
                 disk.is_full = False
 
         return free_disks
+
+    def _drain_device(self, _names: list[str], duration_ns: int) -> None:
+        cluster, testbed = self._cluster, self._cluster.testbed
+        link = self._random.choice(testbed.links).ends
+        request = self._random.choice((SetDrained(True, link=link), SetDrained(True, processor=link[0])))
+        self.log[-1] += f", {request}"
+
+        async def drain_and_return() -> None:
+            await cluster.client.call(cluster.groups[0], request, NoneType)
+            await cluster.client.sleep(duration_ns)
+            await cluster.client.call(cluster.groups[0], msgspec.structs.replace(request, is_drained=False), NoneType)
+
+        cluster.client.start_task(drain_and_return())
 
     def _jump_wall_clocks(self, names: list[str], _duration_ns: int) -> None:
         for name in names:

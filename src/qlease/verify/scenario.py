@@ -19,6 +19,8 @@ from qlease.verify.simulated_cluster import NodeTypes, SimulatedCluster, build_l
 
 FAULT_PERIOD_NS: Final = 2 * SECOND
 MAX_FAULT_DURATION_NS: Final = 2 * SECOND
+# Some faults last three times as long, past the lease duration and the time for which finished programs stay in memory.
+LONG_FAULT_PROBABILITY: Final = 0.05
 # Small limits make short runs split commands, roll segments, compact the log and transfer snapshots.
 SMALL_LIMITS: Final = Limits(
     message_bytes=4096, window_bytes=32_768, segment_bytes=8192, snapshot_interval_bytes=16_384
@@ -53,9 +55,9 @@ def run_seed(seed: int, node_types: NodeTypes | None = None) -> SeedResult:
     if random.random() < 0.5:
         injector.skew_clocks()
     _submit_programs(cluster, random)
-    _schedule_faults(cluster, injector, random)
+    end_ns = _schedule_faults(cluster, injector, random)
     try:
-        cluster.run_until(FAULT_PERIOD_NS + MAX_FAULT_DURATION_NS)
+        cluster.run_until(end_ns)
         report = auditor.audit_after_recovery()
     except Exception:
         report = AuditReport()
@@ -131,11 +133,16 @@ def _submit_programs(cluster: SimulatedCluster, random: Random) -> None:
             cluster.cancel(job, at_ns + random.randrange(SECOND))
 
 
-def _schedule_faults(cluster: SimulatedCluster, injector: FaultInjector, random: Random) -> None:
+def _schedule_faults(cluster: SimulatedCluster, injector: FaultInjector, random: Random) -> int:
+    """Return the time at which the last fault ends."""
+    end_ns = 0
     # A seed uses few kinds, so that rare combinations of them repeat within one run.
     kinds = random.sample(injector.kinds, random.randint(1, 5))
     cluster.simulator.schedule(random.randrange(FAULT_PERIOD_NS // 2), injector.copy_disks)
     for _ in range(random.randint(1, 7)):
         duration_ns = round(MAX_FAULT_DURATION_NS / 400 ** random.random() ** 2)
+        duration_ns *= 3 if random.random() < LONG_FAULT_PROBABILITY else 1
         time_ns = random.randrange(FAULT_PERIOD_NS)
+        end_ns = max(end_ns, time_ns + duration_ns)
         cluster.simulator.schedule(time_ns, injector.inject_fault, random.choice(kinds), duration_ns)
+    return end_ns
