@@ -156,3 +156,19 @@ def assert_probabilities(counts, expected):
     assert counts.keys() == expected.keys()
     for key, probability in expected.items():
         assert abs(counts[key] - total * probability) <= 5 * math.sqrt(total * probability * (1 - probability)), key
+
+
+def decompose_toffoli(first, second, target):
+    return [
+        *[(Gate.H, target), (Gate.CX, second, target), (Gate.TDG, target), (Gate.CX, first, target), (Gate.T, target)],
+        *[(Gate.CX, second, target), (Gate.TDG, target), (Gate.CX, first, target), (Gate.T, second), (Gate.T, target)],
+        *[(Gate.H, target), (Gate.CX, first, second), (Gate.T, first), (Gate.TDG, second), (Gate.CX, first, second)],
+    ]
+
+
+def build_incrementer(bit_count, value):
+    """Return a circuit that adds 1 to `value`; qubit `bit_count + i` is the carry into bit i."""
+    operations = [(Gate.X, bit) for bit in range(bit_count) if value >> bit & 1] + [(Gate.X, bit_count)]
+    for bit in range(bit_count):
+        operations += [*decompose_toffoli(bit, bit_count + bit, bit_count + bit + 1), (Gate.CX, bit_count + bit, bit)]
+    return build_circuit(operations + measure_qubits(bit_count))

@@ -63,7 +63,8 @@ class BranchingSampler:
         operations = steps.operations
         self._steps = steps
         self._initial_state = initial_state
-        self._site_steps = np.searchsorted(steps.rows, sites.rows)
+        order = np.argsort(steps.rows)
+        self._site_steps = order[np.searchsorted(steps.rows[order], sites.rows)]
         self._step_count = len(operations)
         # The steps that need more than a gate, and a sentinel.
         self._control_steps = np.flatnonzero(

@@ -5,6 +5,9 @@ import numpy as np
 from qlease.model.circuit import Gate
 from qlease.sampler.operations import Integers, Operations
 
+# Each component has a fixed planning cost, so past this count neighboring non-Clifford components are merged.
+MAX_COMPONENT_COUNT = 1024
+
 
 def split_components(operations: Operations) -> list[Operations]:
     """Return the components that contain a measurement. All Clifford components form one."""
@@ -15,7 +18,11 @@ def split_components(operations: Operations) -> list[Operations]:
         return [operations.drop_unused_qubits()]
     labels = _label_qubits(operations)[operations.first_qubits]
     rows = np.flatnonzero(np.isin(labels, labels[is_measurement], kind="table"))
-    labels = np.where(np.isin(labels, labels[~operations.is_clifford], kind="table"), labels, -1)
+    non_clifford_labels = np.unique(labels[~operations.is_clifford])
+    ranks = np.arange(len(non_clifford_labels))
+    groups = np.full(labels.max() + 1, -1)
+    groups[non_clifford_labels] = ranks * min(len(ranks), MAX_COMPONENT_COUNT) // len(ranks)
+    labels = groups[labels]
     rows = rows[np.argsort(labels[rows], kind="stable")]
     boundaries = np.flatnonzero(np.diff(labels[rows])) + 1
     if len(rows) == len(operations) and not len(boundaries):

@@ -3,6 +3,7 @@
 The constants are measured on one core of a server CPU; `journal/sampling-cost-model.md` gives the errors.
 """
 
+import dataclasses
 import math
 from dataclasses import dataclass
 from typing import Literal
@@ -10,8 +11,9 @@ from typing import Literal
 import numpy as np
 
 from qlease.model.circuit import Gate
+from qlease.sampler.blocks import assign_blocks, choose_block_width
 from qlease.sampler.mps import count_bond_doublings
-from qlease.sampler.operations import CHANNEL, Operations
+from qlease.sampler.operations import CHANNEL, Integers, Operations
 from qlease.sampler.sparse import MAX_AMPLITUDE_COUNT, run_trial
 from qlease.sampler.steps import build_steps
 
@@ -24,6 +26,8 @@ _REMOTE_ERROR_PROBABILITY = 0.05
 _ALTERNATIVE_THRESHOLD_S = 2.0
 # The amplitude updates that the trial runs of one circuit may take in total.
 _MAX_TRIAL_UPDATE_COUNT = 1_500_000
+_WINDOW_COUNT = 4
+_WINDOW_LENGTH = 64
 _MAX_BATCH_BYTES = 1 << 25
 _MAX_BATCH_SHOTS = 1 << 18
 # Exponents are capped here, far past any budget, so that the estimates stay finite.
@@ -86,11 +90,6 @@ def list_cost_models(
     return candidates
 
 
-def choose_model(models: list[CostModel], shots: int, batch_size: int) -> CostModel:
-    """Return the cheapest of `models`."""
-    return min(models, key=lambda model: model.estimate_cost_s(shots, batch_size))
-
-
 @dataclass(frozen=True)
 class _Errors:
     site_count: int
@@ -118,7 +117,7 @@ def _model_stabilizer(component: Operations, errors: _Errors) -> CostModel:
         simulation_s=2e-5 + row_count * 0.2e-6 + conditional_count * 3e-6 + collapse_count * 5e-7 + tableau_s + split_s,
         shot_s=(row_count * 0.1e-9 + errors.site_count * 0.6e-9 + errors.mean_count * 15e-9),
         state_bytes=qubit_count**2 / 2,
-        outcome_bits=split_count,
+        outcome_bits=min(split_count, collapse_count),
     )
 
 
@@ -127,16 +126,16 @@ def _model_branching(
 ) -> CostModel:
     """Add the costs of `branching.BranchingSampler` to those of its state."""
     collapse_count = _count_mid_circuit_collapses(component)
-    control_s = (collapse_count + int(component.is_conditional.sum())) * 6e-6 + errors.mean_count * 3e-6
+    control_s = (collapse_count + int(component.is_conditional.sum())) * 6e-6 + errors.mean_count * 4e-6
     return CostModel(
         method,
-        setup_s=1e-3 + len(component) * 1.5e-6,
+        setup_s=1e-3 + len(component) * 0.6e-6,
         simulation_s=simulation_s + control_s + 3e-5,
         shot_s=shot_s + 1e-6 + errors.site_count * 4e-9 + collapse_count * 1e-7,
         state_bytes=state_bytes,
         outcome_bits=collapse_count,
         error_bits=errors.pattern_bits,
-        error_probability=min(1.0, errors.mean_count),
+        error_probability=-math.expm1(-errors.mean_count),
     )
 
 
@@ -146,10 +145,28 @@ def _count_mid_circuit_collapses(component: Operations) -> int:
 
 def _model_state_vector(component: Operations, errors: _Errors) -> CostModel:
     amplitude_count = 2.0 ** min(component.qubit_count, _MAX_EXPONENT)
-    gate_count = int((component.is_two_qubit_gate | component.is_conditional).sum()) + component.qubit_count
-    pass_count = gate_count + 2 * _count_mid_circuit_collapses(component) + errors.mean_count + 5
-    simulation_s = pass_count * (0.4e-6 + amplitude_count * 1.5e-9)
-    return _model_branching("state vector", component, errors, simulation_s, 0, 16 * amplitude_count)
+    if 16 * amplitude_count > MAX_STATE_BYTES:
+        return CostModel("state vector", math.inf, 0, 0, 16 * amplitude_count)
+    is_absorbed = (component.is_one_qubit_gate & ~component.is_conditional) | component.is_terminal_measurement
+    rows = np.flatnonzero(~is_absorbed)
+    width = choose_block_width(component.qubit_count, len(rows))
+    block_count = _estimate_block_count(component, rows, width) + component.qubit_count / width
+    # Past the size of the L2 cache, memory traffic adds to the arithmetic.
+    amplitude_s = (2.2e-9 if amplitude_count <= 2**16 else 4e-9) + 2**width * 0.22e-9
+    pass_count = block_count + 1.5 * errors.mean_count + 1
+    simulation_s = pass_count * (2.5e-6 + amplitude_count * amplitude_s) + errors.mean_count * 8**width * 0.4e-9
+    model = _model_branching("state vector", component, errors, simulation_s, 0, 16 * amplitude_count)
+    block_s = len(rows) * (1.2e-6 + 4**width * 3e-9) + block_count * 3e-6 + errors.site_count * 4**width * 5e-9
+    return dataclasses.replace(model, setup_s=model.setup_s + block_s)
+
+
+def _estimate_block_count(component: Operations, rows: Integers, width: int) -> float:
+    """Fuse a few evenly spaced windows of `rows`, and extrapolate."""
+    if len(rows) <= _WINDOW_COUNT * _WINDOW_LENGTH:
+        return len(assign_blocks(component.select_rows(rows), width)[1])
+    starts = np.linspace(0, len(rows) - _WINDOW_LENGTH, _WINDOW_COUNT, dtype=np.intp)
+    sampled_rows = rows[(starts[:, None] + np.arange(_WINDOW_LENGTH)).ravel()]
+    return _estimate_block_count(component, sampled_rows, width) * len(rows) / len(sampled_rows)
 
 
 def _model_matrix_product(component: Operations, errors: _Errors) -> CostModel:
@@ -165,7 +182,7 @@ def _model_matrix_product(component: Operations, errors: _Errors) -> CostModel:
 def _model_sparse(component: Operations, errors: _Errors, trial_limit: int) -> CostModel:
     """Bound the amplitudes by the gates that can double them, which holds under errors, or else by a trial run."""
     amplitude_bytes, update_s = 150 + component.qubit_count / 7, 0.15e-6 + component.qubit_count * 0.05e-9
-    step_s, shot_s = len(component) * 1e-6, component.qubit_count * 2e-9
+    step_s, shot_s = len(component) * 2.5e-6, component.qubit_count * 2e-9
     if not errors.site_count and len(component) <= trial_limit // 8:
         update_count = run_trial(build_steps(component), trial_limit)
         if update_count is not None:

@@ -1,55 +1,31 @@
-"""The full state vector, on Qulacs."""
+"""The full state vector. A block of gates is one transposition and one BLAS matrix product."""
 
 import copy
 from typing import Self
 
 import numpy as np
-import qulacs
 
-from qlease.model.circuit import Gate
+from qlease.sampler.blocks import Blocks
 from qlease.sampler.branching import draw_indices
-from qlease.sampler.operations import Bits, Integers
-from qlease.sampler.steps import Steps, find_previous_rows
-
-
-class _Gates:
-    """The Qulacs gates of a component. Those of steps `start` to `stop` are `offsets[start]` to `offsets[stop]`."""
-
-    def __init__(self, steps: Steps) -> None:
-        operations = steps.operations
-        is_gate = operations.gates < Gate.MEASURE
-        # An unconditional two-qubit gate absorbs the unconditional one-qubit gates just before it.
-        pair_steps = np.flatnonzero(operations.is_two_qubit_gate)
-        previous_steps = find_previous_rows(operations)[:, pair_steps]
-        is_absorbable = np.append(operations.is_one_qubit_gate & ~operations.is_conditional, False)
-        previous_steps[~is_absorbable[previous_steps] | operations.is_conditional[pair_steps]] = -1
-        is_gate[previous_steps[previous_steps >= 0]] = False
-        first, second = np.concatenate([steps.matrices, [np.eye(2)]])[previous_steps]
-        products = (second[:, :, None, :, None] * first[:, None, :, None, :]).reshape(-1, 4, 4)
-        is_cx = operations.gates[pair_steps] == Gate.CX
-        products[is_cx] = products[is_cx][:, [0, 3, 2, 1]]
-        products[~is_cx, 3] *= -1
-        pair_matrices = iter(products)
-        self.updates = []
-        columns = (np.arange(len(operations)), operations.first_qubits, operations.second_qubits)
-        for step, first_qubit, second_qubit in zip(*(column[is_gate].tolist() for column in columns), strict=True):
-            if second_qubit < 0:
-                gate = qulacs.gate.DenseMatrix(first_qubit, steps.matrices[step])
-            else:
-                gate = qulacs.gate.DenseMatrix([first_qubit, second_qubit], next(pair_matrices))
-            self.updates.append(gate.update_quantum_state)
-        self.offsets = np.append(0, np.cumsum(is_gate)).tolist()
-        qubits = range(operations.qubit_count)
-        self.x_gates, self.z_gates = [qulacs.gate.X(q) for q in qubits], [qulacs.gate.Z(q) for q in qubits]
-        self.projectors = [(qulacs.gate.P0(qubit), qulacs.gate.P1(qubit)) for qubit in qubits]
+from qlease.sampler.operations import Amplitudes, Bits, Integers
 
 
 class DenseState:
-    """Implements `branching.State`."""
+    """Implements `branching.State`. Its steps are those that `build_blocks` returns.
 
-    def __init__(self, steps: Steps) -> None:
-        self._gates = _Gates(steps)
-        self._vector = qulacs.QuantumState(steps.operations.qubit_count)
+    `_vector` has one axis per qubit, in the order `_qubits`. A block moves its qubits to the front and leaves them
+    there, which saves the transposition back.
+    """
+
+    def __init__(self, blocks: Blocks, qubit_count: int) -> None:
+        self._blocks = blocks
+        self._step_blocks = np.repeat(np.arange(len(blocks.qubits)), np.diff(blocks.offsets)).tolist()
+        self._qubits = tuple(range(max(2, qubit_count)))
+        self._vector = np.zeros((2,) * len(self._qubits), dtype=np.complex128)
+        self._vector.flat[0] = 1
+        # Every copy shares these two. A transposition is (axes, resulting qubit order), keyed by block and order.
+        self._scratch = np.empty_like(self._vector)
+        self._transpositions: dict[tuple[int, tuple[int, ...]], tuple[list[int], tuple[int, ...]]] = {}
 
     def copy(self) -> Self:
         duplicate = copy.copy(self)
@@ -57,24 +33,49 @@ class DenseState:
         return duplicate
 
     def apply_steps(self, start: int, stop: int) -> None:
-        gates, vector = self._gates, self._vector
-        for update in gates.updates[gates.offsets[start] : gates.offsets[stop]]:
-            update(vector)
+        offsets, matrices, indices = self._blocks.offsets, self._blocks.matrices, self._blocks.matrix_indices
+        size = matrices.shape[1]
+        vector, scratch = self._vector, self._scratch
+        vector_rows, scratch_rows = vector.reshape(size, -1), scratch.reshape(size, -1)
+        for block in range(self._step_blocks[start], self._step_blocks[stop - 1] + 1):
+            matrix = matrices[indices[min(stop, offsets[block + 1]) - 1]]
+            if start > offsets[block]:
+                # The block resumes after an error site, so the product through that site is divided out.
+                matrix = matrix.dot(matrices[indices[start - 1]].conj().T)
+            axes, self._qubits = self._transpositions.get((block, self._qubits)) or self._plan_transposition(block)
+            scratch[...] = vector.transpose(axes)
+            matrix.dot(scratch_rows, vector_rows)
+
+    def _plan_transposition(self, block: int) -> tuple[list[int], tuple[int, ...]]:
+        front = self._blocks.qubits[block]
+        qubits = (*front, *[qubit for qubit in self._qubits if qubit not in front])
+        transposition = self._transpositions[block, self._qubits] = (list(map(self._qubits.index, qubits)), qubits)
+        return transposition
+
+    def _view_halves(self, qubit: int) -> Amplitudes:
+        """Return a view whose middle axis is the value of `qubit`."""
+        return self._vector.reshape(1 << self._qubits.index(qubit), 2, -1)
 
     def apply_x(self, qubit: int) -> None:
-        self._gates.x_gates[qubit].update_quantum_state(self._vector)
+        halves = self._view_halves(qubit)
+        flipped = self._scratch.reshape(halves.shape)
+        flipped[...] = halves[:, ::-1]
+        halves[...] = flipped
 
     def apply_z(self, qubit: int) -> None:
-        self._gates.z_gates[qubit].update_quantum_state(self._vector)
+        self._view_halves(qubit)[:, 1] *= -1
 
     def compute_probabilities(self, qubit: int) -> tuple[float, float]:
-        zero_probability = self._vector.get_zero_probability(qubit)
-        return zero_probability, max(0.0, self._vector.get_squared_norm() - zero_probability)
+        halves = self._view_halves(qubit).transpose(1, 0, 2)
+        self._scratch.reshape(halves.shape)[...] = halves
+        zero, one = self._scratch.reshape(2, -1).view(np.float64)
+        return float(zero.dot(zero)), float(one.dot(one))
 
     def project(self, qubit: int, outcome: int, probability: float) -> None:
-        self._gates.projectors[qubit][outcome].update_quantum_state(self._vector)
-        self._vector.normalize(probability)
+        self._view_halves(qubit)[:, 1 - outcome] = 0
+        self._vector *= probability**-0.5
 
     def sample_qubits(self, qubits: Integers, shot_count: int, generator: np.random.Generator) -> Bits:
-        indices = draw_indices(self._vector.get_vector(), shot_count, generator)
-        return (indices >> qubits[:, None] & 1).astype(np.uint8)
+        indices = draw_indices(self._vector.ravel(), shot_count, generator)
+        shifts = np.argsort(self._qubits[::-1])[qubits]
+        return np.asarray(indices >> shifts[:, None] & 1, dtype=np.uint8)

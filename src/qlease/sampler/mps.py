@@ -13,6 +13,8 @@ _IDENTITY = np.eye(2, dtype=np.complex128)
 _X = np.array([[0, 1], [1, 0]], dtype=np.complex128)
 _Z = np.array([[1, 0], [0, -1]], dtype=np.complex128)
 _PROJECTORS = (np.diag([1, 0j]), np.diag([0j, 1]))
+# Shots times bond dimension of the vectors that are sampled together.
+_CHUNK_ELEMENT_COUNT = 1 << 17
 
 
 def count_bond_doublings(operations: Operations) -> Integers:
@@ -116,15 +118,21 @@ class MatrixProductState:
 
     def sample_qubits(self, qubits: Integers, shot_count: int, generator: np.random.Generator) -> Bits:
         self._orthogonalize(0)
-        outcomes = np.empty((int(qubits.max()) + 1, shot_count), dtype=np.uint8)
+        chunk_size = max(1, _CHUNK_ELEMENT_COUNT // max(len(tensor) for tensor in self._tensors))
+        sizes = [min(chunk_size, shot_count - start) for start in range(0, shot_count, chunk_size)]
+        return np.hstack([self._sample_prefix(int(qubits.max()) + 1, size, generator)[qubits] for size in sizes])
+
+    def _sample_prefix(self, qubit_count: int, shot_count: int, generator: np.random.Generator) -> Bits:
+        """Measure the first `qubit_count` qubits in turn. Every tensor but the first must be an isometry."""
+        outcomes = np.empty((qubit_count, shot_count), dtype=np.uint8)
         vectors = np.ones((shot_count, 1), dtype=np.complex128)
         shots = np.arange(shot_count)
-        for qubit, tensor in enumerate(self._tensors[: len(outcomes)]):
+        for qubit, tensor in enumerate(self._tensors[:qubit_count]):
             candidates = (vectors @ tensor.reshape(len(tensor), -1)).reshape(shot_count, 2, -1)
             weights = np.einsum("svb,svb->sv", candidates.view(np.float64), candidates.view(np.float64))
             outcomes[qubit] = generator.random(shot_count) * (weights[:, 0] + weights[:, 1]) < weights[:, 1]
             vectors = candidates[shots, outcomes[qubit]] / np.sqrt(weights[shots, outcomes[qubit], None])
-        return outcomes[qubits]
+        return outcomes
 
 
 def _factor_tensor(tensor: Amplitudes) -> tuple[Amplitudes, Amplitudes]:

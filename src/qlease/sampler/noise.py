@@ -12,6 +12,8 @@ FIRST_X, FIRST_Z, SECOND_X, SECOND_Z = 1, 2, 4, 8
 _ONE_QUBIT_ERRORS = np.array([0, FIRST_X, FIRST_X | FIRST_Z, FIRST_Z], dtype=np.uint8)
 _TWO_QUBIT_ERRORS = (_ONE_QUBIT_ERRORS[:, None] | _ONE_QUBIT_ERRORS[None, :] << 2).ravel()
 _MIN_PROBABILITY = 1e-18
+# The (site, shot) cells that are drawn together, which bounds the temporary arrays.
+_CHUNK_CELL_COUNT = 1 << 19
 
 
 class RemoteRecords:
@@ -56,36 +58,36 @@ class ErrorSites:
     def draw_errors(self, executions: Integers, generator: np.random.Generator) -> Bits:
         """Return the error at each site (rows) in each shot (columns). `executions[shot]` is ascending."""
         errors = np.zeros((len(self.rows), len(executions)), dtype=np.uint8)
-        gate_count = len(self._residuals)
-        if gate_count:
-            self._draw_gate_errors(errors[:gate_count], executions, generator)
-        if len(self._channel_probabilities):
-            self._draw_channel_errors(errors[gate_count:], generator)
+        gate_errors, channel_errors = np.split(errors, [len(self._residuals)])
+        batch_executions, shot_counts = np.unique(executions, return_counts=True)
+        chunk_length = max(1, _CHUNK_CELL_COUNT // len(executions))
+        for start in range(0, len(gate_errors), chunk_length):
+            chunk = slice(start, start + chunk_length)
+            sites, cells = _draw_hits(self._fidelities[chunk, batch_executions], shot_counts, generator)
+            # The Werner channel: each of the three errors has probability (1 - F) / 3.
+            kinds = generator.integers(1, 4, len(sites), dtype=np.uint8)
+            gate_errors[chunk].ravel()[cells] = self._gate_errors[chunk].ravel()[4 * sites + kinds]
+        sites = np.flatnonzero(self._residuals.any(axis=1))
+        residual_errors = np.take_along_axis(self._gate_errors[sites], self._residuals[sites], axis=1)
+        gate_errors[sites] ^= residual_errors[:, executions]
+        for start in range(0, len(channel_errors), chunk_length):
+            chunk = slice(start, start + chunk_length)
+            _draw_channel_errors(channel_errors[chunk], self._channel_probabilities[chunk].copy(), generator)
         return errors
 
-    def _draw_gate_errors(self, errors: Bits, executions: Integers, generator: np.random.Generator) -> None:
-        """Apply the Werner channel, in which each of three errors has probability (1 - F) / 3, then the residuals."""
-        batch_executions, shot_counts = np.unique(executions, return_counts=True)
-        fidelities = self._fidelities[:, batch_executions]
-        sites, cells = _draw_hits(fidelities, shot_counts, generator)
-        kinds = generator.integers(1, 4, len(sites), dtype=np.uint8)
-        errors.ravel()[cells] = self._gate_errors.ravel()[4 * sites + kinds]
-        sites = np.flatnonzero(self._residuals.any(axis=1))
-        errors[sites] ^= self._gate_errors[sites[:, None], self._residuals[sites][:, executions]]
 
-    def _draw_channel_errors(self, errors: Bits, generator: np.random.Generator) -> None:
-        """Fill in each channel's most probable error, then replace it in the shots that draw another."""
-        probabilities = self._channel_probabilities.copy()
-        all_sites, modes = np.arange(len(probabilities)), probabilities.argmax(axis=1)
-        errors[:] = modes[:, None]
-        sites, cells = _draw_hits(probabilities[all_sites, modes, None], np.array([errors.shape[1]]), generator)
-        probabilities[all_sites, modes] = 0
-        cumulative = probabilities.cumsum(axis=1)
-        thresholds = generator.random(len(sites)) * cumulative[sites, -1]
-        drawn = np.zeros(len(sites), dtype=np.uint8)
-        for column in cumulative.T[:-1]:
-            drawn += column[sites] <= thresholds
-        errors.ravel()[cells] = drawn
+def _draw_channel_errors(errors: Bits, probabilities: Floats, generator: np.random.Generator) -> None:
+    """Fill in each channel's most probable error, then replace it in the shots that draw another."""
+    all_sites, modes = np.arange(len(probabilities)), probabilities.argmax(axis=1)
+    errors[:] = modes[:, None]
+    sites, cells = _draw_hits(probabilities[all_sites, modes, None], np.array([errors.shape[1]]), generator)
+    probabilities[all_sites, modes] = 0
+    cumulative = probabilities.cumsum(axis=1)
+    thresholds = generator.random(len(sites)) * cumulative[sites, -1]
+    drawn = np.zeros(len(sites), dtype=np.uint8)
+    for column in cumulative.T[:-1]:
+        drawn += column[sites] <= thresholds
+    errors.ravel()[cells] = drawn
 
 
 def _tabulate_channels(operations: Operations, rows: Integers) -> Floats:

@@ -9,7 +9,7 @@ import numpy as np
 from qlease.model.circuit import Circuit
 from qlease.model.errors import ProgramRefusedError
 from qlease.sampler.components import split_components
-from qlease.sampler.costs import MAX_STATE_BYTES, choose_model, compute_batch_size, list_cost_models
+from qlease.sampler.costs import MAX_STATE_BYTES, CostModel, compute_batch_size, list_cost_models
 from qlease.sampler.operations import load_operations
 
 DEFAULT_SHOTS = 1024
@@ -19,7 +19,7 @@ MAX_COUNTS_BYTES = 8 << 20
 # With `shots` omitted, a program gets the base budget: four sampler cores then keep up with 20 programs per second.
 # Each qubit of a non-Clifford component past the narrow width doubles the budget, as it doubles the cost of a shot.
 _BASE_BUDGET_S = 0.2
-_MAX_DEFAULT_BUDGET_S = 15.0
+_MAX_DEFAULT_BUDGET_S = 30.0
 _NARROW_QUBIT_COUNT = 10
 # Programs shorter than this are interactive runs, which are too infrequent to load the samplers.
 _SHORT_OPERATION_COUNT = 2000
@@ -34,22 +34,34 @@ class SamplingPlan(msgspec.Struct, frozen=True):
     note: str | None
 
 
-class _Estimator:
-    """The cost of sampling one circuit, as a function of the number of shots up to `max_shots`."""
+class CostEstimator:
+    """The methods and the cost of sampling one circuit, for any number of shots up to `max_shots`.
 
-    def __init__(self, circuit: Circuit, noisy_gate_count: int, max_shots: int) -> None:
-        operations = load_operations(circuit)
-        self.components = split_components(operations)
-        self._batch_size = compute_batch_size(operations, noisy_gate_count)
-        self._candidates = list_cost_models(self.components, noisy_gate_count, max_shots, self._batch_size)
-        self._key_bytes = sum(size + 1 for _, size in circuit.registers) + 8
-        self._max_key_count = 2 ** min(64, int(np.count_nonzero(operations.clbits >= 0)))
+    The plan and the sampler both use it, so the sampler has every method on which the plan relied.
+    """
+
+    def __init__(
+        self, circuit: Circuit, executions: int, max_shots: int, ideal: bool, remote_operation_count: int
+    ) -> None:
+        self.noisy_gate_count = 0 if ideal else math.ceil(remote_operation_count / executions)
+        self.operations = load_operations(circuit)
+        self.components = split_components(self.operations)
         self.width = max((part.qubit_count for part in self.components if not part.is_clifford.all()), default=0)
+        self._batch_size = compute_batch_size(self.operations, self.noisy_gate_count)
+        self._candidates = list_cost_models(self.components, self.noisy_gate_count, max_shots, self._batch_size)
+        self._key_bytes = sum(size + 1 for _, size in circuit.registers) + 8
+        self._max_key_count = 2 ** min(64, int(np.count_nonzero(self.operations.clbits >= 0)))
+
+    def choose_models(self, shots: int) -> list[CostModel]:
+        """Return the cheapest method for each component."""
+        return [
+            min(models, key=lambda model: model.estimate_cost_s(shots, self._batch_size)) for models in self._candidates
+        ]
 
     def estimate_cost_s(self, shots: int) -> float:
-        models = (choose_model(models, shots, self._batch_size) for models in self._candidates)
+        """Return the CPU time, or infinity if the states of some component do not fit in memory."""
         counting_s = shots * (1e-7 + self._key_bytes * 4e-9)
-        return counting_s + sum(model.estimate_cost_s(shots, self._batch_size) for model in models)
+        return counting_s + sum(model.estimate_cost_s(shots, self._batch_size) for model in self.choose_models(shots))
 
     def compute_counts_bytes(self, shots: int) -> int:
         return int(min(shots, self._max_key_count) * self._key_bytes)
@@ -86,9 +98,8 @@ def plan_sampling(
         return SamplingPlan(0, 0.0, "timing only: shots is 0")
     if not any(size for _, size in circuit.registers):
         return SamplingPlan(0, 0.0, "timing only: the circuit has no classical bits")
-    noisy_gate_count = 0 if ideal else math.ceil(remote_operation_count / executions)
-    estimator = _Estimator(circuit, noisy_gate_count, shots or DEFAULT_SHOTS)
-    advice = "; `ideal` sampling is cheaper" if noisy_gate_count and estimator.width else ""
+    estimator = CostEstimator(circuit, executions, shots or DEFAULT_SHOTS, ideal, remote_operation_count)
+    advice = "; `ideal` sampling may need less" if estimator.noisy_gate_count and estimator.width else ""
     if shots is None:
         return _plan_default_shots(estimator, circuit.operation_count, advice)
     max_shots = estimator.find_max_shots(shots, EXPLICIT_BUDGET_S)
@@ -100,7 +111,7 @@ def plan_sampling(
     return SamplingPlan(shots, estimator.estimate_cost_s(shots), None)
 
 
-def _plan_default_shots(estimator: _Estimator, operation_count: int, advice: str) -> SamplingPlan:
+def _plan_default_shots(estimator: CostEstimator, operation_count: int, advice: str) -> SamplingPlan:
     single_shot_s = estimator.estimate_cost_s(1)
     budget_s = max(
         _BASE_BUDGET_S * 2 ** min(16, max(0, estimator.width - _NARROW_QUBIT_COUNT)),

@@ -2,40 +2,35 @@
 
 import math
 from collections import Counter
-from collections.abc import Callable
 
 import msgspec
 import numpy as np
 
 from qlease.model.errors import QleaseError
 from qlease.model.results import SamplingJob
-from qlease.sampler.branching import BranchingSampler, State
-from qlease.sampler.components import split_components
-from qlease.sampler.costs import MAX_STATE_BYTES, Method, choose_model, compute_batch_size, list_cost_models
+from qlease.sampler.blocks import build_blocks
+from qlease.sampler.branching import BranchingSampler
+from qlease.sampler.costs import Method, compute_batch_size
 from qlease.sampler.dense import DenseState
 from qlease.sampler.mps import MatrixProductState
 from qlease.sampler.noise import ErrorSites, RemoteRecords
-from qlease.sampler.operations import Bits, Operations, load_operations
+from qlease.sampler.operations import Bits, Operations
+from qlease.sampler.plan import EXPLICIT_BUDGET_S, CostEstimator
 from qlease.sampler.sparse import SparseState
 from qlease.sampler.stabilizer import StabilizerSampler
-from qlease.sampler.steps import Steps, build_steps
-
-_STATE_TYPES: dict[Method, Callable[[Steps], State]] = {
-    "state vector": DenseState,
-    "sparse state vector": SparseState,
-    "matrix-product state": MatrixProductState,
-}
+from qlease.sampler.steps import build_steps, fuse_one_qubit_gates
 
 
 def sample_counts(job: SamplingJob, method: Method | None = None) -> dict[str, int]:
     """Return the counts, keyed as Qiskit's `get_counts()` does. `method` overrides the choice of the cheapest one."""
     if job.shots == 0:
         return {}
-    operations = load_operations(job.circuit)
-    components = split_components(operations)
-    records = RemoteRecords(job)
-    batch_size = compute_batch_size(operations, len(records.residuals))
-    methods = [method] * len(components) if method else _choose_methods(job, components, batch_size)
+    estimator = CostEstimator(job.circuit, job.executions, job.shots, job.ideal, len(job.residuals))
+    if method is None and math.isinf(estimator.estimate_cost_s(job.shots)):
+        raise QleaseError(estimator.explain_excess(job.shots, EXPLICIT_BUDGET_S))
+    components, records = estimator.components, RemoteRecords(job)
+    methods = [method or model.method for model in estimator.choose_models(job.shots)]
+    batch_size = compute_batch_size(estimator.operations, max(estimator.noisy_gate_count, len(records.residuals)))
     sites = [ErrorSites(component, records) for component in components]
     samplers = list(map(_create_sampler, methods, components, sites))
     generator = np.random.default_rng(None if job.seed is None else job.seed % 2**64)
@@ -54,22 +49,20 @@ def sample_encoded_job(payload: bytes) -> bytes:
     return msgspec.msgpack.encode(sample_counts(msgspec.msgpack.decode(payload, type=SamplingJob)))
 
 
-def _choose_methods(job: SamplingJob, components: list[Operations], batch_size: int) -> list[Method]:
-    noisy_gate_count = 0 if job.ideal else math.ceil(len(job.residuals) / job.executions)
-    candidates = list_cost_models(components, noisy_gate_count, job.shots, batch_size)
-    models = [choose_model(models, job.shots, batch_size) for models in candidates]
-    if any(math.isinf(model.estimate_cost_s(job.shots, batch_size)) for model in models):
-        raise QleaseError(f"no exact method samples {job.shots:,} shots within {MAX_STATE_BYTES >> 30} GiB")
-    return [model.method for model in models]
-
-
 def _create_sampler(method: Method, component: Operations, sites: ErrorSites) -> StabilizerSampler | BranchingSampler:
     if method == "stabilizer":
         if not component.is_clifford.all():
             raise ValueError("method 'stabilizer' needs a Clifford circuit")
         return StabilizerSampler(component, sites)
     steps = build_steps(component)
-    return BranchingSampler(steps, sites, _STATE_TYPES[method](steps))
+    if method == "sparse state vector":
+        # Fusion would postpone the gates that end a superposition, and so multiply the amplitudes.
+        return BranchingSampler(steps, sites, SparseState(steps))
+    steps = fuse_one_qubit_gates(steps)
+    if method == "matrix-product state":
+        return BranchingSampler(steps, sites, MatrixProductState(steps))
+    steps, blocks = build_blocks(steps, sites.rows)
+    return BranchingSampler(steps, sites, DenseState(blocks, component.qubit_count))
 
 
 def _format_keys(clbits: Bits, registers: tuple[tuple[str, int], ...]) -> list[bytes]:

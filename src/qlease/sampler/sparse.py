@@ -105,7 +105,7 @@ def run_trial(steps: Steps, max_update_count: int) -> int | None:
     for step, (gate, index) in enumerate(zip(operations.gates.tolist(), operations.condition_indices, strict=True)):
         update_count += len(state.amplitudes)
         # The second term rejects most dense circuits within their first layers.
-        if update_count > max_update_count or len(state.amplitudes) * (len(operations) - step) > 8 * max_update_count:
+        if update_count > max_update_count or len(state.amplitudes) * (len(operations) - step) > 2 * max_update_count:
             return None
         if index >= 0 and not evaluate_condition(operations.conditions[index], clbits):
             continue

@@ -1,5 +1,6 @@
 """Prepare a non-Clifford component for simulation: fuse one-qubit gates and defer terminal measurements."""
 
+import dataclasses
 from dataclasses import dataclass
 
 import numpy as np
@@ -11,8 +12,8 @@ from qlease.sampler.operations import Amplitudes, Integers, Operations
 class Steps:
     """`operations` has one row per step, and `matrices[step]` is the 2 x 2 matrix of a one-qubit step.
 
-    `rows[step]` is the component's row; a run of one-qubit gates takes the row of its last. After the last step, each
-    of `terminal_qubits` is measured into the corresponding one of `terminal_clbits`.
+    `rows[step]` is the component's row. After the last step, each of `terminal_qubits` is measured into the
+    corresponding one of `terminal_clbits`.
     """
 
     operations: Operations
@@ -21,31 +22,37 @@ class Steps:
     terminal_qubits: Integers
     terminal_clbits: Integers
 
+    def select_steps(self, steps: Integers) -> "Steps":
+        """Return these steps, in this order."""
+        operations = self.operations.select_rows(steps)
+        return dataclasses.replace(self, operations=operations, rows=self.rows[steps], matrices=self.matrices[steps])
 
-def build_steps(operations: Operations) -> Steps:
-    """Return the steps of a component."""
-    matrices = _compute_matrices(operations)
-    is_step = ~operations.is_terminal_measurement
-    is_fusible = np.append(operations.is_one_qubit_gate & ~operations.is_conditional, False)
-    previous_rows = find_previous_rows(operations)[0]
-    previous_rows[~(is_fusible[:-1] & is_fusible[previous_rows])] = -1
-    is_step[previous_rows[previous_rows >= 0]] = False
+
+def build_steps(component: Operations) -> Steps:
+    """Return one step for each row but the terminal measurements."""
+    is_terminal = component.is_terminal_measurement
+    terminal_qubits, terminal_clbits = component.first_qubits[is_terminal], component.clbits[is_terminal]
+    rows = np.flatnonzero(~is_terminal)
+    operations = component.select_rows(rows)
+    return Steps(operations, rows, _compute_matrices(operations), terminal_qubits, terminal_clbits)
+
+
+def fuse_one_qubit_gates(steps: Steps) -> Steps:
+    """Replace each run of unconditional gates on one qubit by their product, at the run's last step."""
+    matrices = steps.matrices.copy()
+    is_fusible = np.append(steps.operations.is_one_qubit_gate & ~steps.operations.is_conditional, False)
+    previous_steps = find_previous_rows(steps.operations)[0]
+    previous_steps[~(is_fusible[:-1] & is_fusible[previous_steps])] = -1
+    is_kept = np.ones(len(matrices), dtype=bool)
+    is_kept[previous_steps[previous_steps >= 0]] = False
     # Pointer jumping: each pass doubles the number of gates in every partial product.
-    rows = np.flatnonzero(previous_rows >= 0)
-    while len(rows):
-        left, right = matrices[rows], matrices[previous_rows[rows]]
-        matrices[rows] = left[:, :, :1] * right[:, :1, :] + left[:, :, 1:] * right[:, 1:, :]
-        previous_rows[rows] = previous_rows[previous_rows[rows]]
-        rows = rows[previous_rows[rows] >= 0]
-    rows = np.flatnonzero(is_step)
-    terminal_rows = np.flatnonzero(operations.is_terminal_measurement)
-    return Steps(
-        operations.select_rows(rows),
-        rows,
-        matrices[rows],
-        operations.first_qubits[terminal_rows],
-        operations.clbits[terminal_rows],
-    )
+    active = np.flatnonzero(previous_steps >= 0)
+    while len(active):
+        left, right = matrices[active], matrices[previous_steps[active]]
+        matrices[active] = left[:, :, :1] * right[:, :1, :] + left[:, :, 1:] * right[:, 1:, :]
+        previous_steps[active] = previous_steps[previous_steps[active]]
+        active = active[previous_steps[active] >= 0]
+    return dataclasses.replace(steps, matrices=matrices).select_steps(np.flatnonzero(is_kept))
 
 
 def find_previous_rows(operations: Operations) -> Integers:

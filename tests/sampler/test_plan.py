@@ -1,0 +1,85 @@
+"""The number of shots, the notes and the refusals."""
+
+import subprocess
+import sys
+from random import Random
+
+import pytest
+
+from qlease.model.circuit import Gate
+from qlease.model.errors import ProgramRefusedError
+from qlease.sampler.plan import DEFAULT_SHOTS, EXPLICIT_BUDGET_S, plan_sampling
+from tests.sampler.circuits import build_circuit, build_incrementer, create_mirror_operations, measure_qubits
+
+
+def build_mirror(qubit_count, gate_count, is_clifford=False):
+    return build_circuit(create_mirror_operations(Random(1), qubit_count, gate_count, is_clifford)[0])
+
+
+def test_zero_shots_is_timing_only():
+    plan = plan_sampling(build_mirror(40, 2000), 1, 0, False, 600)
+    assert (plan.shots, plan.cost_s, plan.note) == (0, 0, "timing only: shots is 0")
+
+
+@pytest.mark.parametrize("shots", [None, 10])
+def test_circuit_without_classical_bits_is_timing_only(shots):
+    plan = plan_sampling(build_circuit([(Gate.H, 0)], registers=()), 1, shots, False, 0)
+    assert (plan.shots, plan.note) == (0, "timing only: the circuit has no classical bits")
+
+
+@pytest.mark.parametrize(("qubit_count", "is_clifford", "ideal"), [(72, True, False), (8, False, True)])
+def test_typical_program_gets_the_default_shots_within_the_base_budget(qubit_count, is_clifford, ideal):
+    plan = plan_sampling(build_mirror(qubit_count, 20_000, is_clifford), 1, None, ideal, 6000)
+    assert (plan.shots, plan.note) == (DEFAULT_SHOTS, None)
+    assert 0 < plan.cost_s <= 0.2
+
+
+def test_narrow_noisy_program_gets_fewer_shots_and_a_note():
+    plan = plan_sampling(build_mirror(8, 20_000), 1, None, False, 6000)
+    assert 0 < plan.shots < DEFAULT_SHOTS
+    assert plan.cost_s <= 0.2
+    assert plan.note.startswith(f"shots reduced to {plan.shots}: for 8 connected qubits")
+
+
+def test_wider_program_gets_a_larger_budget():
+    circuit = build_mirror(18, 2000)
+    assert plan_sampling(circuit, 1, None, True, 600).shots == DEFAULT_SHOTS
+    assert plan_sampling(circuit, 1, None, False, 600).shots >= 30
+
+
+def test_too_wide_circuit_has_no_counts_unless_shots_are_explicit():
+    circuit = build_mirror(40, 2000)
+    plan = plan_sampling(circuit, 1, None, True, 600)
+    assert (plan.shots, plan.cost_s) == (0, 0)
+    assert plan.note.startswith("too large to sample: for 40 connected qubits")
+    with pytest.raises(ProgramRefusedError, match=r"40 connected qubits.*1 GiB.*omit `shots`"):
+        plan_sampling(circuit, 1, 1, True, 600)
+
+
+def test_refusal_names_the_most_shots_that_fit():
+    circuit = build_mirror(16, 2000)
+    with pytest.raises(ProgramRefusedError, match=r"10,000 shots need about .* the budget is 60 s") as refusal:
+        plan_sampling(circuit, 1, 10_000, False, 600)
+    max_shots = int(refusal.value.message.partition("at most ")[2].split()[0].replace(",", ""))
+    assert plan_sampling(circuit, 1, max_shots, False, 600).cost_s <= EXPLICIT_BUDGET_S
+    with pytest.raises(ProgramRefusedError):
+        plan_sampling(circuit, 1, max_shots + 1, False, 600)
+
+
+def test_counts_size_is_limited_by_the_possible_keys():
+    assert plan_sampling(build_circuit(measure_qubits(2)), 1, 10_000_000, True, 0).shots == 10_000_000
+    with pytest.raises(ProgramRefusedError, match="MiB of counts, and the limit is 8 MiB"):
+        plan_sampling(build_circuit(measure_qubits(100)), 1, 1_000_000, True, 0)
+
+
+def test_trial_run_is_not_trusted_under_noise():
+    circuit = build_incrementer(48, 7)
+    assert plan_sampling(circuit, 1, None, True, 100).shots == DEFAULT_SHOTS
+    assert plan_sampling(circuit, 1, None, False, 100).shots == 0
+
+
+def test_plan_and_service_import_no_simulator_library():
+    program = (
+        "import sys, qlease.sampler.plan, qlease.sampler.service; print({'stim', 'qiskit', 'scipy'} & {*sys.modules})"
+    )
+    assert subprocess.check_output([sys.executable, "-c", program], text=True).strip() == "set()"
