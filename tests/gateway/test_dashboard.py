@@ -94,6 +94,7 @@ def test_panels_follow_the_cluster(gateway, page):
     expect(page.locator("#latency-budget")).to_contain_text("pair lifetime 40 ms")
     expect(page.locator("#pairs")).to_contain_text("99.00%")
     expect(page.locator(".link").first).to_contain_text("250 of 500 pairs/s")
+    expect(page.locator(".processor").first).to_contain_text("0.5 of 8 slots in use")
     expect(page.locator("#programs")).to_contain_text("completed")
     expect(page.locator("#health")).to_have_text("1 replica unreachable")
     gateway.cluster.fail_requests(GetClusterStatus, UnavailableError("no leader"))

@@ -20,8 +20,8 @@ from qlease.model.ledger_api import ReadPairs, ReadResults
 
 logger = logging.getLogger(__name__)
 
-# Bounds the time for which formatting one page blocks the event loop.
-PAGE_LINE_COUNT = 2048
+# The size of the ledger's stored pages. It bounds the time for which formatting one page blocks the event loop.
+PAGE_LINE_COUNT = 4096
 
 # The write timeout applies to each slice, so a slow reader is kept as long as it makes progress.
 WRITE_SLICE_BYTES = 128 * 1024

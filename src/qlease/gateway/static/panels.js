@@ -2,6 +2,7 @@
 
 import { createHtml, createMeter, createTable, formatCount, formatDuration, formatPercent, sumValues } from "./dom.js";
 import { WINDOW_S } from "./history.js";
+import { countUsedSlots } from "./topology.js";
 
 const STATE_TONES = { queued: "neutral", running: "accent", completed: "good", failed: "bad", cancelled: "warning" };
 const OUTCOME_TONES = { consumed: "good", expired: "bad", discarded: "warning" };
@@ -25,14 +26,14 @@ export function createIndicators(cluster, corrections, addedLatency) {
   const capacity = sumValues(cluster.links.map((link) => link.capacity));
   const heraldRate = sumValues(cluster.links.map((link) => link.herald_rate));
   const slotCount = sumValues(cluster.processors.map((processor) => processor.slot_count));
-  const occupiedCount = sumValues(cluster.processors.map((processor) => processor.occupied_slot_count));
+  const occupiedCount = sumValues(countUsedSlots(cluster));
   const onTimeShare = corrections.onTimeCount / (corrections.onTimeCount + corrections.lateCount);
   const suspended = cluster.suspended_count ? `, ${cluster.suspended_count} suspended` : "";
   return [
     ["Goodput", `${formatCount(cluster.goodput)}/s`, `${formatCount(cluster.rates.operations ?? 0)}/s with local operations`],
     ["Running programs", formatCount(cluster.running_count), `${cluster.queued_count} queued, ${cluster.sampling_count} sampling${suspended}`],
     ["Link load", formatPercent(heraldRate / capacity, 0), `of ${formatCount(capacity)} pairs/s`],
-    ["Slot occupancy", formatPercent(occupiedCount / slotCount, 0), `${occupiedCount} of ${formatCount(slotCount)} slots`],
+    ["Slot occupancy", formatPercent(occupiedCount / slotCount, 0), `${formatCount(occupiedCount)} of ${formatCount(slotCount)} slots`],
     ["Corrections on time", formatPercent(onTimeShare, 2), `${formatCount(corrections.lateCount)} late in the last ${WINDOW_S} s`, onTimeShare < 0.999 && "warning"],
     ["Added latency, p99", addedLatency?.label ?? "–", "beyond the declared delay"],
   ].map(([title, value, detail, tone]) =>
