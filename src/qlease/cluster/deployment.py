@@ -16,6 +16,7 @@ from qlease.cluster.directory import ClusterDirectory, write_file_atomically
 from qlease.cluster.inventory import normalize_host_name
 from qlease.model.errors import InvalidInputError
 from qlease.model.layout import get_role
+from qlease.transport.process import build_child_environment
 
 TEMPLATE_NAMES: Final = ("qlease-node@.service", "deploy.yml", "restart.yml")
 ANSIBLE_INVENTORY_NAME: Final = "inventory.ini"
@@ -72,7 +73,7 @@ def exec_host_supervisor(config_directory: Path, data_directory: Path, host: str
             _link_file(source.credentials, directory.credentials)
         os.set_inheritable(lock.fileno(), True)
         command = build_supervisor_command(SupervisorOptions(str(directory.path), restart=restart, host=host))
-        os.execv(command[0], command)
+        os.execve(command[0], command, build_child_environment())
 
 
 def _write_host_files(config: ClusterConfig, directory: ClusterDirectory) -> None:

@@ -15,6 +15,7 @@ from qlease.cluster.handle import ClusterHandle, NodeStatus
 from qlease.cluster.options import ClusterOptions, build_local_config, count_usable_cores, update_local_config
 from qlease.cluster.ports import PortReservations
 from qlease.model.errors import InvalidInputError
+from qlease.transport.process import build_child_environment
 
 __all__ = ["ClusterHandle", "ClusterOptions", "NodeStatus", "open_cluster", "start_cluster"]
 
@@ -62,6 +63,7 @@ def _start_supervisor(directory: ClusterDirectory, options: ClusterOptions) -> s
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
+                env=build_child_environment(),
                 start_new_session=True,
                 pass_fds=[lock.fileno(), *(reservation.fileno() for reservation in reservations.sockets)],
             )

@@ -25,6 +25,7 @@ from qlease.model.layout import get_role
 from qlease.model.node import MICROSECOND, Node
 from qlease.transport.client import AsyncRequestClient
 from qlease.transport.logs import configure_logging
+from qlease.transport.process import request_real_time_priority
 from qlease.transport.runner import SocketRunner
 
 # Raising a priority needs privileges, so the roles off the feed-forward path lower theirs.
@@ -39,6 +40,8 @@ logger = logging.getLogger("qlease.cluster.node")
 
 def build_protocol_node(runner: SocketRunner, config: ClusterConfig, data_directory: Path) -> Node:
     role, layout = get_role(runner.name), config.layout
+    if role in ("worker", "relay") and layout.settings.real_time_priority:
+        request_real_time_priority()
     if role == "worker":
         from qlease.devices.worker import Worker
 

@@ -30,8 +30,11 @@ MUTABLE_SETTINGS: Final = frozenset(
         "relay_batch_us",
         "report_interval_ms",
         "election_timeout_ms",
+        "placement",
         "max_running_programs",
         "max_queued_programs",
+        "max_backlog_s",
+        "unavailable_timeout_s",
         "min_free_disk_mib",
     )
 )
@@ -87,7 +90,20 @@ class ClusterOptions:
                 if not math.isfinite(value) or value < 0 or (value == 0 and not is_zero_allowed):
                     minimum = "at least 0" if is_zero_allowed else "positive"
                     raise InvalidInputError(f"settings: {key} is {value}; it must be finite and {minimum}")
+        if settings.placement != Settings().placement:
+            from qlease.scheduler.planner import load_policy
+
+            load_policy(settings.placement)
         return settings
+
+
+def build_default_settings(spec: TestbedSpec) -> Settings:
+    """Return the default settings, with the program limits scaled up for a testbed larger than `reference`."""
+    defaults, scale = Settings(), max(1, spec.processor_count / TestbedSpec().processor_count)
+    return Settings(
+        max_running_programs=round(defaults.max_running_programs * scale),
+        max_queued_programs=round(defaults.max_queued_programs * scale),
+    )
 
 
 def parse_setting_overrides(assignments: Iterable[str]) -> dict[str, str]:
@@ -123,7 +139,7 @@ def build_local_config(options: ClusterOptions, core_count: int) -> ClusterConfi
         shard_count=options.shard_count or max(1, min(core_count // 6, len(spec.links) // 36)),
         gateway_count=options.gateway_count or 1,
         relay_count=options.relay_count or 1,
-        settings=options.resolve_settings(Settings()),
+        settings=options.resolve_settings(build_default_settings(spec)),
     )
     pool_size = 1 if options.is_embedded or core_count < 8 else 2
     return ClusterConfig(

@@ -12,10 +12,15 @@ from typing import Final
 from qlease.cluster.capacity import estimate_node_cores, estimate_role_cores
 from qlease.cluster.config import Address, ClusterConfig, list_node_names
 from qlease.cluster.inventory import Host
-from qlease.cluster.options import COORDINATOR_COUNTS, PER_DEVICE, ClusterOptions, assign_workers
+from qlease.cluster.options import (
+    COORDINATOR_COUNTS,
+    PER_DEVICE,
+    ClusterOptions,
+    assign_workers,
+    build_default_settings,
+)
 from qlease.model.errors import InvalidInputError
 from qlease.model.layout import Layout, get_coordinator, get_role
-from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec
 
 DEFAULT_BASE_PORT: Final = 7400
@@ -62,7 +67,7 @@ def plan_deployment(
         gateway_count=gateway_count,
         relay_count=options.relay_count or role_cores["relay"],
         sampler_count=sampler_count,
-        settings=options.resolve_settings(Settings()),
+        settings=options.resolve_settings(build_default_settings(spec)),
     )
     return ClusterConfig(
         is_local=False,

@@ -3,8 +3,10 @@
 Nodes are its children, each in its own process group, and the kernel kills them if the supervisor dies.
 """
 
+import collections
 import contextlib
 import gc
+import importlib
 import logging
 import os
 import resource
@@ -34,8 +36,9 @@ from qlease.cluster.control import (
 from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.node import run_node
 from qlease.model.errors import InvalidInputError, QleaseError
+from qlease.model.layout import get_role
 from qlease.transport.logs import configure_logging
-from qlease.transport.process import SINGLE_THREAD_ENVIRONMENT, adopt_orphans, exit_with_parent
+from qlease.transport.process import adopt_orphans, exit_with_parent
 
 STOP_TIMEOUT_S: Final = 3.0
 POLL_INTERVAL_S: Final = 0.25
@@ -44,6 +47,8 @@ MAX_RESTART_DELAY_S: Final = 5.0
 # A node that ran for this long restarts after the minimum delay.
 STABLE_UPTIME_S: Final = 3.0
 STOP_SIGNALS: Final = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)
+# Gateways and catalogs import their large libraries themselves, in parallel, and workers do not inherit them.
+SHARED_MODULE_BY_ROLE: Final = {"ledger": "qlease.ledger.service", "worker": "qlease.devices.worker"}
 
 logger = logging.getLogger("qlease.cluster.supervisor")
 
@@ -76,8 +81,7 @@ class Supervisor:
         self._install_signal_handlers()
         self._bind_control_socket()
         try:
-            for node in self._nodes.values():
-                self._start_node(node, is_first_start=True)
+            self._start_all_nodes()
             while not self._is_stop_requested and not self._has_owner_exited():
                 self._handle_events()
         finally:
@@ -89,6 +93,16 @@ class Supervisor:
                 os.wait()
         if self._options.is_temporary and self._has_owner_exited():
             shutil.rmtree(self._directory.path, ignore_errors=True)
+
+    def _start_all_nodes(self) -> None:
+        """Fork every node. What several nodes import is imported here first, so that they share its time and memory."""
+        role_counts = collections.Counter(map(get_role, self._nodes))
+        for node in self._nodes.values():
+            if role_counts[role := get_role(node.name)] > 1:
+                importlib.import_module(SHARED_MODULE_BY_ROLE.get(role, "qlease.model.ledger_api"))
+            # A collection never writes to frozen objects, so their pages stay shared.
+            gc.freeze()
+            self._start_node(node, is_first_start=True)
 
     def _has_owner_exited(self) -> bool:
         return self._options.owner_pid not in (None, os.getppid())
@@ -252,13 +266,9 @@ def _is_being_killed(pid: int) -> bool:
 
 def run_supervisor(options: SupervisorOptions) -> None:
     configure_logging("supervisor")
-    os.environ.update(SINGLE_THREAD_ENVIRONMENT)
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (min(hard_limit, 1 << 16), hard_limit))
-    supervisor = Supervisor(options)
-    # Frozen objects are never written by a collection, so the forked nodes share their pages.
-    gc.freeze()
-    supervisor.run()
+    Supervisor(options).run()
 
 
 if __name__ == "__main__":

@@ -12,7 +12,7 @@ import msgspec
 
 from qlease.model.errors import ErrorDetail, LimitExceededError, QleaseError, UnavailableError, build_error
 from qlease.transport.pool_child import HEADER, STATUS_FATAL, STATUS_VALUE, ChildOptions
-from qlease.transport.process import SINGLE_THREAD_ENVIRONMENT
+from qlease.transport.process import build_child_environment
 
 RESPAWN_DELAY_S: Final = 1.0
 STREAM_BUFFER_BYTES: Final = 1 << 22
@@ -92,8 +92,7 @@ class ProcessPool:
 
     async def _spawn_child(self) -> None:
         arguments = ("-P", "-m", "qlease.transport.pool_child", msgspec.json.encode(self._options).decode())
-        # The child resolves the target on the parent's import path.
-        environment = os.environ | SINGLE_THREAD_ENVIRONMENT | {"PYTHONPATH": os.pathsep.join(sys.path)}
+        environment = build_child_environment()
         child = await asyncio.create_subprocess_exec(
             sys.executable, *arguments, stdin=PIPE, stdout=PIPE, env=environment, limit=STREAM_BUFFER_BYTES
         )

@@ -1,19 +1,26 @@
 """Linux process controls shared by nodes and pool children."""
 
+import contextlib
 import ctypes
 import os
 import signal
+import sys
 from typing import Final
 
 _PR_SET_PDEATHSIG: Final = 1
 _PR_SET_CHILD_SUBREAPER: Final = 36
 
 # Numerical libraries otherwise start one thread per core in every process.
-SINGLE_THREAD_ENVIRONMENT: Final = dict.fromkeys(
+_SINGLE_THREAD_ENVIRONMENT: Final = dict.fromkeys(
     ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "QULACS_NUM_THREADS", "RAYON_NUM_THREADS"), "1"
 )
 
 libc = ctypes.CDLL(None, use_errno=True)
+
+
+def build_child_environment() -> dict[str, str]:
+    """Return the environment of a Python child: this process's import path, and single-threaded libraries."""
+    return os.environ | _SINGLE_THREAD_ENVIRONMENT | {"PYTHONPATH": os.pathsep.join(map(os.path.abspath, sys.path))}
 
 
 def exit_with_parent(parent_pid: int) -> None:
@@ -21,6 +28,12 @@ def exit_with_parent(parent_pid: int) -> None:
     _call_prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
     if os.getppid() != parent_pid:
         os._exit(1)
+
+
+def request_real_time_priority() -> None:
+    """Let this thread preempt ordinary processes as soon as it wakes, if the user's limits permit that."""
+    with contextlib.suppress(PermissionError):
+        os.sched_setscheduler(0, os.SCHED_RR | os.SCHED_RESET_ON_FORK, os.sched_param(2))
 
 
 def adopt_orphans() -> None:
