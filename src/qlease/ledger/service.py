@@ -66,6 +66,7 @@ class LedgerService(ReplicatedService):
             Request,
             election_timeout_ns=self.state.testbed.scale(layout.settings.election_timeout_ms * MILLISECOND),
             preferred_leader=members[shard % len(members)],
+            batch_interval_ns=self.state.testbed.scale(layout.settings.log_batch_ms * MILLISECOND),
         )
         self._leases: LeaseService | None = None
         self._long_polls: dict[tuple[str, int], _LongPoll] = {}

@@ -24,13 +24,17 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # transport's CPU time. It is off because it delays link messages by up to a tick; turn it on when workers are short
     # of CPU. See journal/socket-runner.md.
     coalesce_wakeups: bool = False
+    # Workers and relays ask for SCHED_RR, which needs root or an `rtprio` limit.
+    real_time_priority: bool = True
     relay_batch_us: float = 700.0
-    report_interval_ms: float = 15.0
+    report_interval_ms: float = 25.0
 
     # Ledger
     lease_window: int = 2048
     lease_duration_ms: float = 1500.0
     worker_timeout_ms: float = 450.0
+    # The shortest time between two log entries of a shard.
+    log_batch_ms: float = 10.0
     election_timeout_ms: float = 150.0
 
     # Admission
