@@ -218,6 +218,7 @@ def test_repeat_until_success_keeps_entanglement():
         ('bit[2] d = "01";', "column 1: bits start at 0"),
         ("rz(c[0]) q;", "column 1: expected a number, found a value that depends on a measurement"),
         ("rz(1/2*pi) q;", "column 1: 1/2 is an integer division"),
+        ("float t; t = 1 / 2;", "column 10: 1/2 is an integer division"),
         ("if (c + 1 == 2) x q;", r"column 1: '\+' is supported only on numbers"),
         ("for i in [0:2] { x q[i]; }", "column 20: 'q': index 2 is out of range"),
         ("for i in [0:0:2] x q;", "column 1: the step of a range must not be 0"),

@@ -127,7 +127,7 @@ def _add_phase(template: Template, qubits: tuple[int, ...], angle: float) -> Non
     if len(qubits) == 2 and _is_odd_multiple(angle, math.pi):
         template.add(_CZ, *qubits)
     elif len(qubits) == 3 and _is_odd_multiple(angle, math.pi):
-        _add_ccz(template, *qubits)
+        _add_toffoli(template, qubits[0], qubits[1], qubits[2], [])
     elif len(qubits) == 1:
         template.add(_P, qubits[0], 0, (angle,))
     elif qubits:
@@ -157,13 +157,20 @@ def _add_multi_controlled_x(template: Template, controls: Sequence[int], target:
     targets = [*borrowed[: len(controls) - 2], target]
     chain = list(zip(controls[1:], [controls[0], *targets], targets, strict=False))
     for first, second, flipped in (*chain[:0:-1], *chain, *chain[-2:0:-1], *chain[:-1]):
-        template.add(_H, flipped)
-        _add_ccz(template, second, first, flipped)
-        template.add(_H, flipped)
+        _add_toffoli(template, second, first, flipped, [(_H, flipped, 0)])
 
 
-def _add_ccz(template: Template, a: int, b: int, c: int) -> None:
-    template.operations.extend([(_CX, b, c), (_TDG, c, 0), (_CX, a, c), (_T, c, 0), (_CX, b, c), (_TDG, c, 0)])
-    template.operations.extend(
-        [(_CX, a, c), (_T, b, 0), (_T, c, 0), (_CX, a, b), (_T, a, 0), (_TDG, b, 0), (_CX, a, b)]
-    )
+def _add_toffoli(template: Template, a: int, b: int, c: int, basis_change: list[tuple[int, int, int]]) -> None:
+    """Append CCZ within `basis_change` on `c`. With H, this is the `ccx` of qelib1.inc, operation for operation."""
+    operations = template.operations
+    operations += [*basis_change, (_CX, b, c), (_TDG, c, 0), (_CX, a, c), (_T, c, 0), (_CX, b, c), (_TDG, c, 0)]
+    operations += [
+        (_CX, a, c),
+        (_T, b, 0),
+        (_T, c, 0),
+        *basis_change,
+        (_CX, a, b),
+        (_T, a, 0),
+        (_TDG, b, 0),
+        (_CX, a, b),
+    ]

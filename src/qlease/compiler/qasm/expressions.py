@@ -19,7 +19,8 @@ from qlease.compiler.qasm.values import (
 )
 from qlease.model.errors import InvalidInputError
 
-CLASSICAL_TYPES = frozenset({"bit", "bool", "int", "uint", "float", "angle"})
+REAL_TYPES = frozenset({"float", "angle"})
+CLASSICAL_TYPES = REAL_TYPES | {"bit", "bool", "int", "uint"}
 # Expansion steps per element of an operand that is not a plain number.
 _ELEMENT_STEPS = 10
 
@@ -138,10 +139,9 @@ class ExpressionParser:
 
         return evaluate_alias
 
-    def build_operation(self, symbol: str, left: Expression, right: Expression, is_real: bool = False) -> Expression:
+    def build_operation(self, symbol: str, left: Expression, right: Expression) -> Expression:
         """Return the expression `left symbol right`."""
-        table = self._real_operators if is_real else self._integer_operators
-        return self._build_chain(left, [(symbol, table[symbol][1], right)])
+        return self._build_chain(left, [(symbol, self._integer_operators[symbol][1], right)])
 
     def _count_elements(self, value: Value) -> Value:
         self._builder.count_steps(_ELEMENT_STEPS * measure_size(value))
@@ -238,7 +238,7 @@ class ExpressionParser:
     def _parse_cast(self, type_name: str) -> Expression:
         width = self.parse_designator()
         self._lexer.expect("(")
-        operand = self.parse_expression(is_real=type_name in ("float", "angle"))
+        operand = self.parse_expression(is_real=type_name in REAL_TYPES)
         self._lexer.expect(")")
         return lambda scope: cast_value(type_name, evaluate_width(width, scope), self._count_elements(operand(scope)))
 

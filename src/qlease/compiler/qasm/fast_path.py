@@ -1,4 +1,4 @@
-"""Lowers runs of simple top-level statements with string methods, about 30 times faster than the general parser.
+"""Lowers runs of simple top-level statements with string methods, over 10 times faster than the general parser.
 
 A simple statement is a gate call, measurement or reset whose operands are single qubits or bits and whose angles are
 numbers or multiples of pi. This module reports no syntax error: it stops, and the general parser takes the statement.
@@ -120,7 +120,7 @@ class FastPath:
             qubit, _, clbit = operands.partition("->")
             row = pack_row(Gate.MEASURE, self._qubits[qubit], self._clbits[clbit])
         elif name == "barrier":
-            self._builder.count_steps(4 * len([self._qubits[operand] for operand in operands.split(",")]))
+            self._builder.count_steps(8 * len([self._qubits[operand] for operand in operands.split(",")]))
             return
         elif self._version == 3 and (match := _ASSIGNED_MEASUREMENT.fullmatch(text)):
             row = pack_row(Gate.MEASURE, self._qubits[match[2]], self._clbits[match[1]])

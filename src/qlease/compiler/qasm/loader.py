@@ -12,6 +12,9 @@ from qlease.compiler.qasm.syntax import GateDeclaration
 from qlease.model.circuit import Circuit
 from qlease.model.errors import InvalidInputError, LimitExceededError
 
+# Expansion steps of leaving the fast path for one statement.
+_TOP_LEVEL_STEPS = 40
+
 
 def parse_qasm(source: str, use_fast_path: bool = True) -> Circuit:
     """Return the lowered form of `source`, whose lines end with LF. `use_fast_path` changes only the speed."""
@@ -41,6 +44,7 @@ def _run_program(source: str, interpreter: Interpreter, builder: CircuitBuilder,
             interpreter.position = lexer.position
         if lexer.kind == "end":
             return
+        builder.count_steps(_TOP_LEVEL_STEPS)
         statement = parser.parse_statement()
         interpreter.run_statement(statement)
         if isinstance(statement, GateDeclaration):

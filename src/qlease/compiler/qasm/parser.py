@@ -6,7 +6,7 @@ from collections.abc import Callable
 from qlease.compiler.builder import CircuitBuilder, check_nesting
 from qlease.compiler.diagnostics import SourceError, quote_text
 from qlease.compiler.qasm import syntax
-from qlease.compiler.qasm.expressions import CLASSICAL_TYPES, Expression, ExpressionParser
+from qlease.compiler.qasm.expressions import CLASSICAL_TYPES, REAL_TYPES, Expression, ExpressionParser
 from qlease.compiler.qasm.lexer import Lexer
 from qlease.compiler.qasm.syntax import Statement
 
@@ -34,6 +34,7 @@ class StatementParser:
         self._depth = 0
         self._loop_depth = 0
         self._nested_token_count = 0
+        self._real_variables: set[str] = set()
         self._parsers: dict[str, Callable[[], Statement]] = {
             "include": self._parse_include,
             "gate": self._parse_gate_declaration,
@@ -185,13 +186,14 @@ class StatementParser:
         type_name = lexer.advance()
         size = self._expressions.parse_designator()
         name = lexer.expect_name()
+        (self._real_variables.add if type_name in REAL_TYPES else self._real_variables.discard)(name)
         initializer: Expression | syntax.Measurement | None = None
         if is_constant or (lexer.text == "=" and type_name != "qubit"):
             lexer.expect("=")
             if type_name == "bit" and not is_constant and lexer.accept("measure"):
                 initializer = syntax.Measurement(self._expressions.parse_operand(), None)
             else:
-                initializer = self._expressions.parse_expression(is_real=type_name in ("float", "angle"))
+                initializer = self._expressions.parse_expression(is_real=type_name in REAL_TYPES)
         lexer.expect(";")
         return syntax.Declaration(type_name, size, name, initializer, is_constant)
 
@@ -199,7 +201,7 @@ class StatementParser:
         lexer = self._lexer
         lexer.advance()
         lexer.expect("[")
-        is_real = lexer.expect_name() in ("float", "angle")
+        is_real = lexer.expect_name() in REAL_TYPES
         self._expressions.parse_designator()
         lexer.skip_until("]")
         name = lexer.expect_name()
@@ -247,7 +249,7 @@ class StatementParser:
             return self._parse_measurement(target)
         if is_indexed:
             raise SourceError("only a measurement can be assigned to an element of a register or an array", position)
-        value = self._expressions.parse_expression()
+        value = self._expressions.parse_expression(is_real=name in self._real_variables)
         lexer.expect(";")
         return syntax.Assignment(name, self._expressions.build_operation(symbol, target, value) if symbol else value)
 
@@ -302,7 +304,7 @@ class StatementParser:
             values = self._expressions.parse_index()
             lexer.expect("]")
         else:
-            values = self._expressions.parse_expression(is_real=type_name in ("float", "angle"))
+            values = self._expressions.parse_expression(is_real=type_name in REAL_TYPES)
         return syntax.ForLoop(type_name, name, values, self._parse_loop_body())
 
     def _parse_while_loop(self) -> Statement:

@@ -3,7 +3,7 @@
 import functools
 import re
 from collections.abc import Callable, Sequence
-from typing import NamedTuple, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from qlease.compiler import limits
 from qlease.compiler.builder import CircuitBuilder, check_limit
@@ -39,6 +39,8 @@ _CONTROLLED_BASES = {"CX": "ZX", "CNOT": "ZX", "CY": "ZY", "CZ": "ZZ"} | {
 }
 # The operations that turn a Pauli into Z, and back.
 _BASIS_CHANGES = {"X": (Gate.H, Gate.H), "Y": (Gate.SX, Gate.SXDG)}
+# Expansion steps of parsing one target.
+_TARGET_STEPS = 10
 _RECORD = re.compile(r"rec\[-(\d{1,9})\]")
 
 
@@ -58,9 +60,18 @@ class InstructionCompiler:
         self._builder = builder
         self._qubits: dict[str, int] = {}
 
+    def pack_single_gate(self, line: str) -> list[int] | None:
+        """Return the rows of `line` if it is one gate on qubits that were seen before. This is the fast path."""
+        name, _, targets = line.partition(" ")
+        target_count, template = TEMPLATES.get(name, (0, None))
+        qubits: list[Any] = list(map(self._qubits.get, targets.split(" ", 2)))
+        if template is None or None in qubits or not target_count == len(qubits) == len(set(qubits)):
+            return None
+        return template.pack_rows(qubits)
+
     def compile_instruction(self, name: str, arguments: list[float], targets: list[str]) -> list[Action]:
         """Return the actions of one instruction. `name` is in upper case."""
-        self._builder.count_steps(4 * len(targets))
+        self._builder.count_steps(_TARGET_STEPS * len(targets))
         if name in TEMPLATES:
             _check_probabilities(name, arguments, 0)
             return self._compile_gate(name, targets)
@@ -111,7 +122,7 @@ class InstructionCompiler:
 
     def _parse_products(self, targets: list[str]) -> list[_Product]:
         text = " ".join(targets).replace(" *", "*").replace("* ", "*")
-        self._builder.count_steps(4 * text.count("*"))
+        self._builder.count_steps(_TARGET_STEPS * text.count("*"))
         return [self._parse_product(product.split("*")) for product in text.split()]
 
     def _compile_gate(self, name: str, targets: list[str]) -> list[Action]:
@@ -163,6 +174,7 @@ class InstructionCompiler:
 
     def _compile_measurement(self, name: str, arguments: list[float], targets: list[str]) -> list[Action]:
         _check_probabilities(name, arguments, 1)
+        check_limit(len(targets), limits.MAX_CLBITS, "targets in a measurement instruction")
         if name == "MPP":
             products, is_reset = self._parse_products(targets), False
         else:

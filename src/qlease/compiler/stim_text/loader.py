@@ -46,6 +46,7 @@ def _split_lines(source: str, builder: CircuitBuilder) -> Iterator[str]:
         end = len(source) if end < 0 else end
         lines = source[start:end].split("\n")
         builder.count_steps(2 * len(lines))
+        builder.reserve(0)
         yield from lines
         start = end + 1
 
@@ -60,7 +61,14 @@ class _Loader:
 
     def load(self, source: str) -> Circuit:
         builder, blocks, get_actions = self._builder, self._blocks, self._actions_by_line.get
+        rows_by_line: dict[str, list[int] | None] = {}
         for self.line_index, line in enumerate(_split_lines(source, builder)):
+            if not blocks:
+                if line not in rows_by_line:
+                    rows_by_line[line] = self._compiler.pack_single_gate(line)
+                if rows := rows_by_line[line]:
+                    builder.rows += rows
+                    continue
             actions = get_actions(line)
             if actions is None:
                 actions = self._parse_line(line)
