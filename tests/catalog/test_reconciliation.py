@@ -98,7 +98,7 @@ def test_status_reports_rates_and_keeps_counters_across_a_worker_restart():
     cluster.run_for(2)
     before = cluster.get_status()
     assert before.goodput == pytest.approx(1000, rel=0.01)
-    assert [link.herald_rate for link in before.links] == pytest.approx([100] * 12, rel=0.3)
+    assert [link.herald_rate for link in before.links] == pytest.approx([100] * 12, rel=0.03)
     assert before.added_latency_counts[0] == before.on_time_count > 0
     cluster.worker_fields[0] = {"incarnation": 2, "on_time_count": 0}
     cluster.run_for(1)

@@ -16,7 +16,7 @@ def test_window_probability_matches_monte_carlo(swapping):
     success_count = 0
     for _ in range(20_000):
         times = [generator.expovariate(1 / link.mean_generation_ns) for link in network.testbed.links]
-        span_ns = sum(times[1:]) if swapping == "sequential" else max(times) - min(times)
+        span_ns = sum(times) if swapping == "sequential" else max(times)
         success_count += span_ns <= profile.window_ns
     assert profile.window_probability == pytest.approx(success_count / 20_000, abs=0.02)
 

@@ -152,11 +152,13 @@ class CatalogLeader:
         keeper = self.keeper
         for shard in keeper.shards:
             shard.poll_status()
-        statuses = [shard.status for shard in keeper.shards if shard.status is not None and shard.is_reachable]
+        statuses = [
+            (shard.received_at_ns, shard.status) for shard in keeper.shards if shard.status and shard.is_reachable
+        ]
         self.workers.update_workers(statuses)
         self._update_running_limit()
         conditions = self.admission.conditions
-        conditions.free_disk_bytes = min([self._storage.get_free_bytes(), *(s.free_disk_bytes for s in statuses)])
+        conditions.free_disk_bytes = min([self._storage.get_free_bytes(), *(s.free_disk_bytes for _, s in statuses)])
         sampler_count = max(len(self._layout.list_samplers()), 1)
         conditions.sampler_backlogs_s = {
             user: cost_s / sampler_count for user, cost_s in keeper.sum_sampling_costs_s().items()

@@ -53,6 +53,7 @@ class ShardFollower:
     ) -> None:
         self.index = index
         self.status: ShardStatus | None = None
+        self.received_at_ns = 0
         self.programs: dict[str, ProgramProgress] = {}
         self.departed_ids: set[str] = set()
         self._environment = environment
@@ -60,7 +61,6 @@ class ShardFollower:
         self._listener = listener
         self._replicas = layout.list_ledger_replicas(index)
         self._time_scale = max(layout.testbed.time_scale, 1.0)
-        self._received_at_ns = 0
         self._is_polling = False
         self._history: deque[tuple[int, dict[str, int]]] = deque()
         self._confirmed_ids: set[str] = set()
@@ -69,7 +69,7 @@ class ShardFollower:
 
     @property
     def is_reachable(self) -> bool:
-        age_ns = self._environment.read_clock() - self._received_at_ns
+        age_ns = self._environment.read_clock() - self.received_at_ns
         return self.status is not None and age_ns < REACHABLE_NS * self._time_scale
 
     def compute_rates(self) -> dict[str, float]:
@@ -120,7 +120,7 @@ class ShardFollower:
                 or self.programs[program_id].placement_version < progress.placement_version
             ):
                 self.forget_program(program_id)
-        self.status, self._received_at_ns = result, self._environment.read_clock()
+        self.status, self.received_at_ns = result, self._environment.read_clock()
         self._history.append((result.time_ns, result.counters))
         while len(self._history) > 2 and self._history[1][0] <= result.time_ns - _RATE_WINDOW_NS:
             self._history.popleft()

@@ -27,7 +27,8 @@ _WITNESS_COUNT = 3
 class _Observation:
     status: WorkerStatus
     updated_at_ns: int
-    previous_incarnation: int | None = None
+    previous_incarnation: int | None
+    herald_history: deque[tuple[int, dict[int, int]]]
 
 
 class WorkerMonitor:
@@ -52,8 +53,6 @@ class WorkerMonitor:
         # A key is one worker, or the two workers of a connection.
         self._suspect_since_ns: dict[frozenset[int], int] = {}
         self._down_keys: set[frozenset[int]] = set()
-        self._herald_counts = [0] * len(testbed.links)
-        self._herald_history: deque[tuple[int, list[int]]] = deque()
         self._latency_history: deque[tuple[int, int]] = deque()
 
     @property
@@ -68,23 +67,26 @@ class WorkerMonitor:
         return {w: o.status for w, o in observations if not only_fresh or self._is_fresh(o.updated_at_ns)}
 
     def compute_herald_rates(self) -> list[float]:
-        if len(self._herald_history) < 2:
-            return [0.0] * len(self._herald_counts)
-        (start_ns, start_counts), (end_ns, end_counts) = self._herald_history[0], self._herald_history[-1]
-        return [
-            (end - start) * SECOND / (end_ns - start_ns) for start, end in zip(start_counts, end_counts, strict=True)
-        ]
+        """Return each link's heralds per second over about the last second."""
+        rates = [0.0] * len(self._testbed.links)
+        for observation in self._observations.values():
+            start_ns, start_counts = observation.herald_history[0]
+            end_ns, end_counts = observation.herald_history[-1]
+            if end_ns > start_ns and self._is_fresh(end_ns):
+                for link, count in end_counts.items():
+                    rates[link] = (count - start_counts.get(link, 0)) * SECOND / (end_ns - start_ns)
+        return rates
 
-    def update_workers(self, shard_statuses: Iterable[ShardStatus]) -> None:
-        """Take one sample from the statuses of the reachable shards, and probe the workers that are suspect."""
+    def update_workers(self, shard_statuses: Iterable[tuple[int, ShardStatus]]) -> None:
+        """Take one sample from each reachable shard's (time of receipt, status), and probe the suspect workers."""
         silent: set[int] = set()
-        for shard_status in shard_statuses:
+        for received_at_ns, shard_status in shard_statuses:
             silent.update(shard_status.silent_workers)
             for worker in shard_status.workers.keys() - set(shard_status.silent_workers):
-                self._record_status(worker, shard_status.workers[worker])
+                self._record_status(worker, shard_status.workers[worker], received_at_ns)
         statuses = self.list_statuses(only_fresh=True)
         self._update_suspects(silent, statuses)
-        self._record_history(statuses)
+        self._record_latency(statuses)
 
     def _update_suspects(self, silent: set[int], statuses: dict[int, WorkerStatus]) -> None:
         """A neighbor's word alone takes down only their shared links, because either of the two may be at fault."""
@@ -124,10 +126,11 @@ class WorkerMonitor:
     def _handle_probe_result(self, worker: int, result: WorkerStatus | QleaseError) -> None:
         self._probed_workers.discard(worker)
         if isinstance(result, WorkerStatus):
-            self._record_status(worker, result)
-            self._answered_at_ns[worker] = self._observations[worker].updated_at_ns = self._environment.read_clock()
+            now_ns = self._environment.read_clock()
+            self._record_status(worker, result, now_ns)
+            self._answered_at_ns[worker] = self._observations[worker].updated_at_ns = now_ns
 
-    def _record_status(self, worker: int, status: WorkerStatus) -> None:
+    def _record_status(self, worker: int, status: WorkerStatus, received_at_ns: int) -> None:
         """Shards hold statuses of different ages, so only one that is newer than the last counts."""
         observation = self._observations.get(worker)
         previous = observation.status if observation else None
@@ -138,20 +141,18 @@ class WorkerMonitor:
             previous_incarnation, previous = previous.incarnation, None
         elif previous is not None and (status == previous or _get_progress(status) < _get_progress(previous)):
             return
-        self._observations[worker] = _Observation(status, self._environment.read_clock(), previous_incarnation)
+        history = observation.herald_history if observation and previous else deque()
+        history.append((received_at_ns, status.link_herald_counts))
+        while len(history) > 2 and history[1][0] <= received_at_ns - SECOND:
+            history.popleft()
+        self._observations[worker] = _Observation(status, received_at_ns, previous_incarnation, history)
         self.on_time_count += status.on_time_count - (previous.on_time_count if previous else 0)
         self.late_count += status.late_count - (previous.late_count if previous else 0)
         for bucket, count in enumerate(status.added_latency_counts):
             self.added_latency_counts[bucket] += count - (previous.added_latency_counts[bucket] if previous else 0)
-        if previous is not None:
-            for link, count in status.link_herald_counts.items():
-                self._herald_counts[link] += count - previous.link_herald_counts.get(link, 0)
 
-    def _record_history(self, statuses: dict[int, WorkerStatus]) -> None:
+    def _record_latency(self, statuses: dict[int, WorkerStatus]) -> None:
         now_ns = self._environment.read_clock()
-        self._herald_history.append((now_ns, self._herald_counts.copy()))
-        while len(self._herald_history) > 2 and self._herald_history[1][0] <= now_ns - SECOND:
-            self._herald_history.popleft()
         # A correction waits for the sending and the receiving worker, and for the relay between them.
         latencies_ns = [2 * status.lag_ns + status.relay_round_trip_ns for status in statuses.values()]
         history, start_ns = self._latency_history, now_ns - LATENCY_WINDOW_NS * self._time_scale

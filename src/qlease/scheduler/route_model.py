@@ -26,8 +26,9 @@ _CACHED_ROUTE_COUNT = 16_384
 class RouteProfile(NamedTuple):
     """Expected values for one remote operation.
 
-    `window_probability` is the probability that all hops herald within `window_ns`. `attempt_count` also counts the
-    attempts lost to failed swaps. `latency_s` is the time until a dependent operation can start on an idle testbed.
+    `window_probability` is the probability that all hops herald within `window_ns` of the booked start.
+    `attempt_count` also counts the attempts lost to failed swaps.
+    `latency_s` is the time until a dependent operation can start on an idle testbed.
     """
 
     links: tuple[int, ...]
@@ -98,13 +99,10 @@ class RouteModel:
         if window_ns < 0 or len(generation_ns) == 1:
             return float(window_ns >= 0)
         if self.settings.swapping == "sequential":
-            # The window opens at the first herald. The sum of the other hops is fitted by a gamma distribution.
-            mean, variance = sum(generation_ns[1:]), sum(time * time for time in generation_ns[1:])
+            # The sum of the hops' generation times is fitted by a gamma distribution.
+            mean, variance = sum(generation_ns), sum(time * time for time in generation_ns)
             return float(gammainc(mean * mean / variance, window_ns * mean / variance))
-        # Generation is memoryless: whichever hop heralds first, each other hop then has the whole window.
-        probabilities = [max(-math.expm1(-window_ns / time), 1e-12) for time in generation_ns]
-        first_weights = sum(1 / time / p for time, p in zip(generation_ns, probabilities, strict=True))
-        return math.prod(probabilities) * first_weights / sum(1 / time for time in generation_ns)
+        return math.prod(-math.expm1(-window_ns / time) for time in generation_ns)
 
     def _compute_completion_ns(self, generation_ns: Sequence[float]) -> float:
         """Return the mean time to the last herald. For equal hops in parallel, this is the harmonic formula."""

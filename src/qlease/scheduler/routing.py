@@ -12,7 +12,9 @@ MAX_ROUTE_COUNT = 6
 # An edge gets one more route per this many operations.
 OPERATIONS_PER_ROUTE = 12
 # The price of one more hop, in typical generation times. It keeps routes minimal unless links are congested.
-HOP_PENALTY = 6.0
+HOP_PENALTY = 30.0
+# Neighbors may take a detour only if their link is this many times slower than a typical one.
+WEAK_LINK_FACTOR = 6.0
 # The coefficients of `compute_congestion`.
 QUADRATIC_PRICE = 4.0
 CUBIC_PRICE = 8.0
@@ -139,7 +141,7 @@ class LoadAwareRouter:
         link = network.neighbors[route[0]].get(route[1])
         if link is None or not network.model.get_profile(route).is_usable:
             return False
-        return self._generation_s[link] <= HOP_PENALTY * network.typical_generation_s
+        return self._generation_s[link] <= WEAK_LINK_FACTOR * network.typical_generation_s
 
     def _add_load(self, route: Route, operation_count: float) -> None:
         for link in self._network.model.get_profile(route).links:
