@@ -1,0 +1,46 @@
+# The restart rule
+
+## Problem
+Raft assumes that a disk never forgets. A replica that returns with an old or empty disk can vote twice in a term or
+elect a leader that lacks an acknowledged entry, and it cannot tell that it is in this state.
+
+## Options
+Each was run through the same 100 seeds of `tests/consensus/random_faults.py`.
+
+| A restarted replica votes | Seeds that fail |
+|---|---|
+| At once (plain Raft) | 36 |
+| After it has heard from a leader, and so knows the term | 7 |
+| After it has applied an entry that was proposed after its restart and committed without it | 0 |
+
+For scale, committing with one copy too few fails 41. The tests keep all three as planted defects.
+
+## What the rule needed in addition
+- **Incarnations.** Each process draws a nonce. A reply with another nonce resets the leader's match index and sets a
+  new recovery index, the next entry. The follower accepts a recovery index only with its own nonce, and only for one term.
+- **No list of retired nonces.** Nonces have no order, so a late reply of the old process could retire the new one for
+  ever. The leader instead switches whenever the nonce changes. Counting a late acknowledgement is safe: it equals
+  losing that disk just after the commit.
+- **Forgotten votes.** The old vote was for a request made before the restart, so that candidate's log lacks the
+  recovery entry, which a majority holds. Either it had already won, and the recovery entry could not commit in an
+  earlier term, or it cannot win. Following a leader also spends the vote of that term.
+- **No repeated grant.** Plain Raft grants the same candidate twice. Here that name may be a new process with another
+  log. Replies also echo an election nonce, so a new process cannot count its predecessor's votes.
+- **Voters after a unanimous election.** With no voters, nothing could commit the recovery entry. The incarnations that
+  voted count toward the quorum for that term, since all logs were compared and all earlier terms were left. They become
+  voters on applying the term's first entry.
+- **A leader whose quorum restarts.** Check-quorum counts only voters, so it resigns and a unanimous election follows.
+
+The price is availability: once fewer than a majority are voters, every replica is needed. `force_recovery` skips the
+rule for one start. It is off by default because it is the first row of the table.
+
+## Bugs found
+| Found by | Bug | Fix |
+|---|---|---|
+| Seeds 6, 10, 12, 13 of the first fault mix | A leader sent snapshots only after its first commit, which needed a follower that needed a snapshot | The guard was a wrong guess and is gone: rows hold only committed data, so any leader may send them |
+| A unit test | Compaction shrank the count of unacknowledged bytes, so a silent follower kept receiving entries | The window stays closed while its start is compacted |
+| Seed 21133 | The leader's snapshot was corrupt, a new one waited for the end of a split command, and that command waited for the follower that needed the snapshot | A snapshot can hold the start of a command |
+
+The first fault mix left the group unavailable most of the time, with 2.3 leaders per run. Adding faults that depose the
+leader and restore service raised that to 5.0. Seeds 20000-27999 then gave 39,800 leaders, 678,000 acknowledged
+commands, no safety failure and the one deadlock above. After its fix, 2,400 new seeds all passed.
