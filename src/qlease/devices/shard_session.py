@@ -60,10 +60,7 @@ class ShardSession:
             return False
         self._grant_order = (grant.index, grant.time_ns)
         drift_ns = (now_ns - self._granted_ns) // CLOCK_DRIFT_DIVISOR
-        # Log time can stand still while every coordinator is down, so after a gap the old estimate is no lower bound.
-        is_continuous = now_ns - self._granted_ns < 2 * HEARTBEAT_INTERVAL_NS
-        offset_ns = grant.time_ns - now_ns
-        self.log_offset_ns = max(self.log_offset_ns - drift_ns, offset_ns) if is_continuous else offset_ns
+        self.log_offset_ns = max(self.log_offset_ns - drift_ns, grant.time_ns - now_ns)
         self._granted_ns = now_ns
         is_new_leader, self._leader = sender != self._leader, sender
         is_addressee = grant.incarnation == self.report.incarnation
@@ -71,6 +68,9 @@ class ShardSession:
         if not is_addressee or is_new_leader or is_lapsing:
             self.send_heartbeat()
         if is_addressee:
+            # Log time can stand still while every coordinator is down, which leaves the estimate too high.
+            if grant.max_offset_ns is not None and self.log_offset_ns > grant.max_offset_ns:
+                self.log_offset_ns = grant.time_ns - now_ns
             self._acknowledged_sequence = grant.acknowledged_sequence
             while self._unacknowledged and self._unacknowledged[0][0] <= grant.acknowledged_sequence:
                 self._unacknowledged.popleft()

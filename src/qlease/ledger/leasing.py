@@ -157,14 +157,23 @@ class LeaseService:
                 if run not in contact.plans_sent_ns and (contact.status or run >= self._first_run):
                     plans.append(self._build_plan(program, run, worker))
         contact.plans_sent_ns = plans_sent_ns
-        expires_ns = -(1 << 62)
+        expires_ns, max_offset_ns = -(1 << 62), None
         if contact.status is not None and contact.status.incarnation == incarnation:
             worker_ns, sampled_ns = contact.clock_sample
             validity_ns = 1000 * state.record.time_us + self._lease_duration_ns - sampled_ns
             expires_ns = worker_ns + validity_ns - abs(validity_ns) // CLOCK_DRIFT_DIVISOR
+            max_offset_ns = sampled_ns - worker_ns + (log_time_ns - sampled_ns) // CLOCK_DRIFT_DIVISOR
         sequence = state.record.workers[worker].sequences[incarnation] if incarnation else 0
         grant = Grant(
-            self._replica.applied_index, incarnation, log_time_ns, expires_ns, sequence, state.next_run, leases, plans
+            self._replica.applied_index,
+            incarnation,
+            log_time_ns,
+            expires_ns,
+            sequence,
+            state.next_run,
+            leases,
+            plans,
+            max_offset_ns,
         )
         self._environment.send(get_worker_name(worker), encode_payload(Kind.GRANT, grant))
 

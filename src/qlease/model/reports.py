@@ -146,7 +146,7 @@ class Grant(msgspec.Struct, array_like=True):
     """Every committed lease of one shard that involves one worker, as of log entry `index`.
 
     A run below `next_run` that is absent is over. The leases hold only for `incarnation`, until `expires_ns` on that
-    worker's clock. `time_ns` is the log time of sending.
+    worker's clock. `time_ns` is the log time of sending. Log time is at most `max_offset_ns` ahead of that clock.
     """
 
     index: int
@@ -157,3 +157,4 @@ class Grant(msgspec.Struct, array_like=True):
     next_run: int
     leases: list[Lease]
     plans: list[RunPlan]
+    max_offset_ns: int | None = None

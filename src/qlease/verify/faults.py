@@ -46,6 +46,7 @@ class FaultInjector:
             "full disk": self._fill_disks,
             "wall-clock jump": self._jump_wall_clocks,
             "cluster restart": self._restart_cluster,
+            "stale majority": self._start_stale_majority,
             "drained device": self._drain_device,
         }
 
@@ -151,6 +152,22 @@ class FaultInjector:
                 self._damaged_replicas.add(name)
                 self._cluster.disks[name] = create_disk(name)
         return start_nodes
+
+    def _start_stale_majority(self, _names: list[str], duration_ns: int) -> None:
+        """Commit on a bare majority of a shard, crash it, and start a majority that lacks those entries first."""
+        simulator, group = self._simulator, self._random.choice(self._cluster.groups[1:])
+        leader = self._cluster.find_leader(group) or group[0]
+        stale, *others = self._random.sample([name for name in group if name != leader], len(group) - 1)
+        absent, holders = others[: len(group) // 2], [leader, *others[len(group) // 2 :]]
+        old_disk = self._random.choice((self._cluster.disks[stale].clone(), MemoryDisk()))
+        start_absent, end_ns = self._crash_nodes(absent), simulator.time_ns + duration_ns
+
+        def replace_majority() -> None:
+            simulator.schedule(end_ns, self._crash_nodes(holders))
+            self._damage_disks([stale], lambda _: old_disk)()
+            start_absent()
+
+        simulator.schedule(simulator.time_ns + duration_ns // 3, replace_majority)
 
     def _restore_old_disk(self, name: str) -> MemoryDisk:
         return self._old_disks.get(name, self._cluster.disks[name]).clone()

@@ -1,5 +1,6 @@
 """One seeded simulation: a random cluster, workload and fault schedule, then recovery and an audit."""
 
+import contextlib
 import traceback
 from random import Random
 from typing import Final
@@ -62,6 +63,9 @@ def run_seed(seed: int, node_types: NodeTypes | None = None) -> SeedResult:
     except Exception:
         report = AuditReport()
         report.add_violation(Violation("liveness", f"at {cluster.time_ns / SECOND:.6f} s", traceback.format_exc()))
+        # The exception may be the symptom of a broken promise, or may recur when the logs are replayed.
+        with contextlib.suppress(Exception):
+            report.merge(auditor.audit_disks())
     return SeedResult(
         seed,
         _describe_layout(layout),

@@ -2,7 +2,7 @@
 
 import hashlib
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Final
 
 from qlease.consensus.replica import Replica
@@ -13,7 +13,7 @@ from qlease.verify.lines import decode_trace
 from qlease.verify.outage_monitor import OutageMonitor
 from qlease.verify.program_audit import ProgramEvidence, audit_program
 from qlease.verify.replica_reader import decode_program, export_simulated_replica
-from qlease.verify.simulated_cluster import SimulatedCluster
+from qlease.verify.simulated_cluster import SimulatedCluster, TracedRecord
 from qlease.verify.trace_checks import get_program_id
 
 RECOVERY_TIMEOUT_NS: Final = 60 * SECOND
@@ -40,7 +40,7 @@ class SimulatedAuditor:
 
     def audit_disks(self) -> AuditReport:
         """Audit what the ledger replicas have on their disks, against the devices' and the clients' records."""
-        layout, report, events = self._cluster.layout, AuditReport(), self._group_events()
+        layout, report, events = self._cluster.layout, AuditReport(), group_events(self._cluster.traces)
         for shard, monitor in enumerate(self._monitors):
             replicas = {
                 name: export_simulated_replica(self._cluster.disks[name], layout, shard)
@@ -96,17 +96,17 @@ class SimulatedAuditor:
                 if state != states[0]:
                     yield Violation("P3", name, f"at equal log indices, its state differs from that of {group[0]}")
 
-    def _group_events(self) -> defaultdict[str, list[DeviceEvent]]:
-        events: defaultdict[str, list[DeviceEvent]] = defaultdict(list)
-        for encoded, process, time_ns in self._cluster.traces:
-            record = decode_trace(encoded)
-            # A pair is born at its drawn time, however late its worker notices. A use happens when it is traced.
-            if isinstance(record, HeraldTrace):
-                time_ns = process.convert_to_simulator_time(record.clock_ns)
-            events[get_program_id(record.pair_id)].append(
-                DeviceEvent(record, time_ns, id(process), not process.is_alive)
-            )
-        return events
+
+def group_events(traces: Iterable[TracedRecord]) -> defaultdict[str, list[DeviceEvent]]:
+    """Return the events of each program, on the simulator's clock."""
+    events: defaultdict[str, list[DeviceEvent]] = defaultdict(list)
+    for encoded, process, time_ns in traces:
+        record = decode_trace(encoded)
+        # A pair is born at its drawn time, however late its worker notices. A use happens when it is traced.
+        if isinstance(record, HeraldTrace):
+            time_ns = process.convert_to_simulator_time(record.clock_ns)
+        events[get_program_id(record.pair_id)].append(DeviceEvent(record, time_ns, id(process), not process.is_alive))
+    return events
 
 
 def _read_state(replica: Replica) -> tuple[bytes, object]:

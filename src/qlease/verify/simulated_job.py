@@ -19,6 +19,8 @@ from qlease.verify.lines import decode_pairs, decode_results
 from qlease.verify.simulated_client import RETRY_DELAY_NS, SimulatedClient
 
 LONG_POLL_MS: Final = 1000
+# A refusal for a full disk suggests a minute, and an injected fault lasts seconds.
+MAX_RETRY_AFTER_S: Final = 5.0
 
 
 class SimulatedJob:
@@ -106,7 +108,7 @@ class SimulatedJob:
                     self.refusal = error
                     self.records.append(Refused(self.id, error.message))
                     return False
-                await self._client.sleep(round((error.retry_after_s or 0.1) * SECOND))
+                await self._client.sleep(round(min(error.retry_after_s or 0.1, MAX_RETRY_AFTER_S) * SECOND))
         encoded = msgspec.msgpack.encode(self.program)
         while self.status is None:
             try:

@@ -1,0 +1,83 @@
+"""Defects that tests plant in the production classes, with the promises whose checks must catch them."""
+
+from qlease.consensus.replica import Replica
+from qlease.devices.processor import Processor
+from qlease.ledger.leasing import LeaseService
+from qlease.ledger.pairs import PairLedger
+from qlease.ledger.progress import Progress
+from qlease.ledger.state import LedgerState
+
+
+def acknowledge_before_quorum(monkeypatch):
+    monkeypatch.setattr(Replica, "has_quorum", lambda self, names: self.name in names)
+
+
+def vote_before_catch_up(monkeypatch):
+    monkeypatch.setattr(Replica, "may_vote", lambda self: True)
+
+
+def skip_expiry_check(monkeypatch):
+    monkeypatch.setattr(Processor, "_is_expired", lambda *arguments: False)
+    monkeypatch.setattr(PairLedger, "_is_on_time", lambda *arguments: True)
+
+
+def skip_retry_deduplication(monkeypatch):
+    accept_sequence, handle_report = LedgerState._accept_sequence, LeaseService.handle_report
+
+    def accept_repeated_sequence(self, report):
+        worker = self.record.workers.get(report.worker)
+        is_retry = worker is not None and report.sequence <= worker.sequences.get(report.incarnation, 0)
+        return is_retry or accept_sequence(self, report)
+
+    def propose_every_report(self, payload):
+        backlog_bytes = self._replica.backlog_bytes
+        handle_report(self, payload)
+        if self._replica.backlog_bytes == backlog_bytes:
+            self._replica.propose(payload)
+
+    monkeypatch.setattr(LedgerState, "_accept_sequence", accept_repeated_sequence)
+    monkeypatch.setattr(LeaseService, "handle_report", propose_every_report)
+
+
+def commit_before_predecessors(monkeypatch):
+    def commit_at_once(self, numbers_and_times, offset_us):
+        for number, finished_us in zip(numbers_and_times[::2], numbers_and_times[1::2], strict=True):
+            if not self._reported_flags[number]:
+                self._reported_flags[number], self._pending_counts[number] = 1, 0
+                self._finish_times[number] = finished_us + offset_us
+                self.newly_committed.append(number)
+
+    monkeypatch.setattr(Progress, "report", commit_at_once)
+
+
+def drop_corrections(monkeypatch):
+    """The second end of every operation is sent 0 instead of the measured bit."""
+    send_bit = Processor._send_bit
+
+    def send_zero(self, attempt, processor, bit):
+        send_bit(self, attempt, processor, bit if processor == attempt.route[0] else 0)
+
+    monkeypatch.setattr(Processor, "_send_bit", send_zero)
+
+
+def swap_corrections(monkeypatch):
+    """A swapping processor sends each of its two bits to the wrong end."""
+    send_bit = Processor._send_bit
+
+    def send_to_other_end(self, attempt, processor, bit):
+        if 0 < attempt.position < len(attempt.route) - 1:
+            processor = attempt.route[-1] if processor == attempt.route[0] else attempt.route[0]
+        send_bit(self, attempt, processor, bit)
+
+    monkeypatch.setattr(Processor, "_send_bit", send_to_other_end)
+
+
+PROMISES_BY_DEFECT = {
+    acknowledge_before_quorum: {"P3"},
+    vote_before_catch_up: {"P3"},
+    skip_expiry_check: {"P2"},
+    skip_retry_deduplication: {"P1", "P5"},
+    commit_before_predecessors: {"P4"},
+    drop_corrections: {"answer"},
+    swap_corrections: {"answer"},
+}

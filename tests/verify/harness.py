@@ -1,0 +1,92 @@
+"""Small simulated clusters, and their export as the data directory of a stopped cluster."""
+
+import contextlib
+import sqlite3
+from collections import defaultdict
+from random import Random
+
+import msgspec
+
+from qlease.cluster.config import ClusterConfig, write_config
+from qlease.cluster.directory import ClusterDirectory
+from qlease.cluster.ports import PortReservations
+from qlease.cluster.trace_file import TraceWriter
+from qlease.consensus.disk_storage import RECORDS_FILE
+from qlease.model.settings import Settings
+from qlease.model.testbed import TestbedSpec
+from qlease.verify.audit_records import CLIENT_SUFFIX, append_records, get_audit_directory
+from qlease.verify.circuits import generate_mirror_program
+from qlease.verify.lines import decode_trace
+from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
+
+
+def build_line_testbed(processor_count, **fields):
+    links = tuple((index, index + 1) for index in range(processor_count - 1))
+    return TestbedSpec(processor_count=processor_count, links=links, **fields)
+
+
+def create_cluster(testbed=None, worker_count=2, coordinator_count=3, seed=0, **settings):
+    layout = build_layout(
+        testbed or build_line_testbed(4),
+        worker_count,
+        coordinator_count=coordinator_count,
+        settings=Settings(trace=True, **settings),
+    )
+    return SimulatedCluster(layout, seed)
+
+
+def submit_mirror_program(cluster, partition=(0, 1, 3, 0, 1, 3), gate_count=60, **options):
+    program = generate_mirror_program(Random(len(cluster.jobs)), partition, gate_count, pinned=True, **options)
+    return cluster.submit(program.submission, expected=program.expected, follow_results=True)
+
+
+def wait_for_results(cluster, job, timeout_ns):
+    """Run until a client has read a remote operation's result."""
+    assert cluster.simulator.wait_until(lambda: job.status, timeout_ns)
+    deadline_ns = cluster.time_ns + timeout_ns
+    while not any(result.pairs for result in cluster.read_results(job)):
+        assert cluster.time_ns < deadline_ns
+
+
+def write_data_directory(cluster, path):
+    directory = ClusterDirectory(path)
+    with contextlib.closing(PortReservations()) as reservations:
+        addresses = reservations.reserve_addresses(cluster.layout, {})
+    config = ClusterConfig(
+        is_local=True,
+        use_tls=False,
+        admin_token_hash=b"",
+        compiler_process_count=1,
+        sampler_process_count=1,
+        layout=cluster.layout,
+        addresses=addresses,
+    )
+    write_config(config, directory.cluster_file)
+    for name, disk in cluster.disks.items():
+        write_disk(disk, directory.get_node_directory(name))
+    _write_traces(cluster, directory)
+    records = [record for job in cluster.jobs for record in job.records]
+    append_records(get_audit_directory(directory) / f"test{CLIENT_SUFFIX}", records)
+    return directory
+
+
+def write_disk(disk, node_directory):
+    node_directory.mkdir(parents=True)
+    for name, content in disk.files.items():
+        (node_directory / name).write_bytes(content)
+    with contextlib.closing(sqlite3.connect(node_directory / RECORDS_FILE)) as connection:
+        disk.database.backup(connection)
+
+
+def _write_traces(cluster, directory):
+    """Write one file per worker process, with the times on one clock, as on one machine."""
+    records = defaultdict(list)
+    for encoded, process, _ in cluster.traces:
+        record = decode_trace(encoded)
+        record.clock_ns = process.convert_to_simulator_time(record.clock_ns)
+        records[process].append(msgspec.msgpack.encode(record))
+    for process, process_records in records.items():
+        directory.get_node_directory(process.name).mkdir(exist_ok=True)
+        with contextlib.closing(TraceWriter(directory.get_node_directory(process.name))) as writer:
+            for record in process_records:
+                writer.append_record(record)

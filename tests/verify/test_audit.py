@@ -1,0 +1,226 @@
+"""The audit of a data directory, and that each check names what was broken."""
+
+import dataclasses
+import shutil
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from qlease.cli.main import main
+from qlease.cluster.directory import ClusterDirectory
+from qlease.devices.trace import CorrectionTrace, HeraldTrace, MeasurementTrace
+from qlease.model.node import MILLISECOND, SECOND
+from qlease.verify import history
+from qlease.verify.audit import audit_cluster
+from qlease.verify.audit_records import read_outages
+from qlease.verify.evidence import Outage, ShardContext
+from qlease.verify.program_audit import ProgramEvidence, audit_program
+from qlease.verify.replica_reader import decode_program, export_simulated_replica
+from qlease.verify.simulated_audit import SimulatedAuditor, group_events
+from tests.verify.harness import create_cluster, submit_mirror_program, write_data_directory
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    cluster = create_cluster()
+    auditor = SimulatedAuditor(cluster)
+    submit_mirror_program(cluster, executions=2, condition_count=4)
+    assert auditor.audit_after_recovery().is_clean
+    return cluster
+
+
+class Case:
+    """A clean program with its evidence, for a test to alter."""
+
+    def __init__(self, cluster):
+        job = cluster.jobs[0]
+        export = export_simulated_replica(cluster.disks["ledger-0-c0"], cluster.layout, 0)
+        self.program = decode_program(export.programs[job.id])
+        self.copies = dict.fromkeys("abc", self.program)
+        self.records = []
+        self.events = group_events(cluster.traces)[job.id]
+        self.context = ShardContext(cluster.testbed, 3, "a", export.now, [])
+        self.first, self.second = list(self.program.iterate_remote_results())[:2]
+
+    def change_result(self, result, **fields):
+        self.program.results[result.sequence] = replace(result, **fields)
+
+    def change_pair(self, pair_id, **offsets):
+        index, pair = next(item for item in enumerate(self.program.pairs) if item[1].id == pair_id)
+        self.program.pairs[index] = replace(pair, **{key: getattr(pair, key) + value for key, value in offsets.items()})
+
+    def find_event(self, record_type, pair_id):
+        return next(e for e in self.events if type(e.record) is record_type and e.record.pair_id == pair_id)
+
+    def expect_violation(self, promise, subject):
+        violations = self.list_violations()
+        assert any(v.promise == promise and subject in v.subject for v in violations), violations
+
+    def list_violations(self):
+        return audit_program(ProgramEvidence(self.copies, {}, self.records, self.events), self.context).violations
+
+
+@pytest.fixture
+def case(cluster):
+    return Case(cluster)
+
+
+def test_unaltered_program_is_clean(case):
+    assert case.list_violations() == []
+
+
+def test_pair_in_two_results(case):
+    case.change_result(case.second, pairs=case.first.pairs, route=case.first.route)
+    case.expect_violation("P1", case.first.pairs[0])
+
+
+def test_half_measured_twice(case):
+    case.events.append(case.find_event(MeasurementTrace, case.first.pairs[0]))
+    case.expect_violation("P1", case.first.pairs[0])
+
+
+def test_use_that_the_ledger_never_saw(case):
+    event = case.find_event(CorrectionTrace, case.first.pairs[0])
+    case.events.append(event._replace(record=replace(event.record, pair_id=f"{event.record.pair_id}9")))
+    case.expect_violation("P1", f"{event.record.pair_id}9")
+
+
+def test_reported_age_past_the_lifetime(case):
+    case.change_result(case.first, pair_age_ms=40.001)
+    case.expect_violation("P2", f"operation {case.first.operation} ")
+
+
+def test_late_correction_that_was_reported_as_on_time(case):
+    event = case.find_event(CorrectionTrace, case.first.pairs[0])
+    case.events[case.events.index(event)] = event._replace(time_ns=event.time_ns + 40 * MILLISECOND)
+    case.expect_violation("P2", case.first.pairs[0])
+
+
+def test_extended_expiry(case):
+    case.change_pair(case.first.pairs[0], expires_at=0.001)
+    case.expect_violation("P2", case.first.pairs[0])
+
+
+def test_result_changed_after_a_client_read_it(case):
+    case.records.append(history.record_results(case.program.status.id, 0, case.program.results))
+    case.change_result(case.first, finished_at=case.first.finished_at + 1)
+    case.expect_violation("P3", case.program.status.id)
+
+
+@pytest.mark.parametrize(("lagging_replicas", "is_clean"), [("c", True), ("bc", False)])
+def test_acknowledged_results_must_be_on_a_majority(case, lagging_replicas, is_clean):
+    case.records.append(history.record_results(case.program.status.id, 0, case.program.results))
+    case.copies |= dict.fromkeys(lagging_replicas, dataclasses.replace(case.program, results=case.program.results[:5]))
+    assert [violation.promise for violation in case.list_violations()] == ([] if is_clean else ["P3"])
+
+
+def test_replicas_that_disagree(case):
+    case.copies["b"] = dataclasses.replace(case.program, results=[replace(case.program.results[0], epoch=7)])
+    case.expect_violation("P3", case.program.status.id)
+
+
+def test_stale_read(case):
+    status = case.program.status
+    case.records.append(history.StatusRead(status.id, status, status.acknowledged_operation_count + 1))
+    case.expect_violation("P3", status.id)
+
+
+def test_result_before_the_measurement_that_conditions_it(case):
+    results = case.program.results
+    conditioned = next(result for result in results if result.condition_clbits)
+    measurement = next(result for result in results if result.clbits == conditioned.condition_clbits)
+    results.remove(measurement)
+    results.insert(results.index(conditioned) + 1, measurement)
+    results[:] = [replace(result, sequence=index) for index, result in enumerate(results)]
+    case.expect_violation("P4", f"operation {conditioned.operation} of execution 0")
+
+
+def test_gap_in_the_sequence(case):
+    del case.program.results[3]
+    case.expect_violation("P4", case.program.status.id)
+
+
+@pytest.mark.parametrize(("outage_offsets", "is_clean"), [(None, False), ((0.5, 1.5), True), ((1.2, 1.5), False)])
+def test_late_final_state_is_excused_only_by_an_outage_within_its_limit(case, outage_offsets, is_clean):
+    pair = case.program.pairs[0]
+    case.change_pair(pair.id, finalized_at=2.0)
+    if outage_offsets:
+        case.context.outages.append(Outage(*(pair.heralded_at + offset for offset in outage_offsets)))
+    assert [violation.subject for violation in case.list_violations()] == ([] if is_clean else [f"pair {pair.id}"])
+
+
+@pytest.mark.parametrize(
+    ("is_killed", "is_last", "revocation_delay_s", "is_clean"),
+    [(True, True, 0.5, True), (True, True, 1.5, False), (False, True, 0.5, False), (True, False, 0.5, False)],
+)
+def test_unreported_herald_needs_a_killed_worker_and_a_timely_revocation(
+    case, is_killed, is_last, revocation_delay_s, is_clean
+):
+    event = case.find_event(HeraldTrace, case.first.pairs[0])
+    record = replace(event.record, pair_id=f"{event.record.pair_id}9")
+    case.events.insert(len(case.events) * is_last, event._replace(record=record, may_be_unreported=is_killed))
+    case.program.epoch_end_times[0] = record.time_ns / SECOND + revocation_delay_s
+    assert [v.subject for v in case.list_violations()] == ([] if is_clean else [f"pair {record.pair_id}"])
+
+
+def test_refused_program_that_is_stored(case):
+    case.records.append(history.Refused(case.program.status.id, "the queue is full"))
+    case.expect_violation("P6", case.program.status.id)
+
+
+def test_failure_without_a_reason(case):
+    case.program.status = replace(case.program.status, state="failed")
+    case.expect_violation("P6", case.program.status.id)
+
+
+def test_unexpected_counts(case):
+    case.records.append(history.Accepted(case.program.status.id, "2"))
+    case.expect_violation("answer", case.program.status.id)
+
+
+def run_audit_command(capsys, directory, *arguments):
+    with pytest.raises(SystemExit) as exit_info:
+        main(["audit", "--data-dir", str(directory.path), *arguments])
+    return exit_info.value.code, capsys.readouterr()
+
+
+@pytest.mark.parametrize("process_count", ["1", "2"])
+def test_command_reports_a_clean_directory(cluster, tmp_path, capsys, process_count):
+    directory = write_data_directory(cluster, tmp_path)
+    exit_status, output = run_audit_command(capsys, directory, "--json", "--processes", process_count)
+    report = msgspec.json.decode(output.out)
+    assert (exit_status, report["is_clean"], report["violations"]) == (0, True, [])
+    assert report["counts"]["operations"] == cluster.jobs[0].status.operation_count
+    assert report["counts"]["device_events"] == len(cluster.traces)
+
+
+def test_command_fails_once_a_majority_of_replicas_is_lost(cluster, tmp_path, capsys):
+    directory = write_data_directory(cluster, tmp_path)
+    shutil.rmtree(directory.get_node_directory("ledger-0-c0"))
+    assert audit_cluster(tmp_path).is_clean
+    shutil.rmtree(directory.get_node_directory("ledger-0-c1"))
+    exit_status, output = run_audit_command(capsys, directory)
+    assert exit_status == 1
+    assert "P3 shard 0: only 1 of its 3 replicas are readable" in output.out
+
+
+@pytest.mark.parametrize("arguments", [[], ["--outage", "5..1"], ["--outage", "yesterday"]])
+def test_command_refuses_invalid_input(tmp_path, capsys, arguments):
+    exit_status, output = run_audit_command(capsys, ClusterDirectory(tmp_path), *arguments)
+    assert (exit_status, output.out) == (2, "")
+
+
+def test_outage_is_inferred_from_the_logs_only_when_a_majority_was_down(tmp_path):
+    directory = ClusterDirectory(tmp_path)
+    directory.logs.mkdir()
+    messages = {
+        "a": [(0, "started"), (10, "stopped"), (12, "started"), (20, "stopped"), (30, "started")],
+        "b": [(0, "started"), (31, "started")],
+        "c": [(0, "started"), (22, "stopped"), (35, "started")],
+    }
+    for name, lines in messages.items():
+        encoded = msgspec.json.Encoder().encode_lines({"time": time, "message": message} for time, message in lines)
+        directory.get_log_file(name).write_bytes(b"Traceback\n" + encoded)
+    directory.get_log_file("supervisor").write_text('{"time": 21, "message": "node exited", "node_name": "b"}\n')
+    assert read_outages(directory, 0, list(messages)) == [Outage(21, 35)]

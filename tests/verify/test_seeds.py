@@ -1,0 +1,61 @@
+"""Seeded random faults on the whole stack."""
+
+import os
+import subprocess
+import sys
+
+import msgspec
+import pytest
+
+from qlease.cli.main import main
+from qlease.model.errors import InvalidInputError
+from qlease.verify.scenario import run_seed
+from qlease.verify.seeds import parse_seed_range
+from tests.verify import defects
+
+SEED_COUNT = 300
+SEEDS_PER_TEST = 5
+
+
+@pytest.mark.parametrize("first_seed", range(0, SEED_COUNT, SEEDS_PER_TEST))
+def test_promises_hold_under_random_faults(first_seed):
+    for seed in range(first_seed, first_seed + SEEDS_PER_TEST):
+        result = run_seed(seed)
+        assert result.report.is_clean, "\n".join(map(str, [f"seed {seed}", *result.faults, *result.report.violations]))
+
+
+def test_seeds_replay_exactly_under_any_hash_seed():
+    script = "from qlease.verify.scenario import run_seed; print(*(run_seed(seed).fingerprint for seed in range(4)))"
+    fingerprints = [run_seed(seed).fingerprint for seed in range(4)]
+    assert len(set(fingerprints)) == 4
+    for hash_seed in ("1", "2"):
+        environment = os.environ | {"PYTHONHASHSEED": hash_seed}
+        output = subprocess.run([sys.executable, "-c", script], env=environment, capture_output=True, check=True)
+        assert output.stdout.decode().split() == fingerprints
+
+
+@pytest.mark.parametrize(("text", "expected"), [("7", range(7, 8)), ("3..5", range(3, 6)), (" 0..0 ", range(1))])
+def test_seed_range_includes_both_ends(text, expected):
+    assert parse_seed_range(text) == expected
+
+
+@pytest.mark.parametrize("text", ["", "5..3", "-1", "1-3", "1..", "9" * 5000])
+def test_invalid_seed_range_is_refused(text):
+    with pytest.raises(InvalidInputError, match="FIRST"):
+        parse_seed_range(text)
+
+
+def test_simulate_command_runs_seeds_in_parallel(capsys):
+    with pytest.raises(SystemExit) as exit_info:
+        main(["simulate", "--seeds", "0..2", "--processes", "2", "--json"])
+    output = msgspec.json.decode(capsys.readouterr().out)
+    assert (exit_info.value.code, output["is_clean"], output["counts"]["seeds"]) == (0, True, 3)
+    assert output["counts"]["operations"] > output["counts"]["programs"] > 0
+
+
+def test_simulate_command_names_the_failed_seed(capsys, monkeypatch):
+    defects.drop_corrections(monkeypatch)
+    with pytest.raises(SystemExit) as exit_info:
+        main(["simulate", "--seeds", "1"])
+    assert exit_info.value.code == 1
+    assert "seed 1 FAILED" in capsys.readouterr().out
