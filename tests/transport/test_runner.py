@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import ctypes
 import socket
+import struct
 import time
 
 import msgspec
@@ -20,6 +22,7 @@ from qlease.transport.network import Credentials
 from qlease.transport.runner import SocketRunner
 
 PLAINTEXT = Credentials(b"s" * 32)
+SO_ATTACH_FILTER, SO_DETACH_FILTER = 26, 27
 
 
 class RecordingNode:
@@ -223,5 +226,31 @@ def test_node_that_is_always_due_still_receives():
         sender.runner.send("a", b"payload")
         await wait_until(lambda: receiver.received and receiver.runner.wake_count > 100)
         assert receiver.received == [("b", b"payload")]
+
+    run_on_loopback(scenario)
+
+
+@contextlib.contextmanager
+def drop_inbound_packets(tcp_socket):
+    """Attach the socket filter `ret #0`, so that the peer sees silence as in a partition."""
+    program = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))
+    tcp_socket.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(program)))
+    try:
+        yield
+    finally:
+        with contextlib.suppress(OSError):
+            tcp_socket.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
+
+
+def test_silent_connection_is_replaced_in_both_directions():
+    async def scenario(loopback):
+        first, second = await loopback.start_node("a"), await loopback.start_node("b")
+        await wait_until(lambda: second.received, lambda: first.runner.send("b", b"before"))
+        (inbound,) = second.runner.network.connections
+        with drop_inbound_packets(inbound.transport.get_extra_info("socket")):
+            await wait_until(lambda: ("a", b"after") in second.received, lambda: first.runner.send("b", b"after"))
+            second.runner.send("a", b"response")
+            await wait_until(lambda: first.received)
+        assert first.received == [("b", b"response")]
 
     run_on_loopback(scenario)

@@ -76,13 +76,13 @@ class Supervisor:
         self._listener = socket.socket(socket.AF_UNIX)
 
     def run(self) -> None:
-        """Supervise until a stop command, a stop signal or the owner's exit. No descendant outlives the call."""
+        """Supervise until a stop request, the owner's exit or the data's deletion. No descendant outlives the call."""
         adopt_orphans()
         self._install_signal_handlers()
         self._bind_control_socket()
         try:
             self._start_all_nodes()
-            while not self._is_stop_requested and not self._has_owner_exited():
+            while not self._should_stop():
                 self._handle_events()
         finally:
             self._stop_nodes(self._nodes.values())
@@ -103,6 +103,10 @@ class Supervisor:
             # A collection never writes to frozen objects, so their pages stay shared.
             gc.freeze()
             self._start_node(node, is_first_start=True)
+
+    def _should_stop(self) -> bool:
+        # Without its data directory, no command could reach the supervisor to stop it.
+        return self._is_stop_requested or self._has_owner_exited() or not self._directory.lock_file.exists()
 
     def _has_owner_exited(self) -> bool:
         return self._options.owner_pid not in (None, os.getppid())

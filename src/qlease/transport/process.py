@@ -12,7 +12,7 @@ _PR_SET_CHILD_SUBREAPER: Final = 36
 
 # Numerical libraries otherwise start one thread per core in every process.
 _SINGLE_THREAD_ENVIRONMENT: Final = dict.fromkeys(
-    ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "QULACS_NUM_THREADS", "RAYON_NUM_THREADS"), "1"
+    ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "RAYON_NUM_THREADS"), "1"
 )
 
 libc = ctypes.CDLL(None, use_errno=True)
