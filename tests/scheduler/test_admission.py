@@ -1,5 +1,6 @@
 import itertools
 
+import msgspec
 import pytest
 
 from qlease.model.catalog_api import User
@@ -37,7 +38,7 @@ class Scheduler:
         with pytest.raises(ResourceExhaustedError) as caught:
             for _ in range(1000):
                 programs.append(self.admit_program(user, demand))
-        assert caught.value.retry_after_s >= 1
+        assert msgspec.json.decode(msgspec.json.encode(caught.value.to_detail()))["retry_after_s"] >= 1
         assert caught.value.message.startswith(caught.value.resource)
         return programs, caught.value
 
@@ -91,7 +92,8 @@ def test_backlog_refuses_the_heaviest_user_only():
     scheduler = Scheduler(SMALL)
     programs, error = scheduler.admit_until_refused("heavy", build_demand(qubit_count=1, remote_count=3000))
     assert (error.resource, len(programs)) == ("link", 60)
-    assert all(scheduler.admit_program("moderate").is_running for _ in range(5))
+    assert scheduler.table.running_count == 32
+    assert [scheduler.admit_program("moderate").is_running for _ in range(5)] == [True] * 4 + [False]
 
 
 def test_measured_capacity_replaces_declared_capacity():

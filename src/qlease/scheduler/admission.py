@@ -13,10 +13,7 @@ from qlease.scheduler.network import Network
 from qlease.scheduler.planner import Plan, Steps, plan_on_idle_network
 from qlease.scheduler.table import Blocker, Resource, ScheduledProgram
 
-# A backlog refuses nothing until this many programs are active. Fewer could not keep every link busy.
-PROGRAMS_PER_LINK = 1.25
-MIN_PROGRAM_COUNT = 32
-# The same for one resource, beyond HOT_FACTOR times the mean; and the count that it never exceeds by more.
+# Programs on one link beyond HOT_FACTOR times the mean: the count from which its backlog refuses, and the limit.
 MIN_RESOURCE_PROGRAM_COUNT = 16
 MAX_RESOURCE_PROGRAM_COUNT = 64
 # Programs that wait for one link or processor may fill at most 1 / BLOCKER_QUEUE_DIVISOR of the queue.
@@ -33,7 +30,7 @@ class ResourceExhaustedError(OverloadedError):
     """An `OverloadedError` whose message starts with the exhausted `resource`."""
 
     def __init__(self, resource: Resource, detail: str, retry_after_s: float) -> None:
-        retry_after_s = round(min(max(retry_after_s, _MIN_RETRY_AFTER_S), _MAX_RETRY_AFTER_S), 1)
+        retry_after_s = round(min(max(float(retry_after_s), _MIN_RETRY_AFTER_S), _MAX_RETRY_AFTER_S), 1)
         super().__init__(f"{resource}: {detail}; retry after {retry_after_s:g} s", retry_after_s)
         self.resource = resource
 
@@ -102,7 +99,8 @@ class Admission:
         self._check_latency(plan.footprint)
         self._check_sampler_backlog(program.user, program.demand)
         self._check_deadlines(program, plan.footprint, blocker)
-        if blocker is None or blocker.resource == "link" or program.demand.pinned_processors is not None:
+        # A tentative plan says little about the links that an unpinned program will use once it starts.
+        if blocker is None or blocker.device is not None or program.demand.pinned_processors is not None:
             self._check_resource_backlog(program.user, plan.footprint)
         if blocker is not None:
             self._check_queue(program.user, blocker)
@@ -146,7 +144,7 @@ class Admission:
 
     def _check_backlog(self, user: str) -> None:
         count = len(self._table.programs)
-        if count < max(MIN_PROGRAM_COUNT, PROGRAMS_PER_LINK * self._complete_network.link_count):
+        if count < self._dispatcher.saturating_count:
             return
         backlog_s = self.estimate_backlog_s()
         if self._exceeds_fair_share(user, backlog_s / self._max_backlog_s - 1):

@@ -18,6 +18,13 @@ from qlease.scheduler.table import Blocker, ProgramTable, ScheduledProgram
 # of the running limit or of a processor's data qubits.
 HEAVY_PROGRAM_COUNT = 4
 RESERVE_DIVISOR = 8
+# Fewer programs than this could not keep every link busy, so link load never limits the testbed to fewer.
+PROGRAMS_PER_LINK = 1.25
+MIN_PROGRAM_COUNT = 32
+# Beyond this mean link load more programs add no goodput, and fragment the data qubits, which costs hops.
+SATURATED_UTILIZATION = 1.25
+# The limits above are this many times higher for a user who is not heavy.
+LIGHT_LIMIT_FACTOR = 1.2
 # A resource is hot when its load exceeds this floor plus HOT_FACTOR times the mean over the links.
 HOT_UTILIZATION = 6.0
 HOT_FACTOR = 4.0
@@ -48,6 +55,7 @@ class Dispatcher:
         self.policy = policy
         self.table = table
         self.running_limit = network.model.settings.max_running_programs
+        self.saturating_count = max(MIN_PROGRAM_COUNT, PROGRAMS_PER_LINK * network.link_count)
         self._on_change = on_change
         self._time_scale = network.testbed.spec.time_scale
         self._reserving: ScheduledProgram | None = None
@@ -113,12 +121,23 @@ class Dispatcher:
     def check_running_limit(self, user: str) -> Blocker | None:
         limit = self.running_limit - (self.running_limit // RESERVE_DIVISOR if self._is_heavy(user) else 0)
         if self.table.running_count < limit:
-            return None
+            return self._check_saturation(user)
         if self.running_limit < self.network.model.settings.max_running_programs:
             return Blocker(
                 "worker CPU", f"saturated workers limit the cluster to {self.running_limit} running programs"
             )
         return Blocker("queue", f"{self.table.running_count} programs are running")
+
+    def _check_saturation(self, user: str) -> Blocker | None:
+        factor = 1.0 if self._is_heavy(user) else LIGHT_LIMIT_FACTOR
+        count = self.table.running_count
+        if count < factor * self.saturating_count or self._compute_mean_utilization() < factor * SATURATED_UTILIZATION:
+            return None
+        return Blocker("link", f"{count} running programs saturate the links")
+
+    def _compute_mean_utilization(self) -> float:
+        link_count = self.network.link_count
+        return float(self.table.running_load.utilization[:link_count].sum()) / max(link_count, 1)
 
     def _plan_program(self, program: ScheduledProgram) -> Steps[Plan]:
         """Plan with the free data qubits or, failing that, tentatively with all of them."""
@@ -137,7 +156,7 @@ class Dispatcher:
             return False
         if program.demand.pinned_processors is not None:
             blocker = self._find_blocker(program, program.plan.footprint)
-            if blocker is not None and blocker.resource == "link":
+            if blocker is not None and blocker.resource == "link" and blocker.device is not None:
                 # A new plan may route around the link, so this is decided there, at most once per interval.
                 return False
         else:
@@ -167,7 +186,7 @@ class Dispatcher:
         if not len(footprint.resources):
             return None
         utilization = self.table.running_load.utilization
-        limit = HOT_UTILIZATION + HOT_FACTOR * float(utilization[: self.network.link_count].mean())
+        limit = HOT_UTILIZATION + HOT_FACTOR * self._compute_mean_utilization()
         if not self._is_heavy(program.user):
             limit *= 2
         resource = int(footprint.resources[utilization[footprint.resources].argmax()])
