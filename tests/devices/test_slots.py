@@ -1,0 +1,52 @@
+from random import Random
+
+import pytest
+
+from qlease.model.node import MICROSECOND, SECOND
+from qlease.model.testbed import TestbedSpec
+from qlease.verify.circuits import generate_mirror_program
+from tests.verify.harness import create_cluster
+
+
+def build_two_hub_testbed(slot_count):
+    links = ((0, 1), *((0, leaf) for leaf in range(2, 7)), *((1, leaf) for leaf in range(7, 12)))
+    return TestbedSpec(processor_count=12, links=links, communication_qubits=slot_count)
+
+
+def count_claimed_slots(cluster, processor):
+    """Return the slots that hold a half, plus the credits that its generators can use."""
+    wirings = [cluster.simulator.get_node(name)._wiring for name in cluster.layout.list_workers()]
+    ports = wirings[cluster.layout.processor_workers[processor]].processors[processor].table.ports
+    generators = {link: wirings[cluster.layout.link_workers[link]].generators[link] for link in ports}
+    return sum(port.held_count + generators[link]._credit_counts[port.side] for link, port in ports.items())
+
+
+@pytest.mark.parametrize("slot_count", [2, 4, 8, 13])
+def test_adjacent_hubs_stay_within_their_slots_and_finish(slot_count):
+    cluster = create_cluster(build_two_hub_testbed(slot_count), worker_count=3, coordinator_count=1)
+    pairs = [(0, 1), (0, 2), (0, 3), (0, 4), (1, 7), (1, 8), (1, 9), (2, 10), (5, 11), (5, 6)]
+    for seed, pair in enumerate(pairs):
+        program = generate_mirror_program(Random(seed), pair * 4, 40, pinned=True)
+        cluster.submit(program.submission, expected=program.expected)
+    peak_count = 0
+    while not all(job.is_done for job in cluster.jobs):
+        assert cluster.time_ns < 60 * SECOND
+        cluster.simulator.run_for(400 * MICROSECOND)
+        peak_count = max(peak_count, count_claimed_slots(cluster, 0), count_claimed_slots(cluster, 1))
+    assert peak_count == slot_count
+    assert all(list(job.status.counts) == [job.expected] for job in cluster.jobs)
+    assert sum(job.status.rollback_count for job in cluster.jobs) == 0
+
+
+def test_cancellation_frees_slots_and_data_qubits_within_a_second():
+    cluster = create_cluster(build_two_hub_testbed(8), coordinator_count=1)
+    job = cluster.submit(generate_mirror_program(Random(1), (2, 11) * 8, 2000, pinned=True).submission)
+    processors = [
+        p for name in cluster.layout.list_workers() for p in cluster.simulator.get_node(name)._processors.values()
+    ]
+    assert cluster.simulator.wait_until(lambda: any(p.table.slots.count_occupied() for p in processors), 5 * SECOND)
+    cluster.cancel(job)
+    cluster.simulator.run_for(SECOND // 2)
+    assert not any(p.table.slots.count_occupied() or p.table.attempts or p.executions for p in processors)
+    assert cluster.get_cluster_status().running_count == 0
+    assert {pair.state for pair in cluster.read_pairs(job)} <= {"consumed", "discarded"}
