@@ -1,10 +1,12 @@
 """Every method against Qiskit Aer, on seeded random circuits."""
 
 from random import Random
+from unittest import mock
 
 import pytest
 
 from qlease.model.circuit import Condition, Gate, NoiseChannel
+from qlease.sampler import blocks
 from qlease.sampler.sampling import sample_counts
 from tests.sampler.circuits import (
     BRANCHING_METHODS,
@@ -59,6 +61,10 @@ def check_methods(operations, is_clifford, records=(), channels=()):
     job = build_job(build_circuit(operations, REGISTERS, channels), SHOTS, records)
     for method in METHODS if is_clifford else BRANCHING_METHODS:
         assert_same_distribution(sample_counts(job, method), expected)
+    # Blocks narrower than the circuit are reordered and transposed.
+    for width in (2, 3):
+        with mock.patch.object(blocks, "choose_block_width", lambda count, _, width=width: min(count, width)):
+            assert_same_distribution(sample_counts(job, "state vector"), expected)
 
 
 @pytest.mark.parametrize("is_clifford", [True, False])

@@ -22,7 +22,7 @@ Method = Literal["stabilizer", "state vector", "sparse state vector", "matrix-pr
 MAX_STATE_BYTES = 1 << 30
 # The error probability that is assumed for a remote gate, since its fidelity is unknown at submission.
 _REMOTE_ERROR_PROBABILITY = 0.05
-# The methods for wide circuits are considered only if the state vector costs more than this.
+# The methods for wide circuits are considered only if state vectors cost more than this, over all components.
 _ALTERNATIVE_THRESHOLD_S = 2.0
 # The amplitude updates that the trial runs of one circuit may take in total.
 _MAX_TRIAL_UPDATE_COUNT = 1_500_000
@@ -83,7 +83,7 @@ def list_cost_models(
             candidates.append([_model_stabilizer(component, errors)])
             continue
         models = [_model_state_vector(component, errors)]
-        if models[0].estimate_cost_s(shots, batch_size) > _ALTERNATIVE_THRESHOLD_S:
+        if models[0].estimate_cost_s(shots, batch_size) > _ALTERNATIVE_THRESHOLD_S / len(components):
             trial_limit = _MAX_TRIAL_UPDATE_COUNT * len(component) // total_row_count
             models += [_model_matrix_product(component, errors), _model_sparse(component, errors, trial_limit)]
         candidates.append(models)
@@ -109,13 +109,16 @@ def _model_stabilizer(component: Operations, errors: _Errors) -> CostModel:
     row_count, qubit_count = len(component), component.qubit_count
     collapse_count, conditional_count = int(component.is_collapse.sum()), int(component.is_conditional.sum())
     split_count = int((component.is_conditional & ~component.is_pauli).sum())
-    tableau_s = row_count * qubit_count * 0.1e-9 + collapse_count * qubit_count**2 * 0.05e-9
+    # Each random outcome uses up one superposition. Stim transposes the tableau for a run of measurements with one.
+    random_count = min(collapse_count, int(component.creates_superposition.sum()))
+    run_count = min(random_count, int((component.is_collapse[1:] & (np.diff(component.gates) != 0)).sum()))
+    tableau_s = row_count * qubit_count * 0.1e-9 + (random_count * 0.02e-9 + run_count * 0.5e-9) * qubit_count**2
     split_s = split_count * 6e-6 + min(split_count, collapse_count) * collapse_count * 5e-9
     return CostModel(
         "stabilizer",
-        setup_s=5e-4 + row_count * 0.5e-6,
+        setup_s=5e-4 + row_count * 0.5e-6 + errors.site_count * 0.8e-6,
         simulation_s=2e-5 + row_count * 0.2e-6 + conditional_count * 3e-6 + collapse_count * 5e-7 + tableau_s + split_s,
-        shot_s=(row_count * 0.1e-9 + errors.site_count * 0.6e-9 + errors.mean_count * 15e-9),
+        shot_s=(row_count * 0.1e-9 + errors.site_count * 1.2e-9 + errors.mean_count * 15e-9),
         state_bytes=qubit_count**2 / 2,
         outcome_bits=min(split_count, collapse_count),
     )

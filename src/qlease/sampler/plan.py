@@ -49,6 +49,7 @@ class CostEstimator:
         self.width = max((part.qubit_count for part in self.components if not part.is_clifford.all()), default=0)
         self._batch_size = compute_batch_size(self.operations, self.noisy_gate_count)
         self._candidates = list_cost_models(self.components, self.noisy_gate_count, max_shots, self._batch_size)
+        self._record_s = remote_operation_count * 3e-7 if self.noisy_gate_count else 0.0
         self._key_bytes = sum(size + 1 for _, size in circuit.registers) + 8
         self._max_key_count = 2 ** min(64, int(np.count_nonzero(self.operations.clbits >= 0)))
 
@@ -60,8 +61,8 @@ class CostEstimator:
 
     def estimate_cost_s(self, shots: int) -> float:
         """Return the CPU time, or infinity if the states of some component do not fit in memory."""
-        counting_s = shots * (1e-7 + self._key_bytes * 4e-9)
-        return counting_s + sum(model.estimate_cost_s(shots, self._batch_size) for model in self.choose_models(shots))
+        overhead_s = self._record_s + shots * (1e-7 + self._key_bytes * 4e-9)
+        return overhead_s + sum(model.estimate_cost_s(shots, self._batch_size) for model in self.choose_models(shots))
 
     def compute_counts_bytes(self, shots: int) -> int:
         return int(min(shots, self._max_key_count) * self._key_bytes)

@@ -1,0 +1,44 @@
+# The sampling budget and its cost model
+
+## Problem
+The plan runs in every compile. It chooses the shots, refuses what cannot be sampled, and gives admission a CPU estimate. Four
+sampler cores should keep up with 20 programs per second, which is 0.2 s each, yet a single noisy 18-qubit circuit of 2,000
+operations costs 0.7 s per shot. One fixed budget cannot serve both.
+
+## Decision
+The default budget is 0.2 s up to 10 non-Clifford qubits and doubles per qubit, up to 30 s. A cap of 15 s gave that 18-qubit
+circuit 17 shots; 30 s gives 35. Admission sees the estimate, so it can refuse a burst of wide programs. The plan and the
+sampler share one estimator, so the sampler always has the method that the plan relied on.
+
+## Accuracy
+Estimated and measured CPU seconds, on an oversubscribed machine:
+
+| Circuit | Estimate | Measured |
+|---|---|---|
+| Clifford mirror, 72 qubits, 20,000 operations, 1,024 noisy shots | 0.036 | 0.041 |
+| Random Clifford, 2,000 qubits, 1,000 mid-circuit measurements | 2.1 | 2.0 |
+| Mirror, 8 qubits, 20,000 operations, ideal | 0.050 | 0.080 |
+| Mirror, 16 qubits, 20,000 operations, ideal | 1.4 | 1.8 |
+| Mirror, 18 qubits, 2,000 operations, 35 noisy shots | 30 | 24 |
+| Mirror, 24 qubits, 239 operations, ideal | 0.90 | 1.2 |
+| Matrix-product state, 60 qubits, bond dimension 128 | 1.2 | 0.84 |
+| Clifford mirror, 2,000 qubits | 0.21 | 0.037 |
+| `dnn_n16`, 946 noisy shots | 13 | 1.5 |
+| GHZ, 20,000 qubits | 0.36 | 2.4 |
+
+Most estimates are within a factor of two. The last three rows are the worst cases. The model cannot see that a mirror circuit's
+measurements are deterministic. It assumes 5% errors per remote gate and no shared prefixes, which overestimates circuits with
+few remote gates. It has no term for a tableau far larger than the cache.
+
+## Wrong guesses
+- The first tableau model charged every measurement the square of the qubit count. It estimated 400 s for the 20,000-qubit GHZ
+  state, and 0.23 s for the mid-circuit case that takes 2 s. Only random outcomes are quadratic, there is at most one per
+  superposing gate, and most of the cost is one transposition per run of measurements.
+- No formula predicts how many gates fit a block, since that depends on the circuit's structure. The plan fuses four windows of 64
+  gates and extrapolates.
+
+## Cost of planning
+0.04 to 0.16 microseconds per operation for Clifford circuits. Non-Clifford circuits have a fixed cost of 1 to 2 ms: 0.13 to 0.5
+microseconds per operation at 20,000 operations and 0.5 to 1.2 at 2,000. The methods for wide circuits are considered only when the
+state vector costs more than 2 s. Their trial run is the exception to these figures: 53 ms for `multiplier_n75`, and 19 ms to
+reject a dense 22-qubit circuit (124 ms before the early rejection was tightened).
