@@ -1,0 +1,81 @@
+"""Each planted defect must be caught by the random seeds, and by the audit of a data directory."""
+
+import pytest
+
+from qlease.consensus.memory_storage import MemoryDisk
+from qlease.model.node import MILLISECOND, SECOND
+from qlease.verify.audit import audit_cluster
+from qlease.verify.outage_monitor import OutageMonitor
+from qlease.verify.scenario import run_seed
+from qlease.verify.simulator import NetworkFaults
+from tests.verify import defects
+from tests.verify.harness import create_cluster, submit_mirror_program, wait_for_results, write_data_directory
+
+MAX_SEED_COUNT = 300
+A, B, C = "ledger-0-c0", "ledger-0-c1", "ledger-0-c2"
+
+
+@pytest.mark.parametrize("plant_defect", defects.PROMISES_BY_DEFECT)
+def test_random_seeds_catch_the_defect(plant_defect, monkeypatch):
+    plant_defect(monkeypatch)
+    promises = defects.PROMISES_BY_DEFECT[plant_defect]
+    assert any(promises & run_seed(seed).report.violation_counts.keys() for seed in range(MAX_SEED_COUNT))
+
+
+def cut_off_the_leader(cluster):
+    """Clients and workers still reach the leader, but its followers do not."""
+    cluster.simulator.partition_network([A], [B, C])
+    cluster.simulator.run_for(100 * MILLISECOND)
+
+
+def start_stale_majority(cluster):
+    cluster.crash_node(C)
+    cluster.simulator.run_for(200 * MILLISECOND)
+    cluster.crash_node(A)
+    cluster.crash_node(B)
+    cluster.disks[B] = MemoryDisk()
+    cluster.start_node(B)
+    cluster.start_node(C)
+    cluster.simulator.run_for(SECOND)
+    if not cluster.find_leader([B, C]):
+        cluster.start_node(A)
+        assert cluster.run_until_done()
+
+
+def pause_workers(cluster):
+    for _ in range(5):
+        cluster.simulator.pause_node("worker-0", 50 * MILLISECOND)
+        cluster.simulator.run_for(150 * MILLISECOND)
+
+
+def duplicate_messages(cluster):
+    cluster.simulator.network_faults = NetworkFaults(duplicate_probability=0.5)
+    cluster.simulator.run_for(500 * MILLISECOND)
+
+
+@pytest.mark.parametrize("is_planted", [False, True])
+@pytest.mark.parametrize(
+    ("plant_defect", "inject_fault"),
+    [
+        (defects.acknowledge_before_quorum, cut_off_the_leader),
+        (defects.vote_before_catch_up, start_stale_majority),
+        (defects.skip_expiry_check, pause_workers),
+        (defects.skip_retry_deduplication, duplicate_messages),
+        (defects.commit_before_predecessors, pause_workers),
+        (defects.drop_corrections, pause_workers),
+        (defects.swap_corrections, pause_workers),
+    ],
+)
+def test_audit_catches_the_defect_and_passes_without_it(plant_defect, inject_fault, is_planted, monkeypatch, tmp_path):
+    if is_planted:
+        plant_defect(monkeypatch)
+    cluster = create_cluster()
+    monitor = OutageMonitor(cluster, 0)
+    wait_for_results(cluster, submit_mirror_program(cluster, gate_count=120), 5 * SECOND)
+    inject_fault(cluster)
+    write_data_directory(cluster, tmp_path)
+    report = audit_cluster(tmp_path, outages=monitor.list_outages(), process_count=1)
+    if is_planted:
+        assert defects.PROMISES_BY_DEFECT[plant_defect] & report.violation_counts.keys()
+    else:
+        assert report.violations == []
