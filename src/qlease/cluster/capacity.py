@@ -15,8 +15,8 @@ from qlease.model.testbed import Testbed, TestbedSpec
 # The default target, as a fraction of the pairs that the links can make.
 TARGET_LINK_UTILIZATION: Final = 0.5
 # CPU microseconds to provision per remote operation, summed over a role's nodes; for `ledger`, over one coordinator's.
-# A gateway includes its compilers. The values are estimates with headroom; see journal/deployment-layout.md.
-CPU_US_PER_OPERATION: Final = {"worker": 240, "ledger": 75, "relay": 100, "gateway": 100, "sampler": 25, "catalog": 5}
+# A gateway includes its compilers. The values extrapolate one measurement with TLS; see journal/deployment-layout.md.
+CPU_US_PER_OPERATION: Final = {"worker": 370, "ledger": 65, "relay": 110, "gateway": 50, "sampler": 20, "catalog": 5}
 NODE_MEMORY_GIB: Final = {"worker": 0.15, "ledger": 0.5, "relay": 0.05, "gateway": 0.3, "sampler": 0.1, "catalog": 0.3}
 POOL_PROCESS_MEMORY_GIB: Final = 0.5
 

@@ -20,8 +20,8 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     latency_margin_ms: float = 4.0
     # The shortest sleep of a worker. Longer sleeps save wakeups and add latency.
     worker_tick_us: float = 150.0
-    # A worker whose next event is within one tick ignores messages until then. That saves about a third of the
-    # transport's CPU time. It is off because it delays link messages by up to a tick; turn it on when workers are short
+    # A worker whose next event is within one tick ignores messages until then. That saves about 12% of the
+    # workers' CPU time. It is off because it delays link messages by up to a tick; turn it on when workers are short
     # of CPU. See journal/socket-runner.md.
     coalesce_wakeups: bool = False
     # Workers and relays ask for SCHED_RR, which needs root or an `rtprio` limit.
