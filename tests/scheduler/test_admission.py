@@ -71,6 +71,17 @@ def test_flood_is_refused_while_a_light_user_starts_at_once_with_priority():
     assert flood[13].delay_allowance_ns > 40 * MILLISECOND
 
 
+def test_allowance_of_a_running_program_follows_its_users_usage():
+    scheduler = Scheduler()
+    first, *others = (scheduler.admit_program("user") for _ in range(16))
+    assert first.delay_allowance_ns == 0
+    scheduler.dispatcher.update_allowances()
+    assert first.delay_allowance_ns == 60 * MILLISECOND
+    scheduler.finish_programs(*others)
+    scheduler.dispatcher.update_allowances()
+    assert first.delay_allowance_ns == 0
+
+
 def test_queue_is_bounded_for_any_number_of_users():
     scheduler = Scheduler(SMALL, max_running_programs=4, max_queued_programs=8)
     for index in range(12):
@@ -120,7 +131,7 @@ def test_hot_link_does_not_exclude_programs_elsewhere(qubit_count, resource):
 
 def test_program_that_waits_for_a_hot_link_starts_when_it_has_room():
     scheduler = Scheduler()
-    programs = [scheduler.admit_program("user", build_demand(pinned=(0, 1), depth=10)) for _ in range(8)]
+    programs = [scheduler.admit_program("user", build_demand(pinned=(0, 1), depth=10)) for _ in range(5)]
     assert not programs[-1].is_running
     scheduler.finish_programs(programs[0])
     assert programs[-1].is_running

@@ -157,6 +157,7 @@ class CatalogLeader:
         ]
         self.workers.update_workers(statuses)
         self._update_running_limit()
+        keeper.dispatcher.update_allowances()
         conditions = self.admission.conditions
         conditions.free_disk_bytes = min([self._storage.get_free_bytes(), *(s.free_disk_bytes for _, s in statuses)])
         sampler_count = max(len(self._layout.list_samplers()), 1)

@@ -1,13 +1,12 @@
 """Decides which admitted programs run: fair queue order, backfilling, and reservations for wide programs."""
 
-import math
 from collections import Counter
 from collections.abc import Callable
 
 import numpy as np
 
 from qlease.model.errors import ProgramRefusedError
-from qlease.model.node import MILLISECOND
+from qlease.scheduler.allowance import compute_allowance_ns, list_stale_allowances
 from qlease.scheduler.footprint import Footprint, estimate_nominal_times
 from qlease.scheduler.network import IntArray, Network
 from qlease.scheduler.planner import Plan, Steps, describe_qubit_shortage, plan_program
@@ -26,23 +25,18 @@ SATURATED_UTILIZATION = 1.25
 # The limits above are this many times higher for a user who is not heavy.
 LIGHT_LIMIT_FACTOR = 1.2
 # A resource is hot when its load exceeds this floor plus HOT_FACTOR times the mean over the links.
-HOT_UTILIZATION = 6.0
+HOT_UTILIZATION = 3.0
 HOT_FACTOR = 4.0
-# The delay allowance is 0 up to LIGHT_PROGRAM_COUNT programs per unit of weight and grows with each doubling.
-LIGHT_PROGRAM_COUNT = 2
-ALLOWANCE_PER_DOUBLING_NS = 20 * MILLISECOND
-MAX_ALLOWANCE_NS = 80 * MILLISECOND
-# Added for a program that shares a resource with one that has a deadline.
-DEADLINE_ALLOWANCE_NS = 30 * MILLISECOND
 # After this wait, the oldest program that lacks data qubits gets a reservation.
 RESERVATION_WAIT_S = 5.0
 # A program may use reserved data qubits if it is this many times shorter than the wait for the reservation.
 _BACKFILL_FACTOR = 4.0
 _REPLAN_INTERVAL_S = 1.0
+_MAX_ALLOWANCE_UPDATE_COUNT = 16
 
 
 class Dispatcher:
-    """Starts and suspends the programs of `table`. It calls `on_change` after each start and suspension."""
+    """Starts and suspends the programs of `table`. It calls `on_change` after each change to one's placement."""
 
     def __init__(
         self,
@@ -79,6 +73,13 @@ class Dispatcher:
         for program in ordered[self.running_limit :]:
             self._suspend_program(program)
 
+    def update_allowances(self) -> None:
+        """Follow the users' usage, since a flood's first programs start while their user still looks light."""
+        stale = list_stale_allowances(self.table, self.network.testbed)
+        for program, allowance_ns in stale[:_MAX_ALLOWANCE_UPDATE_COUNT]:
+            program.delay_allowance_ns = allowance_ns
+            self._on_change(program)
+
     def dispatch_programs(self, now_s: float) -> Steps[None]:
         """Start every waiting program that can run. One that cannot never holds back those behind it."""
         table = self.table
@@ -113,7 +114,7 @@ class Dispatcher:
                     return plan, self._find_blocker(program, plan.footprint)
 
     def start_program(self, program: ScheduledProgram, plan: Plan) -> None:
-        program.delay_allowance_ns = self._compute_delay_allowance_ns(program, plan.footprint)
+        program.delay_allowance_ns = compute_allowance_ns(self.table, self.network.testbed, program, plan.footprint)
         program.blocker, program.has_started = None, True
         self.table.set_plan(program, plan, is_running=True)
         self._on_change(program)
@@ -228,16 +229,6 @@ class Dispatcher:
 
     def _can_backfill(self, program: ScheduledProgram) -> bool:
         return _BACKFILL_FACTOR * estimate_nominal_times(self.network, program.demand)[1] < self._reservation_wait_s
-
-    def _compute_delay_allowance_ns(self, program: ScheduledProgram, footprint: Footprint) -> int:
-        if program.demand.deadline_s is not None:
-            return 0
-        doubling_count = math.log2(max(self.table.get_weighted_count(program.user) / LIGHT_PROGRAM_COUNT, 1))
-        allowance_ns = min(doubling_count * ALLOWANCE_PER_DOUBLING_NS, MAX_ALLOWANCE_NS)
-        urgent_plans = (other.plan for other in self.table.programs.values() if other.demand.deadline_s is not None)
-        if any(plan and plan.footprint.shares_resource(footprint) for plan in urgent_plans):
-            allowance_ns += DEADLINE_ALLOWANCE_NS
-        return self.network.testbed.scale(allowance_ns)
 
     def _rank_programs(
         self, programs: list[ScheduledProgram], initial_counts: Counter[str]
