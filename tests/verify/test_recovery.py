@@ -7,6 +7,8 @@ import pytest
 from qlease.consensus.memory_storage import MemoryDisk
 from qlease.model.errors import UnavailableError
 from qlease.model.node import MILLISECOND, SECOND, Kind
+from qlease.model.testbed import BUILT_IN_TESTBEDS
+from qlease.verify.circuits import generate_mirror_program
 from qlease.verify.faults import FaultInjector
 from qlease.verify.simulated_audit import SimulatedAuditor
 from tests.verify import defects
@@ -153,3 +155,21 @@ def test_herald_times_stay_right_after_log_time_stood_still():
     assert auditor.audit_after_recovery().violations == []
     last_pair = cluster.read_pairs(job)[-1]
     assert last_pair.heralded_at < last_pair.finalized_at
+
+
+@pytest.mark.parametrize("is_outgoing", [False, True])
+@pytest.mark.parametrize("role", ["ledger", "relay", "worker"])
+def test_program_leaves_a_worker_that_stays_cut_off_from_one_role(role, is_outgoing):
+    cluster = create_cluster(BUILT_IN_TESTBEDS["small"], worker_count=4)
+    auditor = SimulatedAuditor(cluster)
+    program = generate_mirror_program(Random(1), (0, 1, 2) * 2, 100, executions=4)
+    job = cluster.submit(program.submission, expected=program.expected)
+    wait_for_results(cluster, job, TIMEOUT_NS)
+    worker = f"worker-{cluster.layout.processor_workers[cluster.get_status(job).processors[0]]}"
+    peers = [name for name in cluster.simulator.hosts if name.startswith(role) and name != worker]
+    sides = ([worker], peers) if is_outgoing else (peers, [worker])
+    heal_partition = cluster.simulator.partition_network(*sides, is_one_way=True)
+    assert cluster.run_until_done(20 * SECOND)
+    assert job.status.rollback_count > 0
+    heal_partition()
+    assert auditor.audit_after_recovery().violations == []

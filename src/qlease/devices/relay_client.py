@@ -51,6 +51,11 @@ class RelayClient:
                 sample_ns = min(self._timeline.now_ns - ping.sent_ns, self._ping_timeout_ns)
                 self.round_trip_ns += (sample_ns - self.round_trip_ns) // 16
 
+    def is_cut_off(self, since_ns: int) -> bool:
+        """Return whether every relay has left a ping from before `since_ns` unanswered."""
+        unanswered = self._unanswered_since_ns
+        return len(unanswered) == len(self._relays) and max(unanswered.values()) < since_ns
+
     def run_timers(self, is_idle: bool) -> None:
         now_ns = self._timeline.now_ns
         overdue = {i for i, since_ns in self._unanswered_since_ns.items() if now_ns - since_ns > self._ping_timeout_ns}

@@ -86,8 +86,9 @@ class ShardSession:
             self._send(replica, payload)
 
     def mark_complete(self, time_ns: int) -> None:
-        """Declare that every herald before `time_ns` is recorded. A worker with leases must, even with no news."""
-        is_due = self.leased_runs and time_ns - self._complete_ns >= HEARTBEAT_INTERVAL_NS
+        """Declare that every herald before `time_ns` is recorded. A leased worker must, even with no news."""
+        is_leased = self.leased_runs and time_ns < self.expires_ns
+        is_due = is_leased and time_ns - self._complete_ns >= HEARTBEAT_INTERVAL_NS
         if is_due or self.report != self._empty_report:
             self._complete_ns, self.report.complete_us = time_ns, time_ns // 1000
 

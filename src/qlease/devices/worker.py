@@ -95,14 +95,15 @@ class Worker:
             *self._channels,
             *host.sessions.values(),
         )
+        unreachable_workers = [peer for peer, channel in wiring.channels.items() if channel.heard_ns < heard_limit_ns]
+        if self._relay.is_cut_off(heard_limit_ns):
+            unreachable_workers.append(self._index)
         return WorkerStatus(
             incarnation=self._incarnation,
             lag_ns=self._lag_ns,
             busy_fraction=self._busy_fraction,
             relay_round_trip_ns=self._relay.round_trip_ns,
-            unreachable_workers=[
-                peer for peer, channel in wiring.channels.items() if channel.heard_ns < heard_limit_ns
-            ],
+            unreachable_workers=unreachable_workers,
             on_time_count=host.on_time_count,
             late_count=host.late_count,
             added_latency_counts=host.added_latency_counts,

@@ -37,6 +37,8 @@ class _Contact:
         self.status: WorkerStatus | None = None
         self.clock_sample = (0, 0)
         self.silence_ns = 0
+        # Its last `WorkerRecord.complete_us`, and for how long that has not advanced although it holds a lease.
+        self.complete_us = self.report_lag_ns = 0
         self.renewal_due_ns = 0
         self.is_proposing = False
         self.proposed_sequences: dict[int, int] = {}
@@ -68,7 +70,10 @@ class LeaseService:
         }
 
     def list_silent_workers(self) -> list[int]:
-        return [worker for worker in self._programs_by_worker if self._is_silent(self._get_contact(worker))]
+        """Return the workers that send nothing, or only heartbeats because no grant reaches them."""
+        contacts = ((worker, self._get_contact(worker)) for worker in self._programs_by_worker)
+        limit_ns = self._lease_duration_ns
+        return [worker for worker, contact in contacts if self._is_silent(contact) or contact.report_lag_ns > limit_ns]
 
     def handle_report(self, payload: bytes) -> None:
         header = _header_decoder.decode(memoryview(payload)[1:])
@@ -128,6 +133,7 @@ class LeaseService:
         for worker in self._programs_by_worker:
             contact = self._get_contact(worker)
             contact.silence_ns += elapsed_ns
+            self._update_report_lag(worker, contact, elapsed_ns)
             if self._is_silent(contact) and state.get_incarnation(worker):
                 self._propose_incarnation(worker, contact, 0)
             if now_ns >= contact.renewal_due_ns:
@@ -135,6 +141,13 @@ class LeaseService:
         # Timeouts and renewals follow log time, which only an entry advances.
         if state.programs and self._replica.read_log_time() - 1000 * state.record.time_us > TICK_NS:
             self._replica.read(lambda: None)
+
+    def _update_report_lag(self, worker: int, contact: _Contact, elapsed_ns: int) -> None:
+        record = self._state.record.workers.get(worker)
+        if record is not None and record.complete_us != contact.complete_us:
+            contact.complete_us, contact.report_lag_ns = record.complete_us, 0
+        elif any(program.record.run is not None for program in self._programs_by_worker[worker]):
+            contact.report_lag_ns += elapsed_ns
 
     def _propose_incarnation(self, worker: int, contact: _Contact, incarnation: int) -> None:
         def finish(_: object) -> None:

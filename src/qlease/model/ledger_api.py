@@ -150,9 +150,9 @@ class WorkerStatus(msgspec.Struct, frozen=True, array_like=True):
     """What a worker measures about itself. Counters start at 0 with each process.
 
     `lag_ns` is the recent mean lateness of its events, and `busy_fraction` the recent share of time spent on them.
-    `unreachable_workers` are neighbors that it has not heard from. `link_herald_counts` and `occupied_slots` are keyed
-    by device index. Bucket i of `added_latency_counts` counts corrections whose latency exceeded the declared path
-    delay by at most `LATENCY_BUCKETS_MS[i]`.
+    `unreachable_workers` are neighbors that it has not heard from, and itself if no relay answers it.
+    `link_herald_counts` and `occupied_slots` are keyed by device index. Bucket i of `added_latency_counts` counts
+    corrections whose latency exceeded the declared path delay by at most `LATENCY_BUCKETS_MS[i]`.
     """
 
     incarnation: int
