@@ -136,7 +136,8 @@ class Testbed:
         overrides = {override.processor: override for override in spec.processor_overrides}
         processors = []
         for index, round_trip_ms in enumerate(round_trips):
-            values = msgspec.structs.asdict(spec) | {"coordinator_round_trip_ms": round_trip_ms}
+            values = msgspec.structs.asdict(spec)
+            values["coordinator_round_trip_ms"] = round_trip_ms
             values |= msgspec.to_builtins(overrides.get(index, {}))
             processors.append(
                 ProcessorSpec(
