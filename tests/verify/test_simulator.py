@@ -99,3 +99,12 @@ def test_drift_changes_the_timer_rate(drift_ppm):
     simulator.start_node("a")
     simulator.run_for(10 * SECOND)
     assert len(simulator.get_node("a").read_gaps) == pytest.approx(10_000 + drift_ppm / 100, abs=1)
+
+
+def test_process_that_crashes_while_paused_in_a_turn_sends_nothing_more():
+    simulator = create_simulator()
+    simulator.pause_node("a", 50 * MILLISECOND, after_clock_reads=1)
+    simulator.run_for(10 * MILLISECOND)
+    simulator.crash_node("a")
+    simulator.run_for(SECOND)
+    assert simulator.get_node("b").received == []

@@ -10,6 +10,9 @@ from qlease.consensus.record_table import Row, get_cursor_after
 from qlease.consensus.snapshots import Snapshotter
 from qlease.model.node import SECOND
 
+# The first resend allows for a link of 80 Mbit/s.
+_RESEND_NS_PER_BYTE = 100
+
 
 class TransferSender:
     """Sends one throttled chunk at a time to one incarnation.
@@ -35,7 +38,7 @@ class TransferSender:
         self._chunk: TransferChunk | None = None
         self._sequence = 0
         self._send_ns = 0
-        self._resend_ns = 0
+        self._resend_ns = self._resend_interval_ns = 0
 
     def handle_reply(self, reply: TransferReply) -> None:
         chunk = self._chunk
@@ -58,10 +61,14 @@ class TransferSender:
                 self._read_rows()
                 return NEVER
             self._chunk, self._resend_ns = self._take_chunk(self._unsent), now_ns
+            self._resend_interval_ns = (
+                self._member.heartbeat_interval_ns + len(self._chunk.content) * _RESEND_NS_PER_BYTE
+            )
             self._send_ns = now_ns + len(self._chunk.content) * SECOND // self._member.limits.transfer_bytes_per_second
         if now_ns >= self._resend_ns:
             self._member.send(self._peer, self._chunk)
-            self._resend_ns = now_ns + 3 * self._member.election_timeout_ns
+            self._resend_ns = now_ns + self._resend_interval_ns
+            self._resend_interval_ns = min(2 * self._resend_interval_ns, 3 * self._member.election_timeout_ns)
         return self._resend_ns
 
     def _take_chunk(self, unsent: memoryview) -> TransferChunk:

@@ -183,6 +183,12 @@ class SimulatedCluster:
 
     def crash_node(self, name: str, tear_writes: bool = False) -> None:
         """Cut a node's power. Its unsynced writes are lost, or with `tear_writes` partly written."""
+        process = self.simulator.hosts[name].process
+        if process is not None and self.simulator.is_paused(name):
+            # What a process would have done after a pause within its turn never happens.
+            self.traces[:] = [
+                item for item in self.traces if item.process is not process or item.time_ns <= self.time_ns
+            ]
         self.simulator.crash_node(name)
         if storage := self.storages.pop(name, None):
             storage.crash(self._disk_random if tear_writes else None)

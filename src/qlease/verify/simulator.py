@@ -248,6 +248,10 @@ class Simulator:
 
     def transmit(self, process: Process, destination: str, payload: bytes) -> None:
         """Send `payload` over the network, applying its faults."""
+        if process.local_time_ns > self.time_ns:
+            # The sender is paused within its turn. It reaches this point later, unless it crashes first.
+            self.schedule(process.local_time_ns, self._transmit_if_alive, process, destination, payload)
+            return
         source = process.name
         process.host.sent_counts[destination] += 1
         process.host.sent_bytes += len(payload)
@@ -257,12 +261,16 @@ class Simulator:
             if (replacement := self.interceptor(source, destination, payload)) is None:
                 return
             payload = replacement
-        arrival_ns = max(process.local_time_ns, self.time_ns) + self.latency_ns
+        arrival_ns = self.time_ns + self.latency_ns
         if self.network_faults is None:
             self.schedule(arrival_ns, self._deliver, source, destination, payload)
             return
         for delay_ns in self.network_faults.draw_delays(self._random):
             self.schedule(arrival_ns + delay_ns, self._deliver, source, destination, payload)
+
+    def _transmit_if_alive(self, process: Process, destination: str, payload: bytes) -> None:
+        if process.is_alive:
+            self.transmit(process, destination, payload)
 
     def _deliver(self, source: str, destination: str, payload: bytes) -> None:
         host = self.hosts.get(destination)
