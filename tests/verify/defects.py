@@ -40,13 +40,17 @@ def skip_retry_deduplication(monkeypatch):
 
 
 def commit_before_predecessors(monkeypatch):
-    def commit_at_once(self, numbers_and_times, offset_us):
-        for number, finished_us in zip(numbers_and_times[::2], numbers_and_times[1::2], strict=True):
-            if not self._reported_flags[number]:
-                self._reported_flags[number], self._pending_counts[number] = 1, 0
-                self._finish_times[number] = finished_us + offset_us
-                self.newly_committed.append(number)
+    def commit_at_once(self, number, finished_us):
+        if not self._reported_flags[number]:
+            self._reported_flags[number], self._pending_counts[number] = 1, 0
+            self._finish_times[number] = finished_us
+            self.newly_committed.append(number)
 
+    def take_without_successors(self):
+        committed, self.newly_committed = self.newly_committed, []
+        return committed
+
+    monkeypatch.setattr(Progress, "take_committed", take_without_successors)
     monkeypatch.setattr(Progress, "report", commit_at_once)
 
 

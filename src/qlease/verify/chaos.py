@@ -2,8 +2,6 @@
 
 import contextlib
 import itertools
-import multiprocessing
-import os
 import time
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
@@ -23,13 +21,13 @@ from qlease.model.errors import InvalidInputError, QleaseError
 from qlease.model.layout import get_coordinator, get_node_index, get_role
 from qlease.model.ledger_api import GetShardStatus, ShardStatus
 from qlease.model.node import SECOND
-from qlease.transport.process import exit_with_parent
 from qlease.verify.audit import REPORT_DELAY_NS, audit_cluster
 from qlease.verify.audit_records import CLIENT_SUFFIX, OUTAGE_FILE, ShardOutage, append_records, get_audit_directory
-from qlease.verify.chaos_clients import LoadShare, run_load
+from qlease.verify.chaos_clients import LoadProcess, LoadShare
 from qlease.verify.evidence import AuditReport, Violation
 from qlease.verify.process_faults import FaultyProcesses
 
+CLIENT_STARTUP_S: Final = 2.0
 RESTART_FAULT: Final = "cluster-restart"
 NODE_FAULTS: Final = ("kill", "pause", "partition", "one-way-partition", "lossy-network", "clock-jump")
 DISK_FAULTS: Final = ("empty-disk", "old-disk", "corrupt-disk", "torn-write", "full-disk")
@@ -103,24 +101,20 @@ class _ChaosRun:
     def run(self, report_fault: Callable[[FaultRecord], None]) -> ChaosReport:
         faults = []
         process_count = max(1, min(count_usable_cores() // 4, len(self._workload.jobs) // 16))
-        context = multiprocessing.get_context("spawn")
         with contextlib.ExitStack() as cleanup:
-            pool = cleanup.enter_context(context.Pool(process_count, exit_with_parent, (os.getpid(),)))
             cleanup.callback(self._processes.stop)
             self._processes.start()
             self._wait_for_recovery()
             append_records(self._audit_directory / OUTAGE_FILE, [])
-            load = pool.map_async(run_load, self._split_load(process_count), chunksize=1)
+            shares = self._split_load(process_count)
+            clients = [cleanup.enter_context(contextlib.closing(LoadProcess(share))) for share in shares]
             self._processes.copy_disks(list_replicas(self._layout))
+            time.sleep(max(0.0, self._start_time - time.monotonic()))
             for kind, target in self._plan_faults():
                 faults.append(self._inject_fault(kind, target))
                 report_fault(faults[-1])
-            try:
-                violations = list(itertools.chain(*load.get(self._options.recovery_timeout_s)))
-            except multiprocessing.TimeoutError:
-                message = f"it did not finish within {self._options.recovery_timeout_s:g} s of the last fault"
-                violations = [Violation("liveness", "the workload", message)]
-            for violation in violations:
+            deadline = time.monotonic() + self._options.recovery_timeout_s
+            for violation in itertools.chain(*(client.wait(deadline) for client in clients)):
                 self._report.add_violation(violation)
             self._wait_for_recovery()
             time.sleep(REPORT_DELAY_NS / SECOND * self._layout.testbed.time_scale)
@@ -131,7 +125,7 @@ class _ChaosRun:
         cluster, jobs = self._cluster, self._workload.jobs
         with Client(cluster.urls, cluster.admin_token) as client:
             tokens = {user: client.create_user(user) for user in sorted({job.user for job in jobs})}
-        self._start_time = time.monotonic()
+        self._start_time = time.monotonic() + CLIENT_STARTUP_S
         return [
             LoadShare(
                 {f"chaos-{index}": jobs[index] for index in range(share, len(jobs), share_count)},

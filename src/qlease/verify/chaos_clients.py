@@ -1,17 +1,24 @@
 """The load of a chaos run: users who submit through the public API and record everything that they are told."""
 
 import itertools
+import multiprocessing
+import os
 import random
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Final, NamedTuple
+
+import msgspec
 
 from qlease.benchmark.workload import WorkloadJob
 from qlease.client.client import Client
 from qlease.client.job import Job, ProgramFailedError
 from qlease.model.errors import ProgramRefusedError, QleaseError
 from qlease.model.program import derive_program_id
+from qlease.transport.process import exit_with_parent
 from qlease.verify.audit_records import append_records
 from qlease.verify.evidence import Violation
 from qlease.verify.history import Accepted, Refused, StatusRead, record_pairs, record_results
@@ -31,7 +38,38 @@ class LoadShare(NamedTuple):
     timeout_s: float
 
 
-def run_load(share: LoadShare) -> list[Violation]:
+class LoadProcess:
+    """Runs one share in a child process. Unlike a pool, it can be stopped whatever state the child is in."""
+
+    def __init__(self, share: LoadShare) -> None:
+        context = multiprocessing.get_context("spawn")
+        self._receiver, sender = context.Pipe(duplex=False)
+        self._process = context.Process(target=_run_child, args=(share, sender, os.getpid()))
+        with sender:
+            self._process.start()
+
+    def wait(self, deadline: float) -> list[Violation]:
+        """Return the child's violations. Not finishing by `deadline`, on the monotonic clock, is one too."""
+        if not self._receiver.poll(max(0.0, deadline - time.monotonic())):
+            return [Violation("liveness", "the workload", "it did not finish in time after the last fault")]
+        try:
+            return msgspec.json.decode(self._receiver.recv_bytes(), type=list[Violation])
+        except EOFError:
+            raise QleaseError(f"client process {self._process.pid} exited without a result") from None
+
+    def close(self) -> None:
+        self._process.kill()
+        self._process.join()
+        self._receiver.close()
+
+
+def _run_child(share: LoadShare, sender: Connection, parent_pid: int) -> None:
+    exit_with_parent(parent_pid)
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    sender.send_bytes(msgspec.json.encode(_run_share(share)))
+
+
+def _run_share(share: LoadShare) -> list[Violation]:
     """Submit each job at its time, follow it to its end, and return what the audit cannot see in the records."""
     futures = []
     with ThreadPoolExecutor(len(share.jobs) + 1) as executor:

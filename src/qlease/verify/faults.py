@@ -6,7 +6,7 @@ from random import Random
 from types import NoneType
 from typing import Final
 
-import msgspec
+from msgspec.structs import replace
 
 from qlease.consensus.memory_storage import MemoryDisk
 from qlease.model.catalog_api import SetDrained
@@ -17,6 +17,7 @@ from qlease.verify.simulator import PARTS_PER_MILLION, NetworkFaults
 
 # Two clocks that drift this much in opposite directions differ by the tolerated rate.
 MAX_DRIFT_PPM: Final = PARTS_PER_MILLION // CLOCK_DRIFT_DIVISOR // 2
+REPEAT_REQUEST_NS: Final = 10 * SECOND
 
 Undo = Callable[[], None]
 
@@ -196,8 +197,10 @@ class FaultInjector:
 
         async def drain_and_return() -> None:
             await cluster.client.call(cluster.groups[0], request, NoneType)
-            await cluster.client.sleep(duration_ns)
-            await cluster.client.call(cluster.groups[0], msgspec.structs.replace(request, is_drained=False), NoneType)
+            # A delayed copy of the first request can undo the second, so the operator repeats that later.
+            for delay_ns in (duration_ns, REPEAT_REQUEST_NS):
+                await cluster.client.sleep(delay_ns)
+                await cluster.client.call(cluster.groups[0], replace(request, is_drained=False), NoneType)
 
         cluster.client.start_task(drain_and_return())
 

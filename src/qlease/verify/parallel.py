@@ -2,6 +2,7 @@
 
 import multiprocessing
 import os
+import signal
 from collections.abc import Iterator
 from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import contextmanager
@@ -15,6 +16,7 @@ NICENESS = 10
 def _prepare_child(parent_pid: int) -> None:
     exit_with_parent(parent_pid)
     os.environ.update(build_child_environment())
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
     os.nice(NICENESS)
 
 

@@ -4,8 +4,6 @@ import hashlib
 from types import NoneType
 from typing import Final
 
-import msgspec
-
 from qlease.ledger.pages import PairPage, ResultPage, format_pairs, format_results
 from qlease.model.catalog_api import AdmitProgram
 from qlease.model.errors import OverloadedError, ProgramRefusedError
@@ -13,6 +11,7 @@ from qlease.model.layout import Layout
 from qlease.model.ledger_api import CancelProgram, CreateProgram, GetProgram, ReadPairs, ReadResults
 from qlease.model.node import SECOND
 from qlease.model.program import FINAL_STATES, CompiledProgram, ProgramStatus
+from qlease.model.program_codec import encode_program
 from qlease.model.results import OperationResult, PairRecord
 from qlease.verify.history import Accepted, ClientRecord, Refused, StatusRead, record_pairs, record_results
 from qlease.verify.lines import decode_pairs, decode_results
@@ -109,7 +108,7 @@ class SimulatedJob:
                     self.records.append(Refused(self.id, error.message))
                     return False
                 await self._client.sleep(round(min(error.retry_after_s or 0.1, MAX_RETRY_AFTER_S) * SECOND))
-        encoded = msgspec.msgpack.encode(self.program)
+        encoded = encode_program(self.program)
         while self.status is None:
             try:
                 await self._request_status(CreateProgram(self.id, self.user, hashlib.sha256(encoded).digest(), encoded))
