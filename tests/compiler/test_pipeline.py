@@ -14,7 +14,8 @@ from qlease.compiler.min_cut import partition_qubits
 from qlease.compiler.payload import decode_compile_response, encode_compile_request
 from qlease.compiler.pipeline import compile_payload, compile_submission, parse_source
 from qlease.model.errors import InvalidInputError, LimitExceededError, ProgramRefusedError
-from qlease.model.program import CompiledProgram, Submission
+from qlease.model.program import Submission
+from qlease.model.program_codec import decode_program
 from qlease.model.testbed import ProcessorOverride, Testbed, TestbedSpec
 
 GHZ = "H 0\nCX 0 1 1 2 2 3\nM 0 1 2 3"
@@ -35,7 +36,7 @@ def test_payload_round_trip():
     response = decode_compile_response(
         compile_payload(encode_compile_request(msgspec.json.encode({"source": GHZ, **fields}), SPEC))
     )
-    program = msgspec.msgpack.decode(response.program, type=CompiledProgram)
+    program = decode_program(response.program)
     assert program == compile_source(**fields)
     assert response.demand == program.demand
     assert (program.executions, program.shots, program.seed, program.name, program.ideal) == (3, 10, 5, "état", True)

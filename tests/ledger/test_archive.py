@@ -8,6 +8,7 @@ from qlease.model import ledger_api as api
 from qlease.model.errors import ConflictError, NotFoundError
 from qlease.model.node import SECOND
 from qlease.model.program import ProgramStatus
+from qlease.model.program_codec import encode_program
 from tests.verify.harness import create_cluster, submit_mirror_program
 
 
@@ -76,7 +77,7 @@ def test_a_repeated_creation_returns_the_archived_program(cluster):
     job = submit_mirror_program(cluster)
     cluster.run_until(10 * SECOND)
     digest = get_service(cluster).queries.find_program(job.id, None).digest
-    request = api.CreateProgram(job.id, "researcher", digest, msgspec.msgpack.encode(job.program))
+    request = api.CreateProgram(job.id, "researcher", digest, encode_program(job.program))
     assert call_shard(cluster, request, ProgramStatus) == job.status
     with pytest.raises(ConflictError, match="another body"):
         call_shard(cluster, msgspec.structs.replace(request, digest=b"other"), ProgramStatus)

@@ -14,6 +14,7 @@ from qlease.compiler.submission import decode_submission, validate_submission
 from qlease.model.circuit import Gate
 from qlease.model.errors import InvalidInputError
 from qlease.model.program import MAX_TOTAL_OPERATIONS, CompiledProgram, Submission
+from qlease.model.program_codec import encode_program
 from qlease.model.testbed import Testbed, TestbedSpec
 from qlease.sampler.plan import SamplingPlan, plan_sampling
 
@@ -63,7 +64,7 @@ def compile_payload(payload: bytes) -> bytes:
         program = compile_submission(decode_submission(request.body), _decode_testbed(request.testbed))
     finally:
         gc.enable()
-    return msgspec.msgpack.encode(CompileResponse(program.demand, msgspec.msgpack.encode(program)))
+    return msgspec.msgpack.encode(CompileResponse(program.demand, encode_program(program)))
 
 
 @functools.lru_cache(maxsize=4)

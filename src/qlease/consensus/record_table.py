@@ -8,6 +8,7 @@ from contextlib import contextmanager
 from typing import Final
 
 import msgspec
+import zstandard
 
 from qlease.consensus.encoding import FORMAT_VERSION, StorageError, check_version
 
@@ -58,7 +59,7 @@ class Row(msgspec.Struct, frozen=True, array_like=True):
 
 
 def build_row(key: str, owner: str, order: int, version: int, value: bytes | None) -> Row:
-    row = Row(key, owner, order, version, 0, None if value is None else zlib.compress(value, _COMPRESSION_LEVEL))
+    row = Row(key, owner, order, version, 0, None if value is None else zstandard.compress(value, _COMPRESSION_LEVEL))
     return msgspec.structs.replace(row, checksum=row.compute_checksum())
 
 

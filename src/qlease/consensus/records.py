@@ -1,8 +1,9 @@
 """Large, cold replicated data, kept outside memory and outside the snapshot."""
 
-import zlib
 from collections.abc import Callable
 from typing import NamedTuple
+
+import zstandard
 
 from qlease.consensus.job_queue import JobQueue
 from qlease.consensus.record_table import RecordTable, Row, build_row
@@ -48,7 +49,7 @@ class RecordStore:
             return None
         if not self.verify_row(row):
             raise UnavailableError(f"record {key!r} failed its checksum and is being repaired", retry_after_s=1.0)
-        return None if row.compressed_value is None else zlib.decompress(row.compressed_value)
+        return None if row.compressed_value is None else zstandard.decompress(row.compressed_value)
 
     def scan(
         self, prefix: str, owner: str | None, before_order: int | None, limit: int, oldest_first: bool = False

@@ -7,6 +7,7 @@ from qlease.ledger.pages import PairPage, ResultPage, compute_fidelities
 from qlease.ledger.records import ProgramRecord
 from qlease.ledger.tables import HOP_ROW, PAIR_ROW, REMOTE_ROW, Table, pack_columns, read_columns
 from qlease.model.circuit import view_int32
+from qlease.model.program import CompiledProgram
 from qlease.model.reports import Outcome
 from qlease.model.testbed import Testbed
 
@@ -16,8 +17,9 @@ PAGE_ROW_COUNT = 4096
 class History:
     """A view of `record.history`. Its result tail always belongs to the present epoch."""
 
-    def __init__(self, record: ProgramRecord, testbed: Testbed, archive: Archive) -> None:
+    def __init__(self, record: ProgramRecord, program: CompiledProgram, testbed: Testbed, archive: Archive) -> None:
         self._record = record
+        self._program = program
         self._tail = record.history
         self._testbed = testbed
         self._archive = archive
@@ -58,7 +60,7 @@ class History:
     def build_result_page(self, start: int) -> ResultPage:
         """Return the results from `start`, which must not be in a stored page."""
         record, tail = self._record, self._tail
-        circuit, parts = record.program.circuit, np.array(record.program.parts)
+        circuit, parts = self._program.circuit, np.array(self._program.parts)
         numbers = view_int32(bytes(tail.numbers[4 * (start - tail.result_starts[-1]) :]))
         operations = numbers % circuit.operation_count
         columns = (circuit.first_qubits, circuit.second_qubits, circuit.clbits, circuit.condition_indices)
@@ -100,7 +102,7 @@ class History:
         pairs = read_columns(rows, PAIR_ROW)
         return PairPage(
             program_id=record.program_id,
-            operation_count=record.program.circuit.operation_count,
+            operation_count=self._program.circuit.operation_count,
             links=self._describe_links(pairs[4]),
             first=start,
             start=start,

@@ -193,15 +193,15 @@ class LeaseService:
     def _build_lease(self, program: Program, run: int, log_time_ns: int) -> Lease:
         record, progress = program.record, program.progress
         path_ns, allowance_ns = progress.get_path_ns(record.progress.committed_count), record.delay_allowance_ns
-        if (deadline_s := record.program.demand.deadline_s) is not None:
-            remaining_path_ns = path_ns + (record.program.executions - 1) * progress.get_path_ns(0)
+        if (deadline_s := program.compiled.demand.deadline_s) is not None:
+            remaining_path_ns = path_ns + (program.compiled.executions - 1) * progress.get_path_ns(0)
             slack_ns = 1000 * record.submitted_us + round(deadline_s * 1e9) - log_time_ns - remaining_path_ns
             least_ns, most_ns = map(self._state.testbed.scale, DEADLINE_LEAD_RANGE_NS)
             allowance_ns -= max(least_ns, min(most_ns - slack_ns, most_ns))
         return Lease(run, record.rank_limit, path_ns, allowance_ns)
 
     def _build_plan(self, program: Program, run: int, worker: int) -> RunPlan:
-        record, compiled = program.record, program.record.program
+        record, compiled = program.record, program.compiled
         assert record.placement is not None
         return RunPlan(
             run,

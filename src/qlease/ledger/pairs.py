@@ -67,14 +67,13 @@ class PairLedger:
 
     def record_commits(self, now_us: int) -> None:
         """Append the newly committed results, and consume their pairs in the same step."""
-        record, committed = self._record, self._progress.newly_committed
+        record, committed = self._record, self._progress.take_committed()
         joined_keys = record.joined_keys
         for number in committed:
             if number in joined_keys:
                 self._consume(joined_keys.pop(number), now_us)
         record.history.numbers += array("i", committed)
         record.progress.committed_count += len(committed)
-        committed.clear()
 
     def expire_attempts(self, now_us: int) -> bool:
         """Finalize the overdue attempts. Return whether one of them has touched a data qubit."""
@@ -105,7 +104,7 @@ class PairLedger:
         number = key >> ATTEMPT_BITS
         if is_complete and self._is_on_time(first, second) and not self._progress.is_reported(number):
             self._record.joined_keys[number] = key
-            self._progress.report([number, max(first.finished_us, second.finished_us)], 0)
+            self._progress.report(number, max(first.finished_us, second.finished_us))
 
     def _is_on_time(self, first: EndReport, second: EndReport) -> bool:
         return first.age_us <= self._lifetime_us >= second.age_us

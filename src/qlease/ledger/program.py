@@ -9,7 +9,7 @@ from qlease.ledger.pairs import PairLedger
 from qlease.ledger.progress import Progress
 from qlease.ledger.records import ProgramRecord, RunRecord
 from qlease.model.layout import Layout
-from qlease.model.program import Placement, ProgramState, ProgramStatus
+from qlease.model.program import CompiledProgram, Placement, ProgramState, ProgramStatus
 from qlease.model.reports import Outcome
 from qlease.model.testbed import Testbed
 
@@ -20,13 +20,16 @@ LEASE_STEP_DIVISOR = 4
 class Program:
     """A `ProgramRecord` with the views that are derived from it. `workers` hosts the devices of its placement."""
 
-    def __init__(self, record: ProgramRecord, layout: Layout, testbed: Testbed, archive: Archive) -> None:
+    def __init__(
+        self, record: ProgramRecord, compiled: CompiledProgram, layout: Layout, testbed: Testbed, archive: Archive
+    ) -> None:
         self.record = record
+        self.compiled = compiled
         self._layout = layout
         self._testbed = testbed
-        self.progress = Progress(record.progress, record.program)
+        self.progress = Progress(record.progress, compiled)
         self.pairs = PairLedger(record, self.progress, testbed)
-        self.history = History(record, testbed, archive)
+        self.history = History(record, compiled, testbed, archive)
         self.workers = self._list_workers()
 
     @property
@@ -95,7 +98,7 @@ class Program:
             pairs_expired=expired_count,
             pairs_discarded=sum(outcomes) - outcomes[Outcome.CONSUMED] - expired_count,
         )
-        deadline_s, finished_us = record.program.demand.deadline_s, record.operations_finished_us
+        deadline_s, finished_us = self.compiled.demand.deadline_s, record.operations_finished_us
         if record.finished_us is not None:
             counters[f"programs_{record.state}"] = 1
             if deadline_s is not None and record.state != "cancelled":
@@ -104,7 +107,7 @@ class Program:
         return counters
 
     def build_status(self, include_counts: bool = True) -> ProgramStatus:
-        record, program = self.record, self.record.program
+        record, program = self.record, self.compiled
         return ProgramStatus(
             id=record.program_id,
             user=record.user,

@@ -24,7 +24,7 @@ def create_progress_record(program: CompiledProgram) -> ProgressRecord:
 
 
 class Progress:
-    """The committed frontier. `report` appends the operations that it commits to `newly_committed`."""
+    """The committed frontier. `newly_committed` lists the reported operations whose predecessors are committed."""
 
     def __init__(self, record: ProgressRecord, program: CompiledProgram) -> None:
         self._record = record
@@ -41,37 +41,39 @@ class Progress:
     def is_reported(self, number: int) -> bool:
         return bool(self._reported_flags[number])
 
-    def report(self, numbers_and_times: list[int], offset_us: int) -> None:
-        """Record that operations finished, and commit each whose predecessors are committed.
+    def report(self, number: int, finished_us: int) -> None:
+        """Record that an operation finished. It commits once its predecessors have."""
+        if not self._reported_flags[number]:
+            self._reported_flags[number] = 1
+            if self._finish_times[number] < finished_us:
+                self._finish_times[number] = finished_us
+            self._pending_counts[number] = remaining_count = self._pending_counts[number] - 1
+            if not remaining_count:
+                self.newly_committed.append(number)
+
+    def take_committed(self) -> list[int]:
+        """Return `newly_committed` followed by the successors that it completes, in dependency order.
 
         A finish time is raised to those of the predecessors, because they come from different clocks.
         """
-        pending_counts, finish_times, flags = self._pending_counts, self._finish_times, self._reported_flags
-        committed = self.newly_committed
-        cursor = len(committed)
-        values = iter(numbers_and_times)
-        for number in values:
-            finished_us = next(values) + offset_us
-            if not flags[number]:
-                flags[number] = 1
-                if finish_times[number] < finished_us:
-                    finish_times[number] = finished_us
-                pending_counts[number] = remaining_count = pending_counts[number] - 1
-                if not remaining_count:
-                    committed.append(number)
+        committed, self.newly_committed = self.newly_committed, []
+        pending_counts, finish_times = self._pending_counts, self._finish_times
         starts, steps = self._successor_starts, self._successor_steps
-        while cursor < len(committed):
-            number = committed[cursor]
-            cursor += 1
+        operation_count, total_count = self._operation_count, self.total_count
+        for number in committed:
             finished_us = finish_times[number]
-            operation = number % self._operation_count
-            for step in steps[starts[operation] : starts[operation + 1]]:
-                if (successor := number + step) < self.total_count:
+            operation = number % operation_count
+            edge, end = starts[operation], starts[operation + 1]
+            while edge < end:
+                successor = number + steps[edge]
+                edge += 1
+                if successor < total_count:
                     if finish_times[successor] < finished_us:
                         finish_times[successor] = finished_us
                     pending_counts[successor] = remaining_count = pending_counts[successor] - 1
                     if not remaining_count:
                         committed.append(successor)
+        return committed
 
     def discard_reports(self) -> None:
         """Forget the reports of operations that are not committed."""

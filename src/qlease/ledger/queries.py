@@ -106,7 +106,7 @@ class LedgerQueries:
             start = page.next_start
 
     def build_sampling_job(self, program: Program) -> SamplingJob:
-        record, compiled = program.record, program.record.program
+        record, compiled = program.record, program.compiled
         summaries = [summarize_remote_operations(page) for page in self.iterate_result_pages(record.program_id)]
         numbers, residuals, fidelities = (np.concatenate(columns) for columns in zip(*summaries, strict=True))
         order = np.argsort(numbers)

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from qlease.model.program import CompiledProgram, Placement, ProgramState
+from qlease.model.program import Placement, ProgramState
 from qlease.model.reports import EndReport, HeraldReport, Outcome, SwapReport
 
 FORMAT_VERSION = 1
@@ -60,7 +60,7 @@ class ProgramRecord(msgspec.Struct):
     program_id: str
     user: str
     digest: bytes
-    program: CompiledProgram
+    encoded_program: bytes
     submitted_us: int
     progress: ProgressRecord
     history: HistoryRecord

@@ -242,7 +242,7 @@ class LedgerService(ReplicatedService):
         program = self.state.programs.get(program_id)
         if program is None:
             raise NotFoundError(f"program {program_id} is not active")
-        return api.ProgramDemand(program.record.user, program.record.program.demand)
+        return api.ProgramDemand(program.record.user, program.compiled.demand)
 
     def _find_unclaimed(self) -> Program | None:
         now_ns, expiries_ns = self.environment.read_clock(), self._claim_expiries_ns

@@ -15,6 +15,7 @@ from qlease.model.errors import QleaseError, UnavailableError
 from qlease.model.layout import Layout
 from qlease.model.node import MILLISECOND, SECOND, Kind
 from qlease.model.program import CompiledProgram, ProgramState
+from qlease.model.program_codec import decode_program
 from qlease.model.reports import Report
 from qlease.model.testbed import Testbed
 
@@ -30,7 +31,6 @@ REMEMBERED_INCARNATION_COUNT = 8
 REMEMBERED_ARCHIVE_COUNT = 1024
 
 _report_decoder = msgspec.msgpack.Decoder(Report)
-_program_decoder = msgspec.msgpack.Decoder(CompiledProgram)
 
 
 class LedgerState:
@@ -85,12 +85,15 @@ class LedgerState:
 
     def _load(self, record: ShardRecord) -> None:
         self.record = record
-        self.programs = {key: self._wrap(program) for key, program in record.programs.items()}
+        self.programs = {
+            key: self._wrap(program, decode_program(program.encoded_program))
+            for key, program in record.programs.items()
+        }
         self._runs = {run: program for program in self.programs.values() for run in program.record.runs}
         self._live_runs = {run: program for run, program in self._runs.items() if program.record.run == run}
 
-    def _wrap(self, record: ProgramRecord) -> Program:
-        return Program(record, self.layout, self.testbed, self.archive)
+    def _wrap(self, record: ProgramRecord, compiled: CompiledProgram) -> Program:
+        return Program(record, compiled, self.layout, self.testbed, self.archive)
 
     def _scale_to_us(self, duration_ns: int) -> int:
         return self.testbed.scale(duration_ns) // 1000
@@ -135,14 +138,14 @@ class LedgerState:
             or request.program_id in record.recently_archived[-archived_count:]
         ):
             return UnavailableError(f"program {request.program_id} may have been archived since the request arrived")
-        compiled = _program_decoder.decode(request.program)
+        compiled = decode_program(request.program)
         # Distinct times let a listing resume exactly.
         record.last_submitted_us = submitted_us = max(record.time_us, record.last_submitted_us + 1)
         progress = create_progress_record(compiled)
         record.programs[request.program_id] = program = ProgramRecord(
-            request.program_id, request.user, request.digest, compiled, submitted_us, progress, HistoryRecord()
+            request.program_id, request.user, request.digest, request.program, submitted_us, progress, HistoryRecord()
         )
-        self.programs[request.program_id] = self._wrap(program)
+        self.programs[request.program_id] = self._wrap(program, compiled)
         self.archive.put_circuit(request.program_id, StoredCircuit(compiled.circuit, compiled.parts))
         record.revision += 1
         return None
@@ -227,7 +230,9 @@ class LedgerState:
         for run, operations in report.local_operations:
             if (program := live_runs.get(run)) is not None:
                 touched[run] = program
-                program.progress.report(operations, offset_us)
+                values, report_operation = iter(operations), program.progress.report
+                for number in values:
+                    report_operation(number, next(values) + offset_us)
         for swap in report.swaps:
             if (program := live_runs.get(swap.run)) is not None:
                 touched[swap.run] = program
@@ -267,7 +272,7 @@ class LedgerState:
             self._end_run(program)
             record.operations_finished_us = now_us
             self.record.revision += 1
-            if not record.program.shots:
+            if not program.compiled.shots:
                 self._finish_program(program, "completed")
 
     def _sweep(self, program: Program, now_us: int, late_workers: set[int]) -> None:
