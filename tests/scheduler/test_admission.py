@@ -68,15 +68,16 @@ def test_flood_is_refused_while_a_light_user_starts_at_once_with_priority():
     light = scheduler.admit_program("light")
     assert light.is_running
     assert light.delay_allowance_ns == 0
-    assert flood[13].delay_allowance_ns > 40 * MILLISECOND
+    assert max(program.delay_allowance_ns for program in flood) > 40 * MILLISECOND
 
 
-def test_allowance_of_a_running_program_follows_its_users_usage():
+def test_allowance_of_a_running_program_follows_its_users_load():
     scheduler = Scheduler()
-    first, *others = (scheduler.admit_program("user") for _ in range(16))
+    assert not any(scheduler.admit_program("spread", build_demand(depth=300)).delay_allowance_ns for _ in range(16))
+    first, *others = (scheduler.admit_program("user", build_demand(pinned=(0, 1))) for _ in range(4))
     assert first.delay_allowance_ns == 0
     scheduler.dispatcher.update_allowances()
-    assert first.delay_allowance_ns == 60 * MILLISECOND
+    assert first.delay_allowance_ns == 200 * MILLISECOND
     scheduler.finish_programs(*others)
     scheduler.dispatcher.update_allowances()
     assert first.delay_allowance_ns == 0

@@ -74,8 +74,8 @@ class Dispatcher:
             self._suspend_program(program)
 
     def update_allowances(self) -> None:
-        """Follow the users' usage, since a flood's first programs start while their user still looks light."""
-        stale = list_stale_allowances(self.table, self.network.testbed)
+        """Follow the users' load, since a flood's first programs start while their user still looks light."""
+        stale = list_stale_allowances(self.table, self.network)
         for program, allowance_ns in stale[:_MAX_ALLOWANCE_UPDATE_COUNT]:
             program.delay_allowance_ns = allowance_ns
             self._on_change(program)
@@ -114,7 +114,7 @@ class Dispatcher:
                     return plan, self._find_blocker(program, plan.footprint)
 
     def start_program(self, program: ScheduledProgram, plan: Plan) -> None:
-        program.delay_allowance_ns = compute_allowance_ns(self.table, self.network.testbed, program, plan.footprint)
+        program.delay_allowance_ns = compute_allowance_ns(self.table, self.network, program, plan.footprint)
         program.blocker, program.has_started = None, True
         self.table.set_plan(program, plan, is_running=True)
         self._on_change(program)
