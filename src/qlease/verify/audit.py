@@ -211,7 +211,7 @@ def _export_to_files(
 
     try:
         return export_replica(directory, layout, committed_only, store_program)
-    except QleaseError:
+    except (QleaseError, msgspec.DecodeError):
         return None
 
 

@@ -6,6 +6,7 @@ import os
 import random
 import signal
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.connection import Connection
 from pathlib import Path
@@ -16,7 +17,7 @@ import msgspec
 from qlease.benchmark.workload import WorkloadJob
 from qlease.client.client import Client
 from qlease.client.job import Job, ProgramFailedError
-from qlease.model.errors import ProgramRefusedError, QleaseError
+from qlease.model.errors import ProgramRefusedError, QleaseError, UnavailableError
 from qlease.model.program import derive_program_id
 from qlease.transport.process import exit_with_parent
 from qlease.verify.audit_records import append_records
@@ -84,7 +85,7 @@ def _run_job(share: LoadShare, key: str, job: WorkloadJob) -> Violation | None:
     # Status reads go to another gateway than the stream, to test that no gateway returns less than another did.
     with _connect(share, job.user) as client, _connect(share, job.user) as observer:
         try:
-            handle = client.submit(job.submission, idempotency_key=key)
+            handle = _retry_first_request(lambda: client.submit(job.submission, idempotency_key=key), share)
         except ProgramRefusedError as error:
             append_records(share.record_file, [Refused(program_id, error.message)])
             return None
@@ -94,12 +95,23 @@ def _run_job(share: LoadShare, key: str, job: WorkloadJob) -> Violation | None:
             share.record_file, [Accepted(handle.id, job.expected), StatusRead(handle.id, handle.last_status)]
         )
         try:
-            _follow_job(share, handle, observer.get_job(handle.id))
+            _follow_job(share, handle, _retry_first_request(lambda: observer.get_job(handle.id), share))
         except ProgramFailedError as error:
             return Violation("P6", f"program {handle.id}", f"it was accepted, but {error.message}")
         except (QleaseError, TimeoutError) as error:
             return Violation("liveness", f"program {handle.id}", str(error))
     return None
+
+
+def _retry_first_request(send_request: Callable[[], Job], share: LoadShare) -> Job:
+    """A client gives up quickly on URLs that have never answered, but these may be down only for a restart."""
+    deadline = time.monotonic() + share.timeout_s
+    while True:
+        try:
+            return send_request()
+        except UnavailableError:
+            if time.monotonic() > deadline:
+                raise
 
 
 def _follow_job(share: LoadShare, job: Job, observed_job: Job) -> None:
