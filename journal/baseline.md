@@ -1,0 +1,12 @@
+# The baseline
+
+Tag `baseline` is commit 468ff5d, the first on which a fresh clone passed `make run` and `make test` (1,664 tests).
+Commit be6a643, three minutes older, was checked by hand, with other uncommitted work in the tree:
+
+- 200 concurrent programs on `reference` with 5 coordinators all gave the right answer, and so did one program of 20,000
+  operations on 276 device processes.
+- The 13 valid QASMBench samples completed while two ledger leaders were killed. Their results were byte-identical after
+  `cluster down` and `cluster up`, and the audit was clean.
+
+It already contains the first two changes of worker-latency.md, which were needed to run 200 programs without thousands
+of rollbacks. The very first end-to-end run, before them, reached 26,839/s.
