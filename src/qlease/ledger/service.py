@@ -131,7 +131,8 @@ class LedgerService(ReplicatedService):
             case api.DeleteProgram():
                 self._after_barrier(reply, lambda: self._delete_program(request, reply))
             case api.GetDemand(program_id):
-                self.read(reply, lambda: self._get_demand(program_id))
+                # A demand never changes, so it needs no read barrier.
+                reply.send(self._get_demand(program_id))
             case api.GetShardStatus(revision, wait_ms):
                 self._poll(reply, wait_ms, lambda: self.state.record.revision != revision, self._build_status)
             case api.ClaimSamplingJob(wait_ms):
