@@ -99,6 +99,17 @@ def test_losing_every_worker_fails_nothing(restarts_catalog):
     assert program.error is None and program.placement.processors == (0, 1)
 
 
+def test_losing_every_relay_fails_nothing():
+    cluster = CatalogCluster(unavailable_timeout_s=5)
+    program = cluster.submit_program()
+    cluster.worker_fields = {worker: {"unreachable_workers": [worker]} for worker in cluster.worker_fields}
+    cluster.run_for(20)
+    assert program.placement is None and program.error is None
+    cluster.worker_fields = {worker: {} for worker in cluster.worker_fields}
+    cluster.run_for(2)
+    assert program.placement is not None
+
+
 @pytest.mark.parametrize("is_late", [False, True])
 def test_saturated_workers_lower_the_running_limit_until_they_recover(is_late):
     cluster = CatalogCluster()

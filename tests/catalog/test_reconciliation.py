@@ -3,6 +3,7 @@ import pytest
 from qlease.catalog.tasks import TaskQueue
 from qlease.model.catalog_api import AdmitProgram, CheckAdmission, Estimate, EstimateProgram, SetDrained
 from qlease.model.errors import OverloadedError
+from qlease.model.node import SECOND
 from tests.catalog.harness import CatalogCluster
 from tests.scheduler.demands import build_demand, list_chain_edges
 
@@ -67,6 +68,14 @@ def test_failover_keeps_placements_queue_and_drains():
     cluster.finish_program(programs[0])
     cluster.run_for(0.05)
     assert programs[2].placement is not None
+
+
+def test_new_leader_reports_no_counters_before_it_has_heard_from_the_shard():
+    cluster = CatalogCluster()
+    before = cluster.get_status()
+    cluster.crash_replica(before.leader)
+    cluster.simulator.pause_node(cluster.shard_name, SECOND)
+    assert cluster.get_status().counters["remote_operations"] > before.counters["remote_operations"]
 
 
 def test_low_disk_refuses_and_is_reported_by_user():

@@ -29,6 +29,7 @@ from qlease.transport.client import RequestClient
 TICK_NS = 250 * MILLISECOND
 MAX_TASK_COUNT = 1024
 MAX_RECENT_REFUSAL_COUNT = 256
+_FIRST_STATUS_TICK_COUNT = 8
 # Goodput is taken as the capacity once the cluster has been saturated for this many ticks.
 _SATURATED_TICK_COUNT = 8
 # The testbed is saturated when the running programs could keep this share of its link time busy.
@@ -69,6 +70,7 @@ class CatalogLeader:
         self._exclusions: tuple[set[int], set[int], set[tuple[int, int]]] = (set(), set(), set())
         self._is_dispatching = False
         self._tick_ns = round(TICK_NS * max(layout.testbed.time_scale, 1.0))
+        self._elected_at_ns = environment.read_clock()
         self._next_tick_ns = 0
         self._saturated_tick_count = 0
         self._correction_counts = (0, 0)
@@ -90,6 +92,12 @@ class CatalogLeader:
         due_ns = min(self.client.advance(), self._next_tick_ns)
         has_work = self._tasks or (self.keeper.needs_dispatch and self.keeper.table.waiting_count)
         return self.environment.read_clock() + MICROSECOND if has_work else due_ns
+
+    @property
+    def is_awaiting_shards(self) -> bool:
+        """Whether a shard has yet to send its first status, so that summed counters would appear to drop."""
+        is_recent = self.environment.read_clock() < self._elected_at_ns + _FIRST_STATUS_TICK_COUNT * self._tick_ns
+        return is_recent and any(shard.status is None for shard in self.keeper.shards)
 
     def check_admission(self, user: str) -> None:
         try:

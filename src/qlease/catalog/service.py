@@ -104,6 +104,8 @@ class CatalogService(ReplicatedService):
                 leader.admit_program(request, functools.partial(self._finish_admission, reply))
             case EstimateProgram(demand):
                 leader.estimate_program(demand, functools.partial(_send_estimate, reply))
+            case GetClusterStatus() if leader.is_awaiting_shards:
+                self.redirect(reply)
             case GetClusterStatus():
                 reply.send(build_cluster_status(leader))
 

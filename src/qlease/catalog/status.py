@@ -84,7 +84,7 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     `rates["remote_operations"]`. `suspended_count` counts programs that wait for a device that is down or drained.
     `running_limit` is below `settings.max_running_programs` while workers are saturated.
 
-    These are cumulative since this catalog leader's election: `refusal_counts` (by resource), `on_time_count`,
+    These are cumulative, but restart with each catalog leader: `refusal_counts` (by resource), `on_time_count`,
     `late_count` and `added_latency_counts`, whose buckets are `ledger_api.LATENCY_BUCKETS_MS` (not cumulative
     across buckets). `recent_refusals` is ordered newest first; it and `users` name users, so only admins may see
     other users' entries.

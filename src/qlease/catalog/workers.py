@@ -50,17 +50,17 @@ class WorkerMonitor:
         self._observations: dict[int, _Observation] = {}
         self._answered_at_ns: dict[int, int] = {}
         self._probed_workers: set[int] = set()
-        # A key is one worker, or the two workers of a connection.
+        # A key is one worker, or the two workers of a connection. A worker that reaches no relay names itself.
         self._suspect_since_ns: dict[frozenset[int], int] = {}
         self._down_keys: set[frozenset[int]] = set()
         self._latency_history: deque[tuple[int, int]] = deque()
 
     @property
     def is_isolated(self) -> bool:
-        """Whether no worker is heard, which points to the coordinators' network or to a restart of the cluster."""
-        if not self.down_workers or (self._observations and self._worker_count == 1):
-            return False
-        return not self.list_statuses(only_fresh=True)
+        """Whether no worker is known to be up, which points to the coordinators or to a restart of the cluster."""
+        heard_workers = self.list_statuses(only_fresh=True).keys()
+        has_lost_only_worker = self._worker_count == 1 and self._observations and not heard_workers
+        return bool(self.down_workers) and not has_lost_only_worker and heard_workers <= self.down_workers
 
     def list_statuses(self, *, only_fresh: bool) -> dict[int, WorkerStatus]:
         observations = self._observations.items()
@@ -104,7 +104,7 @@ class WorkerMonitor:
         down_keys = {key for key, since_ns in self._suspect_since_ns.items() if since_ns <= limit_ns}
         if down_keys != self._down_keys:
             self._set_down_keys(down_keys)
-        if self.down_workers and len(statuses) < _WITNESS_COUNT:
+        if self.down_workers and len(statuses.keys() - self.down_workers) < _WITNESS_COUNT:
             doubted.add(self._environment.random.randrange(self._worker_count))
         for worker in sorted((doubted | silent) - self._probed_workers):
             self._probed_workers.add(worker)
