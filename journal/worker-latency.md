@@ -3,9 +3,9 @@
 ## Problem
 
 The first full run missed 1.2% of attempts and rolled back 11,877 times in 40 s. Goodput fell as load rose, from 38,198/s
-at half of the bound to 26,839/s at 80%. Added latency was 1.5-2 ms at the median but 15-25 ms at p99, while no worker was
-more than 70% busy. So the workers were waiting for a core, not working. `nice` on the other roles had no effect, because
-the kernel's automatic grouping by session weighs processes of different sessions equally.
+at half of the bound to 26,839/s at 80%. Added latency was 1.5-2 ms at the median but 15-25 ms at p99, while workers were
+60-70% busy on average. So they were waiting for a core, not working. The other roles were already niced, but that does
+not help against unrelated jobs, which the kernel groups by session and weighs equally.
 
 ## Changes
 

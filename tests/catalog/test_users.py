@@ -4,6 +4,7 @@ import pytest
 from qlease.catalog.state import CatalogState, ProgramRecord, PutProgram, encode_command
 from qlease.model.catalog_api import Authenticate, CreateUser, ListUsers, SetDrained, SetToken, UpdateUser, User
 from qlease.model.errors import AuthenticationError, ConflictError, InvalidInputError, NotFoundError, QleaseError
+from qlease.model.ordering import GetChangeCount
 from qlease.model.program import Placement
 from tests.catalog.harness import ADMIN_TOKEN_HASH, CatalogCluster
 from tests.scheduler.demands import build_demand
@@ -22,6 +23,18 @@ def test_user_is_created_idempotently_updated_and_revoked():
         with pytest.raises(AuthenticationError):
             cluster.call(Authenticate(token_hash), User)
     assert [user.name for user in cluster.call(ListUsers(), list[User])] == ["ada", "admin"]
+
+
+def test_a_delayed_copy_of_a_rotation_does_not_undo_a_revocation():
+    cluster = CatalogCluster()
+    cluster.call(CreateUser(User("ada"), b"first"), User)
+    rotation = SetToken("ada", b"second", cluster.call(GetChangeCount(), int))
+    cluster.call(rotation, User)
+    assert cluster.call(Authenticate(b"second"), User).name == "ada"
+    cluster.call(SetToken("ada", None, cluster.call(GetChangeCount(), int)), User)
+    cluster.call(rotation, User)
+    with pytest.raises(AuthenticationError):
+        cluster.call(Authenticate(b"second"), User)
 
 
 @pytest.mark.parametrize(

@@ -100,6 +100,9 @@ class FakeCluster:
         handler = getattr(self, f"_{name}", None)
         return await handler(request, replicas) if handler else None
 
+    async def _get_change_count(self, request, replicas):
+        return 7
+
     async def _authenticate(self, request, replicas):
         for name, token_hash in self.token_hashes.items():
             if token_hash == request.token_hash:

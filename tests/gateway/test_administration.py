@@ -87,14 +87,17 @@ def test_drain_takes_exactly_one_device(gateway):
     assert gateway.admin.post("/v1/drain", json={"link": [0, 1], "drained": False}).status_code == 200
     for body in ({"drained": True}, {"drained": True, "processor": 0, "link": [0, 1]}):
         assert_error(gateway.admin.post("/v1/drain", json=body), 400, "invalid_input", "exactly one")
-    assert gateway.cluster.list_requests(SetDrained) == [SetDrained(True, 0), SetDrained(False, link=(0, 1))]
+    assert gateway.cluster.list_requests(SetDrained) == [
+        SetDrained(True, 0, seen_change_count=7),
+        SetDrained(False, link=(0, 1), seen_change_count=7),
+    ]
 
 
 def test_retention_reaches_every_shard(gateway):
     assert_error(gateway.admin.put("/v1/retention", json={"retention_s": 0}), 400, "invalid_input")
     assert_error(gateway.admin.put("/v1/retention", json={}), 400, "invalid_input")
     assert gateway.admin.put("/v1/retention", json={"retention_s": 3600}).json() == {"retention_s": 3600}
-    first_replicas = [replicas[0] for replicas, request in gateway.cluster.requests if request == SetRetention(3600)]
+    first_replicas = [replicas[0] for replicas, request in gateway.cluster.requests if request == SetRetention(3600, 7)]
     assert first_replicas == ["ledger-0-c0", "ledger-1-c0"]
 
 

@@ -24,6 +24,7 @@ from qlease.model.catalog_api import (
 from qlease.model.errors import AuthenticationError, InvalidInputError, ProgramRefusedError
 from qlease.model.layout import Layout
 from qlease.model.node import MILLISECOND, Environment
+from qlease.model.ordering import GetChangeCount
 from qlease.model.testbed import Testbed
 from qlease.scheduler.planner import load_policy
 from qlease.scheduler.route_model import RouteModel
@@ -40,6 +41,7 @@ _Request = (
     | EstimateProgram
     | SetDrained
     | GetClusterStatus
+    | GetChangeCount
 )
 
 
@@ -95,6 +97,8 @@ class CatalogService(ReplicatedService):
                 self.commit(encode_command(request), reply)
             case Authenticate(token_hash):
                 self.read(reply, lambda: self._authenticate_user(token_hash))
+            case GetChangeCount():
+                self.read(reply, lambda: self.state.changes.count)
             case ListUsers():
                 self.read(reply, lambda: sorted(self.state.users.values(), key=lambda user: user.name))
             case CheckAdmission(user):

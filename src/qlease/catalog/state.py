@@ -1,11 +1,13 @@
 """The catalog's replicated state: users, drains and the unfinished programs. The leader decides; this only records."""
 
 import math
+from collections.abc import Callable
 
 import msgspec
 
 from qlease.model.catalog_api import CreateUser, SetDrained, SetToken, UpdateUser, User
 from qlease.model.errors import ConflictError, InvalidInputError, NotFoundError, QleaseError
+from qlease.model.ordering import ChangeOrder
 from qlease.model.program import Demand, Placement
 
 ADMIN_NAME = "admin"
@@ -49,6 +51,7 @@ class _Snapshot(msgspec.Struct):
     drained_processors: list[int]
     drained_links: list[tuple[int, int]]
     programs: list[ProgramRecord]
+    changes: ChangeOrder
 
 
 class _SnapshotHeader(msgspec.Struct):
@@ -72,6 +75,7 @@ class CatalogState:
         self.drained_processors: set[int] = set()
         self.drained_links: set[tuple[int, int]] = set()
         self.programs: dict[str, ProgramRecord] = {}
+        self.changes = ChangeOrder()
         self._token_hashes: dict[str, bytes] = {}
         self._names_by_token_hash: dict[bytes, str] = {}
 
@@ -96,6 +100,7 @@ class CatalogState:
             sorted(self.drained_processors),
             sorted(self.drained_links),
             list(self.programs.values()),
+            self.changes,
         )
         return msgspec.msgpack.encode(snapshot)
 
@@ -108,6 +113,7 @@ class CatalogState:
         self.drained_processors = set(snapshot.drained_processors)
         self.drained_links = set(snapshot.drained_links)
         self.programs = {record.program_id: record for record in snapshot.programs}
+        self.changes = snapshot.changes
         self._token_hashes = snapshot.token_hashes
         self._names_by_token_hash = {token_hash: name for name, token_hash in snapshot.token_hashes.items()}
 
@@ -123,12 +129,20 @@ class CatalogState:
             case CreateUser(user, token_hash):
                 return self._create_user(user, token_hash)
             case UpdateUser(user):
-                return self._update_user(user)
+                self._change(f"user/{user.name}", command.seen_change_count, lambda: self._update_user(user))
+                return self.users[user.name]
             case SetToken(name, token_hash):
-                return self._set_token(name, token_hash)
+                self._change(f"token/{name}", command.seen_change_count, lambda: self._set_token(name, token_hash))
+                return self.users[name]
             case SetDrained():
-                self._set_drained(command)
+                subject = f"drain/{sorted(command.link) if command.link else command.processor}"
+                self._change(subject, command.seen_change_count, lambda: self._set_drained(command))
         return None
+
+    def _change(self, subject: str, seen_change_count: int | None, apply_change: Callable[[], object]) -> None:
+        if not self.changes.is_superseded(subject, seen_change_count):
+            apply_change()
+            self.changes.record_change(subject)
 
     def _create_user(self, user: User, token_hash: bytes) -> User:
         if user.name in self.users:

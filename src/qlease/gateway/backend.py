@@ -3,9 +3,12 @@
 import asyncio
 from typing import Any, TypeVar
 
+import msgspec
+
 from qlease.model.catalog_api import CatalogRequest
 from qlease.model.layout import Layout
 from qlease.model.ledger_api import LedgerRequest
+from qlease.model.ordering import GetChangeCount
 from qlease.transport.client import AsyncRequestClient
 
 T = TypeVar("T")
@@ -22,7 +25,7 @@ class Backend:
         self.shard_replicas = [layout.list_ledger_replicas(shard) for shard in range(layout.shard_count)]
 
     async def call_catalog(self, request: CatalogRequest, response_type: type[T]) -> T:
-        return await self.client.call(self.catalog_replicas, request, response_type, timeout_s=self._timeout_s)
+        return await self._call_group(self.catalog_replicas, request, response_type)
 
     async def call_shard(self, program_id: str, request: LedgerRequest, response_type: type[T]) -> T:
         """Call the shard that stores `program_id`. A long poll's wait does not count toward the timeout."""
@@ -32,11 +35,13 @@ class Backend:
 
     async def call_all_shards(self, request: LedgerRequest, response_type: type[T]) -> list[T]:
         """Return every shard's response, or raise the first error."""
-        calls = (
-            self.client.call(replicas, request, response_type, timeout_s=self._timeout_s)
-            for replicas in self.shard_replicas
-        )
-        return await asyncio.gather(*calls)
+        return await asyncio.gather(*(self._call_group(group, request, response_type) for group in self.shard_replicas))
+
+    async def _call_group(self, replicas: list[str], request: msgspec.Struct, response_type: type[T]) -> T:
+        if hasattr(request, "seen_change_count"):
+            count = await self.client.call(replicas, GetChangeCount(), int, timeout_s=self._timeout_s)
+            request = msgspec.structs.replace(request, seen_change_count=count)
+        return await self.client.call(replicas, request, response_type, timeout_s=self._timeout_s)
 
 
 def mark_exception_retrieved(future: asyncio.Future[Any]) -> None:

@@ -2,6 +2,7 @@
 
 import msgspec
 
+from qlease.model.ordering import ChangeOrder
 from qlease.model.program import Placement, ProgramState
 from qlease.model.reports import EndReport, HeraldReport, Outcome, SwapReport
 
@@ -114,6 +115,7 @@ class ShardRecord(msgspec.Struct):
     archived_count: int = 0
     recently_archived: list[str] = []
     retention_s: float | None = None
+    changes: ChangeOrder = msgspec.field(default_factory=ChangeOrder)
     time_us: int = 0
     swept_us: int = 0
     last_submitted_us: int = 0

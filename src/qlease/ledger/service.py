@@ -16,6 +16,7 @@ from qlease.model.errors import ConflictError, NotFoundError, QleaseError, Unava
 from qlease.model.forwarding import forward_payloads
 from qlease.model.layout import Layout, get_node_index
 from qlease.model.node import MILLISECOND, SECOND, Environment, Kind
+from qlease.model.ordering import GetChangeCount
 from qlease.model.results import SamplingJob
 from qlease.transport.requests import Reply
 
@@ -40,6 +41,7 @@ Request = (
     | api.CommitCounts
     | api.GetShardStatus
     | api.GetDemand
+    | GetChangeCount
 )
 
 
@@ -133,6 +135,8 @@ class LedgerService(ReplicatedService):
             case api.GetDemand(program_id):
                 # A demand never changes, so it needs no read barrier.
                 reply.send(self._get_demand(program_id))
+            case GetChangeCount():
+                self.read(reply, lambda: self.state.record.changes.count)
             case api.GetShardStatus(revision, wait_ms):
                 self._poll(reply, wait_ms, lambda: self.state.record.revision != revision, self._build_status)
             case api.ClaimSamplingJob(wait_ms):

@@ -107,7 +107,9 @@ class LedgerState:
             case commands.SetIncarnation():
                 self._set_incarnation(command.worker, command.incarnation)
             case ledger_api.SetRetention():
-                self.record.retention_s = command.retention_s
+                if not self.record.changes.is_superseded("retention", command.seen_change_count):
+                    self.record.changes.record_change("retention")
+                    self.record.retention_s = command.retention_s
             case _ if command.program_id in self.programs:
                 self._change_program(self.programs[command.program_id], command)
         return None

@@ -31,6 +31,7 @@ class UpdateUser(CatalogRequest, frozen=True):
     """Replace the role, weight and quota -> User."""
 
     user: User
+    seen_change_count: int | None = None
 
 
 class SetToken(CatalogRequest, frozen=True):
@@ -38,6 +39,7 @@ class SetToken(CatalogRequest, frozen=True):
 
     name: str
     token_hash: bytes | None
+    seen_change_count: int | None = None
 
 
 class Authenticate(CatalogRequest, frozen=True):
@@ -86,6 +88,7 @@ class SetDrained(CatalogRequest, frozen=True):
     is_drained: bool
     processor: int | None = None
     link: tuple[int, int] | None = None
+    seen_change_count: int | None = None
 
 
 class GetClusterStatus(CatalogRequest, frozen=True):

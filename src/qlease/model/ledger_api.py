@@ -96,6 +96,7 @@ class SetRetention(LedgerRequest, frozen=True):
     """Delete programs `retention_s` after their submission, once finished; None keeps them -> None."""
 
     retention_s: float | None
+    seen_change_count: int | None = None
 
 
 class ClaimSamplingJob(LedgerRequest, frozen=True):

@@ -12,12 +12,12 @@ from qlease.consensus.memory_storage import MemoryDisk
 from qlease.model.catalog_api import SetDrained
 from qlease.model.layout import get_coordinator, get_role
 from qlease.model.node import CLOCK_DRIFT_DIVISOR, MILLISECOND, SECOND
+from qlease.model.ordering import GetChangeCount
 from qlease.verify.simulated_cluster import SimulatedCluster
 from qlease.verify.simulator import PARTS_PER_MILLION, NetworkFaults
 
 # Two clocks that drift this much in opposite directions differ by the tolerated rate.
 MAX_DRIFT_PPM: Final = PARTS_PER_MILLION // CLOCK_DRIFT_DIVISOR // 2
-REPEAT_REQUEST_NS: Final = 10 * SECOND
 
 Undo = Callable[[], None]
 
@@ -196,11 +196,11 @@ class FaultInjector:
         self.log[-1] += f", {request}"
 
         async def drain_and_return() -> None:
-            await cluster.client.call(cluster.groups[0], request, NoneType)
-            # A delayed copy of the first request can undo the second, so the operator repeats that later.
-            for delay_ns in (duration_ns, REPEAT_REQUEST_NS):
-                await cluster.client.sleep(delay_ns)
-                await cluster.client.call(cluster.groups[0], replace(request, is_drained=False), NoneType)
+            for is_drained in (True, False):
+                count = await cluster.client.call(cluster.groups[0], GetChangeCount(), int)
+                change = replace(request, is_drained=is_drained, seen_change_count=count)
+                await cluster.client.call(cluster.groups[0], change, NoneType)
+                await cluster.client.sleep(duration_ns * is_drained)
 
         cluster.client.start_task(drain_and_return())
 
