@@ -19,7 +19,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # The part of a pair's lifetime that is left for the runtime's own latency.
     latency_margin_ms: float = 4.0
     # The shortest sleep of a worker. Longer sleeps save wakeups and add latency.
-    worker_tick_us: float = 150.0
+    worker_tick_us: float = 250.0
     # A worker whose next event is within one tick ignores messages until then. That saves about 12% of the
     # workers' CPU time. It is off because it delays link messages by up to a tick; turn it on when workers are short
     # of CPU. See journal/socket-runner.md.
