@@ -1,0 +1,158 @@
+"""Checks a record against the promises, and prints a JSON report. The exit status is 1 on a violation.
+
+python -m tests.promises.checker RECORD.jsonl.gz [--outage START..END]
+"""
+
+import argparse
+import collections
+import gzip
+import itertools
+import json
+import sys
+from typing import NamedTuple
+
+from tests.promises.checks import FINALIZATION_LIMIT_S, PROGRAM_CHECKS, History, Limits, is_complete
+from tests.promises.recorder import RECORD_VERSION
+
+PRINTED_VIOLATION_COUNT = 8
+REPORTED_STALL_S = 0.3
+
+
+class Violation(NamedTuple):
+    promise: str
+    check: str
+    subject: str
+    description: str
+
+
+class Report(NamedTuple):
+    violations: list[Violation]
+    counts: collections.Counter
+    maximums: dict[str, float]
+
+
+def read_record(path):
+    with gzip.open(path, "rt") as file:
+        events = [json.loads(line) for line in file]
+    if not events or events[0].get("version") != RECORD_VERSION:
+        raise ValueError(f"{path} is not a record of version {RECORD_VERSION}")
+    return events
+
+
+def check_record(events, outages=()):
+    testbed = events[0]["testbed"]
+    time_scale = testbed["time_scale"]
+    limits = Limits(testbed["pair_lifetime_ms"] / 1000 * time_scale, FINALIZATION_LIMIT_S * time_scale, tuple(outages))
+    events_by_job = collections.defaultdict(list)
+    for event in events[1:]:
+        events_by_job[event["job"]].append(event)
+    listings = events_by_job.pop(None, [])
+    report = Report([], collections.Counter(), collections.defaultdict(float))
+    accepted_programs, pair_owners = collections.defaultdict(list), {}
+    for name, (job, *job_events) in events_by_job.items():
+        history = History(job, job_events)
+        for check in PROGRAM_CHECKS:
+            report.violations.extend(
+                Violation(promise, check.__name__, name, text) for promise, text in check(history, limits)
+            )
+        if shared_ids := [pair_id for pair_id in history.pairs_by_id if pair_owners.setdefault(pair_id, name) != name]:
+            report.violations.append(Violation("P1", "check_record", name, f"two programs list pair {shared_ids[0]}"))
+        if history.status:
+            accepted_programs[job["user"]].append((history.status["id"], name))
+        add_statistics(report, history, limits)
+    report.violations.extend(check_listings(events[0]["users"], listings, accepted_programs))
+    return report
+
+
+def check_listings(users, listings, accepted_programs):
+    """Each user has exactly the accepted programs: no refused one, no duplicate, and none of another user."""
+    bodies = {event["user"]: event["body"] for event in listings if event["status"] == 200}
+    for user in users:
+        listed = collections.Counter(
+            (program["id"], program["name"]) for program in bodies.get(user, {}).get("programs", ())
+        )
+        expected = collections.Counter(accepted_programs[user])
+        if listed != expected:
+            text = f"unexpected programs {list(listed - expected)}, missing programs {list(expected - listed)}"
+            yield Violation("listing", "check_listings", user, text)
+
+
+def add_statistics(report, history, limits):
+    counts, maximums = report.counts, report.maximums
+    counts.update(
+        f"request {event['kind']} {event['status']}{' aborted' * bool(event['error'])}" for event in history.events
+    )
+    counts.update(f"pairs {pair['state']} {pair['reason'] or ''}".strip() for pair in history.pairs)
+    counts[f"programs {history.status['state'] if history.status else 'refused'}"] += 1
+    counts["rollbacks"] += history.status["rollback_count"] if history.status else 0
+    counts["pairs listed after their deadline"] += count_late_listings(history, limits)
+    counts["pairs final before their herald"] += sum(
+        pair["state"] != "live" and pair["finalized_at"] < pair["heralded_at"] for pair in history.pairs
+    )
+    counts["results"] += len(history.results)
+    counts["remote results"] += len(history.remote_results)
+    for result in history.remote_results:
+        maximums["pair_age_ms"] = max(maximums["pair_age_ms"], result["pair_age_ms"])
+    for pair in history.pairs:
+        is_extended = limits.compute_deadline(pair["expires_at"]) > pair["expires_at"] + limits.finalization_s
+        key = "finalization_delay_in_outage_s" if is_extended else "finalization_delay_s"
+        maximums[key] = max(maximums[key], (pair["finalized_at"] or 0) - pair["expires_at"])
+
+
+def count_late_listings(history, limits):
+    """Count the pairs that a read sent after their deadline lacked: the heralds of a worker that was cut off.
+
+    The count is meaningful only while the cluster's timestamps agree with the recorder's clock.
+    """
+    late_ids = set()
+    for event in filter(is_complete, history.select_events("pairs")):
+        if len(event["lines"]) < len(history.pairs):
+            due_ids = {
+                pair["id"] for pair in history.pairs if limits.compute_deadline(pair["expires_at"]) < event["start"]
+            }
+            late_ids |= due_ids - {json.loads(line)["id"] for line in event["lines"]}
+    return len(late_ids)
+
+
+def find_stalls(events):
+    """Return the start and duration of each interval in which no followed stream delivered a result."""
+    times = sorted(time for event in events if event["kind"] == "follow" for time, _ in event["arrivals"])
+    return [
+        (round(start, 2), round(end - start, 2))
+        for start, end in itertools.pairwise(times)
+        if end - start > REPORTED_STALL_S
+    ]
+
+
+def parse_outage(text):
+    start, end = text.split("..")
+    return float(start), float(end)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("path")
+    parser.add_argument(
+        "--outage", type=parse_outage, action="append", default=[], help="Unix seconds without a majority"
+    )
+    options = parser.parse_args()
+    events = read_record(options.path)
+    report = check_record(events, options.outage)
+    groups = collections.defaultdict(list)
+    for violation in report.violations:
+        groups[f"{violation.promise} {violation.check}"].append(f"{violation.subject}: {violation.description}")
+    violations = {
+        name: {"count": len(texts), "examples": texts[:: -(-len(texts) // PRINTED_VIOLATION_COUNT)]}
+        for name, texts in groups.items()
+    }
+    summary = {"counts": dict(sorted(report.counts.items())), "maximums": report.maximums, "violations": violations}
+    print(
+        json.dumps(
+            summary | {"stalls": [f"{duration} s from {start}" for start, duration in find_stalls(events)]}, indent=1
+        )
+    )
+    sys.exit(bool(violations))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,269 @@
+"""The promises, as checks of one program's events. Each check yields `(promise, description)` for every violation."""
+
+import bisect
+import collections
+import functools
+import itertools
+import json
+import operator
+from typing import NamedTuple
+
+from tests.promises.recorder import FINAL_STATES
+
+FINALIZATION_LIMIT_S = 1.0
+# Different workers stamp a herald and a correction. `pair_age_ms` is checked without a tolerance.
+TIMESTAMP_TOLERANCE_S = 0.002
+ROUNDING_TOLERANCE_S = 1e-5
+
+
+class Limits(NamedTuple):
+    """`outages` are the `(start, end)` intervals without a majority. The limit of P5 starts again after each."""
+
+    lifetime_s: float
+    finalization_s: float
+    outages: tuple[tuple[float, float], ...] = ()
+
+    def compute_deadline(self, expires_at):
+        deadline = expires_at + self.finalization_s
+        for start, end in sorted(self.outages):
+            if start <= deadline:
+                deadline = max(deadline, end + self.lifetime_s + self.finalization_s)
+        return deadline
+
+
+class History:
+    """One job, its events, and the program as the last reads returned it. `status` is None unless it was accepted."""
+
+    def __init__(self, job, events):
+        self.job = job
+        self.events = sorted(events, key=lambda event: event["start"])
+        last_reads = {event["kind"]: event for event in self.events if event.get("is_final") and is_complete(event)}
+        self.status = last_reads.get("status", {}).get("body")
+        self.result_lines = last_reads.get("results", {}).get("lines", [])
+        self.results = [json.loads(line) for line in self.result_lines]
+        self.pairs = [json.loads(line) for line in last_reads.get("pairs", {}).get("lines", [])]
+        self.pairs_by_id = {pair["id"]: pair for pair in self.pairs}
+        self.remote_results = [result for result in self.results if len(result["processors"]) == 2]
+
+    def select_events(self, *kinds):
+        return [event for event in self.events if event["kind"] in kinds]
+
+    def select_statuses(self):
+        return [event for event in self.select_events("submit", "status", "cancel") if is_complete(event)]
+
+
+def is_complete(event):
+    return event["status"] in (200, 201) and not event["error"]
+
+
+def check_submission(history, limits):
+    submissions = history.select_events("submit")
+    accepted = [event for event in submissions if is_complete(event)]
+    identities = {(event["body"]["id"], event["body"]["submitted_at"]) for event in history.select_statuses()}
+    if len(identities) > 1:
+        yield "idempotency", f"one key gave several programs: {sorted(identities)}"
+    for event in history.select_events("conflict"):
+        if event["status"] not in (None, 409, 429, 503):
+            yield "idempotency", f"the key with another submission gave status {event['status']}"
+    for event in submissions:
+        if event["status"] == 429:
+            if not event["retry_after"] or not event["body"]["error"]["message"]:
+                yield "P6", f"a refusal lacks a reason or Retry-After: {event['body']}"
+            if any(earlier["end"] < event["start"] for earlier in accepted):
+                yield "idempotency", f"an accepted key was refused: {event['body']}"
+    if not accepted and not any(event["status"] == 429 for event in submissions[-1:]):
+        yield "P6", "the submission was neither accepted nor refused"
+    if accepted and history.status is None:
+        yield "P3", "the accepted program cannot be read"
+
+
+def check_status_codes(history, limits):
+    for event in history.events:
+        if event["kind"] == "foreign":
+            if event["status"] not in (None, 503, 404 if event["user"] else 401):
+                yield "isolation", f"{event['url']} gave user {event['user']} status {event['status']}"
+        elif event["status"] == 404:
+            yield "P3", f"{event['url']} lost the accepted program at {event['end']:.3f}"
+        elif event["kind"] != "conflict" and event["status"] not in (None, 200, 201, 429, 503):
+            yield (
+                "errors",
+                f"{event['kind']} {event['url']} gave {event['status']} {event['body']} at {event['end']:.3f}",
+            )
+
+
+def check_completion(history, limits):
+    status, submission = history.status, history.job["submission"]
+    if status is None:
+        return
+    if status["acknowledged_operation_count"] != len(history.results):
+        yield (
+            "P3",
+            f"{status['acknowledged_operation_count']} results were acknowledged and {len(history.results)} exist",
+        )
+    if status["state"] == "cancelled" and history.select_events("cancel"):
+        return
+    if status["state"] != "completed":
+        yield "P6", f"the accepted program is {status['state']}: {status['error']}"
+        return
+    result_count = len(history.job["operations"]) * submission["executions"]
+    if len(history.results) != result_count:
+        yield "P6", f"the completed program has {len(history.results)} of {result_count} results"
+    if status["counts"] != history.job["expected"]:
+        yield "answer", f"counts are {status['counts']}; expected {history.job['expected']}"
+
+
+def check_result_lines(history, limits):
+    if [result["sequence"] for result in history.results] != list(range(len(history.results))):
+        yield "P3", "the sequence numbers have a gap"
+    for event in history.select_events("results", "follow"):
+        first, end = event["first"], event["first"] + len(event["lines"])
+        if event["lines"] != history.result_lines[first:end]:
+            yield "P3", f"lines {first} to {end - 1} from {event['url']} were later lost or changed"
+        if event["kind"] == "follow" and is_complete(event) and end < len(history.results):
+            yield "P3", f"{event['url']} ended normally after {end} of {len(history.results)} results"
+
+
+def check_monotonic_reads(history, limits):
+    """No read returns fewer results than any response that had arrived before the read was sent."""
+    reads = [(event, event["body"]["acknowledged_operation_count"]) for event in history.select_statuses()]
+    observations = [(event["end"], count) for event, count in reads]
+    for event in history.select_events("results", "follow"):
+        observations += [(time, event["first"] + count) for time, count in event["arrivals"] if count]
+        if is_complete(event):
+            reads.append((event, event["first"] + len(event["lines"])))
+    observations.sort()
+    maximum_counts = [0, *itertools.accumulate((count for _, count in observations), max)]
+    for event, count in reads:
+        expected_count = maximum_counts[bisect.bisect_left(observations, (event["start"],))]
+        if count < expected_count:
+            yield (
+                "monotonic",
+                f"{event['url']} returned {count} results at {event['start']:.3f}, after {expected_count}",
+            )
+    final_events = [event for event in history.select_statuses() if event["body"]["state"] in FINAL_STATES]
+    if final_events:
+        first = min(final_events, key=lambda event: event["end"])
+        for event in history.select_statuses():
+            if event["start"] > first["end"] or event["body"]["state"] in FINAL_STATES:
+                for field in ("state", "error", "finished_at", "counts", "acknowledged_operation_count"):
+                    if event["body"][field] != first["body"][field]:
+                        yield "monotonic", f"{event['url']} changed the final {field} to {event['body'][field]}"
+
+
+def list_predecessors(operations):
+    """Return, for each operation, the earlier ones that share a qubit with it, or a bit that either writes."""
+    last_writers, readers, predecessors = {}, collections.defaultdict(set), []
+    for index, (_, qubits, clbits, condition_clbits) in enumerate(operations):
+        written = [("qubit", qubit) for qubit in qubits] + [("bit", bit) for bit in clbits]
+        read = [("bit", bit) for bit in condition_clbits]
+        earlier = {last_writers[resource] for resource in written + read if resource in last_writers}
+        predecessors.append(earlier.union(*(readers.pop(resource, ()) for resource in written)))
+        last_writers |= dict.fromkeys(written, index)
+        for resource in read:
+            readers[resource].add(index)
+    return predecessors
+
+
+def check_order(history, limits):
+    operations, submission = history.job["operations"], history.job["submission"]
+    predecessors, finished = list_predecessors(operations), collections.defaultdict(set)
+    for result in history.results:
+        index, earlier = result["operation"], finished[result["execution"]]
+        if index in earlier or not predecessors[index] <= earlier:
+            yield "P4", f"result {result['sequence']} is a duplicate or precedes one of its predecessors"
+        earlier.add(index)
+        if [result["name"], result["qubits"], result["clbits"]] != operations[index][:3]:
+            yield "answer", f"result {result['sequence']} is not operation {operations[index]}"
+        parts = list(dict.fromkeys(submission["partition"][qubit] for qubit in result["qubits"]))
+        if len(parts) != len(result["processors"]) or (submission["pinned"] and parts != result["processors"]):
+            yield "placement", f"result {result['sequence']} ran on {result['processors']}; its parts are {parts}"
+
+
+def check_corrections(history, limits):
+    """Each end is corrected by the parity of the bits that the other halves of the pairs gave."""
+    for result in history.remote_results:
+        parities = [functools.reduce(operator.xor, result["measured_bits"][offset::2]) for offset in (1, 0)]
+        if result["corrections"] != parities:
+            yield "answer", f"result {result['sequence']} has corrections {result['corrections']}, not {parities}"
+
+
+def check_consumption(history, limits):
+    use_counts = collections.Counter(pair_id for result in history.remote_results for pair_id in result["pairs"])
+    for pair_id, use_count in use_counts.items():
+        if use_count > 1:
+            yield "P1", f"pair {pair_id} is in {use_count} results"
+    for pair in history.pairs:
+        if pair["state"] == "consumed" and pair["id"] not in use_counts:
+            yield "P1", f"pair {pair['id']} is consumed, but no result names it"
+    for result in history.remote_results:
+        route = result["route"]
+        expected = [
+            ("consumed", result["execution"], result["operation"], sorted(link)) for link in itertools.pairwise(route)
+        ]
+        pairs = [history.pairs_by_id[pair_id] for pair_id in result["pairs"] if pair_id in history.pairs_by_id]
+        actual = [(pair["state"], pair.get("execution"), pair.get("operation"), sorted(pair["link"])) for pair in pairs]
+        if actual != expected or [route[0], route[-1]] != result["processors"]:
+            yield "P1", f"result {result['sequence']} on route {route} has the pairs {actual}"
+
+
+def check_lifetimes(history, limits):
+    for pair in history.pairs:
+        if abs(pair["expires_at"] - pair["heralded_at"] - limits.lifetime_s) > ROUNDING_TOLERANCE_S:
+            yield "P2", f"the expiry is not one lifetime after the herald: {pair}"
+    for result in history.remote_results:
+        if result["pair_age_ms"] > limits.lifetime_s * 1000:
+            yield "P2", f"result {result['sequence']} has pair_age_ms {result['pair_age_ms']}"
+        for pair in filter(None, map(history.pairs_by_id.get, result["pairs"])):
+            if result["finished_at"] > pair["expires_at"] + TIMESTAMP_TOLERANCE_S:
+                yield "P2", f"result {result['sequence']} finished at {result['finished_at']} with {pair}"
+
+
+def check_finalization(history, limits):
+    """P5 by the cluster's timestamps."""
+    if len(history.pairs_by_id) != len(history.pairs):
+        yield "P5", "a pair is listed twice"
+    for pair in history.pairs:
+        if pair["state"] not in ("consumed", "expired", "discarded"):
+            yield "P5", f"no final state: {pair}"
+        elif pair["finalized_at"] > limits.compute_deadline(pair["expires_at"]):
+            yield "P5", f"final {pair['finalized_at'] - pair['expires_at']:.3f} s after its expiry: {pair}"
+
+
+def check_pair_reads(history, limits):
+    """P5 by the recorder's clock: a listed pair stays listed, is not live for too long, and is final only once."""
+    first_read_times, first_final_times = {}, {}
+    reads = [(event, [json.loads(line) for line in event["lines"]]) for event in history.select_events("pairs")]
+    for event, pairs in sorted(reads, key=lambda read: read[0]["end"]):
+        for pair in pairs:
+            first_read_at = first_read_times.setdefault(pair["id"], event["end"])
+            last_read = history.pairs_by_id.get(pair["id"])
+            if pair["state"] != "live":
+                first_final_times.setdefault(pair["id"], event["end"])
+                if pair != last_read:
+                    yield "P5", f"a final pair changed from {pair} to {last_read}"
+            elif event["start"] > first_final_times.get(pair["id"], event["start"]):
+                yield "monotonic", f"{event['url']} listed the final pair {pair['id']} as live"
+            elif event["start"] > limits.compute_deadline(first_read_at + limits.lifetime_s):
+                yield "P5", f"pair {pair['id']} was live {event['start'] - first_read_at:.3f} s after it was first read"
+        if is_complete(event):
+            missing_ids = {pair_id for pair_id, time in first_read_times.items() if time < event["start"]}
+            if missing_ids := missing_ids - {pair["id"] for pair in pairs}:
+                yield (
+                    "monotonic",
+                    f"{event['url']} at {event['start']:.3f} lacks {len(missing_ids)} pairs: {min(missing_ids)}",
+                )
+
+
+PROGRAM_CHECKS = (
+    check_submission,
+    check_status_codes,
+    check_completion,
+    check_result_lines,
+    check_monotonic_reads,
+    check_order,
+    check_corrections,
+    check_consumption,
+    check_lifetimes,
+    check_finalization,
+    check_pair_reads,
+)

@@ -1,0 +1,270 @@
+"""Puts load on a cluster through its HTTP API and records every request and response.
+
+    QLEASE_TOKEN=ADMIN_TOKEN python -m tests.promises.recorder URL RECORD.jsonl.gz --duration 60
+
+The record is gzipped JSON lines: a `header`, a `job` for each submission, and one event for each request, whose `start`
+and `end` are Unix seconds advanced by this process's monotonic clock. SIGTERM ends the arrivals early. The last reads
+need a serving cluster.
+"""
+
+import argparse
+import asyncio
+import contextlib
+import gzip
+import json
+import os
+import random
+import signal
+import ssl
+import time
+import uuid
+
+import aiohttp
+
+from tests.promises.circuits import KINDS, build_job
+
+RECORD_VERSION = 1
+FINAL_STATES = ("completed", "failed", "cancelled")
+POLL_INTERVAL_S = 0.25
+READ_TIMEOUT_S = 12
+# Short timeouts abandon submissions in flight, so that a retry races with its original.
+SUBMIT_TIMEOUTS_S = (0.02, 0.1, 2, 2, 2)
+CANCEL_PROBABILITY = 0.05
+
+
+class Recorder:
+    def __init__(self, session, file, url, seed):
+        self.session = session
+        self.file = file
+        self.urls = [url]
+        self.generator = random.Random(seed)
+        self.tokens = {}
+        self.program_ids = {}
+        self.clock_offset = time.time() - time.monotonic()
+        self.is_stopping = False
+
+    def read_time(self):
+        return time.monotonic() + self.clock_offset
+
+    def write_event(self, **event):
+        self.file.write(json.dumps(event, separators=(",", ":")) + "\n")
+
+    def stop_arrivals(self):
+        self.is_stopping = True
+
+    async def send_request(
+        self, kind, user, path, *, job=None, method="GET", body=None, timeout_s=READ_TIMEOUT_S, **fields
+    ):
+        """Send one request to a random gateway and return its event. `error` is set unless the response is complete."""
+        url = self.generator.choice(self.urls)
+        event = {"kind": kind, "user": user, "job": job, "url": url + path, "start": self.read_time(), **fields}
+        event |= {"status": None, "error": None, "body": None, "lines": [], "arrivals": []}
+        headers = {"Authorization": f"Bearer {self.tokens[user]}"} if user else {}
+        if "key" in fields:
+            headers["Idempotency-Key"] = fields["key"]
+        timeout = aiohttp.ClientTimeout(connect=timeout_s, sock_read=timeout_s)
+        try:
+            async with self.session.request(
+                method, url + path, headers=headers, json=body, timeout=timeout
+            ) as response:
+                if "ndjson" in response.content_type:
+                    event["status"] = response.status
+                    await self.read_lines(response, event)
+                else:
+                    body = await response.json()
+                    event |= {
+                        "status": response.status,
+                        "body": body,
+                        "retry_after": response.headers.get("Retry-After"),
+                    }
+        except (aiohttp.ClientError, OSError) as error:
+            event["error"] = f"{type(error).__name__}: {error}"
+        event["end"] = self.read_time()
+        if kind != "setup":  # Those responses contain tokens.
+            self.write_event(**event)
+        return event
+
+    async def read_lines(self, response, event):
+        """Append complete lines to `lines`, and the time and line count after each chunk to `arrivals`."""
+        remainder = b""
+        async for chunk in response.content.iter_any():
+            *lines, remainder = (remainder + chunk).split(b"\n")
+            event["lines"] += (line.decode() for line in lines)
+            event["arrivals"].append((self.read_time(), len(event["lines"])))
+
+    async def retry_request(self, *arguments, **options):
+        """Repeat a request until its response is complete and neither 429 nor 503."""
+        while True:
+            event = await self.send_request(*arguments, **options)
+            if not event["error"] and event["status"] not in (429, 503):
+                return event
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def set_up(self, admin_token, user_count):
+        """Create the users, write the header, and return the users' names and the testbed."""
+        self.tokens["admin"] = admin_token
+        users = [f"promises-{uuid.uuid4().hex[:12]}" for _ in range(user_count)]
+        for user in users:
+            event = await self.send_request("setup", "admin", "/v1/users", method="POST", body={"name": user})
+            if event["status"] != 201:
+                raise RuntimeError(f"POST /v1/users failed: {event['error'] or event['body']}")
+            self.tokens[user] = event["body"]["token"]
+        testbed = (await self.retry_request("setup", "admin", "/v1/testbed"))["body"]
+        self.urls = (await self.retry_request("setup", "admin", "/v1/cluster"))["body"]["urls"]
+        self.write_event(kind="header", version=RECORD_VERSION, testbed=testbed, urls=self.urls, users=users)
+        return users, testbed
+
+    async def submit_job(self, name, user, key, submission):
+        """Retry until the outcome is known. Return the program's ID, or None after a refusal."""
+        is_outcome_unknown = False
+        while True:
+            timeout_s = self.generator.choice(SUBMIT_TIMEOUTS_S)
+            event = await self.send_request(
+                "submit", user, "/v1/programs", job=name, method="POST", body=submission, key=key, timeout_s=timeout_s
+            )
+            if event["status"] == 201:
+                return event["body"]["id"]
+            is_outcome_unknown |= event["status"] in (None, 503)
+            if event["status"] not in (None, 429, 503) or not is_outcome_unknown:
+                return None
+            if event["status"] is not None or event["end"] - event["start"] < min(SUBMIT_TIMEOUTS_S):
+                await asyncio.sleep(float(event.get("retry_after") or POLL_INTERVAL_S))
+
+    async def run_job(self, name, user, other_user, key, submission):
+        program_id = await self.submit_job(name, user, key, submission)
+        if program_id is None:
+            return
+        self.program_ids[name] = user, program_id
+        path = f"/v1/programs/{program_id}"
+        cursor = {"sequence": 0}
+        async with asyncio.TaskGroup() as tasks:
+            completion = tasks.create_task(self.follow_program(name, user, path, cursor))
+            tasks.create_task(self.repeat_submission(name, user, key, submission))
+            tasks.create_task(self.probe_access(name, other_user, path))
+            if self.generator.random() < CANCEL_PROBABILITY:
+                tasks.create_task(self.cancel_program(name, user, path))
+            # Reads overlap, so that a gateway that does not answer delays no other read.
+            while not completion.done():
+                tasks.create_task(self.poll_program(name, user, path, cursor))
+                await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def follow_program(self, name, user, path, cursor):
+        """Follow the result stream to its end, resuming on other gateways, and wait for a final state."""
+        while True:
+            first = cursor["sequence"]
+            query = f"{path}/results?start={first}&follow=true"
+            event = await self.send_request("follow", user, query, job=name, first=first, timeout_s=3)
+            cursor["sequence"] += len(event["lines"])
+            if not event["error"] and event["status"] not in (429, 503):
+                break
+            await asyncio.sleep(POLL_INTERVAL_S)
+        while True:
+            event = await self.retry_request("status", user, f"{path}?wait_s=2", job=name, timeout_s=3)
+            if event["status"] != 200 or event["body"]["state"] in FINAL_STATES:
+                return
+
+    async def poll_program(self, name, user, path, cursor):
+        kind = self.generator.choice(("status", "status", "results", "pairs"))
+        if kind == "results":
+            first = max(0, cursor.get("acknowledged", 0) - 10)
+            await self.send_request(kind, user, f"{path}/results?start={first}", job=name, first=first)
+        elif kind == "pairs":
+            await self.send_request(kind, user, f"{path}/pairs", job=name)
+        elif (event := await self.send_request(kind, user, path, job=name))["status"] == 200:
+            cursor["acknowledged"] = event["body"]["acknowledged_operation_count"]
+
+    async def repeat_submission(self, name, user, key, submission):
+        options = {"job": name, "method": "POST", "key": key}
+        await self.send_request("submit", user, "/v1/programs", body=submission, **options)
+        await self.send_request("conflict", user, "/v1/programs", body=submission | {"shots": 1000}, **options)
+
+    async def probe_access(self, name, other_user, path):
+        suffix = self.generator.choice(("", "/results", "/pairs", "/cancel"))
+        user = self.generator.choice((other_user, other_user, None))
+        await self.send_request(
+            "foreign", user, path + suffix, job=name, method="POST" if suffix == "/cancel" else "GET"
+        )
+
+    async def cancel_program(self, name, user, path):
+        await asyncio.sleep(self.generator.random())
+        await self.retry_request("cancel", user, f"{path}/cancel", job=name, method="POST")
+
+    async def generate_load(self, users, testbed, duration_s, rate, layer_count, drain_timeout_s):
+        """Start `rate` jobs a second. Every user has the same sequence of idempotency keys."""
+        tasks, started_at = [], self.read_time()
+        while not self.is_stopping and len(tasks) < duration_s * rate:
+            key_index, user_index = divmod(len(tasks), len(users))
+            kind = KINDS[(key_index + user_index) % len(KINDS)]
+            name, user = f"{kind}-{len(tasks)}", users[user_index]
+            job = build_job(self.generator, kind, testbed["links"], layer_count)
+            job["submission"]["name"] = name
+            self.write_event(kind="job", job=name, user=user, **job)
+            coroutine = self.run_job(name, user, users[user_index - 1], f"key-{key_index}", job["submission"])
+            tasks.append(asyncio.create_task(coroutine))
+            await asyncio.sleep(started_at + len(tasks) / rate - self.read_time())
+        with contextlib.suppress(TimeoutError):  # The checker reports unfinished programs.
+            await asyncio.wait_for(asyncio.gather(*tasks), drain_timeout_s)
+
+    async def read_final_state(self, users, testbed):
+        """Read every program again, after the limit for final pair states has passed."""
+        await asyncio.sleep((testbed["pair_lifetime_ms"] / 1000 + 1) * testbed["time_scale"])
+        programs = iter(self.program_ids.items())
+
+        async def read_programs():
+            for name, (user, program_id) in programs:
+                for kind, suffix in (("status", ""), ("results", "/results"), ("pairs", "/pairs")):
+                    await self.retry_request(
+                        kind, user, f"/v1/programs/{program_id}{suffix}", job=name, first=0, is_final=True
+                    )
+
+        await asyncio.gather(*(read_programs() for _ in range(16)))
+        for user in users:
+            await self.retry_request("list", user, "/v1/programs?limit=10000")
+
+
+async def record_load(
+    url,
+    admin_token,
+    path,
+    *,
+    duration_s,
+    rate,
+    layer_count,
+    user_count=5,
+    seed=1,
+    ca_file=None,
+    drain_timeout_s=180,
+    on_start=None,
+):
+    """Write a record to `path`. `on_start` receives the `Recorder` when the arrivals begin."""
+    connector = aiohttp.TCPConnector(limit=0, ssl=ssl.create_default_context(cafile=ca_file))
+    async with aiohttp.ClientSession(connector=connector) as session:
+        with gzip.open(path, "wt", compresslevel=1) as file:
+            recorder = Recorder(session, file, url, seed)
+            users, testbed = await recorder.set_up(admin_token, user_count)
+            if on_start:
+                on_start(recorder)
+            await recorder.generate_load(users, testbed, duration_s, rate, layer_count, drain_timeout_s)
+            await recorder.read_final_state(users, testbed)
+
+
+def install_signal_handler(recorder):
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, recorder.stop_arrivals)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("url")
+    parser.add_argument("path")
+    parser.add_argument("--duration", dest="duration_s", type=float, default=60)
+    parser.add_argument("--rate", type=float, default=5, help="programs per second")
+    parser.add_argument("--layers", dest="layer_count", type=int, default=30)
+    parser.add_argument("--users", dest="user_count", type=int, default=5, help="at least 2")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--ca-file", default=os.environ.get("QLEASE_CA_FILE"))
+    options = vars(parser.parse_args())
+    asyncio.run(record_load(admin_token=os.environ["QLEASE_TOKEN"], on_start=install_signal_handler, **options))
+
+
+if __name__ == "__main__":
+    main()
