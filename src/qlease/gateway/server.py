@@ -24,11 +24,15 @@ LISTEN_BACKLOG = 4096
 
 # Requests that are still running after this time are aborted, and their clients retry on another gateway.
 SHUTDOWN_TIMEOUT_S = 0.25
+# Compilers must keep up on a saturated machine, or the backlog forms here, where admission cannot see it.
+COMPILER_NICENESS = 1
 
 
 async def run_gateway(layout: Layout, client: AsyncRequestClient, options: GatewayOptions) -> None:
     """Serve the HTTP API until cancelled. Reads are served while the compiler processes are still starting."""
-    pool = ProcessPool(COMPILE_TARGET, options.compiler_process_count, options.limits.compiler_memory_bytes)
+    pool = ProcessPool(
+        COMPILE_TARGET, options.compiler_process_count, options.limits.compiler_memory_bytes, COMPILER_NICENESS
+    )
     gateway = Gateway(layout, client, pool, options)
     try:
         async with serve_http(gateway) as port:
