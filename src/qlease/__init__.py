@@ -11,6 +11,10 @@ if TYPE_CHECKING:
     from qlease.client.job import Job as Job
     from qlease.client.job import ProgramFailedError as ProgramFailedError
     from qlease.client.local_cluster import LocalCluster as LocalCluster
+    from qlease.client.qiskit_backend import QleaseBackend as QleaseBackend
+    from qlease.client.qiskit_backend import SamplerV2 as SamplerV2
+    from qlease.client.record import ProgramRecord as ProgramRecord
+    from qlease.client.record import load_record as load_record
     from qlease.model.errors import AuthenticationError as AuthenticationError
     from qlease.model.errors import ConflictError as ConflictError
     from qlease.model.errors import InvalidInputError as InvalidInputError
@@ -31,6 +35,8 @@ _EXPORTS = {
     "client.client": ("Client",),
     "client.job": ("Job", "ProgramFailedError"),
     "client.local_cluster": ("LocalCluster",),
+    "client.qiskit_backend": ("QleaseBackend", "SamplerV2"),
+    "client.record": ("ProgramRecord", "load_record"),
     "model.errors": (
         "AuthenticationError",
         "ConflictError",

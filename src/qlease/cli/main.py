@@ -1,14 +1,15 @@
 """The `qlease` command: assembles the subcommands and turns errors into exit statuses."""
 
+import os
 import sys
 from typing import Annotated
 
 import typer
 
-from qlease.cli import admin, bench, cluster, programs, verify
+from qlease.cli import admin, analysis, bench, cluster, programs, verify
 from qlease.model.errors import QleaseError
 
-COMMAND_MODULES = (programs, admin, cluster, bench, verify)
+COMMAND_MODULES = (programs, analysis, admin, cluster, bench, verify)
 
 
 def _print_version(is_requested: bool) -> None:
@@ -46,6 +47,8 @@ def build_app() -> typer.Typer:
 
 def main(arguments: list[str] | None = None) -> None:
     """Run the command in `arguments` (by default `sys.argv`) and exit with its status."""
+    # Importing NumPy otherwise starts a spinning thread per core, which no command uses.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     try:
         build_app()(arguments, prog_name="qlease")
     except QleaseError as error:

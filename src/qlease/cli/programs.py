@@ -1,5 +1,6 @@
 """Commands that run, submit and inspect programs."""
 
+from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -32,6 +33,10 @@ def run_program(
     deadline: options.DeadlineOption = None,
     name: options.NameOption = None,
     admission_timeout: options.AdmissionTimeoutOption = 0.0,
+    output_directory: Annotated[
+        Path | None,
+        typer.Option("--output-directory", "-o", metavar="DIR", help="Save the program for explain, plot and export."),
+    ] = None,
     as_json: options.JsonOption = False,
 ) -> None:
     """Run a circuit and print its counts.
@@ -53,8 +58,13 @@ def run_program(
         deadline_s=deadline,
         name=name,
     )
+    if output_directory is not None:
+        output_directory.mkdir(parents=True, exist_ok=True)
     with interrupt_on_termination(), open_cluster(url, testbed, submission) as client:
-        status = wait_or_cancel(client.submit(submission, admission_timeout_s=admission_timeout))
+        job = client.submit(submission, admission_timeout_s=admission_timeout)
+        status = wait_or_cancel(job)
+        if output_directory is not None:
+            job.fetch_record().save(output_directory)
         (output.print_json if as_json else output.print_program)(status)
     if status.state != "completed":
         raise ProgramFailedError(status)

@@ -3,7 +3,8 @@
 import math
 import time
 from collections.abc import Iterator, Mapping
-from typing import Any, TypeVar
+from itertools import islice
+from typing import TYPE_CHECKING, Any, TypeVar
 from urllib.parse import quote
 
 import httpx
@@ -13,6 +14,10 @@ from qlease.client.connection import Connection
 from qlease.model.errors import QleaseError, UnavailableError
 from qlease.model.program import FINAL_STATES, ProgramStatus
 from qlease.model.results import OperationResult, PairRecord
+from qlease.model.testbed import TestbedSpec
+
+if TYPE_CHECKING:
+    from qlease.client.record import ProgramRecord
 
 T = TypeVar("T")
 
@@ -116,6 +121,16 @@ class Job:
             except _StreamInterruptedError:
                 time.sleep(_RESUME_DELAY_S)
         return list(self._read_lines("pairs", PairRecord, {}))
+
+    def fetch_record(self, *, wait: bool = True) -> "ProgramRecord":
+        """Download the results, pairs and counts as tables. Without `wait`, return what is acknowledged now."""
+        from qlease.client.record import build_record
+
+        status = self.wait() if wait else self.get_status()
+        testbed = self._connection.call("GET", "/v1/testbed", TestbedSpec)
+        # The pairs are read after the status, so they include those of every result that it counts.
+        results = islice(self.stream_results(follow=False), status.acknowledged_operation_count)
+        return build_record(status, testbed, results, self.list_pairs())
 
     def _is_stream_complete(self, next_sequence: int) -> bool:
         status = self.get_status()

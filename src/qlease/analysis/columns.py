@@ -1,0 +1,104 @@
+"""A record's results and pairs as NumPy columns. Times are seconds since submission."""
+
+import os
+from typing import Any, NamedTuple, TypeAlias
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from qlease.client.job import Job
+from qlease.client.record import ProgramRecord, load_record
+
+ProgramInput: TypeAlias = ProgramRecord | Job | str | os.PathLike[str]
+Floats: TypeAlias = NDArray[np.float64]
+Integers: TypeAlias = NDArray[np.int64]
+
+# An operation's key is its execution above its index in the circuit.
+_OPERATION_BITS = 32
+
+
+class ResultColumns(NamedTuple):
+    """One row per result, in sequence order. `ready_s` and `measured_s` are NaN for local operations."""
+
+    keys: Integers
+    epochs: Integers
+    first_processors: Integers
+    last_processors: Integers
+    is_remote: NDArray[np.bool_]
+    ready_s: Floats
+    measured_s: Floats
+    finished_s: Floats
+
+
+class PairColumns(NamedTuple):
+    """One row per pair. `keys` names the operation that the pair was generated for, consumed or not."""
+
+    keys: Integers
+    epochs: Integers
+    link_ends: Integers
+    is_consumed: NDArray[np.bool_]
+    heralded_s: Floats
+
+
+def resolve_record(program: ProgramInput) -> ProgramRecord:
+    """Return the record of a job, once it is final, or of a saved directory."""
+    if isinstance(program, ProgramRecord):
+        return program
+    return program.fetch_record() if isinstance(program, Job) else load_record(program)
+
+
+def compute_operation_key(execution: Any, operation: Any) -> Any:
+    """Return the key of one operation, or of arrays of them."""
+    return (execution << _OPERATION_BITS) + operation
+
+
+def flatten_lists(column: pa.ChunkedArray) -> tuple[Integers, Integers]:
+    """Return the row index and the value of every element of a list column."""
+    lengths = pc.list_value_length(column).fill_null(0).to_numpy()
+    return np.repeat(np.arange(len(column)), lengths), pc.list_flatten(column).to_numpy().astype(np.int64)
+
+
+def extract_results(record: ProgramRecord) -> ResultColumns:
+    table = record.result_table
+    rows, processors = flatten_lists(table["processors"])
+    first_processors = processors[np.diff(rows, prepend=-1) > 0]
+    last_processors = processors[np.diff(rows, append=table.num_rows) > 0]
+    return ResultColumns(
+        compute_operation_key(table["execution"].to_numpy(), table["operation"].to_numpy()),
+        table["epoch"].to_numpy(),
+        first_processors,
+        last_processors,
+        first_processors != last_processors,
+        *(table[name].to_numpy() - record.status.submitted_at for name in ("ready_at", "measured_at", "finished_at")),
+    )
+
+
+def extract_pairs(record: ProgramRecord) -> PairColumns:
+    table = record.pair_table
+    fields = pc.split_pattern(table["id"], "-")
+    epochs, executions, operations = (pc.list_element(fields, i).cast(pa.int64()).to_numpy() for i in (1, 2, 3))
+    return PairColumns(
+        compute_operation_key(executions, operations),
+        epochs,
+        flatten_lists(table["link"])[1].reshape(-1, 2),
+        pc.equal(table["state"], "consumed").to_numpy(),
+        table["heralded_at"].to_numpy() - record.status.submitted_at,
+    )
+
+
+def find_result_rows(results: ResultColumns, pairs: PairColumns) -> Integers:
+    """Return the row of each pair's operation, or -1 if that operation has no result in the pair's epoch."""
+    if not len(results.keys):
+        return np.full(len(pairs.keys), -1)
+    order = np.argsort(results.keys)
+    rows = order[np.searchsorted(results.keys, pairs.keys, sorter=order).clip(max=len(order) - 1)]
+    return np.where((results.keys[rows] == pairs.keys) & (results.epochs[rows] == pairs.epochs), rows, -1)
+
+
+def reduce_by_row(function: np.ufunc, rows: Integers, values: Floats, row_count: int) -> Floats:
+    """Return `np.fmax` or `np.fmin` of the values of each row, and NaN for a row that has none."""
+    reduced = np.full(row_count, np.nan)
+    function.at(reduced, rows, values)
+    return reduced

@@ -1,0 +1,203 @@
+"""Where a program's time went, along the chain of operations that determined its end."""
+
+from collections import Counter
+
+import msgspec
+import numpy as np
+import pyarrow.compute as pc
+
+from qlease.analysis import columns
+from qlease.analysis.columns import Floats, Integers, ProgramInput, ResultColumns
+from qlease.client.record import ProgramRecord
+from qlease.model.node import SECOND
+from qlease.model.testbed import Testbed
+
+PHASES = {
+    "queue": "from acceptance to placement",
+    "lease": "ready, but waiting for a lease or for the worker",
+    "local": "local gates and measurements",
+    "condition": "a classical bit on its way to another processor",
+    "retry": "attempts whose pairs were lost, expired or discarded",
+    "link_wait": "the link was making this program's other pairs",
+    "generation": "generation, with booking and waits for slots and other programs",
+    "measurement": "herald, swaps and measurement",
+    "feed_forward": "corrections through a coordinator",
+    "rollback": "from the last committed result to the next epoch",
+    "commit": "reporting and replicating the last result",
+    "sampling": "computing the counts",
+    "unfinished": "after the last result of a program that did not complete",
+}
+
+
+class Explanation(msgspec.Struct, frozen=True):
+    """`phases_s` has the keys of `PHASES` and sums to `total_s`.
+
+    `expected_generation_s` is what the declared link rates predict for the path's remote operations, with their
+    hops in parallel. The part of the `generation` phase above it is waiting that the lines do not record, or chance.
+    """
+
+    program_id: str
+    state: str
+    total_s: float
+    phases_s: dict[str, float]
+    path_operation_count: int
+    path_remote_operation_count: int
+    expected_generation_s: float
+    rollback_count: int
+
+    def __str__(self) -> str:
+        lines = [
+            f"Program {self.program_id} ({self.state}): {self.total_s * 1e3:,.1f} ms. The critical path has "
+            f"{self.path_operation_count:,} operations, {self.path_remote_operation_count:,} of them remote.",
+            "",
+        ]
+        lines += [
+            f"{phase:<13}{duration_s * 1e3:>11,.1f} ms {duration_s / self.total_s:>6.1%}  {PHASES[phase]}"
+            for phase, duration_s in self.phases_s.items()
+            if duration_s > 0
+        ]
+        if self.path_remote_operation_count:
+            lines += ["", f"The declared link rates predict {self.expected_generation_s * 1e3:,.1f} ms of generation."]
+        return "\n".join(lines)
+
+
+def explain_program(program: ProgramInput) -> Explanation:
+    """Divide the time from a program's submission to its end, or to its last result so far, among `PHASES`."""
+    record = columns.resolve_record(program)
+    status, testbed = record.status, Testbed(record.testbed)
+    results = columns.extract_results(record)
+    path, is_signalled = _find_critical_path(record, results)
+    phases_s = dict.fromkeys(PHASES, 0.0)
+    end_s = None if status.finished_at is None else status.finished_at - status.submitted_at
+    if status.started_at is None:
+        elapsed_s = end_s or 0.0
+    else:
+        elapsed_s = float(np.min(results.finished_s, initial=status.started_at - status.submitted_at).clip(min=0))
+    phases_s["queue"] = elapsed_s
+    if len(path):
+        phases_s |= _divide_path(record, testbed, results, path, is_signalled, elapsed_s)
+        elapsed_s = max(elapsed_s, float(results.finished_s[path[-1]]))
+    last_phase = "sampling" if status.state == "completed" else "unfinished"
+    for phase, time in (("commit", status.operations_finished_at), (last_phase, status.finished_at)):
+        if time is not None:
+            phases_s[phase] = max(time - status.submitted_at - elapsed_s, 0.0)
+            elapsed_s += phases_s[phase]
+    remote_rows = path[results.is_remote[path]]
+    return Explanation(
+        status.id,
+        status.state,
+        elapsed_s,
+        phases_s,
+        len(path),
+        len(remote_rows),
+        _sum_expected_generation_s(record, testbed, remote_rows),
+        status.rollback_count,
+    )
+
+
+def _find_critical_path(record: ProgramRecord, results: ResultColumns) -> tuple[Integers, Integers]:
+    """Return the path's rows in order, and for each whether it waited for a bit from another processor."""
+    row_count = len(results.keys)
+    qubit_sources, qubit_targets = _list_dependencies(record, "qubits", "qubits")
+    bit_sources, bit_targets = _list_dependencies(record, "clbits", "condition_clbits")
+    sources, targets = np.concatenate((qubit_sources, bit_sources)), np.concatenate((qubit_targets, bit_targets))
+    is_signal = (np.arange(len(sources)) >= len(qubit_sources)) & (
+        (results.first_processors[sources] != results.first_processors[targets]) | results.is_remote[targets]
+    )
+    delays_s = np.array([spec.one_way_delay_ns for spec in Testbed(record.testbed).processors]) / SECOND
+    signal_s = delays_s[results.first_processors[sources]] + delays_s[results.first_processors[targets]]
+    # Each operation waited for the predecessor whose effect reached it last.
+    order = np.lexsort((results.finished_s[sources] + is_signal * signal_s, targets))
+    latest = order[np.diff(targets[order], append=row_count) > 0]
+    predecessors, is_signalled = np.full(row_count, -1), np.zeros(row_count, dtype=np.int64)
+    predecessors[targets[latest]], is_signalled[targets[latest]] = sources[latest], is_signal[latest]
+    rows = []
+    row = row_count - 1 - int(results.finished_s[::-1].argmax()) if row_count else -1
+    predecessor_view = predecessors.data
+    while row >= 0:
+        rows.append(row)
+        row = predecessor_view[row]
+    path = np.array(rows[::-1], dtype=np.int64)
+    return path, is_signalled[path]
+
+
+def _list_dependencies(record: ProgramRecord, written_column: str, read_column: str) -> tuple[Integers, Integers]:
+    """Return the row of the latest earlier write, and the row of the read, for each read that has such a write."""
+    row_count = record.result_table.num_rows
+    write_rows, written = columns.flatten_lists(record.result_table[written_column])
+    read_rows, read = columns.flatten_lists(record.result_table[read_column])
+    writes = np.concatenate(([-1], np.sort(written * row_count + write_rows)))
+    previous = writes[np.searchsorted(writes, read * row_count + read_rows) - 1] - read * row_count
+    return previous[previous >= 0], read_rows[previous >= 0]
+
+
+def _divide_path(
+    record: ProgramRecord,
+    testbed: Testbed,
+    results: ResultColumns,
+    path: Integers,
+    is_signalled: Integers,
+    started_s: float,
+) -> dict[str, float]:
+    finished_s = np.maximum.accumulate(np.maximum(results.finished_s[path], started_s))
+    begin_s = np.concatenate(([started_s], finished_s[:-1]))
+    is_remote = results.is_remote[path]
+    ready_s = np.where(
+        is_remote, results.ready_s[path], finished_s - _compute_local_durations_s(record, testbed, results, path)
+    )
+    # The end of each phase. A phase that an operation does not have ends at NaN.
+    ends_s = {"wait": ready_s, **_find_pair_phase_ends(record, results, path)}
+    ends_s |= {"measurement": results.measured_s[path], "last": finished_s}
+    boundaries = np.fmax.accumulate(np.minimum([begin_s, *ends_s.values()], finished_s))
+    durations_s = dict(zip(ends_s, np.diff(boundaries, axis=0), strict=True))
+    wait_s, last_s = durations_s.pop("wait"), durations_s.pop("last")
+    is_rollback = np.diff(results.epochs[path], prepend=0) > 0
+    is_condition = (is_signalled > 0) & ~is_rollback
+    durations_s |= {
+        "rollback": wait_s[is_rollback],
+        "condition": wait_s[is_condition],
+        "lease": wait_s[~is_rollback & ~is_condition],
+        "local": last_s[~is_remote],
+        "feed_forward": last_s[is_remote],
+    }
+    return {phase: float(values.sum()) for phase, values in durations_s.items()}
+
+
+def _compute_local_durations_s(
+    record: ProgramRecord, testbed: Testbed, results: ResultColumns, path: Integers
+) -> Floats:
+    declared_ns = np.array([(spec.gate_duration_ns, spec.measurement_duration_ns) for spec in testbed.processors])
+    names = record.result_table["name"].take(path)
+    is_measurement = pc.or_(pc.equal(names, "measure"), pc.equal(names, "reset")).to_numpy()
+    durations_s: Floats = declared_ns[results.first_processors[path], is_measurement.astype(np.int64)] / SECOND
+    return durations_s
+
+
+def _find_pair_phase_ends(record: ProgramRecord, results: ResultColumns, path: Integers) -> dict[str, Floats]:
+    """Return, for each operation of `path`, its last unused herald, when its links were free, and its last herald."""
+    pairs = columns.extract_pairs(record)
+    rows = columns.find_result_rows(results, pairs)
+    order = np.lexsort((pairs.heralded_s, *pairs.link_ends.T))
+    is_same_link = (pairs.link_ends[order[1:]] == pairs.link_ends[order[:-1]]).all(axis=1)
+    previous_herald_s = np.full(len(rows), np.nan)
+    previous_herald_s[order[1:][is_same_link]] = pairs.heralded_s[order[:-1][is_same_link]]
+
+    def reduce_pairs(function: np.ufunc, values: Floats, is_consumed: bool) -> Floats:
+        is_selected = (rows >= 0) & (pairs.is_consumed == is_consumed)
+        return columns.reduce_by_row(function, rows[is_selected], values[is_selected], len(results.keys))[path]
+
+    first_herald_s = reduce_pairs(np.fmin, pairs.heralded_s, True)
+    return {
+        "retry": np.minimum(reduce_pairs(np.fmax, pairs.heralded_s, False), first_herald_s),
+        "link_wait": np.minimum(reduce_pairs(np.fmax, previous_herald_s, True), first_herald_s),
+        "generation": reduce_pairs(np.fmax, pairs.heralded_s, True),
+    }
+
+
+def _sum_expected_generation_s(record: ProgramRecord, testbed: Testbed, remote_rows: Integers) -> float:
+    routes = record.result_table["route"].take(remote_rows).to_pylist()
+    total_ns = 0.0
+    for route, count in Counter(map(tuple, routes)).items():
+        means_ns = sorted(testbed.links[link].mean_generation_ns for link in testbed.list_route_links(route))
+        total_ns += count * sum(mean_ns / rank for rank, mean_ns in enumerate(reversed(means_ns), 1))
+    return total_ns / SECOND

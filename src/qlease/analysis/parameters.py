@@ -1,0 +1,60 @@
+"""The parameters that a sweep can vary: testbed keys, settings, submission fields and `link_rate`."""
+
+from collections.abc import Mapping
+from typing import Any, NamedTuple
+
+import msgspec
+
+from qlease.client.sources import convert_number
+from qlease.cluster.options import ClusterOptions, build_default_settings
+from qlease.model.errors import InvalidInputError
+from qlease.model.program import Submission
+from qlease.model.schema import check_keys, convert_document
+from qlease.model.settings import Settings
+from qlease.model.testbed import TestbedSpec
+from qlease.model.testbed_file import parse_testbed
+
+LINK_RATE = "link_rate"
+# `processor_count` is a testbed key too, so the submission's field goes by its command-line name.
+_SUBMISSION_FIELDS = {"processors": "processor_count", "executions": "executions", "deadline_s": "deadline_s"}
+PARAMETER_NAMES = (*TestbedSpec.__struct_fields__, *Settings.__struct_fields__, *_SUBMISSION_FIELDS, LINK_RATE)
+
+
+class Configuration(NamedTuple):
+    testbed: TestbedSpec
+    settings: Settings
+    submission_fields: dict[str, Any]
+
+
+def normalize_value(value: object) -> Any:
+    """Return a NumPy value as a built-in one, and a policy class as "module:Class"."""
+    if isinstance(value, type):
+        return f"{value.__module__}:{value.__qualname__}"
+    return msgspec.to_builtins(value, enc_hook=convert_number)
+
+
+def build_configuration(testbed: TestbedSpec, settings: Settings | None, values: Mapping[str, Any]) -> Configuration:
+    """Return `testbed` and `settings` with `values` applied, or raise `InvalidInputError`."""
+    check_keys(values, PARAMETER_NAMES, "sweep")
+    spec = _apply_testbed_values(testbed, values)
+    overrides = {key: value for key, value in values.items() if key in Settings.__struct_fields__}
+    options = ClusterOptions(settings=settings, setting_overrides=overrides)
+    fields = {field: values[key] for key, field in _SUBMISSION_FIELDS.items() if key in values}
+    convert_document({"source": "", **fields}, Submission, "sweep")
+    return Configuration(spec, options.resolve_settings(build_default_settings(spec)), fields)
+
+
+def _apply_testbed_values(testbed: TestbedSpec, values: Mapping[str, Any]) -> TestbedSpec:
+    table = msgspec.to_builtins(testbed)
+    if "processor_count" in values:
+        del table["links"]
+    table |= {key: value for key, value in values.items() if key in TestbedSpec.__struct_fields__}
+    if isinstance(round_trip_ms := table["coordinator_round_trip_ms"], int | float):
+        table["coordinator_round_trip_ms"] = [round_trip_ms, round_trip_ms]
+    spec = parse_testbed(table, "sweep")
+    if LINK_RATE not in values:
+        return spec
+    rate = values[LINK_RATE]
+    if "attempt_period_us" in values or not isinstance(rate, int | float) or not rate > 0:
+        raise InvalidInputError(f"{LINK_RATE} is {rate!r}; it must be positive, and it excludes attempt_period_us")
+    return parse_testbed(table | {"attempt_period_us": 1e6 * spec.success_probability / rate}, "sweep")

@@ -1,0 +1,161 @@
+"""One run of a workload under one configuration, on the virtual clock or on real processes."""
+
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from typing import Literal, Unpack
+
+import msgspec
+import numpy as np
+
+from qlease.benchmark.workload import WorkloadJob
+from qlease.client.client import Client, SubmissionOptions, build_submission
+from qlease.client.local_cluster import LocalCluster
+from qlease.client.record import ProgramRecord, build_record
+from qlease.client.sources import CircuitInput
+from qlease.cluster.options import ClusterOptions, build_local_config
+from qlease.model.errors import ProgramRefusedError, QleaseError
+from qlease.model.node import SECOND
+from qlease.model.program import ProgramStatus
+from qlease.model.settings import Settings
+from qlease.model.testbed import TestbedSpec
+from qlease.model.testbed_file import load_testbed
+from qlease.verify.simulated_cluster import SimulatedCluster
+
+TestbedInput = str | os.PathLike[str] | TestbedSpec
+
+# The simulated layout is that of an embedded cluster on this many cores, so that it does not depend on the machine.
+_SIMULATED_CORE_COUNT = 11
+# Elections and the workers' first contact are over by then, as on a cluster that is already running.
+_WARM_UP_NS = SECOND
+_MAX_CONCURRENT_PROGRAMS = 1024
+
+
+class Trial(msgspec.Struct, frozen=True):
+    """`timeout_s` counts from the last arrival, on the trial's own clock."""
+
+    testbed: TestbedSpec
+    settings: Settings
+    jobs: list[WorkloadJob]
+    seed: int
+    timeout_s: float
+
+
+class TrialResult(msgspec.Struct, frozen=True):
+    """`outcome` is `refused` if every program was, and `failed` if an accepted program did not complete."""
+
+    outcome: Literal["completed", "refused", "failed"]
+    reason: str | None
+    metrics: dict[str, float]
+
+
+def resolve_testbed(testbed: TestbedInput) -> TestbedSpec:
+    return testbed if isinstance(testbed, TestbedSpec) else load_testbed(os.fspath(testbed))
+
+
+def simulate_program(
+    circuit: CircuitInput,
+    testbed: TestbedInput = "reference",
+    *,
+    settings: Settings | None = None,
+    timeout_s: float = 3600.0,
+    **options: Unpack[SubmissionOptions],
+) -> ProgramRecord:
+    """Run one circuit on the virtual clock, without a cluster. The option `seed` determines the whole run."""
+    submission = build_submission(circuit, **options)
+    spec = resolve_testbed(testbed)
+    cluster = _start_simulation(spec, settings, submission.seed or 0)
+    job = cluster.submit(submission)
+    cluster.run_until_done(round(timeout_s * SECOND))
+    if job.refusal is not None:
+        raise job.refusal
+    return build_record(cluster.get_status(job), spec, cluster.read_results(job), cluster.read_pairs(job))
+
+
+def simulate_trial(trial: Trial) -> TrialResult:
+    cluster = _start_simulation(trial.testbed, trial.settings, trial.seed)
+    start_ns = cluster.time_ns
+    outcomes: list[ProgramStatus | QleaseError] = []
+    for job in trial.jobs:
+        try:
+            cluster.submit(job.submission, job.user, at_ns=start_ns + round(job.at_s * SECOND))
+        except ProgramRefusedError as error:
+            outcomes.append(error)
+    cluster.run_until_done(round((trial.jobs[-1].at_s + trial.timeout_s) * SECOND))
+    outcomes += [job.refusal or cluster.get_status(job) for job in cluster.jobs]
+    return _summarize_outcomes(outcomes, trial.timeout_s)
+
+
+def simulate_encoded_trial(payload: bytes) -> bytes:
+    """The target of the sweep's process pool."""
+    return msgspec.msgpack.encode(simulate_trial(msgspec.msgpack.decode(payload, type=Trial)))
+
+
+def run_cluster_trial(trial: Trial) -> TrialResult:
+    """Run `trial` in real time on a new embedded cluster. `trial.seed` does not determine such a run."""
+    with ExitStack() as stack:
+        # The cluster stops first, which ends the threads that still wait for it after an interrupt.
+        executor = ThreadPoolExecutor(_MAX_CONCURRENT_PROGRAMS)
+        stack.callback(executor.shutdown, wait=False, cancel_futures=True)
+        cluster = stack.enter_context(LocalCluster(trial.testbed, settings=trial.settings))
+        clients = {
+            user: stack.enter_context(Client(cluster.urls, cluster.create_user(f"user-{index}")))
+            for index, user in enumerate(dict.fromkeys(job.user for job in trial.jobs))
+        }
+        started_at = time.monotonic() + _WARM_UP_NS / SECOND
+        deadline = started_at + trial.jobs[-1].at_s + trial.timeout_s
+        futures = []
+        for job in trial.jobs:
+            time.sleep(max(0.0, started_at + job.at_s - time.monotonic()))
+            futures.append(executor.submit(_run_job, clients[job.user], job, deadline))
+        return _summarize_outcomes([future.result() for future in futures], trial.timeout_s)
+
+
+def _run_job(client: Client, job: WorkloadJob, deadline: float) -> ProgramStatus | QleaseError:
+    try:
+        program = client.submit(job.submission)
+    except ProgramRefusedError as error:
+        return error
+    try:
+        return program.wait(deadline - time.monotonic())
+    except TimeoutError:
+        return program.last_status
+
+
+def _start_simulation(testbed: TestbedSpec, settings: Settings | None, seed: int) -> SimulatedCluster:
+    options = ClusterOptions(testbed=testbed, settings=settings, is_embedded=True)
+    cluster = SimulatedCluster(build_local_config(options, _SIMULATED_CORE_COUNT).layout, seed)
+    cluster.run_until(cluster.testbed.scale(_WARM_UP_NS))
+    return cluster
+
+
+def _summarize_outcomes(outcomes: list[ProgramStatus | QleaseError], timeout_s: float) -> TrialResult:
+    refusals = [outcome.message for outcome in outcomes if isinstance(outcome, QleaseError)]
+    statuses = [outcome for outcome in outcomes if isinstance(outcome, ProgramStatus)]
+    if not statuses:
+        return TrialResult("refused", refusals[0], {})
+    for status in statuses:
+        if status.state != "completed":
+            progress = f"{status.acknowledged_operation_count:,} of {status.operation_count:,} operations"
+            reason = status.error or f"still {status.state} after timeout_s={timeout_s:g}, at {progress}"
+            return TrialResult("failed", reason, {})
+    metrics = _compute_metrics(statuses) | {"refused_share": len(refusals) / len(outcomes)}
+    return TrialResult("completed", refusals[0] if refusals else None, metrics)
+
+
+def _compute_metrics(statuses: list[ProgramStatus]) -> dict[str, float]:
+    submitted = np.array([status.submitted_at for status in statuses])
+    finished = np.array([status.operations_finished_at for status in statuses], dtype=np.float64)
+    remote_count = sum(status.remote_operation_count for status in statuses)
+    heralded_count = sum(status.heralded_pair_count for status in statuses)
+    consumed_count = sum(status.consumed_pair_count for status in statuses)
+    return {
+        "turnaround_s": float(np.mean(finished - submitted)),
+        "turnaround_p95_s": float(np.percentile(finished - submitted, 95)),
+        "goodput": remote_count / float(finished.max() - submitted.min()),
+        "fidelity": float(np.mean([status.estimated_fidelity for status in statuses])),
+        "pair_count": heralded_count,
+        "consumed_share": consumed_count / heralded_count if heralded_count else 1.0,
+        "rollback_count": sum(status.rollback_count for status in statuses),
+    }

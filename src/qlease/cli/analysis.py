@@ -1,0 +1,101 @@
+"""Commands that explain, plot and export one program."""
+
+import re
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Literal
+
+import typer
+
+from qlease.cli import options, output, sweep
+from qlease.model.errors import InvalidInputError
+
+if TYPE_CHECKING:
+    from qlease.client.record import ProgramRecord
+
+ProgramArgument = Annotated[
+    str, typer.Argument(metavar="DIR|PROGRAM_ID", help="The --output-directory of `run`, or a program on the cluster.")
+]
+
+
+def register_commands(app: typer.Typer) -> None:
+    app.command("explain")(print_explanation)
+    app.command("plot")(plot_program)
+    app.command("export")(export_program)
+    app.command("sweep")(sweep.sweep_parameters)
+
+
+def print_explanation(
+    program: ProgramArgument,
+    operation: Annotated[
+        int | None, typer.Option(min=0, metavar="INDEX", help="Print one operation's history.")
+    ] = None,
+    execution: Annotated[int, typer.Option(min=0, metavar="INDEX", help="The execution of --operation.")] = 0,
+    pair: Annotated[str | None, typer.Option(metavar="PAIR_ID", help="Print one pair's history.")] = None,
+    url: options.UrlOption = None,
+    as_json: options.JsonOption = False,
+) -> None:
+    """Print where a program's time went, or the history of one operation or pair."""
+    from qlease import analysis
+
+    if operation is not None and pair is not None:
+        raise InvalidInputError("--operation and --pair exclude each other")
+    record = _read_record(program, url)
+    print_value = output.print_json if as_json else print
+    if operation is not None:
+        print_value(analysis.explain_operation(record, operation, execution))
+    elif pair is not None:
+        print_value(analysis.explain_pair(record, pair))
+    else:
+        print_value(analysis.explain_program(record))
+
+
+def plot_program(
+    program: ProgramArgument,
+    kind: Annotated[
+        Literal["overview", "timeline", "critical-path", "pair-ages", "link-use", "counts"],
+        typer.Option(help="The overview combines the others."),
+    ] = "overview",
+    output_file: Annotated[
+        Path | None, typer.Option("--output", "-o", metavar="FILE", help="A .png, .pdf or .svg file [KIND.png].")
+    ] = None,
+    url: options.UrlOption = None,
+) -> None:
+    """Plot a program's timeline, critical path, pair ages, link use and counts."""
+    from qlease.analysis import figures, plots
+
+    output_file = output_file or Path(f"{kind}.png")
+    figures.check_figure_path(output_file)
+    getattr(plots, f"plot_{kind.replace('-', '_')}")(_read_record(program, url)).savefig(output_file)
+    print(f"Wrote {output_file}")
+
+
+def export_program(
+    program: ProgramArgument,
+    output_directory: Annotated[Path, typer.Option("--output-directory", "-o", metavar="DIR", help="Where to write.")],
+    table_format: Annotated[
+        Literal["parquet", "csv", "json"],
+        typer.Option("--format", help="A Parquet export is also an input of explain and plot."),
+    ] = "parquet",
+    url: options.UrlOption = None,
+) -> None:
+    """Write a program's results, pairs and counts as tables."""
+    record = _read_record(program, url)
+    if table_format == "parquet":
+        record.save(output_directory)
+    else:
+        record.export_tables(output_directory, table_format)
+    sizes = f"{record.result_table.num_rows:,} results, {record.pair_table.num_rows:,} pairs"
+    print(f"Wrote {sizes} and {record.count_table.num_rows:,} outcomes to {output_directory}")
+
+
+def _read_record(program: str, url: str | None) -> "ProgramRecord":
+    from qlease.client.record import load_record
+
+    if Path(program).is_dir():
+        return load_record(program)
+    if not (url and re.fullmatch("[0-9a-f]+", program)):
+        raise InvalidInputError(
+            f"{program!r} is neither a directory from `qlease run --output-directory` nor a program ID with --url"
+        )
+    with options.connect(url) as client:
+        return client.get_job(program).fetch_record(wait=False)

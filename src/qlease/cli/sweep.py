@@ -1,0 +1,162 @@
+"""The `sweep` command."""
+
+import math
+import os
+import sys
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any, Literal
+
+import msgspec
+import typer
+
+from qlease.cli import options, output
+from qlease.model.errors import InvalidInputError
+
+if TYPE_CHECKING:
+    from qlease.analysis.sweep_result import SweepResult
+
+_PRINTED_METRICS = ("turnaround_s", "goodput", "fidelity", "consumed_share")
+
+
+def sweep_parameters(
+    subject: Annotated[
+        Path, typer.Argument(metavar="CIRCUIT|DIR", help="A circuit, or a workload directory (see `bench --write`).")
+    ],
+    vary: Annotated[
+        list[str],
+        typer.Option(metavar="KEY=V1,V2,...", help="A testbed key, a setting, link_rate or processors; repeatable."),
+    ],
+    fixed: Annotated[
+        list[str] | None, typer.Option("--set", metavar="KEY=VALUE", help="A fixed testbed key or setting; repeatable.")
+    ] = None,
+    testbed: Annotated[str | None, typer.Option(metavar="NAME|FILE", help="The base testbed [reference].")] = None,
+    processors: options.ProcessorsOption = None,
+    partition: options.PartitionOption = None,
+    pinned: options.PinnedOption = False,
+    executions: Annotated[int | None, typer.Option(min=1, metavar="N", help="Executions of each program.")] = None,
+    seeds: Annotated[int, typer.Option(min=1, max=100_000, metavar="N", help="Trials per point.")] = 5,
+    seed: Annotated[int, typer.Option(min=0, max=2**62, metavar="N", help="Seed of each point's first trial.")] = 1,
+    engine: Annotated[
+        Literal["simulator", "cluster"], typer.Option(help="The virtual clock, or an embedded cluster per trial.")
+    ] = "simulator",
+    processes: Annotated[int | None, typer.Option(min=1, metavar="N", help="Simulator processes [up to 16].")] = None,
+    timeout: Annotated[
+        float, typer.Option(metavar="SECONDS", help="A trial fails this long after its last arrival.")
+    ] = 600,
+    table_file: Annotated[
+        Path | None, typer.Option("--output", "-o", metavar="FILE", help="Write a .csv, .parquet or .json table.")
+    ] = None,
+    per_trial: Annotated[bool, typer.Option("--per-trial", help="Write and print JSON rows per trial.")] = False,
+    plot_file: Annotated[
+        Path | None, typer.Option("--plot", metavar="FILE", help="Write a .png, .pdf or .svg plot.")
+    ] = None,
+    metric: Annotated[str, typer.Option(metavar="NAME", help="The metric to plot.")] = "turnaround_s",
+    as_json: options.JsonOption = False,
+) -> None:
+    """Vary testbed keys or policies over several seeds, and report means with 95% confidence intervals."""
+    from qlease.analysis.parameters import build_configuration
+    from qlease.analysis.sweep import run_sweep
+    from qlease.analysis.trial import resolve_testbed
+    from qlease.benchmark.workload import Workload, read_workload
+
+    _check_outputs(table_file, plot_file, metric)
+    # As with `python -m`, a placement policy's module may be in the working directory.
+    sys.path.append(os.getcwd())
+    source = read_workload(subject) if subject.is_dir() else subject
+    spec = resolve_testbed(testbed or (source.testbed if isinstance(source, Workload) else "reference"))
+    fixed_values = _parse_assignments(fixed or [])
+    if any(len(values) != 1 for values in fixed_values.values()):
+        raise InvalidInputError("--set takes one value per key; use --vary for several, and [5,25] for a range")
+    base = build_configuration(spec, None, {key: values[0] for key, values in fixed_values.items()})
+    given: dict[str, Any] = {
+        "processor_count": processors,
+        "partition": partition,
+        "pinned": pinned,
+        "executions": executions,
+    }
+    result = run_sweep(
+        source,
+        _parse_assignments(vary),
+        testbed=base.testbed,
+        settings=base.settings,
+        seeds=range(seed, seed + seeds),
+        engine=engine,
+        process_count=processes,
+        timeout_s=timeout,
+        on_progress=_print_progress if sys.stderr.isatty() else None,
+        **base.submission_fields | {key: value for key, value in given.items() if value},
+    )
+    if as_json:
+        print((result.trials if per_trial else result.summary).to_json(orient="records", double_precision=15))
+    else:
+        _print_summary(result, list(dict.fromkeys((*_PRINTED_METRICS, metric))))
+    if table_file is not None:
+        result.export_table(table_file, per_trial=per_trial)
+    if plot_file is not None:
+        result.plot_metric(metric).savefig(plot_file)
+
+
+def _check_outputs(table_file: Path | None, plot_file: Path | None, metric: str) -> None:
+    """Refuse before the trials run what would fail after them."""
+    from qlease.analysis.figures import check_figure_path
+    from qlease.analysis.sweep_result import METRIC_LABELS
+    from qlease.client.tables import get_table_format
+    from qlease.model.schema import check_keys
+
+    check_keys([metric], METRIC_LABELS, "--metric")
+    for path, check_suffix in ((table_file, get_table_format), (plot_file, check_figure_path)):
+        if path is not None:
+            check_suffix(path)
+            path.parent.mkdir(parents=True, exist_ok=True)
+
+
+def _parse_assignments(assignments: list[str]) -> dict[str, list[Any]]:
+    """Return the values of each `key=v1,v2`. They are JSON if possible, such as `[5,25],[10,50]`, and else text."""
+    from qlease.cluster.options import parse_setting_overrides
+
+    texts = parse_setting_overrides(assignments)
+    if len(texts) < len(assignments):
+        raise InvalidInputError(f"a key appears twice in {' '.join(assignments)}")
+    return {key: _parse_values(text) for key, text in texts.items()}
+
+
+def _parse_values(text: str) -> list[Any]:
+    try:
+        return msgspec.json.decode(f"[{text}]", type=list)
+    except msgspec.DecodeError:
+        return [_parse_value(value.strip()) for value in text.split(",")]
+
+
+def _parse_value(text: str) -> float | str:
+    try:
+        return int(text) if text.isdecimal() else float(text)
+    except ValueError:
+        return text
+
+
+def _print_progress(finished_count: int, total_count: int) -> None:
+    end = "\r\x1b[K" if finished_count == total_count else ""
+    print(f"\r{finished_count:,} of {total_count:,} trials", end=end, file=sys.stderr, flush=True)
+
+
+def _print_summary(result: "SweepResult", metrics: list[str]) -> None:
+    rows: list[list[object]] = [[*result.parameter_names, "outcome", *metrics]]
+    notes = []
+    for point in result.summary.to_dict("records"):
+        values = [point[name] for name in result.parameter_names]
+        cells = [_format_interval(point[metric], point[f"{metric}_ci"]) for metric in metrics]
+        rows.append([*values, point["outcome"], *cells])
+        if isinstance(point["reason"], str):
+            outcome = f"{point['refused_share']:.0%} refused" if point["outcome"] == "completed" else point["outcome"]
+            notes.append([f"{', '.join(map(str, values))}: {outcome}: {point['reason']}"])
+    output.print_table(rows)
+    for note in notes:
+        print()
+        output.print_table([note])
+
+
+def _format_interval(mean: float, half_width: float) -> str:
+    if math.isnan(mean):
+        return "-"
+    text = f"{mean:,.0f}" if mean >= 1e4 else f"{mean:.4g}"
+    return text if math.isnan(half_width) else f"{text} ± {float(f'{half_width:.2g}'):g}"

@@ -1,0 +1,104 @@
+"""Results and pairs as Arrow tables, and the file formats of tables."""
+
+import io
+import os
+from collections.abc import Iterable
+from itertools import islice
+from pathlib import Path
+
+import msgspec
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.csv
+import pyarrow.json
+import pyarrow.parquet
+
+from qlease.model.errors import InvalidInputError
+
+TABLE_FORMATS = ("parquet", "csv", "json")
+
+_BATCH_ROW_COUNT = 65_536
+_INDICES = pa.list_(pa.int32())
+# A spreadsheet evaluates a cell that starts with one of these characters, also after whitespace.
+_FORMULA_PATTERN = r"^(\s*[=+\-@]|[\t\r])"
+
+RESULT_SCHEMA = pa.schema(
+    {
+        "sequence": pa.int64(),
+        "execution": pa.int64(),
+        "operation": pa.int64(),
+        "name": pa.string(),
+        "qubits": _INDICES,
+        "clbits": _INDICES,
+        "processors": _INDICES,
+        "finished_at": pa.float64(),
+        "epoch": pa.int64(),
+        "condition_clbits": _INDICES,
+        "pairs": pa.list_(pa.string()),
+        "route": _INDICES,
+        "pair_age_ms": pa.float64(),
+        "storage_ms": pa.float64(),
+        "fidelity": pa.float64(),
+        "measured_bits": _INDICES,
+        "corrections": _INDICES,
+        "ready_at": pa.float64(),
+        "measured_at": pa.float64(),
+    }
+)
+PAIR_SCHEMA = pa.schema(
+    {
+        "id": pa.string(),
+        "link": _INDICES,
+        "heralded_at": pa.float64(),
+        "expires_at": pa.float64(),
+        "state": pa.string(),
+        "reason": pa.string(),
+        "finalized_at": pa.float64(),
+        "execution": pa.int64(),
+        "operation": pa.int64(),
+    }
+)
+
+
+def build_table(lines: Iterable[msgspec.Struct], schema: pa.Schema) -> pa.Table:
+    """Return `lines` as a table. Arrow's JSON reader does the conversion, one batch at a time."""
+    encoder = msgspec.json.Encoder()
+    options = pyarrow.json.ParseOptions(explicit_schema=schema, unexpected_field_behavior="ignore")
+    iterator = iter(lines)
+    tables = [schema.empty_table()]
+    while batch := list(islice(iterator, _BATCH_ROW_COUNT)):
+        tables.append(pyarrow.json.read_json(io.BytesIO(encoder.encode_lines(batch)), parse_options=options))
+    return pa.concat_tables(tables).combine_chunks()
+
+
+def get_table_format(path: str | os.PathLike[str]) -> str:
+    """Return the format that the suffix of `path` names."""
+    table_format = Path(path).suffix.lower().removeprefix(".")
+    if table_format not in TABLE_FORMATS:
+        raise InvalidInputError(f"{path} must end in one of {', '.join(f'.{name}' for name in TABLE_FORMATS)}")
+    return table_format
+
+
+def write_table(table: pa.Table, path: str | os.PathLike[str]) -> None:
+    """Write Parquet, CSV or a JSON array of objects, as the suffix of `path` says."""
+    table_format = get_table_format(path)
+    with Path(path).open("wb") as file:
+        if table_format == "parquet":
+            pyarrow.parquet.write_table(table, file, compression="zstd")
+        elif table_format == "csv":
+            pyarrow.csv.write_csv(pa.table(list(map(_convert_to_csv_column, table.columns)), table.column_names), file)
+        else:
+            file.write(b"[")
+            for start in range(0, table.num_rows, _BATCH_ROW_COUNT):
+                rows = msgspec.json.encode(table.slice(start, _BATCH_ROW_COUNT).to_pylist())
+                file.write((b"," if start else b"") + rows[1:-1])
+            file.write(b"]\n")
+
+
+def _convert_to_csv_column(column: pa.ChunkedArray) -> pa.ChunkedArray:
+    """Join lists with spaces, and put an apostrophe before text that a spreadsheet would evaluate."""
+    if pa.types.is_list(column.type):
+        column = pc.binary_join(column.cast(pa.list_(pa.string())), " ")
+    if pa.types.is_string(column.type) or pa.types.is_large_string(column.type):
+        return pc.replace_substring_regex(column, _FORMULA_PATTERN, r"'\1", max_replacements=1)
+    return column
