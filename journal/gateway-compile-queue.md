@@ -1,0 +1,45 @@
+# Sharing a gateway's compilers
+
+## Problem
+A gateway has about two compiler processes. One user can submit 200 circuits at once, or a few that take seconds each,
+and another user's submission should still be accepted within 1 s.
+
+## Options
+One gateway with two real compiler processes and an in-memory catalog and ledger, on a 32-core machine with other
+load. A 20,000-operation circuit alone is accepted in 43 ms (p50; maximum 56 ms). A light user submits that circuit
+every 0.2 s during a flood by another user. Three alternating runs each; cells give the three runs.
+
+| Queue | Flood | Light user, worst latency | Flood finished after |
+|---|---|---|---|
+| First come, first served | 200 x 20,000 operations | 3,504, 3,329, 3,880 ms | 4.4, 4.2, 4.8 s |
+| Round-robin by user | the same | 73, 68, 77 ms | 4.0, 4.6, 4.4 s |
+| Round-robin, no user gets every process | the same | 150, 110, 77 ms | 8.7, 7.6, 7.3 s |
+| Round-robin by user | 4 x 1,500,000 operations | 3,639, 3,372, 3,083 ms | 8.7, 7.6, 7.4 s |
+| Round-robin, no user gets every process | the same | 318, 291, 897 ms | 14.6, 15.0, 15.6 s |
+
+Round-robin alone removes the effect of many small circuits and costs nothing. It does nothing against a few large
+ones, because a compilation cannot be preempted. Withholding one process fixes that, and with two processes it halves a
+single user's peak rate. That cost was accepted: a lone user still submits about 25 large circuits a second on each
+gateway, far more than the testbed runs, and `--compilers` raises it.
+
+A slot whose process crashed or timed out stays charged to its user for 2 s, about twice a restart. Otherwise that user
+would take the last live process at once. This was reasoned and unit-tested, not measured.
+
+## The event loop
+The gateway spent 4 to 5 ms of CPU on a 20,000-operation submission and 161 us on a status poll (200 pollers at 10 Hz).
+Bodies over 4 MiB are hashed in a thread and decoded only in the compiler. The longest delay of a concurrent request was
+12 ms for a gzip body that would inflate to 800 MiB (refused in 0.1 s), 76 ms for a 79 MiB body, and 77 ms for 4 MiB of
+integers. One run each.
+
+## On a real cluster, and a wrong guess
+32 cores, 5 coordinators, 5 shards, fsync on, `time_scale` 1, `qlease bench adjacent`, other work on the machine:
+
+| Load average | Goodput | Submit latency p50, p99 |
+|---|---|---|
+| 26 to 38 | 32,165/s | 0.18 s, 0.48 s |
+| 44 to 51 | 21,238/s | 3.9 s, 30 s |
+
+The guess was that overload always reaches the catalog's admission, which refuses at once. On a saturated machine it
+did not: the compilers ran at a much lower priority than everything else, so the backlog formed in front of them, where
+admission cannot see it. The gateways themselves used 0.04 cores each. The compilers' priority was raised afterwards.
+The queue is still bounded by count and by a timeout, not by a predicted wait, so starved compilers refuse slowly.
