@@ -25,8 +25,14 @@ whole-cluster restart. The first fix reset the estimate after any 200 ms gap in 
 | Seed | Symptom | Cause | Fix |
 |---|---|---|---|
 | 4667 | P5: pairs live for 2.0 s | The only reachable follower needed a snapshot. The transfer is stop-and-wait, and each of three lost messages cost a fixed 450 ms | The resend interval starts at 30 ms plus the chunk's transmission time, and doubles (87fbc19) |
-| 7030, 7319, 11892 | A pinned program waited for a drained processor until it failed | A delayed copy of "drain" arrived after "return to service". The requests are idempotent, but not ordered | **Not fixed.** It needs an expected version in the administrative requests, and is listed under the limits in `docs/guarantees.md`. The simulated operator now repeats the second request after 10 s, so the seeds no longer show it |
+| 7030, 7319, 11892 | A pinned program waited for a drained processor until it failed | A delayed copy of "drain" arrived after "return to service". The requests are idempotent, but not ordered | The sender reads a change count first, and a request whose subject has changed since then has no effect (3deaaa9). Until that fix the simulated operator repeated the second request after 10 s |
 | 6295, 9909 | The channel between two workers never recovered | Harness. A process that was paused within a turn and then killed still delivered the rest of that turn, with clock readings from after its death. The channel relies on that being impossible | The simulator drops those messages and trace records (87fbc19) |
+
+## Seeds 0 to 19,999: none failed (5471ed5)
+
+79,192 faults, 69,639 programs, 8.29 million operations, 4.87 million pairs and 33,812 rollbacks, in 12.5 minutes on 12
+processes. The tree also had two small edits that were committed afterwards (the order of shared slots, and answering a
+demand without a read barrier). This run still used the repeated request of the simulated operator.
 
 ## Found by directed runs
 
