@@ -106,10 +106,10 @@ def _list_round_trips_ms(measurement: HostMeasurement) -> list[float]:
 
 
 def _compute_added_latencies(layout: Layout, measurements: Mapping[str, HostMeasurement]) -> dict[str, float]:
-    """A correction waits for a batch, crosses a relay, and waits for a timer at each end."""
-    batching_ms = (layout.settings.relay_batch_us + layout.settings.worker_tick_us) * layout.testbed.time_scale / 1000
+    """A correction waits for a tick, crosses a relay, and waits for a timer at each end."""
+    tick_ms = layout.settings.worker_tick_us * layout.testbed.time_scale / 1000
     return {
-        name: batching_ms + max(round_trips_ms) + 2 * measurement.timer_error.p99_ms
+        name: tick_ms + max(round_trips_ms) + 2 * measurement.timer_error.p99_ms
         for name, measurement in measurements.items()
         if get_role(name) == "worker" and (round_trips_ms := _list_round_trips_ms(measurement))
     }

@@ -28,6 +28,7 @@ MUTABLE_SETTINGS: Final = frozenset(
         "worker_tick_us",
         "coalesce_wakeups",
         "relay_batch_us",
+        "relay_hold_us",
         "report_interval_ms",
         "election_timeout_ms",
         "placement",

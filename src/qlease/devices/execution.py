@@ -118,7 +118,7 @@ class PartExecution:
             processor = self._processors[part]
             delay_ns = wait_ns + host.testbed.get_relay_delay_ns(self._processor, processor)
             signal = Signal(processor, self.run.number, number, number + step, delay_ns)
-            host.relay.outbox[host.layout.processor_workers[processor]].append(signal)
+            host.relay.send_message(host.layout.processor_workers[processor], signal)
 
     def _resume(self, item: tuple[int, int] | None) -> None:
         if item is None:

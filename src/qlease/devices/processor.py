@@ -191,8 +191,9 @@ class Processor:
         host, timeline = self._host, self._timeline
         delay_ns = self._measurement_ns + self._relay_delays_ns[processor]
         due_ns = timeline.now_ns + timeline.network_offset_ns + delay_ns
-        host.relay.outbox[host.layout.processor_workers[processor]].append(
-            Correction(processor, attempt.run.number, attempt.key, attempt.position, bit, delay_ns, due_ns)
+        host.relay.send_message(
+            host.layout.processor_workers[processor],
+            Correction(processor, attempt.run.number, attempt.key, attempt.position, bit, delay_ns, due_ns),
         )
 
     def _schedule_correction(self, attempt: EndAttempt) -> None:

@@ -26,7 +26,7 @@ MAX_TURN_NS = 400 * MICROSECOND
 LOAD_WINDOW_NS = 500 * MILLISECOND
 
 _frame_decoder = msgspec.msgpack.Decoder(Frame)
-_relay_decoder = msgspec.msgpack.Decoder(list[list[RelayMessage]])
+_relay_decoder = msgspec.msgpack.Decoder(list[tuple[int, list[RelayMessage]]])
 _grant_decoder = msgspec.msgpack.Decoder(Grant)
 _request_decoder = msgspec.msgpack.Decoder(GetWorkerStatus)
 
@@ -114,15 +114,17 @@ class Worker:
             sent_frame_count=sum(sender.sent_frame_count for sender in senders),
         )
 
-    def _handle_relayed(self, batches: list[list[RelayMessage]]) -> None:
-        for batch in batches:
+    def _handle_relayed(self, batches: list[tuple[int, list[RelayMessage]]]) -> None:
+        for held_ns, batch in batches:
             for message in batch:
                 if isinstance(message, Correction):
+                    message.delay_ns -= held_ns
                     self._processors[message.processor].handle_correction(message)
                 elif isinstance(message, Signal):
-                    self._timeline.schedule(self._timeline.now_ns + message.delay_ns, self._deliver_signal, message)
+                    due_ns = self._timeline.now_ns + message.delay_ns - held_ns
+                    self._timeline.schedule(due_ns, self._deliver_signal, message)
                 else:
-                    self._relay.handle_ping(message)
+                    self._relay.handle_ping(message, held_ns)
 
     def _deliver_signal(self, signal: Signal) -> None:
         execution = self._processors[signal.processor].executions.get(signal.run)
@@ -183,8 +185,7 @@ class Worker:
         ends = {
             end for route in routes if not self._processors.keys().isdisjoint(route) for end in (route[0], route[-1])
         }
-        for worker in sorted({self._layout.processor_workers[end] for end in ends}):
-            self._relay.open_path(worker)
+        self._relay.open_paths(sorted({self._layout.processor_workers[end] for end in ends}))
         for action in host.deferred.pop(plan.run, ()):
             action()
         self._fire_leased_operations(run)

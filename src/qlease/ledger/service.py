@@ -13,7 +13,7 @@ from qlease.ledger.queries import LedgerQueries
 from qlease.ledger.state import LedgerState
 from qlease.model import ledger_api as api
 from qlease.model.errors import ConflictError, NotFoundError, QleaseError, UnavailableError
-from qlease.model.forwarding import forward_payloads
+from qlease.model.forwarding import forward_payload
 from qlease.model.layout import Layout, get_node_index
 from qlease.model.node import MILLISECOND, SECOND, Environment, Kind
 from qlease.model.ordering import GetChangeCount
@@ -86,7 +86,7 @@ class LedgerService(ReplicatedService):
 
     def handle_payload(self, sender: str, payload: bytes) -> None:
         if payload[0] == Kind.RELAY_INPUT:
-            forward_payloads(self.environment, [payload])
+            forward_payload(self.environment, payload)
         elif self._leases is not None and payload[0] == Kind.REPORT:
             self._leases.handle_report(payload)
         elif self._leases is not None and payload[0] == Kind.HEARTBEAT:

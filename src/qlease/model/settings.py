@@ -26,7 +26,11 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     coalesce_wakeups: bool = False
     # Workers and relays ask for SCHED_RR, which needs root or an `rtprio` limit.
     real_time_priority: bool = True
+    # How long a worker, and then a relay, may hold a correction to send it in a batch. Each hold is part of a
+    # processor's declared one-way delay and never exceeds it, so it adds no latency. A relay's hold saves frames when
+    # workers host few devices, so `cluster plan` turns it on; see journal/scaling.md.
     relay_batch_us: float = 700.0
+    relay_hold_us: float = 0.0
     report_interval_ms: float = 25.0
 
     # Ledger
