@@ -47,7 +47,7 @@ def plot_timeline(program: ProgramInput, axes: Axes | None = None) -> Figure:
         times = edges_s[1:][local_counts > 0] * scale
         axes.vlines(times, band - 0.46, band - 0.38, color=figures.GRAY, linewidth=0.7, label=label)
     levels = occupancy.cumsum(axis=1)
-    peak = max(int(np.ceil(levels.max() - 1e-6)), 1)
+    peak = max(int(np.ceil(levels.max() - 0.1)), 1)
     for band, band_levels in enumerate(levels * 0.78 / peak - 0.36):
         for index, (name, (color, _, _)) in enumerate(phases.items()):
             lower, upper = band + band_levels[index : index + 2]

@@ -1,0 +1,62 @@
+"""Runs the example scripts and the tutorial's code blocks as a user would."""
+
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pandas as pd
+import pytest
+
+ROOT = Path(__file__).parents[2]
+EXAMPLES = ROOT / "examples"
+
+
+def run_process(command, working_directory):
+    environment = {key: value for key, value in os.environ.items() if not key.startswith("QLEASE_")}
+    environment["PATH"] = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
+    process = subprocess.run(command, cwd=working_directory, env=environment, capture_output=True, text=True)
+    assert process.returncode == 0, process.stderr
+    return process.stdout
+
+
+def read_tutorial_code(language):
+    return "".join(re.findall(rf"```{language}\n(.*?)```", (ROOT / "docs" / "tutorial.md").read_text(), re.DOTALL))
+
+
+@pytest.mark.cluster
+def test_tutorial_python_blocks(tmp_path):
+    output = run_process([sys.executable, "-c", read_tutorial_code("python")], tmp_path)
+    assert "'111111'" in output
+    assert (output.count("refused"), output.count("completed")) == (2, 5)
+    assert {path.name for path in tmp_path.iterdir()} == {"ghz.pdf", "sweep.pdf"}
+
+
+@pytest.mark.cluster
+def test_tutorial_shell_blocks(tmp_path):
+    (tmp_path / "examples").symlink_to(EXAMPLES)
+    assert "feed_forward" in run_process(["sh", "-ec", read_tutorial_code("sh")], tmp_path)
+    assert len(pd.read_csv(tmp_path / "tables" / "results.csv")) == 2004
+    assert {path.name for path in tmp_path.glob("*.png")} == {"grover.png", "rates.png"}
+
+
+@pytest.mark.cluster
+def test_qiskit_quick_start(tmp_path):
+    assert "'111111'" in run_process([sys.executable, EXAMPLES / "qiskit_quick_start.py"], tmp_path)
+    assert (tmp_path / "ghz.png").read_bytes().startswith(b"\x89PNG")
+
+
+def test_first_fit_is_slower_than_the_default_placement(tmp_path):
+    output = run_process([sys.executable, EXAMPLES / "placement_policy.py"], tmp_path)
+    turnarounds_s = [float(line.split()[2]) for line in output.splitlines()[1:]]
+    assert len(turnarounds_s) == 6
+    assert sum(turnarounds_s[::2]) < sum(turnarounds_s[1::2])
+
+
+def test_swapping_latency_matches_the_closed_form(tmp_path):
+    output = run_process([sys.executable, EXAMPLES / "swapping_latency.py"], tmp_path)
+    rows = [line.split() for line in output.splitlines()[1:]]
+    assert len(rows) == 8
+    for _, _, measured_ms, _, half_width_ms, predicted_ms in rows:
+        assert float(measured_ms) == pytest.approx(float(predicted_ms), abs=2 * float(half_width_ms))

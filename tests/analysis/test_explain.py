@@ -1,0 +1,98 @@
+import json
+
+import msgspec
+import pytest
+
+import qlease
+from qlease.analysis import explain_operation, explain_pair, explain_program, simulate_program
+from qlease.cli.main import main
+from qlease.client.record import build_record
+from qlease.model.node import SECOND
+from qlease.model.program import Submission
+from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
+from tests.analysis.circuits import HEADER, TESTBED, build_chain
+
+
+def explain_source(source, testbed=TESTBED, **options):
+    return explain_program(simulate_program(source, testbed, pinned=True, seed=1, **options))
+
+
+def test_phases_sum_to_the_turnaround(record):
+    explanation = explain_program(record)
+    assert sum(explanation.phases_s.values()) == pytest.approx(explanation.total_s)
+    assert explanation.total_s == pytest.approx(record.status.finished_at - record.status.submitted_at)
+    assert min(explanation.phases_s.values()) >= 0
+
+
+def test_chain_has_the_declared_delays():
+    explanation = explain_source(build_chain(200), partition=[0, 1])
+    assert explanation.path_remote_operation_count == 200
+    assert explanation.phases_s["feed_forward"] == pytest.approx(200 * 0.010, rel=0.15)
+    assert explanation.expected_generation_s == pytest.approx(200 * 0.002, rel=0.01)
+    assert explanation.phases_s["generation"] == pytest.approx(200 * 0.002, rel=0.4)
+    assert explanation.phases_s["link_wait"] == 0
+
+
+def test_independent_gates_wait_for_their_link():
+    source = f"{HEADER}qreg a[100];\nqreg b[100];\ncx a, b;\n"
+    explanation = explain_source(source, partition=[0] * 100 + [1] * 100)
+    assert explanation.path_remote_operation_count == 1
+    assert explanation.phases_s["link_wait"] == pytest.approx(99 * 0.002, rel=0.4)
+
+
+def test_lost_pairs_are_retries():
+    testbed = msgspec.structs.replace(TESTBED, memory_loss_probability=0.5)
+    phases_s = explain_source(build_chain(200), testbed, partition=[0, 1]).phases_s
+    assert phases_s["retry"] == pytest.approx(200 * 0.002, rel=0.5)
+
+
+def test_classical_condition_crosses_processors():
+    source = f"{HEADER}qreg q[2];\ncreg c[1];\nmeasure q[0] -> c[0];\nif (c == 1) x q[1];\n"
+    explanation = explain_source(source, partition=[0, 1])
+    assert explanation.path_operation_count == 2
+    assert explanation.phases_s["condition"] == pytest.approx(0.010, rel=0.2)
+
+
+def test_worker_outage_is_a_rollback():
+    cluster = SimulatedCluster(build_layout(TESTBED, coordinator_count=3), seed=1)
+    job = cluster.submit(Submission(build_chain(200), partition=(0, 1), pinned=True))
+    cluster.run_until(2 * SECOND)
+    cluster.crash_node("worker-0")
+    cluster.run_until(3 * SECOND)
+    cluster.start_node("worker-0")
+    assert cluster.run_until_done()
+    explanation = explain_program(build_record(job.status, TESTBED, cluster.read_results(job), cluster.read_pairs(job)))
+    assert explanation.rollback_count >= 1
+    assert explanation.phases_s["rollback"] >= 1
+    assert explanation.phases_s["lease"] < 0.5
+
+
+def test_program_without_results_has_an_empty_path(record):
+    status = msgspec.structs.replace(record.status, state="cancelled", started_at=None, operations_finished_at=None)
+    explanation = explain_program(build_record(status, TESTBED, [], []))
+    assert explanation.path_operation_count == 0
+    assert explanation.phases_s["queue"] == explanation.total_s > 0
+
+
+def test_histories_follow_the_protocol(record):
+    result = record.results.dropna(subset="pairs").iloc[5]
+    pair_id = result["pairs"][0]
+    history = explain_operation(record, int(result["operation"]))
+    text = str(history)
+    steps = ["both ends ready", f"{pair_id} heralded", "both ends measured", "applied", "committed as consumed"]
+    assert sorted(steps, key=text.index) == steps
+    assert f"of operation {result['operation']}," in explain_pair(record, pair_id).title
+    assert "both ends measured" in str(explain_pair(record, pair_id))
+
+
+def test_unknown_operation_and_pair_are_not_found(record):
+    with pytest.raises(qlease.NotFoundError, match="no result"):
+        explain_operation(record, 10**30)
+    with pytest.raises(qlease.NotFoundError, match="no pair"):
+        explain_pair(record, "unknown")
+
+
+def test_command_prints_json(record, saved_directory, capsys):
+    with pytest.raises(SystemExit, match=r"^0$"):
+        main(["explain", str(saved_directory), "--json"])
+    assert json.loads(capsys.readouterr().out)["phases_s"] == explain_program(record).phases_s

@@ -1,0 +1,108 @@
+import json
+
+import msgspec
+import pandas as pd
+import pytest
+from scipy import stats
+
+import qlease
+from qlease.analysis import run_sweep
+from qlease.benchmark.workload import Workload, WorkloadJob
+from qlease.cli.main import main
+from qlease.model.program import Submission
+from qlease.scheduler.policy import PlacementPolicy
+from tests.analysis.circuits import TESTBED, build_chain
+
+CHAIN = build_chain(30)
+
+
+class DistantPolicy(PlacementPolicy):
+    def choose_processors(self, request):
+        return [0, 6]
+
+
+def sweep_chain(parameters, **options):
+    return run_sweep(CHAIN, parameters, **{"testbed": TESTBED, "seeds": 3, "process_count": 1} | options)
+
+
+def test_round_trip_adds_to_every_gate():
+    result = sweep_chain({"coordinator_round_trip_ms": [5, 25]})
+    assert result.summary["turnaround_s"].diff()[1] == pytest.approx(30 * 0.020, rel=0.15)
+    samples = result.trials["turnaround_s"][:3]
+    low, high = stats.t.interval(0.95, 2, samples.mean(), samples.sem())
+    assert result.summary["turnaround_s_ci"][0] == pytest.approx((high - low) / 2)
+
+
+def test_seeds_reproduce_in_any_number_of_processes():
+    first, second = (sweep_chain({"link_rate": [50]}, process_count=count).trials for count in (1, 2))
+    pd.testing.assert_frame_equal(first, second)
+    assert first["turnaround_s"].nunique() > 1
+    assert first["turnaround_s"].mean() == pytest.approx(30 * (0.020 + 0.011), rel=0.25)
+
+
+def test_infeasible_point_is_refused_with_its_reason():
+    result = sweep_chain({"pair_lifetime_ms": [5, 40]}, seeds=1)
+    assert list(result.summary["outcome"]) == ["refused", "completed"]
+    assert "pair lifetime of 5 ms" in result.summary["reason"][0]
+    assert list(result.summary["goodput"].isna()) == [True, False]
+    assert "Refused" in [text.get_text() for text in result.plot_metric().axes[0].get_legend().get_texts()]
+
+
+def test_timeout_fails_the_point():
+    point = sweep_chain({"link_rate": [500]}, seeds=1, timeout_s=0.1).summary.iloc[0]
+    assert point["outcome"] == "failed"
+    assert "timeout_s=0.1" in point["reason"]
+
+
+def test_policy_class_places_the_program():
+    result = sweep_chain({"placement": ["load-aware", DistantPolicy]}, seeds=1)
+    assert result.summary["pair_count"][1] >= 3 * 30 > result.summary["pair_count"][0]
+    assert len(result.plot_metric("pair_count").axes[0].get_xticks()) == 2
+
+
+def test_workload_reports_its_refused_share():
+    jobs = [WorkloadJob(0.0, "a", Submission(CHAIN)), WorkloadJob(0.1, "b", Submission(CHAIN, deadline_s=0.01))]
+    point = run_sweep(Workload("two", TESTBED, jobs), {"communication_qubits": [2]}, seeds=1).summary.iloc[0]
+    assert (point["outcome"], point["refused_share"]) == ("completed", 0.5)
+
+
+@pytest.mark.parametrize(
+    ("parameters", "message"),
+    [
+        ({"lifetime_ms": [1]}, "pair_lifetime_ms"),
+        ({"pair_lifetime_ms": [-1]}, "pair_lifetime_ms"),
+        ({"pair_lifetime_ms": 5}, "list of values"),
+        ({"pair_lifetime_ms": []}, "no values"),
+        ({"link_rate": [0]}, "positive"),
+        ({"placement": ["missing:Policy"]}, "cannot load"),
+        ({"seed": range(1000), "executions": range(1, 1000)}, "limit"),
+    ],
+)
+def test_invalid_parameters_are_refused(parameters, message):
+    with pytest.raises(qlease.InvalidInputError, match=message):
+        sweep_chain(parameters)
+
+
+def test_command_writes_table_and_plot(tmp_path, capsys, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.syspath_prepend(tmp_path)
+    (tmp_path / "chain.qasm").write_text(CHAIN)
+    command = "sweep chain.qasm --vary coordinator_round_trip_ms=[5,10],[90,99] --vary swapping=parallel,sequential"
+    command += " --testbed small --set link_rate=1000 --seeds 2 --processes 1 -o table.csv --plot plot.png --json"
+    with pytest.raises(SystemExit, match=r"^0$"):
+        main(command.split())
+    expected = ["completed", "completed", "refused", "refused"]
+    assert [row["outcome"] for row in json.loads(capsys.readouterr().out)] == expected
+    assert list(pd.read_csv("table.csv")["outcome"]) == expected
+    assert (tmp_path / "plot.png").read_bytes().startswith(b"\x89PNG")
+
+
+@pytest.mark.cluster
+def test_cluster_engine_has_the_outcomes_of_the_simulator():
+    testbed = msgspec.structs.replace(TESTBED, time_scale=4.0)
+    real, simulated = (
+        sweep_chain({"pair_lifetime_ms": [5, 40]}, testbed=testbed, seeds=1, engine=engine).summary
+        for engine in ("cluster", "simulator")
+    )
+    assert list(real["outcome"]) == list(simulated["outcome"]) == ["refused", "completed"]
+    assert real["pair_count"][1] >= 30
