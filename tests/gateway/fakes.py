@@ -7,15 +7,24 @@ from typing import NamedTuple
 import msgspec
 
 from qlease.catalog.status import ClusterStatus, LinkSummary, ProcessorSummary, ShardSummary
-from qlease.compiler.payload import CompileRequest, CompileResponse
+from qlease.compiler.payload import CompileRequest, encode_compile_request
+from qlease.compiler.pipeline import compile_payload
 from qlease.compiler.submission import decode_submission
 from qlease.model.catalog_api import Estimate, User
 from qlease.model.errors import AuthenticationError, ConflictError, NotFoundError, UnavailableError
 from qlease.model.ledger_api import LATENCY_BUCKETS_MS
-from qlease.model.program import FINAL_STATES, Demand, Placement, ProgramStatus
+from qlease.model.program import FINAL_STATES, Placement, ProgramStatus
+from qlease.model.testbed import BUILT_IN_TESTBEDS
 from qlease.model.tokens import hash_token
 
 OPERATION_COUNT = 10
+SOURCE = 'OPENQASM 2.0; include "qelib1.inc"; qreg q[2]; creg c[2];' + "cx q[0], q[1];" * 8 + "measure q -> c;"
+# The real compiler's output, so that a change of its format fails these tests too.
+COMPILER_OUTPUT = compile_payload(
+    encode_compile_request(
+        msgspec.json.encode({"source": SOURCE, "partition": [0, 1], "shots": 64}), BUILT_IN_TESTBEDS["small"]
+    )
+)
 
 
 class FakePage(NamedTuple):
@@ -33,7 +42,7 @@ class FakeReplicaStatus(NamedTuple):
 
 
 class FakePool:
-    """Compiles nothing. `blockers` holds a source until its event is set, and `errors` fails one."""
+    """Returns one fixed program. `blockers` holds a source until its event is set, and `errors` fails one."""
 
     def __init__(self):
         self.sources = []
@@ -50,9 +59,7 @@ class FakePool:
             await asyncio.sleep(0.002)
         if source in self.errors:
             raise self.errors[source]
-        demand = Demand((1, 1), None, ((0, 1, 3),), OPERATION_COUNT, 3, 3, 1000)
-        program = msgspec.msgpack.encode({"parts": [0, 1], "shots": 64, "graph": b"graph"})
-        return msgspec.msgpack.encode(CompileResponse(demand, program))
+        return COMPILER_OUTPUT
 
 
 class FakeCluster:

@@ -19,6 +19,7 @@ from qlease.model.catalog_api import AdmitProgram, CheckAdmission, Estimate, Est
 from qlease.model.errors import ConflictError, NotFoundError, ProgramRefusedError, UnavailableError
 from qlease.model.ledger_api import CreateProgram, GetProgram
 from qlease.model.program import ProgramStatus, derive_program_id
+from qlease.model.program_codec import decode_program
 
 # A larger body is not decoded on the event loop. Its compiler process validates it.
 MAX_INLINE_DECODE_BYTES = 4 * MIB
@@ -39,14 +40,6 @@ class _Attempt(NamedTuple):
 class _PendingSubmission(NamedTuple):
     digest: bytes
     task: asyncio.Task[ProgramStatus]
-
-
-class _CompiledSummary(msgspec.Struct, frozen=True):
-    """The fields of `CompiledProgram` that an estimate reports."""
-
-    parts: tuple[int, ...]
-    shots: int
-    sampling_note: str | None = None
 
 
 class Submitter:
@@ -81,12 +74,12 @@ class Submitter:
         async with self._queue.hold_slot(user):
             compiled = await self._compile_body(body)
         estimate = await self._backend.call_catalog(EstimateProgram(compiled.demand), Estimate)
-        summary = msgspec.msgpack.decode(compiled.program, type=_CompiledSummary)
+        program = await asyncio.to_thread(decode_program, compiled.program)
         return msgspec.structs.asdict(estimate) | {
             "operation_count": compiled.demand.operation_count,
-            "shots": summary.shots,
-            "sampling_note": summary.sampling_note,
-            "partition": summary.parts,
+            "shots": program.shots,
+            "sampling_note": program.sampling_note,
+            "partition": program.parts,
         }
 
     async def _run_submission(self, attempt: _Attempt) -> ProgramStatus:
