@@ -5,6 +5,8 @@ from qlease.devices.host import KEY_BITS, Run
 from qlease.devices.messages import Herald
 from qlease.devices.slots import Port
 
+Route = tuple[int, ...]
+
 
 class Attempt:
     """State at `position` of `route`. `ports` lists the hop before the processor and the hop after it, if any.
@@ -15,7 +17,7 @@ class Attempt:
 
     __slots__ = ("birth_ns", "halves", "is_measured", "key", "period", "ports", "position", "priority", "route", "run")
 
-    def __init__(self, run: Run, key: int, route: tuple[int, ...], position: int, ports: tuple[Port, ...]) -> None:
+    def __init__(self, run: Run, key: int, route: Route, position: int, ports: tuple[Port, ...]) -> None:
         self.run = run
         self.key = key
         self.route = route
@@ -40,14 +42,17 @@ class SwapAttempt(Attempt):
 
     __slots__ = ("forwarded_count", "joined_births")
 
-    def __init__(self, run: Run, key: int, route: tuple[int, ...], position: int, ports: tuple[Port, ...]) -> None:
+    def __init__(self, run: Run, key: int, route: Route, position: int, ports: tuple[Port, ...]) -> None:
         super().__init__(run, key, route, position, ports)
         self.joined_births: dict[int, int] = {}
         self.forwarded_count = 0
 
 
 class EndAttempt(Attempt):
-    """State at an end. `sender_mask` has a bit for each position whose measurement bit has arrived."""
+    """State at an end. `sender_mask` has a bit for each position whose measurement bit has arrived.
+
+    Only a multi-hop attempt has `routes`, the routes that it may take.
+    """
 
     __slots__ = (
         "correction",
@@ -60,8 +65,10 @@ class EndAttempt(Attempt):
         "measured_ns",
         "nominal_due_ns",
         "ready_ns",
+        "routes",
         "sender_mask",
     )
+    routes: list[Route]
 
     def __init__(
         self,
@@ -69,7 +76,7 @@ class EndAttempt(Attempt):
         index: int,
         ready_ns: int,
         key: int,
-        route: tuple[int, ...],
+        route: Route,
         position: int,
         ports: tuple[Port, ...],
     ) -> None:

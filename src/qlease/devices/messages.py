@@ -58,21 +58,24 @@ class RouteMessage(LinkMessage):
     position: int
     step: int
 
+    @property
+    def is_at_swap(self) -> bool:
+        return 0 < self.position < len(self.route) - 1
+
 
 class Probe(RouteMessage, tag=6):
     """The sending end is ready. Bit i of `busy_mask` is set if a link so far is booked at `first_period + i`."""
 
     is_receiver_ready: bool
-    first_period: int
-    busy_mask: bytes
+    first_period: int = 0
+    busy_mask: bytes = b""
 
 
 class Booking(RouteMessage, tag=7):
-    """Every link is to generate from `start_ns` until `cutoff_ns`, in network time."""
+    """Every link is to generate from `start_ns`, in network time."""
 
     period: int
     start_ns: int
-    cutoff_ns: int
     is_refusable: bool
 
 
@@ -88,6 +91,15 @@ class Abort(RouteMessage, tag=9):
     outcome: int
 
 
+class Claim(RouteMessage, tag=10):
+    """The attempt holds every link behind the sender. Its operation has been ready since network time `ready_ns`."""
+
+    ready_ns: int
+
+
+_FramedMessage = Request | Cancel | Credit | Herald | SlotDemand | SlotReturn | Probe | Booking | Joined | Abort | Claim
+
+
 class Frame(msgspec.Struct, array_like=True):
     """Link-layer messages from one worker to another, as (delay, message). A `sequence` of 0 carries none.
 
@@ -101,9 +113,7 @@ class Frame(msgspec.Struct, array_like=True):
     network_time_ns: int
     acknowledged_sequence: int
     sequence: int
-    messages: list[
-        tuple[int, Request | Cancel | Credit | Herald | SlotDemand | SlotReturn | Probe | Booking | Joined | Abort]
-    ]
+    messages: list[tuple[int, _FramedMessage]]
 
 
 class Correction(msgspec.Struct, array_like=True, gc=False, tag=0):

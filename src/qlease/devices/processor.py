@@ -6,7 +6,9 @@ from collections import deque
 from qlease.devices.attempt import Attempt, EndAttempt, SwapAttempt
 from qlease.devices.attempt_table import AttemptTable
 from qlease.devices.booking import BookingAgent
+from qlease.devices.calendar_booking import CalendarAgent
 from qlease.devices.execution import PartExecution
+from qlease.devices.hop_claims import GreedyAgent, HopClaimAgent
 from qlease.devices.host import KEY_BITS, DeviceHost, Run
 from qlease.devices.messages import Correction, Herald, Joined
 from qlease.devices.slots import Port
@@ -35,7 +37,7 @@ class Processor:
         self.table: AttemptTable = AttemptTable(
             host, index, ports, self._start_attempt, lambda attempt: self.booking.release_booking(attempt)
         )
-        self.booking: BookingAgent = BookingAgent(host, index, self.table)
+        self.booking: BookingAgent = _create_agent(host, index, self.table)
         self.executions: dict[int, PartExecution] = {}
         self._attempts = self.table.attempts
         self._route_ends: dict[int, dict[int, list[_RouteEnd]]] = {}
@@ -75,10 +77,13 @@ class Processor:
             self.table.slots.release(port, 0)
             return
         attempt.halves[herald.link] = herald
+        port.request_count -= 1
         if herald.birth_ns < attempt.birth_ns:
             attempt.birth_ns = herald.birth_ns
         if len(attempt.route) > 2:
-            self.booking.handle_half(attempt)
+            port.booked_priorities.pop(attempt.attempt_id, None)
+            self.table.slots.lend_free_slots()
+            self.booking.handle_half(attempt, herald.link)
         if isinstance(attempt, SwapAttempt):
             if len(attempt.halves) == 2:
                 self._swap(attempt)
@@ -119,6 +124,8 @@ class Processor:
         attempt = EndAttempt(execution, index, ready_ns, number << ATTEMPT_BITS, route, position, ports)
         if len(route) == 2:
             attempt.priority = priority
+        else:
+            attempt.routes = [other for other, _, _ in route_ends if len(other) > 2]
         self._start_attempt(attempt)
 
     def _start_attempt(self, attempt: EndAttempt) -> None:
@@ -179,7 +186,10 @@ class Processor:
         host = self._host
         bit = host.random.getrandbits(1)
         attempt.is_measured = True
-        self.table.slots.release(port, self._measurement_ns)
+        if len(attempt.route) == 2:
+            self.table.slots.release(port, self._measurement_ns)
+        else:
+            self.table.slots.release_booked(port, self._measurement_ns)
         if host.is_tracing:
             now_ns, pair_id = self._timeline.now_ns, _format_pair_id(attempt, port)
             host.write_trace(
@@ -234,6 +244,15 @@ class Processor:
             time_ns, pair_id = finished_ns + run.session.log_offset_ns, _format_pair_id(attempt, port)
             host.write_trace(CorrectionTrace(finished_ns, time_ns, pair_id, self._index, attempt.correction, age_ns))
         attempt.execution.complete(attempt.index, finished_ns)
+
+
+def _create_agent(host: DeviceHost, processor: int, table: AttemptTable) -> BookingAgent:
+    settings = host.layout.settings
+    if settings.policy == "greedy":
+        return GreedyAgent(host, table)
+    if settings.claim_protocol in ("try-release", "wound-wait"):
+        return HopClaimAgent(host, table)
+    return CalendarAgent(host, processor, table)
 
 
 def _bound_age_ns(attempt: Attempt, time_ns: int) -> int:

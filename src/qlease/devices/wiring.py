@@ -7,6 +7,7 @@ from typing import Any
 from qlease.devices import messages
 from qlease.devices.channel import Channel
 from qlease.devices.generator import LinkGenerator
+from qlease.devices.hop_claims import HopClaimAgent
 from qlease.devices.host import DeviceHost, Sender
 from qlease.devices.messages import LinkMessage, RouteMessage
 from qlease.devices.processor import Processor
@@ -92,6 +93,8 @@ class Wiring:
                 messages.Joined: processor.handle_joined,
                 messages.Abort: processor.table.handle_abort,
             }
+            if isinstance(processor.booking, HopClaimAgent):
+                handlers[messages.Claim] = processor.booking.handle_claim
         return handlers
 
     def _get_source_worker(self, message: LinkMessage) -> int:

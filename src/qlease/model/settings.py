@@ -10,12 +10,15 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     # Devices
     policy: Literal["reserve-ahead", "greedy"] = "reserve-ahead"
+    # How a multi-hop operation claims its route. The others exist for comparison: under contention they have less
+    # goodput or waste more pairs. See journal/claim-protocols.md.
+    claim_protocol: Literal["calendar-release", "calendar", "try-release", "wound-wait"] = "calendar-release"
     swapping: Literal["parallel", "sequential"] = "parallel"
     # `ledger` sends corrections through a ledger replica's event loop. It gains nothing; it is the control of the
     # queueing-delay experiment.
     feed_forward: Literal["relay", "ledger"] = "relay"
     # Calendar spacing, as a multiple of the mean generation time.
-    calendar_slack: float = 1.6
+    calendar_slack: float = 1.15
     # The part of a pair's lifetime that is left for the runtime's own latency.
     latency_margin_ms: float = 4.0
     # The shortest sleep of a worker. Longer sleeps save wakeups and add latency.
