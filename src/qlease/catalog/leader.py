@@ -173,6 +173,7 @@ class CatalogLeader:
             user: cost_s / sampler_count for user, cost_s in keeper.sum_sampling_costs_s().items()
         }
         conditions.runtime_latency_ns = self.workers.runtime_latency_ns
+        conditions.commit_latency_ns = max((status.commit_latency_ns for _, status in statuses), default=0)
         conditions.capacity = self._measure_capacity() if len(statuses) == len(keeper.shards) else None
         if not self.workers.is_isolated:
             keeper.fail_unavailable_programs(self._tick_ns / SECOND)

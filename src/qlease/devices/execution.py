@@ -82,6 +82,10 @@ class PartExecution:
         self._release_successors(index, index % self._row_count, finished_ns)
         self._fire_ready()
 
+    def compute_deadline(self, index: int) -> int:
+        """Return the deadline in network time that the operation at `index` would get if it became ready now."""
+        return self._compute_priority(*divmod(index, self._row_count))
+
     def _arrive(self, number: int) -> None:
         execution, operation = divmod(number, self.run.operation_count)
         row = bisect_left(self._operations, operation)

@@ -8,7 +8,7 @@ from qlease.devices.host import KEY_BITS, DeviceHost, Run, Sender
 from qlease.devices.messages import Cancel, Credit, Herald, Request, SlotDemand, SlotReturn
 from qlease.devices.slots import count_dedicated_slots, count_shared_slots
 from qlease.devices.trace import HeraldTrace
-from qlease.model.reports import SEQUENCE_COUNT, HeraldReport
+from qlease.model.reports import SEQUENCE_COUNT, HeraldReport, RunPlan
 
 # (priority, attempt ID, hop, next sequence, run)
 _Entry = tuple[int, int, int, int, Run]
@@ -63,6 +63,9 @@ class LinkGenerator:
         self._credit_counts[side] = 0
         self._is_demanding[side] = False
         self._generate_next(self._timeline.now_ns)
+
+    def start_run(self, run: Run, plan: RunPlan) -> None:
+        """Learn of a new lease. This generator needs nothing of it before a request."""
 
     def stop_run(self, run: int) -> None:
         for attempt_id in [attempt_id for attempt_id in self._requests if attempt_id >> KEY_BITS == run]:

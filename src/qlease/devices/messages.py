@@ -97,7 +97,26 @@ class Claim(RouteMessage, tag=10):
     ready_ns: int
 
 
+class PairDemand(RouteMessage, tag=20):
+    """Under `reserve-after-herald`: the sending end is ready, so each link should refill this run's pool."""
+
+    priority: int
+
+
+class Assignment(RouteMessage, tag=21):
+    """Under `reserve-after-herald`: the shard has reserved the pool pairs `sequences`, one per hop."""
+
+    sequences: list[int]
+
+
+class Withdrawal(Cancel, tag=22):
+    """To the generator: an assignment has taken pair `sequence` from the pool, which ends the attempt's request."""
+
+    sequence: int
+
+
 _FramedMessage = Request | Cancel | Credit | Herald | SlotDemand | SlotReturn | Probe | Booking | Joined | Abort | Claim
+_PoolMessage = PairDemand | Assignment | Withdrawal
 
 
 class Frame(msgspec.Struct, array_like=True):
@@ -113,7 +132,7 @@ class Frame(msgspec.Struct, array_like=True):
     network_time_ns: int
     acknowledged_sequence: int
     sequence: int
-    messages: list[tuple[int, _FramedMessage]]
+    messages: list[tuple[int, _FramedMessage | _PoolMessage]]
 
 
 class Correction(msgspec.Struct, array_like=True, gc=False, tag=0):

@@ -102,10 +102,7 @@ class ShardSession:
         report = self.report
         if report != self._empty_report:
             self.report = Report(report.worker, report.incarnation)
-            report.sequence = self._sealed_sequence = self._sealed_sequence + 1
-            report.acknowledged_sequence = self._acknowledged_sequence
-            report.offset_us = self.log_offset_ns // 1000
-            sealed = (report.sequence, encode_payload(Kind.REPORT, report))
+            sealed = self._encode_report(report)
             self._timeline.schedule(self._timeline.now_ns + self._delay_ns, self._send_report, sealed)
 
     def run_timers(self) -> None:
@@ -114,6 +111,13 @@ class ShardSession:
             self._resend_reports()
         if now_ns - self._heartbeat_ns >= HEARTBEAT_INTERVAL_NS:
             self.send_heartbeat()
+
+    def _encode_report(self, report: Report) -> tuple[int, bytes]:
+        """Give `report` the next sequence, and return that and the payload."""
+        report.sequence = self._sealed_sequence = self._sealed_sequence + 1
+        report.acknowledged_sequence = self._acknowledged_sequence
+        report.offset_us = self.log_offset_ns // 1000
+        return report.sequence, encode_payload(Kind.REPORT, report)
 
     def _send_report(self, sealed: tuple[int, bytes]) -> None:
         if not self._unacknowledged:

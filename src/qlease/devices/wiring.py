@@ -10,6 +10,8 @@ from qlease.devices.generator import LinkGenerator
 from qlease.devices.hop_claims import HopClaimAgent
 from qlease.devices.host import DeviceHost, Sender
 from qlease.devices.messages import LinkMessage, RouteMessage
+from qlease.devices.pooling.generator import PoolGenerator
+from qlease.devices.pooling.processor import PoolProcessor
 from qlease.devices.processor import Processor
 from qlease.devices.slots import Port
 from qlease.model.layout import get_worker_name
@@ -31,13 +33,15 @@ class Wiring:
         self._incarnation = incarnation
         layout, testbed = host.layout, host.testbed
         self.channels: dict[int, Channel] = {}
+        generator_type = PoolGenerator if layout.settings.is_pooling else LinkGenerator
+        processor_type = PoolProcessor if layout.settings.is_pooling else Processor
         self.generators = {
-            link: LinkGenerator(host, link, (self._connect_end(link, 0), self._connect_end(link, 1)))
+            link: generator_type(host, link, (self._connect_end(link, 0), self._connect_end(link, 1)))
             for link, link_worker in enumerate(layout.link_workers)
             if link_worker == worker
         }
         self.processors = {
-            index: Processor(host, index, {link: self._build_port(index, link) for link in neighbors.values()})
+            index: processor_type(host, index, {link: self._build_port(index, link) for link in neighbors.values()})
             for index, neighbors in enumerate(testbed.neighbors)
             if layout.processor_workers[index] == worker
         }
@@ -95,6 +99,10 @@ class Wiring:
             }
             if isinstance(processor.booking, HopClaimAgent):
                 handlers[messages.Claim] = processor.booking.handle_claim
+        if isinstance(generator, PoolGenerator):
+            handlers[messages.Withdrawal] = generator.handle_withdrawal
+        if isinstance(processor, PoolProcessor):
+            handlers |= {messages.PairDemand: processor.handle_demand, messages.Assignment: processor.handle_assignment}
         return handlers
 
     def _get_source_worker(self, message: LinkMessage) -> int:

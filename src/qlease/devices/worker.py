@@ -9,6 +9,8 @@ from qlease.devices.channel import Channel
 from qlease.devices.execution import LOOKAHEAD_NS
 from qlease.devices.host import DeviceHost, Run
 from qlease.devices.messages import Correction, Frame, RelayMessage, Signal
+from qlease.devices.pooling.processor import PoolProcessor
+from qlease.devices.pooling.session import PoolSession
 from qlease.devices.relay_client import RelayClient
 from qlease.devices.shard_session import ShardSession
 from qlease.devices.timeline import Timeline
@@ -16,6 +18,7 @@ from qlease.devices.wiring import Wiring
 from qlease.model.layout import Layout, get_node_index, get_worker_name
 from qlease.model.ledger_api import GetWorkerStatus, WorkerStatus
 from qlease.model.node import MICROSECOND, MILLISECOND, SECOND, Environment, Kind
+from qlease.model.pooling import Reservation
 from qlease.model.reports import Grant, Lease, RunPlan
 from qlease.transport.requests import decode_request
 
@@ -28,6 +31,7 @@ LOAD_WINDOW_NS = 500 * MILLISECOND
 _frame_decoder = msgspec.msgpack.Decoder(Frame)
 _relay_decoder = msgspec.msgpack.Decoder(list[tuple[int, list[RelayMessage]]])
 _grant_decoder = msgspec.msgpack.Decoder(Grant)
+_reservation_decoder = msgspec.msgpack.Decoder(list[Reservation])
 _request_decoder = msgspec.msgpack.Decoder(GetWorkerStatus)
 
 
@@ -68,6 +72,10 @@ class Worker:
             self._handle_relayed(_relay_decoder.decode(payload[1:]))
         elif kind == Kind.GRANT:
             self._handle_grant(sender, _grant_decoder.decode(payload[1:]))
+        elif kind == Kind.RESERVATION:
+            for reservation in _reservation_decoder.decode(payload[1:]):
+                if isinstance(processor := self._processors[reservation.processor], PoolProcessor):
+                    processor.accept_reservation(reservation)
         elif kind == Kind.REQUEST:
             decode_request(self._environment, sender, payload, _request_decoder)[1].send(self.get_status())
 
@@ -137,7 +145,8 @@ class Worker:
         shard, timeline = get_node_index(sender), self._timeline
         session = self._host.sessions.get(shard)
         if session is None:
-            session = self._host.sessions[shard] = ShardSession(
+            session_type = PoolSession if self._layout.settings.is_pooling else ShardSession
+            session = self._host.sessions[shard] = session_type(
                 self._environment,
                 timeline,
                 self._index,
@@ -186,6 +195,8 @@ class Worker:
             end for route in routes if not self._processors.keys().isdisjoint(route) for end in (route[0], route[-1])
         }
         self._relay.open_paths(sorted({self._layout.processor_workers[end] for end in ends}))
+        for generator in self._wiring.generators.values():
+            generator.start_run(run, plan)
         for action in host.deferred.pop(plan.run, ()):
             action()
         self._fire_leased_operations(run)

@@ -4,6 +4,7 @@ import msgspec
 
 from qlease.consensus.replica import Replica
 from qlease.ledger.commands import SetIncarnation, encode_command
+from qlease.ledger.pooling import ReservationSender
 from qlease.ledger.program import Program
 from qlease.ledger.state import LedgerState
 from qlease.model.layout import get_worker_name
@@ -59,6 +60,11 @@ class LeaseService:
         self._programs_by_worker: dict[int, list[Program]] = {}
         self._ticked_ns = environment.read_clock()
         self._first_run = state.next_run
+        self._reservations: ReservationSender | None = None
+        if settings.is_pooling:
+            self._reservations = ReservationSender(
+                environment, state.layout, state.record.programs, state.new_reservations
+            )
         state.changed_workers.update(worker for program in state.programs.values() for worker in program.workers)
 
     def list_statuses(self) -> dict[int, WorkerStatus]:
@@ -103,6 +109,8 @@ class LeaseService:
 
     def advance(self) -> int:
         state, now_ns = self._state, self._environment.read_clock()
+        if self._reservations is not None:
+            self._reservations.send_reservations(now_ns)
         if state.changed_workers:
             self._index_programs()
             for worker in sorted(state.changed_workers):

@@ -6,6 +6,7 @@ from collections import Counter
 from qlease.ledger.archive import Archive
 from qlease.ledger.history import History
 from qlease.ledger.pairs import PairLedger
+from qlease.ledger.pooling import PoolLedger
 from qlease.ledger.progress import Progress
 from qlease.ledger.records import ProgramRecord, RunRecord
 from qlease.model.layout import Layout
@@ -28,7 +29,8 @@ class Program:
         self._layout = layout
         self._testbed = testbed
         self.progress = Progress(record.progress, compiled)
-        self.pairs = PairLedger(record, self.progress, testbed)
+        self.pool = PoolLedger(record, self.progress, testbed, layout) if layout.settings.is_pooling else None
+        self.pairs = self.pool or PairLedger(record, self.progress, testbed)
         self.history = History(record, compiled, testbed, archive)
         self.workers = self._list_workers()
 

@@ -3,8 +3,9 @@
 import msgspec
 
 from qlease.model.ordering import ChangeOrder
+from qlease.model.pooling import Reservation
 from qlease.model.program import Placement, ProgramState
-from qlease.model.reports import EndReport, HeraldReport, Outcome, SwapReport
+from qlease.model.reports import EndReport, HeraldReport, Outcome, ReadyReport, SwapReport
 
 FORMAT_VERSION = 1
 
@@ -55,6 +56,19 @@ class ProgressRecord(msgspec.Struct):
     committed_count: int = 0
 
 
+class PoolRecord(msgspec.Struct, omit_defaults=True):
+    """The present run's state under `reserve-after-herald`. `sequences` lists each link's pool pairs, oldest first.
+
+    An attempt is in `first_ends` by key while one end is ready, in `waiting` by deadline once both are, and then in
+    `reservations` by operation number until an end answers.
+    """
+
+    sequences: dict[int, list[int]] = {}
+    first_ends: dict[int, ReadyReport] = {}
+    waiting: list[ReadyReport] = []
+    reservations: dict[int, Reservation] = {}
+
+
 class ProgramRecord(msgspec.Struct):
     """A program in memory. `run` is its present run, and `arrivals` that run's starting point for each part."""
 
@@ -83,6 +97,7 @@ class ProgramRecord(msgspec.Struct):
     attempts: dict[int, OpenAttempt] = {}
     # The key of each remote operation whose reports are complete and whose predecessors are not.
     joined_keys: dict[int, int] = {}
+    pool: PoolRecord = msgspec.field(default_factory=PoolRecord)
     progress_us: int = 0
     stall_count: int = 0
     rollback_count: int = 0

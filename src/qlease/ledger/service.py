@@ -60,6 +60,7 @@ class LedgerService(ReplicatedService):
         members = layout.list_ledger_replicas(shard)
         self.state = LedgerState(layout, shard, storage.records)
         self.queries = LedgerQueries(self.state)
+        batch_ms = layout.settings.pool_log_batch_ms if layout.settings.is_pooling else layout.settings.log_batch_ms
         super().__init__(
             environment,
             members,
@@ -68,7 +69,7 @@ class LedgerService(ReplicatedService):
             Request,
             election_timeout_ns=self.state.testbed.scale(layout.settings.election_timeout_ms * MILLISECOND),
             preferred_leader=members[shard % len(members)],
-            batch_interval_ns=self.state.testbed.scale(layout.settings.log_batch_ms * MILLISECOND),
+            batch_interval_ns=self.state.testbed.scale(batch_ms * MILLISECOND),
         )
         self._leases: LeaseService | None = None
         self._long_polls: dict[tuple[str, int], _LongPoll] = {}

@@ -1,6 +1,6 @@
 """The state machine of a ledger shard. It reads no clock and never reads the archive."""
 
-from collections import Counter
+from collections import Counter, deque
 
 import msgspec
 
@@ -14,6 +14,7 @@ from qlease.model import ledger_api
 from qlease.model.errors import QleaseError, UnavailableError
 from qlease.model.layout import Layout
 from qlease.model.node import MILLISECOND, SECOND, Kind
+from qlease.model.pooling import Reservation
 from qlease.model.program import CompiledProgram, ProgramState
 from qlease.model.program_codec import decode_program
 from qlease.model.reports import Report
@@ -29,6 +30,8 @@ LINGER_NS = 2 * SECOND
 OPEN_WORKER_LINGER_NS = 120 * SECOND
 REMEMBERED_INCARNATION_COUNT = 8
 REMEMBERED_ARCHIVE_COUNT = 1024
+# A follower never takes its new reservations, and a leader resends any that it missed.
+MAX_NEW_RESERVATIONS = 4096
 
 _report_decoder = msgspec.msgpack.Decoder(Report)
 
@@ -42,6 +45,8 @@ class LedgerState:
         self.archive = Archive(records)
         self._shard = shard
         self.changed_workers: set[int] = set()
+        self.new_reservations: deque[Reservation] = deque(maxlen=MAX_NEW_RESERVATIONS)
+        self._is_pooling = layout.settings.is_pooling
         self._load(ShardRecord())
 
     @property
@@ -256,6 +261,17 @@ class LedgerState:
             if (program := live_runs.get(run)) is not None:
                 self._roll_back(program)
         self._record_completeness(report)
+        if self._is_pooling:
+            self._reserve_pairs(report)
+
+    def _reserve_pairs(self, report: Report) -> None:
+        runs = {herald.run for herald in report.heralds} | {ready.run for ready in report.ready_ends}
+        pools = {run: pool for run in sorted(runs) if run in self._live_runs and (pool := self._live_runs[run].pool)}
+        for ready in report.ready_ends:
+            if ready.run in pools:
+                pools[ready.run].add_ready(ready)
+        for pool in pools.values():
+            self.new_reservations += pool.reserve_pairs(self.record.time_us)
 
     def _record_completeness(self, report: Report) -> None:
         worker = self.record.workers[report.worker]

@@ -25,6 +25,7 @@ class Kind:
     REPORT: Final = 6
     GRANT: Final = 7
     HEARTBEAT: Final = 8
+    RESERVATION: Final = 9
 
 
 _encoder = msgspec.msgpack.Encoder()

@@ -16,6 +16,7 @@ from qlease.model.program import Placement
 ATTEMPT_BITS: Final = 16
 ATTEMPT_COUNT: Final = 1 << ATTEMPT_BITS
 SEQUENCE_COUNT: Final = 1 << 16
+POOL_SEQUENCE_COUNT: Final = 1 << 40
 
 
 class Outcome(IntEnum):
@@ -32,7 +33,14 @@ class Outcome(IntEnum):
     LEASE_REVOKED = 8
 
 
+def compute_pool_sequence(link: int, herald_count: int) -> int:
+    """Return the sequence of a pool pair. It is unique within a run, and above those that an operation's lease owns."""
+    return (link + 1) * POOL_SEQUENCE_COUNT + herald_count
+
+
 def format_pair_id(program_id: str, epoch: int, operation_count: int, key: int, hop: int, sequence: int) -> str:
+    if sequence >= POOL_SEQUENCE_COUNT:
+        return f"{program_id}-{epoch}-pool-{sequence // POOL_SEQUENCE_COUNT - 1}-{sequence % POOL_SEQUENCE_COUNT}"
     execution, operation = divmod(key >> ATTEMPT_BITS, operation_count)
     return f"{program_id}-{epoch}-{execution}-{operation}-{key % ATTEMPT_COUNT}-{hop}-{sequence}"
 
@@ -76,6 +84,15 @@ class SwapReport(msgspec.Struct, array_like=True, gc=False):
     storage_us: int
 
 
+class ReadyReport(msgspec.Struct, array_like=True, gc=False):
+    """From an end that waits for a reservation of pool pairs. `deadline_ns` is in network time."""
+
+    run: int
+    key: int
+    route: tuple[int, ...]
+    deadline_ns: int
+
+
 class Report(msgspec.Struct, array_like=True):
     """A batch of what a worker's devices did, resent until acknowledged. Its times plus `offset_us` are log time.
 
@@ -97,6 +114,7 @@ class Report(msgspec.Struct, array_like=True):
     faulted_runs: list[int] = []
     stopped_runs: list[int] = []
     complete_us: int | None = None
+    ready_ends: list[ReadyReport] = []
 
 
 class Heartbeat(msgspec.Struct, array_like=True):

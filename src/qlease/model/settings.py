@@ -9,7 +9,10 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Cluster-wide settings. `time_scale` stretches every duration here too."""
 
     # Devices
-    policy: Literal["reserve-ahead", "greedy"] = "reserve-ahead"
+    # `reserve-after-herald` fills pools of pairs in advance, which hides the generation time of slow links. It is off
+    # because each operation then takes a second coordinator trip and holds its slots meanwhile; turn it on when a pair
+    # takes longer to generate than that trip. See journal/reservation.md.
+    policy: Literal["reserve-ahead", "reserve-after-herald", "greedy"] = "reserve-ahead"
     # How a multi-hop operation claims its route. The others exist for comparison: under contention they have less
     # goodput or waste more pairs. See journal/claim-protocols.md.
     claim_protocol: Literal["calendar-release", "calendar", "try-release", "wound-wait"] = "calendar-release"
@@ -42,6 +45,8 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     worker_timeout_ms: float = 450.0
     # The shortest time between two log entries of a shard.
     log_batch_ms: float = 10.0
+    # Replaces `log_batch_ms` under `reserve-after-herald`, where every remote operation waits for a log entry.
+    pool_log_batch_ms: float = 0.5
     election_timeout_ms: float = 150.0
 
     # Admission
@@ -57,3 +62,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     # Devices and gateways record what they did in their data directories, for the audit.
     trace: bool = False
+
+    @property
+    def is_pooling(self) -> bool:
+        return self.policy == "reserve-after-herald"

@@ -47,6 +47,7 @@ class Conditions:
     sampler_backlogs_s: dict[str, float] = field(default_factory=dict)
     capacity: float | None = None
     runtime_latency_ns: int = 0
+    commit_latency_ns: int = 0
 
 
 def _is_among_heaviest(usage: float, heaviest_usage: float, overload: float) -> bool:
@@ -214,6 +215,13 @@ class Admission:
                 f"leave {spare_ns / MILLISECOND:.1f} ms of the pair lifetime (a larger time_scale suits slow machines)"
             )
             raise ResourceExhaustedError("worker latency", detail, 10.0)
+        model, commit_ns = self._complete_network.model, self.conditions.commit_latency_ns
+        if model.settings.is_pooling and footprint.pair_count and commit_ns > spare_ns:
+            detail = (
+                f"a reservation takes {commit_ns / MILLISECOND:.1f} ms to commit, but the program's routes leave "
+                f"{spare_ns / MILLISECOND:.1f} ms of the pair lifetime (reserve-ahead needs no commit within it)"
+            )
+            raise ResourceExhaustedError("commit latency", detail, 10.0)
 
     def _check_idle_deadline(self, demand: Demand, deadline_s: float) -> Steps[None]:
         network = self._complete_network

@@ -83,6 +83,9 @@ class _Region:
         budget_s = (network.testbed.lifetime_ns - network.model.margin_ns - measurement_ns) / SECOND
         link_delay_s = float(np.median(network.link_delay_s)) if network.link_count else 0.0
         windows_s = budget_s - delays_s[:, None] - delays_s - self.hop_counts * link_delay_s
+        if network.model.settings.is_pooling:
+            # The reservation is a second trip over the same path, with a margin of its own.
+            windows_s = 2 * windows_s - budget_s - network.model.margin_ns / SECOND
         hop_counts = np.maximum(self.hop_counts, 1)
         spread = hop_counts - 1 if network.model.settings.swapping == "sequential" else np.log(hop_counts)
         is_unusable: BoolArray = windows_s < spread * network.typical_generation_s

@@ -51,6 +51,8 @@ class Network:
         # slot_work_s[link, end] is the share of that end's communication qubits that one pair takes, times the time.
         slot_counts = np.array([spec.communication_qubits for spec in testbed.processors])
         holding_s = self.generation_s + 2 * self.link_delay_s + testbed.scale(RUNTIME_LATENCY_NS) / SECOND / 2
+        if model.settings.is_pooling:
+            holding_s += self.one_way_delay_s[self.link_ends].sum(axis=1) + model.margin_ns / SECOND / 2
         self.slot_work_s: FloatArray = holding_s[:, None] / slot_counts[self.link_ends]
 
         is_available = self.is_link_available.tolist()

@@ -9,6 +9,7 @@ from scipy.special import gammainc
 
 from qlease.model.fidelity import compute_pair_fidelity
 from qlease.model.node import MILLISECOND, SECOND
+from qlease.model.pooling import compute_pool_timing
 from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed
 from qlease.model.timing import compute_route_timing
@@ -59,6 +60,9 @@ class RouteModel:
             f"{timing.feed_forward_ns / MILLISECOND:.2f} ms, propagation {timing.propagation_ns / MILLISECOND:.2f} ms "
             f"and the latency margin {self.margin_ns / MILLISECOND:.2f} ms"
         )
+        if self.settings.is_pooling:
+            trip_ms = compute_pool_timing(self.testbed, route, self.margin_ns).trip_ns / MILLISECOND
+            budget += f", after {trip_ms:.2f} ms from herald to reservation under reserve-after-herald"
         lifetime = f"the pair lifetime of {self.testbed.lifetime_ns / MILLISECOND:g} ms"
         if profile.window_ns < 0:
             return f"{budget}, which exceeds {lifetime}"
@@ -76,6 +80,10 @@ class RouteModel:
         testbed = self.testbed
         links = tuple(testbed.list_route_links(route))
         timing = compute_route_timing(testbed, route, self.margin_ns)
+        trip_ns = 0
+        if self.settings.is_pooling:
+            pool_timing = compute_pool_timing(testbed, route, self.margin_ns)
+            timing, trip_ns = timing._replace(generation_window_ns=pool_timing.window_ns), pool_timing.trip_ns
         generation_ns = [self._generation_ns[link] for link in links]
         window_probability = self._compute_window_probability(generation_ns, timing.generation_window_ns)
         swap_probability = math.prod(testbed.processors[index].swap_success_probability for index in route[1:-1])
@@ -84,6 +92,9 @@ class RouteModel:
         attempt_ns = 2 * timing.propagation_ns + completion_ns
         if len(links) > 1:
             attempt_ns += 3 * timing.propagation_ns + self.settings.calendar_slack * max(generation_ns) / 2
+        if trip_ns:
+            # A pool generates during the trips of the operation before.
+            attempt_ns = max(completion_ns - timing.feed_forward_ns, trip_ns)
         latency_ns = attempt_ns / success_probability + timing.feed_forward_ns + testbed.scale(RUNTIME_LATENCY_NS)
         return RouteProfile(
             links,

@@ -12,7 +12,16 @@ from qlease.scheduler.network import Network
 from qlease.scheduler.planner import Plan
 
 Resource = Literal[
-    "queue", "link", "data qubits", "sampler backlog", "disk", "worker CPU", "worker latency", "quota", "devices"
+    "queue",
+    "link",
+    "data qubits",
+    "sampler backlog",
+    "disk",
+    "worker CPU",
+    "worker latency",
+    "commit latency",
+    "quota",
+    "devices",
 ]
 
 

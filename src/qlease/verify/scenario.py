@@ -40,10 +40,12 @@ class SeedResult(msgspec.Struct):
     fingerprint: str
 
 
-def run_seed(seed: int, node_types: NodeTypes | None = None) -> SeedResult:
+def run_seed(seed: int, node_types: NodeTypes | None = None, is_pooling: bool = False) -> SeedResult:
     """Run the scenario of `seed`. An exception of a node is reported as a violation."""
     random = Random(seed)
     layout = _draw_layout(random)
+    if is_pooling:
+        layout = _select_pooling(layout)
     cluster = SimulatedCluster(
         layout,
         seed,
@@ -99,6 +101,15 @@ def _draw_layout(random: Random) -> Layout:
     coordinator_count, shard_count = random.choice(((3, 1), (3, 1), (3, 2), (5, 1)))
     return build_layout(
         testbed, worker_count, coordinator_count=coordinator_count, shard_count=shard_count, settings=settings
+    )
+
+
+def _select_pooling(layout: Layout) -> Layout:
+    """Return `layout` under `reserve-after-herald`, with round trips of which two fit the pair lifetime."""
+    return msgspec.structs.replace(
+        layout,
+        testbed=msgspec.structs.replace(layout.testbed, coordinator_round_trip_ms=(1, 10)),
+        settings=msgspec.structs.replace(layout.settings, policy="reserve-after-herald"),
     )
 
 

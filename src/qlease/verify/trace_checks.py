@@ -54,12 +54,14 @@ class TraceChecker:
         for pair_id, event in reversed(self._heralds.items()):
             assert isinstance(event.record, HeraldTrace)
             link = self._testbed.links[event.record.link].ends
+            # Pool pairs are reported after the delay of their own link, so they are in order only within a link.
+            reporter = (event.process, link if "-pool-" in pair_id else None)
             if (pair := self._pairs.get(pair_id)) is None:
-                is_excusable = event.may_be_unreported and event.process not in reporting_processes
+                is_excusable = event.may_be_unreported and reporter not in reporting_processes
                 if problem := self._find_revocation_problem(event) if is_excusable else "the ledger never saw it":
                     yield Violation("P5", f"pair {pair_id}", f"link {link} heralded it, but {problem}")
                 continue
-            reporting_processes.add(event.process)
+            reporting_processes.add(reporter)
             if pair.link != link:
                 yield Violation("P1", f"pair {pair_id}", f"link {link} heralded it, but the ledger says {pair.link}")
             elif event.record.is_lost and pair.state == "consumed":

@@ -1,0 +1,142 @@
+"""The shard's side of `reserve-after-herald`: it keeps heralded pairs as live entries and reserves them.
+
+Reserving is a step of the state machine. The log entry that carries the last missing herald or readiness report
+therefore also commits the reservation, and every replica makes the same one.
+"""
+
+import functools
+from collections import defaultdict, deque
+from operator import attrgetter
+
+from qlease.ledger.pairs import PairLedger
+from qlease.ledger.progress import Progress
+from qlease.ledger.records import OpenAttempt, ProgramRecord
+from qlease.model.layout import Layout, get_worker_name
+from qlease.model.node import MILLISECOND, Environment, Kind, encode_payload
+from qlease.model.pooling import Reservation, choose_receiving_end, compute_pool_timing
+from qlease.model.reports import ATTEMPT_BITS, ATTEMPT_COUNT, EndReport, HeraldReport, ReadyReport
+from qlease.model.testbed import Testbed
+
+RESEND_INTERVAL_NS = 100 * MILLISECOND
+_CACHED_ROUTE_COUNT = 16_384
+
+_get_urgency = attrgetter("deadline_ns", "key")
+
+
+@functools.lru_cache(_CACHED_ROUTE_COUNT)
+def _get_route_limits(testbed: Testbed, route: tuple[int, ...], margin_ns: int) -> tuple[list[int], int]:
+    """Return the links of `route`, and the greatest age in microseconds at which their pairs may be reserved."""
+    max_age_ns = compute_pool_timing(testbed, route, margin_ns).max_reservation_age_ns
+    return testbed.list_route_links(route), max_age_ns // 1000
+
+
+class PoolLedger(PairLedger):
+    """An unreserved pair is an open attempt under the key `-sequence`, which times out at the pair's expiry.
+
+    A reservation moves it to its operation's attempt and never back, so it has at most one consumer.
+    """
+
+    def __init__(self, record: ProgramRecord, progress: Progress, testbed: Testbed, layout: Layout) -> None:
+        super().__init__(record, progress, testbed)
+        self._testbed = testbed
+        self._pool = record.pool
+        self._margin_ns = testbed.scale(layout.settings.latency_margin_ms * MILLISECOND)
+
+    def add_herald(self, herald: HeraldReport, now_us: int) -> None:
+        if herald.is_lost:
+            super().add_herald(herald, now_us)
+            return
+        self._attempts[-herald.sequence] = OpenAttempt(herald.birth_us + self._lifetime_us, [herald], [], [])
+        live = [sequence for sequence in self._pool.sequences.get(herald.link, ()) if -sequence in self._attempts]
+        self._pool.sequences[herald.link] = [*live, herald.sequence]
+
+    def add_ready(self, ready: ReadyReport) -> None:
+        """Record that one end is ready. A retry also shows that the reservation before it has arrived."""
+        pool = self._pool
+        pool.reservations.pop(ready.key >> ATTEMPT_BITS, None)
+        first = pool.first_ends.pop(ready.key, None)
+        if first is None:
+            pool.first_ends[ready.key] = ready
+        else:
+            pool.waiting.append(max(first, ready, key=_get_urgency))
+            pool.waiting.sort(key=_get_urgency)
+
+    def add_end(self, end: EndReport, now_us: int) -> None:
+        self._pool.reservations.pop(end.key >> ATTEMPT_BITS, None)
+        super().add_end(end, now_us)
+
+    def revoke_attempts(self, now_us: int) -> None:
+        super().revoke_attempts(now_us)
+        pool = self._pool
+        pool.sequences, pool.first_ends, pool.waiting, pool.reservations = {}, {}, [], {}
+
+    def reserve_pairs(self, now_us: int) -> list[Reservation]:
+        """Give each waiting operation, earliest deadline first, either a usable pair on every hop or none."""
+        reservations, waiting = [], []
+        for ready in self._pool.waiting:
+            if pairs := self._choose_pairs(ready, now_us):
+                reservations.append(self._reserve_route(ready, pairs, now_us))
+            else:
+                waiting.append(ready)
+        self._pool.waiting = waiting
+        return reservations
+
+    def _choose_pairs(self, ready: ReadyReport, now_us: int) -> list[HeraldReport]:
+        """Prefer the oldest usable pairs, which wastes the fewest. After a failed attempt prefer the newest."""
+        links, max_age_us = _get_route_limits(self._testbed, ready.route, self._margin_ns)
+        pairs = []
+        for link in links:
+            entries = (self._attempts.get(-sequence) for sequence in self._pool.sequences.get(link, ()))
+            live_pairs = (entry.heralds[0] for entry in entries if entry is not None)
+            usable_pairs = [pair for pair in live_pairs if now_us - pair.birth_us <= max_age_us]
+            if not usable_pairs:
+                return []
+            pairs.append(usable_pairs[-1 if ready.key % ATTEMPT_COUNT else 0])
+        return pairs
+
+    def _reserve_route(self, ready: ReadyReport, pairs: list[HeraldReport], now_us: int) -> Reservation:
+        for hop, pair in enumerate(pairs):
+            del self._attempts[-pair.sequence]
+            pair.key, pair.hop = ready.key, hop
+            super().add_herald(pair, now_us)
+        processor = choose_receiving_end(self._testbed, ready.route)
+        reservation = Reservation(processor, ready.run, ready.key, [pair.sequence for pair in pairs])
+        self._pool.reservations[ready.key >> ATTEMPT_BITS] = reservation
+        return reservation
+
+
+class ReservationSender:
+    """Sends committed reservations for one term of leadership, and repeats those that stay unanswered."""
+
+    def __init__(
+        self,
+        environment: Environment,
+        layout: Layout,
+        programs: dict[str, ProgramRecord],
+        new_reservations: deque[Reservation],
+    ) -> None:
+        self._environment = environment
+        self._layout = layout
+        self._programs = programs
+        self._new_reservations = new_reservations
+        self._resend_ns = environment.read_clock()
+        self._unanswered: set[tuple[int, int]] = set()
+        new_reservations.clear()
+        new_reservations.extend(self._list_open_reservations())
+
+    def send_reservations(self, now_ns: int) -> None:
+        reservations = list(self._new_reservations)
+        self._new_reservations.clear()
+        if now_ns >= self._resend_ns:
+            self._resend_ns = now_ns + RESEND_INTERVAL_NS
+            open_reservations = {(item.run, item.key): item for item in self._list_open_reservations()}
+            reservations += (item for key, item in open_reservations.items() if key in self._unanswered)
+            self._unanswered = set(open_reservations)
+        batches = defaultdict(list)
+        for reservation in reservations:
+            batches[self._layout.processor_workers[reservation.processor]].append(reservation)
+        for worker, batch in batches.items():
+            self._environment.send(get_worker_name(worker), encode_payload(Kind.RESERVATION, batch))
+
+    def _list_open_reservations(self) -> list[Reservation]:
+        return [item for program in self._programs.values() for item in program.pool.reservations.values()]

@@ -1,0 +1,121 @@
+"""The shard's reservations under `reserve-after-herald`."""
+
+import msgspec
+import pytest
+
+from qlease.compiler.pipeline import compile_submission
+from qlease.ledger.pooling import PoolLedger
+from qlease.ledger.progress import Progress, create_progress_record
+from qlease.ledger.records import HistoryRecord, ProgramRecord
+from qlease.model.node import MILLISECOND
+from qlease.model.pooling import compute_pool_timing
+from qlease.model.program import Submission
+from qlease.model.reports import ATTEMPT_BITS, HeraldReport, Outcome, ReadyReport, compute_pool_sequence
+from qlease.model.settings import Settings
+from qlease.model.testbed import Testbed
+from qlease.verify.simulated_cluster import build_layout
+from tests.verify.harness import build_line_testbed
+
+TESTBED = Testbed(build_line_testbed(3, coordinator_round_trip_ms=(4, 4)))
+LAYOUT = build_layout(TESTBED.spec, settings=Settings(policy="reserve-after-herald"))
+SOURCE = 'OPENQASM 2.0; include "qelib1.inc"; qreg q[2];' + "cx q[0],q[1];" * 4
+PROGRAM = compile_submission(Submission(SOURCE, partition=(0, 1), shots=0), TESTBED)
+
+
+@pytest.fixture
+def record():
+    return ProgramRecord("id", "user", b"", b"", 0, create_progress_record(PROGRAM), HistoryRecord())
+
+
+@pytest.fixture
+def ledger(record):
+    return create_ledger(record)
+
+
+def create_ledger(record):
+    return PoolLedger(record, Progress(record.progress, PROGRAM), TESTBED, LAYOUT)
+
+
+def add_pair(ledger, link, birth_us, is_lost=False):
+    sequence = compute_pool_sequence(link, birth_us)
+    ledger.add_herald(HeraldReport(0, 0, 0, sequence, link, birth_us, is_lost), birth_us)
+    return sequence
+
+
+def add_ready_ends(ledger, number, route=(0, 1), deadline_ns=0, attempt=0, end_count=2):
+    key = number << ATTEMPT_BITS | attempt
+    for _ in range(end_count):
+        ledger.add_ready(ReadyReport(0, key, route, deadline_ns))
+    return key
+
+
+def reserve_sequences(ledger, now_us):
+    return {reservation.key: reservation.sequences for reservation in ledger.reserve_pairs(now_us)}
+
+
+def test_one_pair_goes_to_the_earliest_deadline_only(ledger):
+    add_ready_ends(ledger, 0, deadline_ns=2)
+    urgent_key = add_ready_ends(ledger, 1, deadline_ns=1)
+    sequence = add_pair(ledger, 0, 0)
+    assert reserve_sequences(ledger, 0) == {urgent_key: [sequence]}
+    assert reserve_sequences(ledger, 0) == {}
+
+
+def test_reservation_waits_for_both_ends(ledger):
+    sequence = add_pair(ledger, 0, 0)
+    key = add_ready_ends(ledger, 0, end_count=1)
+    assert reserve_sequences(ledger, 0) == {}
+    add_ready_ends(ledger, 0, end_count=1)
+    assert reserve_sequences(ledger, 0) == {key: [sequence]}
+
+
+def test_incomplete_route_reserves_nothing(ledger):
+    long_key = add_ready_ends(ledger, 0, route=(2, 1, 0), deadline_ns=1)
+    short_key = add_ready_ends(ledger, 1, route=(2, 1), deadline_ns=2)
+    first = add_pair(ledger, 1, 0)
+    assert reserve_sequences(ledger, 0) == {short_key: [first]}
+    sequences = [add_pair(ledger, 1, 1), add_pair(ledger, 0, 1)]
+    assert reserve_sequences(ledger, 1) == {long_key: sequences}
+
+
+@pytest.mark.parametrize(("excess_us", "expected_count"), [(0, 1), (1, 0)])
+def test_pair_is_reserved_only_while_the_deadline_can_be_met(ledger, excess_us, expected_count):
+    # The lifetime less the relay, measurement, propagation both ways, the grant's trip and 1.5 latency margins.
+    max_age_us = 40_000 - 4000 - 110 - 2 * 250 - 2000 - 6000
+    assert compute_pool_timing(TESTBED, (0, 1), 4 * MILLISECOND).max_reservation_age_ns == 1000 * max_age_us
+    add_pair(ledger, 0, 0)
+    add_ready_ends(ledger, 0)
+    assert len(reserve_sequences(ledger, max_age_us + excess_us)) == expected_count
+
+
+@pytest.mark.parametrize(("attempt", "expected_index"), [(0, 0), (1, 1)])
+def test_first_attempt_takes_the_oldest_pair_and_a_retry_the_newest(ledger, attempt, expected_index):
+    sequences = [add_pair(ledger, 0, 0), add_pair(ledger, 0, 1)]
+    key = add_ready_ends(ledger, 0, attempt=attempt)
+    assert reserve_sequences(ledger, 1) == {key: [sequences[expected_index]]}
+
+
+def test_every_pair_gets_one_final_state(record, ledger):
+    add_pair(ledger, 0, 0, is_lost=True)
+    add_pair(ledger, 0, 1)
+    add_pair(ledger, 0, 2)
+    key = add_ready_ends(ledger, 0)
+    ledger.reserve_pairs(2)
+    ledger.add_abort(key, Outcome.TOO_OLD, 3)
+    ledger.expire_attempts(40_001)
+    assert record.outcome_counts[Outcome.TIMEOUT] == 0
+    ledger.expire_attempts(40_002)
+    add_pair(ledger, 0, 40_003)
+    ledger.revoke_attempts(40_004)
+    counts = {Outcome(outcome): count for outcome, count in enumerate(record.outcome_counts) if count}
+    assert counts == dict.fromkeys((Outcome.MEMORY_LOSS, Outcome.TOO_OLD, Outcome.TIMEOUT, Outcome.LEASE_REVOKED), 1)
+
+
+def test_snapshot_keeps_the_pool_and_its_reservations(record, ledger):
+    _, spare = add_pair(ledger, 0, 0), add_pair(ledger, 0, 1)
+    add_ready_ends(ledger, 0)
+    ledger.reserve_pairs(1)
+    key = add_ready_ends(ledger, 1, end_count=1)
+    restored = create_ledger(msgspec.msgpack.decode(msgspec.msgpack.encode(record), type=ProgramRecord))
+    add_ready_ends(restored, 1, end_count=1)
+    assert reserve_sequences(restored, 2) == {key: [spare]}
