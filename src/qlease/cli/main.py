@@ -49,6 +49,8 @@ def main(arguments: list[str] | None = None) -> None:
     """Run the command in `arguments` (by default `sys.argv`) and exit with its status."""
     # Importing NumPy otherwise starts a spinning thread per core, which no command uses.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    # httpx would import its own command line, with Rich and Pygments. It treats an ImportError there as normal.
+    sys.modules.setdefault("httpx._main", None)  # type: ignore[arg-type]
     try:
         build_app()(arguments, prog_name="qlease")
     except QleaseError as error:

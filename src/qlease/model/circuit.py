@@ -1,11 +1,13 @@
 """A lowered circuit: one- and two-qubit operations in columns."""
 
 from enum import IntEnum
-from typing import Literal
+from typing import TYPE_CHECKING, Literal
 
 import msgspec
-import numpy as np
-from numpy.typing import NDArray
+
+if TYPE_CHECKING:
+    import numpy as np
+    from numpy.typing import NDArray
 
 
 class Gate(IntEnum):
@@ -90,6 +92,9 @@ class Circuit(msgspec.Struct, frozen=True):
         return len(self.gates)
 
 
-def view_int32(column: bytes) -> NDArray[np.int32]:
+def view_int32(column: bytes) -> "NDArray[np.int32]":
     """Return a read-only array over an int32 column."""
+    # Clients import this module for its types, and NumPy is a quarter of their start-up time.
+    import numpy as np
+
     return np.frombuffer(column, dtype=np.int32)
