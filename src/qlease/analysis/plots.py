@@ -51,7 +51,7 @@ def plot_timeline(program: ProgramInput, axes: Axes | None = None) -> Figure:
     for band, band_levels in enumerate(levels * 0.78 / peak - 0.36):
         for index, (name, (color, _, _)) in enumerate(phases.items()):
             lower, upper = band + band_levels[index : index + 2]
-            label = None if band else name
+            label = "" if band else name
             axes.stairs(upper, edges_s * scale, baseline=lower, fill=True, color=color, linewidth=0, label=label)
     step = -(-len(processors) // _MAX_TICK_COUNT)
     axes.set_yticks(range(0, len(processors), step), list(map(str, processors[::step])))

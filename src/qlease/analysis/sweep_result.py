@@ -33,6 +33,7 @@ _PARAMETER_LABELS = {
     "coordinator_round_trip_ms": "Coordinator round trip (ms)",
     "link_rate": "Link rate (pairs/s)",
     "communication_qubits": "Communication qubits per processor",
+    "processors": "Processors",
     "memory_coherence_ms": "Memory coherence time (ms)",
 }
 # Values that span this ratio get a logarithmic axis.

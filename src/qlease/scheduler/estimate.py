@@ -10,7 +10,7 @@ from qlease.scheduler.network import Network
 from qlease.scheduler.planner import Plan
 
 # The first lease and the last report: commits, batching and one coordinator round trip.
-_START_AND_FINISH_NS = 50 * MILLISECOND
+_START_AND_FINISH_NS = 60 * MILLISECOND
 # A closed queueing network stays below the lesser of its bounds where they are close. The norm with this exponent
 # of the chain time and the busiest resource's time interpolates between them.
 _NORM_EXPONENT = 3.0
@@ -27,13 +27,25 @@ def estimate_duration_s(network: Network, footprint: Footprint, load: Load, frac
     return duration_s + network.testbed.scale(_START_AND_FINISH_NS) / SECOND
 
 
+def estimate_lease_time_s(network: Network, demand: Demand) -> float:
+    """Return the time that the lease window alone takes. It dominates when nearly all operations are local.
+
+    The window advances once per cycle of a report, its commit, the next lease's commit and a round trip.
+    """
+    settings = network.model.settings
+    batching_ns = (settings.report_interval_ms + 2 * settings.log_batch_ms) * MILLISECOND
+    cycle_s = network.testbed.scale(batching_ns) / SECOND + 2 * float(network.one_way_delay_s.max())
+    return max(demand.operation_count / settings.lease_window - 1, 0) * cycle_s
+
+
 def build_estimate(network: Network, demand: Demand, plan: Plan, load: Load, queue_wait_s: float) -> Estimate:
+    bounds_s = [estimate_duration_s(network, plan.footprint, load), estimate_lease_time_s(network, demand)]
     return Estimate(
         placement=plan.placement,
         remote_operation_count=demand.remote_operation_count,
         mean_hop_count=plan.footprint.mean_hop_count,
         pair_count=plan.footprint.pair_count,
         queue_wait_s=queue_wait_s,
-        duration_s=estimate_duration_s(network, plan.footprint, load),
+        duration_s=float(np.linalg.norm(bounds_s, _NORM_EXPONENT)),
         mean_remote_fidelity=plan.footprint.mean_fidelity,
     )
