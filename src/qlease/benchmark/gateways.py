@@ -17,7 +17,10 @@ from qlease.model.errors import OverloadedError, UnavailableError
 T = TypeVar("T")
 
 _PROBE_INTERVAL_S = 0.2
-_PROBE_TIMEOUT_S = 0.75
+_PROBE_TIMEOUT_S = 0.5
+# Consecutive failed probes before a gateway's requests are abandoned. A busy gateway, or a busy event loop in this
+# process, fails one probe; resending its submissions then would only add load.
+_ABANDON_FAILURE_COUNT = 4
 _ATTEMPT_TIMEOUT_S = 90.0
 _RETRY_TIMEOUT_S = 120.0
 _MAX_BACKOFF_S = 0.5
@@ -35,7 +38,7 @@ class GatewayGroup:
     """Sends requests round robin to the gateways that answer a health probe.
 
     A slow answer is no reason to retry, because that would add compilations to an overloaded cluster. Instead, the
-    requests in flight at a gateway are abandoned when it fails its probe.
+    requests in flight at a gateway are abandoned when it has failed several probes in a row.
     """
 
     def __init__(self, session: aiohttp.ClientSession, urls: list[str]) -> None:
@@ -83,16 +86,20 @@ class GatewayGroup:
             attempt_count += 1
             await asyncio.sleep(compute_backoff_s(attempt_count, 0.005, _MAX_BACKOFF_S))
 
-    async def probe_gateway(self, url: str) -> None:
+    async def probe_gateway(self, session: aiohttp.ClientSession, url: str) -> None:
         """Track the health of one gateway until cancelled."""
+        failure_count = 0
         while True:
             try:
-                async with asyncio.timeout(_PROBE_TIMEOUT_S), self._session.get(f"{url}/healthz") as response:
+                async with asyncio.timeout(_PROBE_TIMEOUT_S), session.get(f"{url}/healthz") as response:
                     await response.read()
                 self._healthy_urls.add(url)
+                failure_count = 0
             except (aiohttp.ClientError, TimeoutError):
                 self._healthy_urls.discard(url)
-                for attempt in self._attempts[url] if self._healthy_urls else ():
+                failure_count += 1
+            if failure_count >= _ABANDON_FAILURE_COUNT and self._healthy_urls:
+                for attempt in self._attempts[url]:
                     if not attempt.expired():
                         attempt.reschedule(0)
             await asyncio.sleep(_PROBE_INTERVAL_S)
@@ -117,14 +124,19 @@ class GatewayGroup:
 
 @asynccontextmanager
 async def open_gateways(endpoint: Endpoint) -> AsyncIterator[GatewayGroup]:
-    connector = aiohttp.TCPConnector(limit=0, ssl=protocol.create_ssl_context(endpoint.urls, endpoint.ca_file))
-    async with aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout()) as session:
+    # Probes have their own connections, so that they never wait for a handshake behind a burst of submissions.
+    async with _open_session(endpoint) as session, _open_session(endpoint) as probe_session:
         gateways = GatewayGroup(session, endpoint.urls)
-        probes = [asyncio.create_task(gateways.probe_gateway(url)) for url in endpoint.urls]
+        probes = [asyncio.create_task(gateways.probe_gateway(probe_session, url)) for url in endpoint.urls]
         try:
             yield gateways
         finally:
             await cancel_tasks(probes)
+
+
+def _open_session(endpoint: Endpoint) -> aiohttp.ClientSession:
+    connector = aiohttp.TCPConnector(limit=0, ssl=protocol.create_ssl_context(endpoint.urls, endpoint.ca_file))
+    return aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout())
 
 
 async def cancel_tasks(tasks: list[asyncio.Task[None]]) -> None:

@@ -61,7 +61,8 @@ class Outcome:
         return self.submit_latency_s + self.status.operations_finished_at - self.status.submitted_at
 
 
-@dataclass
+# asyncio formats its main task's result when it restores the SIGINT handler, and that would include every circuit.
+@dataclass(repr=False)
 class Recording:
     """Everything that a run observed. The first counter sample precedes every job, and the last follows them."""
 
@@ -185,11 +186,11 @@ class _Driver:
 
 async def _wait_for_counters(monitor: Monitor, remote_operation_count: int) -> None:
     """Append a last sample. The catalog's counters trail the shards, so wait until they cover the programs' counts."""
-    expected = monitor.counter_samples[0].counters.get("remote_operations", 0) + remote_operation_count
+    expected = monitor.counter_samples[0].remote_operation_count + remote_operation_count
     deadline_s = monitor.get_elapsed_s() + _COUNTER_SETTLING_S
     while True:
         sample = await monitor.read_counters()
-        if sample.counters.get("remote_operations", 0) >= expected or sample.elapsed_s > deadline_s:
+        if sample.remote_operation_count >= expected or sample.elapsed_s > deadline_s:
             monitor.counter_samples.append(sample)
             return
         await asyncio.sleep(0.1)
@@ -200,7 +201,7 @@ async def _report_progress(monitor: Monitor, recording: Recording, report_progre
     while True:
         await asyncio.sleep(_PROGRESS_INTERVAL_S)
         sample = monitor.counter_samples[-1]
-        count = sample.counters.get("remote_operations", 0) - previous.counters.get("remote_operations", 0)
+        count = sample.remote_operation_count - previous.remote_operation_count
         goodput = count / max(sample.elapsed_s - previous.elapsed_s, 1e-9)
         refused_count = sum(outcome.refusal is not None for outcome in recording.outcomes)
         pending_count = sum(outcome.is_pending for outcome in recording.outcomes)

@@ -10,9 +10,10 @@ import psutil
 
 from qlease.benchmark.gateways import GatewayGroup
 from qlease.cluster.launcher import ClusterHandle
-from qlease.model.errors import QleaseError, UnavailableError
+from qlease.model.errors import QleaseError
 from qlease.model.layout import get_role
 
+_COUNTER_TIMEOUT_S = 2.0
 _PROCESS_INTERVAL_S = 1.0
 _POOL_ROLES = {"gateway": "compiler", "sampler": "sampler"}
 
@@ -27,6 +28,10 @@ class CounterSample(msgspec.Struct):
     late_count: int
     added_latency_counts: list[int]
     elapsed_s: float = 0.0
+
+    @property
+    def remote_operation_count(self) -> int:
+        return self.counters.get("remote_operations", 0)
 
 
 class ProcessSample(msgspec.Struct):
@@ -59,11 +64,18 @@ class Monitor:
         return sample
 
     async def sample_counters(self, interval_s: float) -> None:
-        """Append to `counter_samples` until cancelled."""
-        while True:
-            await asyncio.sleep(interval_s - self.get_elapsed_s() % interval_s)
-            with contextlib.suppress(UnavailableError):
-                self.counter_samples.append(await self.read_counters())
+        """Append to `counter_samples` until cancelled. Requests overlap, so a paused gateway delays only its own."""
+        async with asyncio.TaskGroup() as requests:
+            while True:
+                await asyncio.sleep(interval_s - self.get_elapsed_s() % interval_s)
+                requests.create_task(self._append_counters())
+
+    async def _append_counters(self) -> None:
+        """Skip a sample that goes backwards: it was delayed, or a new catalog leader lacks some shard's counters."""
+        with contextlib.suppress(TimeoutError, QleaseError):
+            sample = await asyncio.wait_for(self.read_counters(), _COUNTER_TIMEOUT_S)
+            if sample.remote_operation_count >= self.counter_samples[-1].remote_operation_count:
+                self.counter_samples.append(sample)
 
     async def sample_processes(self) -> None:
         """Append to `process_samples` until cancelled, if the cluster is local."""

@@ -57,7 +57,7 @@ class CounterSeries:
         self._times_s = [sample.elapsed_s for sample in samples]
 
     def list_values(self, name: str) -> list[int]:
-        """Return the counter's growth up to each sample. It never decreases, although a cached sample can be older."""
+        """Return the counter's growth up to each sample. It never decreases."""
         values = [sample.counters.get(name, 0) for sample in self._samples]
         return [value - values[0] for value in itertools.accumulate(values, max)]
 
