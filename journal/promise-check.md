@@ -1,0 +1,96 @@
+# Checking the promises from outside
+
+## Problem
+
+The audit, the simulator and the chaos tool share code and assumptions with the system, and all had run on one machine.
+One machine cannot drop unsynced writes, and its processes share a monotonic clock. This check was written by someone who
+wrote none of the system. `tests/promises/` uses only the HTTP API; it imports `qlease` only to start pytest's cluster.
+
+```sh
+QLEASE_TOKEN=ADMIN_TOKEN python -m tests.promises.recorder URL record.jsonl.gz --duration 60   # inject faults meanwhile
+python -m tests.promises.checker record.jsonl.gz [--outage START..END]
+```
+
+## What is promised, and how it is checked
+
+| Promise | Check |
+|---|---|
+| P1 | Results and consumed pairs match one to one, along the route, and no two programs list one pair |
+| P2 | `pair_age_ms` is within the lifetime; `finished_at` is before `expires_at` plus 2 ms; no expiry moved |
+| P3, immutable lines without gaps | Every line ever received equals the last read, byte for byte. No accepted program gives 404 |
+| P4 | Dependencies come from the recorder's own operation list, including classical bits |
+| P5 | By timestamps, and by the recorder's clock: a listed pair stays listed, is not live too long, and is final once |
+| P6 | A 429 has a reason and `Retry-After` and stores nothing. Every accepted program completes unless it is cancelled |
+| Monotonic reads | No gateway returns less than any response that arrived before the request was sent |
+| Streams | A followed stream ends normally only after the last result |
+| Idempotency | One key gives one program, also when retries race; another body gives 409; users share key names, not programs |
+| Answers | Counts equal the mirror circuit's bitstring; corrections are the parities; pinned processors are respected |
+| Isolation | Another user gets 404, a request without a token gets 401, and listings hold exactly the user's programs |
+
+Five users submit non-Clifford mirror circuits of about 180 remote operations: adjacent, pinned over 2 or 3 hops, with
+conditions across processors, and with 3 executions. Each request goes to a random gateway. Two in five submission attempts
+have a timeout of only 20 or 100 ms, and 5% of programs are cancelled. 42 tests alter a real record,
+and each requires one particular check to reject it.
+
+Not checked: deadlines, token rotation, deletion and retention, fairness, noisy counts, and old or corrupt disks. A client
+also cannot see a pair that the ledger never heard of; only the audit's traces can.
+
+## Runs
+
+14 virtual machines: 5 coordinators with 6 cores, 8 workers with 2 cores, and a client with 8 cores that could reach both
+sides of every partition. `reference` testbed, 2 shards, TLS, fsync and `trace` on, `time_scale` 1. Round trips took 2 to
+3.5 ms through tunnels, and interpreter speed differed threefold between machines. Runs A to D used commit f7c919c,
+and E and F 10ee102. `cluster plan`, `node` and `doctor` worked at the first attempt; Ansible and systemd were not used.
+
+| Run | Programs/s | Faults |
+|---|---|---|
+| A | 5 | Power loss of one, two and all coordinators. Partitions: a leader; two coordinators with a worker; a worker; two coordinators from all workers. One-way: two leaders unable to send, a leader unable to receive, a worker unable to send. Two paused leaders. Power loss of a worker. A destroyed and replaced coordinator, then power loss of two others |
+| B | 5 | Clocks at +10 s, 0 and -10 s, with power loss of a leader and of a worker and a minority partition. Clocks reset during a pause. A worker unable to receive |
+| C | 150 for 7 s | Power loss of a shard leader at the peak |
+| D | 5 | The clocks of B, and power loss of all coordinators |
+| E | 40 | Limits of 30 running and 10 queued programs; power loss of one coordinator |
+| F | 5, beside E | The same, then a destroyed worker whose replacement started 50 s later |
+
+| Run | Completed | Cancelled | Refused | Failed | Pairs | Rollbacks | Latest final state after expiry | Violations |
+|---|---|---|---|---|---|---|---|---|
+| A | 1,421 | 57 | 6 | 0 | 347,285 | 200 | 0.60 s | 0 |
+| B | 314 | 14 | 2 | 0 | 76,137 | 44 | 0.45 s | 0 |
+| C | 996 | 54 | 0 | 0 | 396,724 | 8,491 | 0.42 s | 0 |
+| D | 104 | 6 | 0 | 0 | 25,005 | 12 | 0.05 s | 0 |
+| E | 237 | 12 | 311 | 0 | 57,020 | 39 | 0.43 s | 0 |
+| F | 278 | 11 | 11 | 0 | 67,436 | 24 | 0.43 s | 0 |
+
+The only intervals given as `--outage` were the two power losses of all coordinators, until every shard served again
+(8.8 s and 14.1 s). Pairs that were open then became final up to 6.6 s and 12.7 s after their expiry. Without
+`--outage`, the checker reports 57 of them in D as violations of P5.
+
+## Findings
+
+These describe the commits above.
+
+1. **A leader that is cut off from the workers keeps leading.** Two coordinators, leaders of both shards, lost every worker
+   for 6 s but still reached the other three. No result arrived for 6.17 s, although those three were a majority and reached every
+   worker. Consensus was healthy, so nothing caused an election. No other minority fault in A or B stopped all streams for
+   more than 0.3 s.
+2. **P5 holds for the reserved entry, not for what a client sees.** While workers were cut off, 613 pairs in A were still
+   missing from `/pairs` 1 s after their expiry. They appeared afterwards as `discarded`, dated at the lease's revocation; 162 have a
+   `finalized_at` before their `heralded_at`. `docs/guarantees.md` states this, so the checker counts such pairs and does not
+   fail. The column above does not include that delay.
+3. **Replay makes restarts slow.** In D a shard elected a leader 0.5 s after the processes started, and served 11.3 s later:
+   the leader replayed 36 MB of log after a 0.6 MB snapshot. Single replicas stayed non-voters for up to about 9 s.
+4. **The audit takes a lost trace for a violation.** On the data of A to D (2,981 programs, 848,582 pairs) it reported
+   37,260 violations of P5 and 34,918 of P1. Traces are never synced, and those of the two workers that lost power were empty
+   afterwards. Each of these violations names a pair of one of those workers from before its power loss. For those pairs, there is no
+   device evidence either way.
+5. **The audit's 2 ms clock tolerance is too small.** It reported 40 results whose `pair_age_ms` was below the traced age,
+   none above 40 ms. It subtracts workers' estimates of log time, which lagged by 2 to 7 ms at those heralds. With each
+   worker's offset replaced by its maximum over 1 s on either side, 35 were within their bound. The other 5 needed
+   10 s, because one worker's estimate lagged for longer in C.
+
+The audit found nothing else. It was not run on E and F.
+
+## Wrong guesses
+
+- Clock skew during a failover looked like the likeliest way to break P5. It had no effect, because a new leader continues
+  from its voters' log time. Only a restart of all replicas takes up a wrong wall clock.
+- C was meant to cause refusals and caused none: the programs were too short. E lowers the admission limits instead.
