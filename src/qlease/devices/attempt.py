@@ -15,11 +15,24 @@ class Attempt:
     that it knows of.
     """
 
-    __slots__ = ("birth_ns", "halves", "is_measured", "key", "period", "ports", "position", "priority", "route", "run")
+    __slots__ = (
+        "attempt_id",
+        "birth_ns",
+        "halves",
+        "is_measured",
+        "key",
+        "period",
+        "ports",
+        "position",
+        "priority",
+        "route",
+        "run",
+    )
 
     def __init__(self, run: Run, key: int, route: Route, position: int, ports: tuple[Port, ...]) -> None:
         self.run = run
         self.key = key
+        self.attempt_id = run.number << KEY_BITS | key
         self.route = route
         self.position = position
         self.ports = ports
@@ -28,10 +41,6 @@ class Attempt:
         self.is_measured = False
         self.period: int | None = None
         self.priority: int | None = None
-
-    @property
-    def attempt_id(self) -> int:
-        return self.run.number << KEY_BITS | self.key
 
     def get_hop(self, port: Port) -> int:
         return self.position - 1 if self.position and port is self.ports[0] else self.position

@@ -17,6 +17,9 @@ from qlease.model.timing import RouteTiming, compute_route_timing
 
 # Subtracted from the priority of a booked request, which goes before every one-hop request.
 BOOKED_PRIORITY_OFFSET = 1 << 60
+# A request's priority is its start plus this share of its route's window. Urgent routes go first, but with the whole
+# window later bookings would fill the slots that an earlier one needs.
+PRIORITY_WINDOW_SHARE = 0.5
 MAX_CACHED_ROUTES = 4096
 
 
@@ -134,21 +137,28 @@ class BookingAgent(ABC):
         self._accept_booking(attempt, booking)
 
     def _accept_booking(self, attempt: Attempt, booking: Booking) -> None:
-        timeline, timing = self._timeline, self._get_timing(attempt.route)
-        start_ns = booking.start_ns - timeline.network_offset_ns
-        # Pure deadline order would let later bookings fill the slots that an earlier one needs.
-        priority = booking.start_ns + timing.generation_window_ns // 2 - BOOKED_PRIORITY_OFFSET
-        delay_ns = min(port.delay_ns for port in attempt.ports)
-        timeline.schedule(start_ns - delay_ns, self._request_pairs, (attempt, priority))
-        timeline.schedule(start_ns + timing.cutoffs_ns[attempt.position], self._check_cutoff, attempt)
+        self._schedule_requests((attempt, booking.start_ns))
         self._pass_message(booking)
 
-    def _request_pairs(self, item: tuple[Attempt, int]) -> None:
-        attempt, priority = item
+    def _schedule_requests(self, item: tuple[Attempt, int]) -> None:
+        """Have the requests of an attempt reach the generators at its start, in network time."""
+        attempt, start_ns = item
+        due_ns = start_ns - self._timeline.network_offset_ns - attempt.ports[0].delay_ns
+        self._timeline.schedule(due_ns, self._start_generation, item)
+
+    def _start_generation(self, item: tuple[Attempt, int]) -> None:
+        attempt, start_ns = item
         if self._table.is_open(attempt):
-            attempt.priority = priority
-            for port in attempt.ports[: 1 if self._is_sequential else 2]:
-                self._table.request_booked_pair(attempt, port)
+            timing = self._get_timing(attempt.route)
+            due_ns = start_ns + int(PRIORITY_WINDOW_SHARE * timing.generation_window_ns)
+            self._request_pairs(attempt, due_ns - BOOKED_PRIORITY_OFFSET)
+            cutoff_ns = start_ns - self._timeline.network_offset_ns + timing.cutoffs_ns[attempt.position]
+            self._timeline.schedule(cutoff_ns, self._check_cutoff, attempt)
+
+    def _request_pairs(self, attempt: Attempt, priority: int) -> None:
+        attempt.priority = priority
+        for port in attempt.ports[: 1 if self._is_sequential else 2]:
+            self._table.request_booked_pair(attempt, port)
 
     def _check_cutoff(self, attempt: Attempt) -> None:
         """Abort if a pair is missing. An end that has its pair has told the others, so it must wait for them."""

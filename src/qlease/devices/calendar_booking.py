@@ -10,6 +10,7 @@ from qlease.devices.booking import MAX_CACHED_ROUTES, BookingAgent
 from qlease.devices.calendar import Calendar, compute_period_ns, find_free_period
 from qlease.devices.host import DeviceHost
 from qlease.devices.messages import Booking, Probe
+from qlease.devices.throttle import CYCLE_LENGTH, compute_closed_mask
 from qlease.model.reports import ATTEMPT_COUNT, Outcome
 
 # A link is behind when its unserved bookings need this share of the pair lifetime, and number at least the minimum.
@@ -66,22 +67,27 @@ class CalendarAgent(BookingAgent):
         return busy_mask | int.from_bytes(probe.busy_mask, "little")
 
     def _pass_probe(self, probe: Probe) -> None:
-        period = self._advance_calendar()
-        if not probe.is_at_swap:
-            probe.first_period = period
-        position = probe.position + probe.step
-        link = self._table.neighbor_ports[probe.route[position]].link
-        busy_mask = self._add_busy_periods(probe, link, min(position, probe.position))
-        probe.busy_mask = busy_mask.to_bytes((busy_mask.bit_length() + 7) // 8, "little")
+        # Any other probe only announces that the first end is ready.
+        if probe.is_receiver_ready or probe.step < 0:
+            period = self._advance_calendar()
+            if not probe.is_at_swap:
+                probe.first_period = period
+            position = probe.position + probe.step
+            link = self._table.neighbor_ports[probe.route[position]].link
+            busy_mask = self._add_busy_periods(probe, link, min(position, probe.position))
+            probe.busy_mask = busy_mask.to_bytes((busy_mask.bit_length() + 7) // 8, "little")
+            probe.throttle_level = max(probe.throttle_level, self._host.throttle.level)
         self._pass_message(probe)
 
     def _claim_route(self, attempt: EndAttempt, probe: Probe) -> None:
         now_ns, port = self._read_network_time_ns(), attempt.ports[0]
         period = max(self._advance_calendar(), probe.first_period)
-        busy_mask = self._add_busy_periods(probe, port.link, attempt.get_hop(port))
+        busy_mask = self._add_busy_periods(probe, port.link, attempt.get_hop(port)) >> (period - probe.first_period)
+        if level := max(probe.throttle_level, self._host.throttle.level):
+            busy_mask |= compute_closed_mask(level, period, busy_mask.bit_length() + 2 * CYCLE_LENGTH)
         # Two bookings that refused each other must not pick the same period again.
         skipped_count = self._host.random.randrange(min(attempt.key % ATTEMPT_COUNT, MAX_SKIPPED_PERIODS) + 1)
-        period += find_free_period(busy_mask >> (period - probe.first_period), skipped_count)
+        period += find_free_period(busy_mask, skipped_count)
         start_ns = max(period * self._period_ns, now_ns)
         # A refusal must reach every processor before any of them requests a pair.
         is_refusable = start_ns - now_ns > 3 * self._get_timing(attempt.route).propagation_ns + self._margin_ns
@@ -96,23 +102,33 @@ class CalendarAgent(BookingAgent):
             return
         attempt.period = booking.period
         self._set_booked(attempt, True)
+        super()._accept_booking(attempt, booking)
+
+    def _schedule_requests(self, item: tuple[Attempt, int]) -> None:
+        attempt, start_ns = item
         if self._should_release and attempt.key % ATTEMPT_COUNT < RELEASABLE_ATTEMPT_COUNT:
             # The abort must reach the farther end before the requests leave there.
             lead_ns = self._get_timing(attempt.route).reaches_ns[attempt.position] + attempt.ports[0].delay_ns
-            check_ns = booking.start_ns - self._timeline.network_offset_ns - lead_ns
+            check_ns = start_ns - self._timeline.network_offset_ns - lead_ns
             if check_ns > self._timeline.now_ns:
-                self._timeline.schedule(check_ns, self._check_backlog, attempt)
-        super()._accept_booking(attempt, booking)
+                self._timeline.schedule(check_ns, self._check_backlog, item)
+                return
+        super()._schedule_requests(item)
 
     def _is_period_taken(self, attempt: Attempt, booking: Booking) -> bool:
         onward = attempt.ports[booking.step > 0]
         period = booking.period + self._stride * attempt.get_hop(onward)
         return bool(self._calendar.get_busy_mask(onward.link, period, 2) & 1)
 
-    def _check_backlog(self, attempt: Attempt) -> None:
+    def _check_backlog(self, item: tuple[Attempt, int]) -> None:
+        attempt = item[0]
+        if not self._table.is_open(attempt):
+            return
         for port in attempt.ports:
-            if len(port.booked_priorities) >= self._backlog_limits[port.link] and self._table.is_open(attempt):
+            if len(port.booked_priorities) >= self._backlog_limits[port.link]:
                 self._table.abort(attempt, Outcome.BOOKING_CONFLICT)
+                return
+        super()._schedule_requests(item)
 
     def _set_booked(self, attempt: Attempt, is_booked: bool) -> None:
         if attempt.period is not None:

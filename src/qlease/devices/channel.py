@@ -5,7 +5,7 @@ from collections.abc import Callable
 from itertools import islice
 from typing import Any
 
-from qlease.devices.messages import Frame, Herald, Joined, LinkMessage
+from qlease.devices.messages import Booking, Frame, Herald, Joined, LinkMessage, Probe
 from qlease.devices.timeline import Timeline
 from qlease.model.node import CLOCK_DRIFT_DIVISOR, MILLISECOND, Environment, Kind, encode_payload
 
@@ -13,6 +13,9 @@ KEEPALIVE_INTERVAL_NS = 250 * MILLISECOND
 ACKNOWLEDGEMENT_DELAY_NS = 20 * MILLISECOND
 RESEND_TIMEOUT_NS = 80 * MILLISECOND
 MAX_RESENT_FRAMES = 256
+# No pair ages while a probe or a booking waits, so they may share a frame that leaves this long after the previous one.
+MAX_FRAME_INTERVAL_NS = MILLISECOND
+_DEFERRABLE_TYPES = (Probe, Booking)
 
 DelayedMessages = list[tuple[int, Any]]
 
@@ -53,6 +56,14 @@ class Channel:
         self._is_acknowledgement_due = False
         # A lower bound on the peer's clock minus ours, as of `heard_ns`.
         self._peer_offset_ns = -(1 << 62)
+
+    def can_defer_flush(self, next_turn_ns: int) -> bool:
+        """Return whether the outbox, which must not be empty, can wait for the worker's turn at `next_turn_ns`."""
+        return (
+            type(self.outbox[-1][1]) in _DEFERRABLE_TYPES
+            and next_turn_ns < self._sent_ns + MAX_FRAME_INTERVAL_NS
+            and all(type(message) in _DEFERRABLE_TYPES for _, message in self.outbox)
+        )
 
     def flush(self) -> None:
         """Send the outbox as one frame. Before first contact it keeps the messages."""

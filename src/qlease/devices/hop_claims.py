@@ -31,7 +31,7 @@ class GreedyAgent(BookingAgent):
         self._start_booking(attempt, self._read_network_time_ns())
 
     def _accept_booking(self, attempt: Attempt, booking: Booking) -> None:
-        self._request_pairs((attempt, self._read_network_time_ns()))
+        self._request_pairs(attempt, self._read_network_time_ns())
         self._pass_message(booking)
 
 

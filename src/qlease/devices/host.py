@@ -9,10 +9,12 @@ import msgspec
 from qlease.devices.messages import LinkMessage
 from qlease.devices.relay_client import RelayClient
 from qlease.devices.shard_session import ShardSession
+from qlease.devices.throttle import Throttle
 from qlease.devices.timeline import Timeline
 from qlease.devices.trace import TraceRecord
 from qlease.model.layout import Layout
 from qlease.model.ledger_api import LATENCY_BUCKETS_MS
+from qlease.model.node import MICROSECOND, MILLISECOND
 from qlease.model.reports import Lease, RunPlan, format_pair_id
 from qlease.model.testbed import Testbed
 
@@ -58,6 +60,9 @@ class DeviceHost:
         self.timeline = timeline
         self.random = random
         self.relay = relay
+        # An idle worker's events are up to one tick late.
+        max_lag_ns = layout.settings.worker_tick_us * MICROSECOND + layout.settings.latency_margin_ms * MILLISECOND / 8
+        self.throttle = Throttle(self.testbed.scale(max_lag_ns))
         self.is_tracing = trace is not None
         self._trace = trace
         self._stop_run = stop_run

@@ -64,11 +64,15 @@ class RouteMessage(LinkMessage):
 
 
 class Probe(RouteMessage, tag=6):
-    """The sending end is ready. Bit i of `busy_mask` is set if a link so far is booked at `first_period + i`."""
+    """The sending end is ready. Bit i of `busy_mask` is set if a link so far is booked at `first_period + i`.
+
+    `throttle_level` is the highest of the workers so far.
+    """
 
     is_receiver_ready: bool
     first_period: int = 0
     busy_mask: bytes = b""
+    throttle_level: int = 0
 
 
 class Booking(RouteMessage, tag=7):

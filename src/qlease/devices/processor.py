@@ -82,7 +82,8 @@ class Processor:
             attempt.birth_ns = herald.birth_ns
         if len(attempt.route) > 2:
             port.booked_priorities.pop(attempt.attempt_id, None)
-            self.table.slots.lend_free_slots()
+            if port.request_count:
+                self.table.slots.lend_free_slots()
             self.booking.handle_half(attempt, herald.link)
         if isinstance(attempt, SwapAttempt):
             if len(attempt.halves) == 2:

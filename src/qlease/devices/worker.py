@@ -83,10 +83,10 @@ class Worker:
         timeline, relay = self._timeline, self._relay
         start_ns = timeline.read_clock()
         timeline.run_due_events(MAX_TURN_NS)
-        for channel in self._channels:
-            if channel.outbox:
-                channel.flush()
         now_ns, due_ns = timeline.now_ns, timeline.get_next_due_ns()
+        for channel in self._channels:
+            if channel.outbox and not channel.can_defer_flush(due_ns):
+                channel.flush()
         self._busy_ns += now_ns - start_ns
         if relay.outbox:
             if now_ns >= relay.next_flush_ns:
@@ -218,6 +218,7 @@ class Worker:
         if due_ns != self._timer_due_ns:
             return
         now_ns = self._timeline.now_ns
+        self._host.throttle.add_sample(now_ns - due_ns)
         self._lag_ns += (min(now_ns - due_ns, self._host.testbed.lifetime_ns) - self._lag_ns) // 32
         if now_ns - self._window_start_ns >= LOAD_WINDOW_NS:
             self._busy_fraction = self._busy_ns / (now_ns - self._window_start_ns)

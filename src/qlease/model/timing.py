@@ -6,6 +6,9 @@ from typing import NamedTuple
 
 from qlease.model.testbed import Testbed
 
+# The runtime adds latency to each link message too. A cutoff allows one more latency margin per this many hops.
+HOPS_PER_MARGIN = 25
+
 
 class RouteTiming(NamedTuple):
     """Declared durations of one remote operation on a route.
@@ -42,5 +45,8 @@ def compute_route_timing(testbed: Testbed, route: Sequence[int], latency_margin_
     for position, delay_ns in enumerate(swappers, 1):
         remaining_ns[position] = max(remaining_ns[position] + measurement_ns, delay_ns + max(first, last))
     budget_ns = testbed.lifetime_ns - latency_margin_ns - measurement_ns
-    cutoffs_ns = tuple(budget_ns - time_ns for time_ns in remaining_ns)
+    cutoffs_ns = tuple(
+        budget_ns - time_ns - latency_margin_ns * max(position, len(route) - 1 - position) // HOPS_PER_MARGIN
+        for position, time_ns in enumerate(remaining_ns)
+    )
     return RouteTiming(propagation_ns, feed_forward_ns, window_ns, reaches_ns, cutoffs_ns)
