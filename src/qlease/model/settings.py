@@ -9,9 +9,9 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Cluster-wide settings. `time_scale` stretches every duration here too."""
 
     # Devices
-    # `reserve-after-herald` fills pools of pairs in advance, which hides the generation time of slow links. It is off
-    # because each operation then takes a second coordinator trip and holds its slots meanwhile; turn it on when a pair
-    # takes longer to generate than that trip. See journal/reservation.md.
+    # `reserve-after-herald` fills pools of pairs in advance, which up to doubles the speed of a dependent chain on
+    # slow, idle links. It is off because each operation takes a second coordinator trip and holds its slots meanwhile;
+    # turn it on when a pair takes three round trips or more to generate. See journal/reservation.md.
     policy: Literal["reserve-ahead", "reserve-after-herald", "greedy"] = "reserve-ahead"
     # How a multi-hop operation claims its route. The others exist for comparison: under contention they have less
     # goodput or waste more pairs. See journal/claim-protocols.md.
