@@ -15,6 +15,7 @@ class Endpoint:
     def __init__(self, incarnation, offset_ns, rate=1.0):
         self.offset_ns, self.rate = offset_ns, rate
         self.sent, self.delivered, self.reset_count = [], [], 0
+        self.due_times_ns = []
         self.timeline = Timeline(lambda: offset_ns)
         self.channel = Channel(self, self.timeline, incarnation, "peer", self.deliver, self.count_reset)
 
@@ -26,6 +27,7 @@ class Endpoint:
 
     def deliver(self, delay_ns, message):
         self.delivered.append(message)
+        self.due_times_ns.append(self.timeline.now_ns + delay_ns)
 
     def count_reset(self):
         self.reset_count += 1
@@ -59,12 +61,16 @@ def test_messages_arrive_once_in_order_and_never_look_younger(seed):
         exchange_frames(sender, receiver, step * MILLISECOND, random if step < 3000 else None)
         if step < 3000 and step % 7 == 0:
             births_ns.append(step * MILLISECOND)
-            sender.channel.outbox.append((0, Herald(0, 0, 0, len(births_ns), 0, sender.timeline.now_ns)))
+            sender.channel.outbox.append(
+                (0, Herald(0, 0, 0, len(births_ns), 0, sender.timeline.now_ns), sender.timeline.now_ns)
+            )
         if sender.channel.outbox:
             sender.channel.flush()
     assert [herald.key for herald in receiver.delivered] == list(range(1, len(births_ns) + 1))
     errors_ns = [receiver.convert_time(b) - h.birth_ns for b, h in zip(births_ns, receiver.delivered, strict=True)]
     assert min(errors_ns) >= 0
+    assert receiver.due_times_ns == sorted(receiver.due_times_ns)
+    assert all(due_ns >= receiver.convert_time(b) for b, due_ns in zip(births_ns, receiver.due_times_ns, strict=True))
     assert max(errors_ns) < 8 * MILLISECOND
 
 
@@ -72,7 +78,7 @@ def test_a_delayed_frame_of_a_dead_process_does_not_displace_its_successor():
     survivor, old, new = Endpoint(1, 0), Endpoint(2, SECOND), Endpoint(3, 9 * SECOND)
     for step in range(10):
         exchange_frames(survivor, old, step * MILLISECOND)
-    old.channel.outbox.append((0, Herald(0, 0, 0, 7, 0, 0)))
+    old.channel.outbox.append((0, Herald(0, 0, 0, 7, 0, 0), 0))
     old.channel.flush()
     for step in range(10, 300):
         exchange_frames(survivor, new, step * MILLISECOND)

@@ -17,7 +17,7 @@ MAX_RESENT_FRAMES = 256
 MAX_FRAME_INTERVAL_NS = MILLISECOND
 _DEFERRABLE_TYPES = (Probe, Booking)
 
-DelayedMessages = list[tuple[int, Any]]
+DelayedMessages = list[tuple[int, Any, int]]
 
 
 class Channel:
@@ -46,7 +46,7 @@ class Channel:
         self.sent_frame_count = 0
         self._peer_incarnation = 0
         self._sent_ns = timeline.now_ns - KEEPALIVE_INTERVAL_NS
-        self._resend_ns = 0
+        self._resend_ns = self._departure_ns = timeline.now_ns
         self._reset_sequences()
 
     def _reset_sequences(self) -> None:
@@ -62,7 +62,7 @@ class Channel:
         return (
             type(self.outbox[-1][1]) in _DEFERRABLE_TYPES
             and next_turn_ns < self._sent_ns + MAX_FRAME_INTERVAL_NS
-            and all(type(message) in _DEFERRABLE_TYPES for _, message in self.outbox)
+            and all(type(message) in _DEFERRABLE_TYPES for _, message, _ in self.outbox)
         )
 
     def flush(self) -> None:
@@ -124,11 +124,15 @@ class Channel:
         self._handle_reset()
 
     def _deliver_frame(self, frame: Frame) -> None:
-        for delay_ns, message in frame.messages:
+        """Start each message's delay at an upper bound on when it was sent, so waits for a turn are part of it."""
+        for delay_ns, message, sent_ns in frame.messages:
+            # The bound tightens over time, which must not reorder messages.
+            if sent_ns - self._peer_offset_ns > self._departure_ns:
+                self._departure_ns = sent_ns - self._peer_offset_ns
             if type(message) is Herald or type(message) is Joined:
                 age_ns = frame.sent_ns - message.birth_ns
                 message.birth_ns = frame.echo_ns - age_ns - age_ns // CLOCK_DRIFT_DIVISOR
-            self._deliver(delay_ns, message)
+            self._deliver(self._departure_ns + delay_ns - self._timeline.now_ns, message)
 
     def _send_frame(self, sequence: int, messages: DelayedMessages) -> None:
         self._sent_ns = now_ns = self._timeline.now_ns

@@ -106,10 +106,11 @@ class PartExecution:
             self._waiting[index] = (missing_count - 1, finished_ns)
 
     def _release_successors(self, index: int, row: int, finished_ns: int) -> None:
-        starts = self._successor_starts
-        for step in self._successor_steps[starts[row] : starts[row + 1]]:
-            if index + step < self._index_count:
-                self._count_predecessor(index + step, finished_ns)
+        edge, end = self._successor_starts[row], self._successor_starts[row + 1]
+        while edge < end:
+            if (successor := index + self._successor_steps[edge]) < self._index_count:
+                self._count_predecessor(successor, finished_ns)
+            edge += 1
         if row in self._signals:
             self._send_signals(
                 index // self._row_count * self.run.operation_count + self._operations[row], row, finished_ns
@@ -137,11 +138,11 @@ class PartExecution:
             return
         finished: list[int] = []
         horizon_ns = timeline.now_ns + LOOKAHEAD_NS
-        for _ in range(MAX_OPERATIONS_PER_EVENT):
-            if not ready:
-                break
+        budget = MAX_OPERATIONS_PER_EVENT
+        while ready and budget:
+            budget -= 1
             index, ready_ns = item = ready.pop()
-            execution, row = divmod(index, self._row_count)
+            execution, row = index // self._row_count, index % self._row_count
             first_number = execution * run.operation_count
             kind = self._kinds[row]
             if (rank := first_number + self._ranks[row]) >= run.lease.rank_limit:
@@ -169,5 +170,7 @@ class PartExecution:
         """
         lease, timeline = self.run.lease, self._timeline
         path_ns = self._remaining_path_ns[row] - execution * self._execution_path_ns
-        slack_ns = max(-self._max_slack_ns, min((lease.frontier_path_ns - path_ns) >> 1, self._max_slack_ns))
+        slack_ns = (lease.frontier_path_ns - path_ns) >> 1
+        if not -self._max_slack_ns < slack_ns < self._max_slack_ns:
+            slack_ns = self._max_slack_ns if slack_ns > 0 else -self._max_slack_ns
         return timeline.now_ns + timeline.network_offset_ns + lease.delay_allowance_ns + slack_ns

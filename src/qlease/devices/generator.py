@@ -6,7 +6,7 @@ from math import log
 
 from qlease.devices.host import KEY_BITS, DeviceHost, Run, Sender
 from qlease.devices.messages import Cancel, Credit, Herald, Request, SlotDemand, SlotReturn
-from qlease.devices.slots import count_dedicated_slots, count_shared_slots
+from qlease.devices.slots import CREDIT_TARGET, count_dedicated_slots, count_shared_slots
 from qlease.devices.trace import HeraldTrace
 from qlease.model.reports import SEQUENCE_COUNT, HeraldReport, RunPlan
 
@@ -28,7 +28,11 @@ class LinkGenerator:
         self._spec = spec = host.testbed.links[link]
         self._log_failure = log(1 - spec.success_probability) if spec.success_probability < 1 else float("-inf")
         self._dedicated_counts = [count_dedicated_slots(host.testbed, end) for end in spec.ends]
-        self._sharing_sides = [side for side, end in enumerate(spec.ends) if count_shared_slots(host.testbed, end)]
+        self._sharing_sides = [
+            side
+            for side, end in enumerate(spec.ends)
+            if self._dedicated_counts[side] < CREDIT_TARGET and count_shared_slots(host.testbed, end)
+        ]
         self._credit_counts = [0, 0]
         self._is_demanding = [False, False]
         self._requests: dict[int, Request] = {}

@@ -124,7 +124,7 @@ _PoolMessage = PairDemand | Assignment | Withdrawal
 
 
 class Frame(msgspec.Struct, array_like=True):
-    """Link-layer messages from one worker to another, as (delay, message). A `sequence` of 0 carries none.
+    """Link-layer messages from one worker to another, as (delay, message, time of sending). A `sequence` of 0 carries none.
 
     `echo_ns` is a lower bound on the receiver's clock at `sent_ns`, which is on the sender's clock.
     """
@@ -136,7 +136,7 @@ class Frame(msgspec.Struct, array_like=True):
     network_time_ns: int
     acknowledged_sequence: int
     sequence: int
-    messages: list[tuple[int, _FramedMessage | _PoolMessage]]
+    messages: list[tuple[int, _FramedMessage | _PoolMessage, int]]
 
 
 class Correction(msgspec.Struct, array_like=True, gc=False, tag=0):

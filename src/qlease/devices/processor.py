@@ -31,7 +31,8 @@ class Processor:
         self._index = index
         self._spec = spec = host.testbed.processors[index]
         self._measurement_ns = spec.gate_duration_ns + spec.measurement_duration_ns
-        self._lifetime_ns = host.testbed.lifetime_ns
+        # The age on this clock whose `_bound_age_ns` is the lifetime.
+        self._max_age_ns = host.testbed.lifetime_ns * CLOCK_DRIFT_DIVISOR // (CLOCK_DRIFT_DIVISOR + 1)
         self._relay_delays_ns = [other.one_way_delay_ns + spec.one_way_delay_ns for other in host.testbed.processors]
         self._latency_buckets_ns = [bucket_ms * MILLISECOND for bucket_ms in LATENCY_BUCKETS_MS]
         self.table: AttemptTable = AttemptTable(
@@ -112,8 +113,10 @@ class Processor:
         if isinstance(attempt, EndAttempt) and not attempt.sender_mask >> correction.position & 1:
             attempt.sender_mask |= 1 << correction.position
             attempt.correction ^= correction.bit
-            attempt.correction_due_ns = max(attempt.correction_due_ns, self._timeline.now_ns + correction.delay_ns)
-            attempt.nominal_due_ns = max(attempt.nominal_due_ns, correction.due_ns)
+            if (due_ns := self._timeline.now_ns + correction.delay_ns) > attempt.correction_due_ns:
+                attempt.correction_due_ns = due_ns
+            if correction.due_ns > attempt.nominal_due_ns:
+                attempt.nominal_due_ns = correction.due_ns
             self._schedule_correction(attempt)
 
     def _start_operation(
@@ -137,7 +140,7 @@ class Processor:
             self.booking.start_attempt(attempt)
 
     def _is_expired(self, attempt: Attempt, time_ns: int) -> bool:
-        return _bound_age_ns(attempt, time_ns) >= self._lifetime_ns
+        return time_ns - attempt.birth_ns >= self._max_age_ns
 
     def _swap(self, attempt: SwapAttempt) -> None:
         host, run = self._host, attempt.run
@@ -177,6 +180,8 @@ class Processor:
             self.table.abort(attempt, Outcome.TOO_OLD)
             return
         attempt.measured_ns = measured_ns
+        if measured_ns > attempt.correction_due_ns:
+            attempt.correction_due_ns = measured_ns
         attempt.measured_bit = self._measure_half(attempt, self.table.ports[half.link])
         self._send_bit(attempt, peer, attempt.measured_bit)
         self._measured.append(attempt)
@@ -209,7 +214,7 @@ class Processor:
 
     def _schedule_correction(self, attempt: EndAttempt) -> None:
         if attempt.is_measured and attempt.sender_mask.bit_count() == len(attempt.route) - 1:
-            self._timeline.schedule(max(attempt.correction_due_ns, attempt.measured_ns), self._correct, attempt)
+            self._timeline.schedule(attempt.correction_due_ns, self._correct, attempt)
 
     def _correct(self, attempt: EndAttempt) -> None:
         host, timeline, run = self._host, self._timeline, attempt.run

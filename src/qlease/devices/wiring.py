@@ -70,8 +70,8 @@ class Wiring:
             self.channels[worker] = Channel(
                 self._environment, self._timeline, self._incarnation, name, self._deliver, reset
             )
-        outbox = self.channels[worker].outbox
-        return lambda delay_ns, message: outbox.append((delay_ns, message))
+        outbox, timeline = self.channels[worker].outbox, self._timeline
+        return lambda delay_ns, message: outbox.append((delay_ns, message, timeline.now_ns))
 
     def _deliver(self, delay_ns: int, message: LinkMessage) -> None:
         timeline = self._timeline
