@@ -1,4 +1,5 @@
-PYTHON ?= python3
+# A distribution's interpreter is built with profile-guided optimization. One from pyenv usually is not, and is slower.
+PYTHON ?= $(shell /usr/bin/python3 -c "import ensurepip, tomllib" 2>/dev/null && echo /usr/bin/python3 || echo python3)
 BIN := .venv/bin
 
 .PHONY: run test lint install lock
