@@ -13,7 +13,7 @@ from qlease.consensus.replica import Replica
 from qlease.consensus.storage import Storage
 from qlease.model.catalog_api import AdmitProgram, Estimate
 from qlease.model.errors import ProgramRefusedError
-from qlease.model.layout import Layout
+from qlease.model.layout import Layout, get_worker_name
 from qlease.model.node import MICROSECOND, MILLISECOND, SECOND, Environment
 from qlease.model.program import Demand
 from qlease.scheduler.admission import Admission, ResourceExhaustedError
@@ -98,6 +98,14 @@ class CatalogLeader:
         """Whether a shard has yet to send its first status, so that summed counters would appear to drop."""
         is_recent = self.environment.read_clock() < self._elected_at_ns + _FIRST_STATUS_TICK_COUNT * self._tick_ns
         return is_recent and any(shard.status is None for shard in self.keeper.shards)
+
+    def list_suspect_nodes(self) -> list[str]:
+        """Return the workers that are down, and the replicas of the shards that do not answer."""
+        nodes = list(map(get_worker_name, sorted(self.workers.down_workers)))
+        if not self.is_awaiting_shards:
+            shards = (shard.index for shard in self.keeper.shards if not shard.is_reachable)
+            nodes += [name for shard in shards for name in self._layout.list_ledger_replicas(shard)]
+        return nodes
 
     def check_admission(self, user: str) -> None:
         try:

@@ -5,7 +5,7 @@ import functools
 from qlease.catalog.leader import CatalogLeader
 from qlease.catalog.state import ADMIN_NAME, BootstrapAdmin, CatalogState, encode_command
 from qlease.catalog.summary import build_cluster_status
-from qlease.consensus.service import ReplicatedService
+from qlease.consensus.service import GetReplicaStatus, ReplicatedService
 from qlease.consensus.storage import Storage
 from qlease.model.catalog_api import (
     AdmitProgram,
@@ -23,6 +23,7 @@ from qlease.model.catalog_api import (
 )
 from qlease.model.errors import AuthenticationError, InvalidInputError, ProgramRefusedError
 from qlease.model.layout import Layout
+from qlease.model.ledger_api import GetWorkerStatus
 from qlease.model.node import MILLISECOND, Environment
 from qlease.model.ordering import GetChangeCount
 from qlease.model.testbed import Testbed
@@ -76,6 +77,16 @@ class CatalogService(ReplicatedService):
             self._leader = CatalogLeader(
                 self.environment, self._layout, self.replica, self.storage, self.state, self._model, self._policy
             )
+
+    def get_probe_requests(self) -> dict[str, object]:
+        layout = self._layout
+        requests: dict[str, object] = dict.fromkeys(layout.list_workers(), GetWorkerStatus())
+        for shard in range(layout.shard_count):
+            requests |= dict.fromkeys(layout.list_ledger_replicas(shard), GetReplicaStatus())
+        return requests
+
+    def list_suspect_nodes(self) -> list[str]:
+        return self._leader.list_suspect_nodes() if self._leader else []
 
     def handle_payload(self, sender: str, payload: bytes) -> None:
         if self._leader is not None:

@@ -117,15 +117,17 @@ class Leader:
         reachable = [peer for peer, item in self._progress.items() if item.is_counted and item.contact_ns >= oldest_ns]
         return None if member.has_quorum([member.name, *reachable]) else "it cannot reach a majority of voters"
 
-    def request_handover(self, now_ns: int) -> bool:
-        """Start a handover to the most advanced voter. Return False if none is close enough."""
+    def request_handover(self, now_ns: int, peer: str | None = None) -> bool:
+        """Start a handover to `peer`, by default the most advanced voter. Return False if none is close enough."""
+        if peer is not None:
+            return self._start_handover(self._progress[peer], now_ns)
         successors = sorted(self._progress.values(), key=lambda progress: progress.applied_index, reverse=True)
         return any(self._start_handover(successor, now_ns) for successor in successors)
 
     def advance_handover(self, now_ns: int) -> bool:
         """Drain the log to the successor. Return True once it has been told to take over."""
         member, preferred = self._member, self._progress.get(self._member.preferred_leader or "")
-        if self._successor is None and preferred is not None:
+        if self._successor is None and preferred is not None and not member.is_preference_suspended:
             stable_ns = preferred.contact_ns - preferred.stable_since_ns
             if stable_ns >= _HANDOVER_STABILITY_FACTOR * member.election_timeout_ns:
                 self._start_handover(preferred, now_ns)

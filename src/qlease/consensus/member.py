@@ -30,6 +30,8 @@ class Member:
         self.members = list(members)
         self.peers = [name for name in members if name != self.name]
         self.preferred_leader = preferred_leader
+        # While set, this replica does not return leadership to `preferred_leader`.
+        self.is_preference_suspended = False
         self.election_timeout_ns = election_timeout_ns
         self.heartbeat_interval_ns = election_timeout_ns // 5
         self.storage = storage

@@ -91,9 +91,9 @@ class Replica(Member):
         """Call `on_ready` after applying an entry that is proposed after this call: a linearizable read barrier."""
         self._submit(Proposal(None, lambda _: on_ready(), on_abort))
 
-    def transfer_leadership(self) -> bool:
-        """Start handing leadership to another voter, as before a planned stop. Return whether one is eligible."""
-        return self._leader is not None and self._leader.request_handover(self.environment.read_clock())
+    def transfer_leadership(self, peer: str | None = None) -> bool:
+        """Start handing leadership to `peer`, by default to any other voter. Return whether one is eligible."""
+        return self._leader is not None and self._leader.request_handover(self.environment.read_clock(), peer)
 
     def handle_message(self, sender: str, payload: bytes) -> None:
         if sender not in self.peers:
@@ -202,7 +202,9 @@ class Replica(Member):
         while applier.applied_index < min(log.commit_index, log.durable_index):
             if records.unwritten_bytes > self.limits.unwritten_record_bytes:
                 return False
+            entry_start_ns = self.environment.read_clock()
             results = applier.apply_entry(log.get_entry(applier.applied_index + 1))
+            self._snapshotter.apply_time_ns += self.environment.read_clock() - entry_start_ns
             if self._leader is not None:
                 self._leader.proposals.complete(applier.applied_index, results)
             if self.environment.read_clock() - start_ns > _APPLY_SLICE_NS:

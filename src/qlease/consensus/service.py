@@ -1,10 +1,11 @@
 """The base class of nodes that serve requests from a replicated state machine."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 import msgspec
 
+from qlease.consensus.reachability import CountReachable, ReachabilityMonitor
 from qlease.consensus.replica import DEFAULT_BATCH_INTERVAL_NS, DEFAULT_ELECTION_TIMEOUT_NS, Replica
 from qlease.consensus.state_machine import StateMachine
 from qlease.consensus.storage import Storage
@@ -61,7 +62,10 @@ class ReplicatedService:
             preferred_leader=preferred_leader,
             batch_interval_ns=batch_interval_ns,
         )
-        self._request_decoder = msgspec.msgpack.Decoder(request_type | GetReplicaStatus | TransferLeadership)
+        self._request_decoder = msgspec.msgpack.Decoder(
+            request_type | GetReplicaStatus | TransferLeadership | CountReachable
+        )
+        self._reachability = ReachabilityMonitor(self.replica, self)
         self._leading_term: int | None = None
 
     def handle_request(self, request: Any, reply: Reply) -> None:
@@ -77,6 +81,14 @@ class ReplicatedService:
 
     def handle_leadership_change(self, is_leader: bool) -> None:
         """React to gaining or losing leadership. Calls alternate, starting with True."""
+
+    def get_probe_requests(self) -> Mapping[str, object]:
+        """Return, for each node that a leader must reach, a request that the node answers."""
+        return {}
+
+    def list_suspect_nodes(self) -> list[str]:
+        """Return the nodes that this leader needs now and does not hear from. A follower that does may take over."""
+        return []
 
     def commit(self, command: bytes, reply: Reply) -> None:
         """Replicate `command` and reply with the result of `apply`. A returned `QleaseError` fails the reply."""
@@ -106,6 +118,7 @@ class ReplicatedService:
         elif payload[0] == Kind.REQUEST:
             self._route_request(*decode_request(self.environment, sender, payload, self._request_decoder))
         else:
+            self._reachability.client.handle_message(sender, payload)
             self.handle_payload(sender, payload)
 
     def advance(self) -> int:
@@ -113,6 +126,7 @@ class ReplicatedService:
         self._report_leadership()
         if self._leading_term is not None:
             due_ns = min(due_ns, self.advance_leader())
+        due_ns = min(due_ns, self._reachability.advance())
         # The subclass may have proposed a command or read a corrupt record since `Replica.advance` returned.
         return min(due_ns, self.replica.flush())
 
@@ -127,6 +141,8 @@ class ReplicatedService:
             )
         elif isinstance(request, TransferLeadership):
             reply.send(replica.transfer_leadership())
+        elif isinstance(request, CountReachable):
+            self._reachability.count_reachable(request.nodes, reply.send)
         elif not replica.is_leader:
             self.redirect(reply)
         else:

@@ -77,8 +77,14 @@ class LeaseService:
 
     def list_silent_workers(self) -> list[int]:
         """Return the workers that send nothing, or only heartbeats because no grant reaches them."""
+        return self._list_lagging_workers(self._lease_duration_ns)
+
+    def list_suspect_workers(self) -> list[int]:
+        """Like `list_silent_workers`, without waiting for the leases of a worker that sends heartbeats to expire."""
+        return self._list_lagging_workers(self._worker_timeout_ns)
+
+    def _list_lagging_workers(self, limit_ns: int) -> list[int]:
         contacts = ((worker, self._get_contact(worker)) for worker in self._programs_by_worker)
-        limit_ns = self._lease_duration_ns
         return [worker for worker, contact in contacts if self._is_silent(contact) or contact.report_lag_ns > limit_ns]
 
     def handle_report(self, payload: bytes) -> None:

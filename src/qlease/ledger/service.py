@@ -14,7 +14,7 @@ from qlease.ledger.state import LedgerState
 from qlease.model import ledger_api as api
 from qlease.model.errors import ConflictError, NotFoundError, QleaseError, UnavailableError
 from qlease.model.forwarding import forward_payload
-from qlease.model.layout import Layout, get_node_index
+from qlease.model.layout import Layout, get_node_index, get_worker_name
 from qlease.model.node import MILLISECOND, SECOND, Environment, Kind
 from qlease.model.ordering import GetChangeCount
 from qlease.model.results import SamplingJob
@@ -84,6 +84,12 @@ class LedgerService(ReplicatedService):
             self.redirect(poll.reply)
         self._long_polls.clear()
         self._claim_expiries_ns.clear()
+
+    def get_probe_requests(self) -> dict[str, object]:
+        return dict.fromkeys(self.state.layout.list_workers(), api.GetWorkerStatus())
+
+    def list_suspect_nodes(self) -> list[str]:
+        return list(map(get_worker_name, self._leases.list_suspect_workers())) if self._leases else []
 
     def handle_payload(self, sender: str, payload: bytes) -> None:
         if payload[0] == Kind.RELAY_INPUT:

@@ -40,6 +40,7 @@ class FaultInjector:
             "pause within a turn": self._pause_within_turn,
             "partition": lambda names, _: self._partition_nodes(names, is_one_way=False),
             "one-way partition": lambda names, _: self._partition_nodes(names, is_one_way=True),
+            "partition from workers": self._partition_from_workers,
             "lossy network": self._degrade_network,
             "empty disk": lambda names, _: self._damage_disks(names, lambda name: MemoryDisk()),
             "rolled-back disk": lambda names, _: self._damage_disks(names, self._restore_old_disk),
@@ -127,6 +128,14 @@ class FaultInjector:
             others = self._random.sample(others, len(others) // 2)
         sources, destinations = self._random.choice(((names, others), (others, names)))
         return self._simulator.partition_network(sources, destinations, is_one_way)
+
+    def _partition_from_workers(self, names: list[str], _duration_ns: int) -> Undo:
+        """Cut the coordinator nodes among `names`, or else a shard's leader, from the workers but not their peers."""
+        cluster, workers = self._cluster, self._cluster.layout.list_workers()
+        group = self._random.choice(cluster.groups[1:])
+        nodes = [name for name in names if name not in workers] or [cluster.find_leader(group) or group[0]]
+        sources, destinations = self._random.choice(((nodes, workers), (workers, nodes)))
+        return self._simulator.partition_network(sources, destinations, is_one_way=self._random.random() < 0.5)
 
     def _degrade_network(self, _names: list[str], _duration_ns: int) -> Undo:
         random = self._random

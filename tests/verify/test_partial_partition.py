@@ -1,0 +1,63 @@
+"""Leaders that reach their peers but not the nodes that they serve."""
+
+import pytest
+
+from qlease.model.layout import get_coordinator
+from qlease.model.node import SECOND
+from qlease.verify.simulated_audit import SimulatedAuditor
+from tests.verify.harness import create_cluster, submit_mirror_program, wait_for_results
+
+
+def start_cluster():
+    cluster = create_cluster(coordinator_count=5)
+    cluster.run_until(5 * SECOND)
+    return cluster
+
+
+def get_terms(cluster):
+    return [cluster.simulator.get_node(cluster.find_leader(group)).replica.term for group in cluster.groups]
+
+
+@pytest.mark.parametrize("direction", ["both", "to workers", "from workers"])
+@pytest.mark.parametrize("is_running", [True, False])
+def test_shard_leader_without_workers_hands_over_once_and_returns_after_the_partition(direction, is_running):
+    cluster = start_cluster()
+    auditor, shard = SimulatedAuditor(cluster), cluster.groups[1]
+    job = submit_mirror_program(cluster)
+    if is_running:
+        wait_for_results(cluster, job, 5 * SECOND)
+    leader, term = cluster.find_leader(shard), get_terms(cluster)[1]
+    isolated = [name for name in cluster.simulator.hosts if get_coordinator(name) in (0, 1)]
+    sides = [isolated, cluster.layout.list_workers()][:: -1 if direction == "from workers" else 1]
+    heal_partition = cluster.simulator.partition_network(*sides, is_one_way=direction != "both")
+    assert leader in isolated
+    assert cluster.run_until_done(10 * SECOND)
+    assert job.status.state == "completed"
+    cluster.simulator.run_for(10 * SECOND)
+    assert cluster.find_leader(shard) not in isolated
+    assert get_terms(cluster)[1] == term + 1
+    heal_partition()
+    assert cluster.simulator.wait_until(lambda: cluster.find_leader(shard) == leader, 5 * SECOND)
+    assert auditor.audit_after_recovery().violations == []
+
+
+def test_dead_worker_moves_no_leader():
+    cluster = start_cluster()
+    job, terms = submit_mirror_program(cluster), get_terms(cluster)
+    wait_for_results(cluster, job, 5 * SECOND)
+    cluster.crash_node("worker-1")
+    cluster.simulator.run_for(10 * SECOND)
+    cluster.start_node("worker-1")
+    assert cluster.run_until_done(20 * SECOND)
+    assert get_terms(cluster) == terms
+
+
+def test_catalog_leader_without_the_shard_leader_hands_over_once():
+    cluster = start_cluster()
+    catalog_term, shard_term = get_terms(cluster)
+    cluster.simulator.partition_network(*([cluster.find_leader(group)] for group in cluster.groups))
+    job = submit_mirror_program(cluster)
+    assert cluster.run_until_done(15 * SECOND)
+    assert job.status.state == "completed"
+    cluster.simulator.run_for(10 * SECOND)
+    assert get_terms(cluster) == [catalog_term + 1, shard_term]
