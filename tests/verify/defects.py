@@ -2,10 +2,9 @@
 
 from qlease.consensus.replica import Replica
 from qlease.devices.processor import Processor
-from qlease.ledger.leasing import LeaseService
+from qlease.experiments.duplicate_consumption import list_deduplication_patches
 from qlease.ledger.pairs import PairLedger
 from qlease.ledger.progress import Progress
-from qlease.ledger.state import LedgerState
 
 
 def acknowledge_before_quorum(monkeypatch):
@@ -22,21 +21,8 @@ def skip_expiry_check(monkeypatch):
 
 
 def skip_retry_deduplication(monkeypatch):
-    accept_sequence, handle_report = LedgerState._accept_sequence, LeaseService.handle_report
-
-    def accept_repeated_sequence(self, report):
-        worker = self.record.workers.get(report.worker)
-        is_retry = worker is not None and report.sequence <= worker.sequences.get(report.incarnation, 0)
-        return is_retry or accept_sequence(self, report)
-
-    def propose_every_report(self, payload):
-        backlog_bytes = self._replica.backlog_bytes
-        handle_report(self, payload)
-        if self._replica.backlog_bytes == backlog_bytes:
-            self._replica.propose(payload)
-
-    monkeypatch.setattr(LedgerState, "_accept_sequence", accept_repeated_sequence)
-    monkeypatch.setattr(LeaseService, "handle_report", propose_every_report)
+    for replacement in list_deduplication_patches():
+        monkeypatch.setattr(*replacement)
 
 
 def commit_before_predecessors(monkeypatch):

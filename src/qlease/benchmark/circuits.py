@@ -71,7 +71,7 @@ def build_mirror_circuit(
     prologue, epilogue = _build_conditions(random, layout, condition_count)
     preparation = [f"x q[{qubit}];\n" for qubit, bit in enumerate(bits) if bit]
     fixed_count = len(prologue) + len(preparation) + len(epilogue) + qubit_count
-    gates, first, second = _draw_gates(random, layout, (operation_count - fixed_count) // 2, is_clifford)
+    gates, first, second = _draw_gates(random, layout, max(operation_count - fixed_count, 0) // 2, is_clifford)
 
     one_qubit_lines, two_qubit_lines = _build_line_tables(qubit_count)
     is_two_qubit = second >= 0

@@ -58,6 +58,7 @@ class WorkloadOptions:
     """`rate` is in programs per second. Without it, arrivals offer `load` times the testbed's bound.
 
     `burst` programs arrive at time zero, in addition. `concurrency` enters the bound's critical-path term.
+    `phases` replaces those of the workload's recipe.
     """
 
     seed: int = 1
@@ -71,6 +72,7 @@ class WorkloadOptions:
     min_operations: int = 2000
     max_operations: int = 20_000
     concurrency: int = DEFAULT_CONCURRENCY
+    phases: tuple[Phase, ...] | None = None
 
 
 def generate_workload(name: str, options: WorkloadOptions | None = None) -> Workload:
@@ -80,7 +82,7 @@ def generate_workload(name: str, options: WorkloadOptions | None = None) -> Work
         raise InvalidInputError(f"workload {name!r} is neither a directory nor one of {', '.join(RECIPES)}")
     if not 1 <= options.min_operations <= options.max_operations:
         raise InvalidInputError(f"operation counts {options.min_operations} to {options.max_operations} are no range")
-    recipe = RECIPES[name]
+    recipe = RECIPES[name]._replace(phases=options.phases or RECIPES[name].phases)
     spec = apply_topology(options.testbed, options.topology)
     programs = _ProgramSequence(TestbedCapacity(Testbed(spec)), recipe, options)
     rate = options.rate

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import secrets
+import threading
 import time
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
@@ -27,12 +28,15 @@ _PROGRESS_INTERVAL_S = 5.0
 class LoadOptions:
     """Programs that still run `drain_timeout_s` after the last arrival are cancelled.
 
-    They count as failed, unless `allows_unfinished` is set.
+    They count as failed, unless `allows_unfinished` is set. For another thread, `started` is set at time zero, and
+    setting `stop_arrivals` drops the jobs that have not arrived yet.
     """
 
     sample_interval_s: float = 0.25
     drain_timeout_s: float = 900.0
     allows_unfinished: bool = False
+    started: threading.Event = field(default_factory=threading.Event)
+    stop_arrivals: threading.Event = field(default_factory=threading.Event)
 
 
 @dataclass
@@ -96,13 +100,14 @@ async def drive_load(
         monitor.counter_samples.append(await monitor.read_counters())
         monitor.counter_samples[0].elapsed_s = 0.0
         monitor.started_at, recording.started_at = time.monotonic(), time.time()
+        options.started.set()
         observers = [
             asyncio.create_task(monitor.sample_counters(options.sample_interval_s)),
             asyncio.create_task(monitor.sample_processes()),
             asyncio.create_task(_report_progress(monitor, recording, report_progress)),
         ]
         try:
-            await _Driver(gateways, tokens, monitor).run_jobs(recording.outcomes, options.drain_timeout_s)
+            await _Driver(gateways, tokens, monitor).run_jobs(recording.outcomes, options)
         finally:
             await cancel_tasks(observers)
         await _wait_for_counters(monitor, recording.sum_remote_operations())
@@ -136,16 +141,19 @@ class _Driver:
         self._monitor = monitor
         self._run_id = secrets.token_hex(8)
 
-    async def run_jobs(self, outcomes: list[Outcome], drain_timeout_s: float) -> None:
+    async def run_jobs(self, outcomes: list[Outcome], options: LoadOptions) -> None:
         submissions: list[asyncio.Task[None]] = []
         waits: list[asyncio.Task[None]] = []
         try:
             for index, outcome in enumerate(outcomes):
                 await asyncio.sleep(outcome.job.at_s - self._monitor.get_elapsed_s())
+                if submissions and options.stop_arrivals.is_set():
+                    del outcomes[index:]
+                    break
                 submissions.append(asyncio.create_task(self._submit_job(outcome, f"{self._run_id}-{index}", waits)))
             await asyncio.wait(submissions)
             if waits:
-                await asyncio.wait(waits, timeout=drain_timeout_s)
+                await asyncio.wait(waits, timeout=options.drain_timeout_s)
         finally:
             await cancel_tasks(submissions + waits)
             with contextlib.suppress(TimeoutError):

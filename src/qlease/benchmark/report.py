@@ -172,7 +172,7 @@ def build_report(
         ),
         rollback_count=sum(outcome.status.rollback_count for outcome in outcomes if outcome.status),
         deadline_count=len(with_deadline),
-        deadline_met_count=sum(map(_is_deadline_met, with_deadline)),
+        deadline_met_count=sum(map(is_deadline_met, with_deadline)),
         counted_remote_operations=series.list_values(_GOODPUT_COUNTER)[-1],
         program_remote_operations=recording.sum_remote_operations(),
         checks=checks,
@@ -203,7 +203,7 @@ def _get_sampling_s(outcome: Outcome) -> float | None:
     return status.finished_at - status.operations_finished_at
 
 
-def _is_deadline_met(outcome: Outcome) -> bool:
+def is_deadline_met(outcome: Outcome) -> bool:
     status = outcome.status
     assert status is not None and status.operations_finished_at is not None
     return status.operations_finished_at - status.submitted_at <= (status.deadline_s or math.inf)

@@ -68,7 +68,7 @@ class Benchmark:
         """Run on the cluster of `client`. With `cluster`, no one else uses it, and its processes are measured too."""
         cluster_status = client.get_cluster_status()
         endpoint = Endpoint(client.urls, client.token, None if client.ca_file is None else str(client.ca_file))
-        _raise_open_file_limit()
+        raise_open_file_limit()
         # A full collection would traverse the workload and delay arrivals.
         gc.freeze()
         try:
@@ -119,7 +119,7 @@ def _find_batch_window(recording: Recording) -> Window:
     return Window(0.0, max(ends_s) if is_finished else recording.counter_samples[-1].elapsed_s, is_batch=True)
 
 
-def _raise_open_file_limit() -> None:
+def raise_open_file_limit() -> None:
     """Each unfinished program holds one connection."""
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))

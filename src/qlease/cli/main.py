@@ -6,10 +6,10 @@ from typing import Annotated
 
 import typer
 
-from qlease.cli import admin, analysis, bench, cluster, programs, verify
+from qlease.cli import admin, analysis, bench, cluster, experiments, programs, verify
 from qlease.model.errors import QleaseError
 
-COMMAND_MODULES = (programs, analysis, admin, cluster, bench, verify)
+COMMAND_MODULES = (programs, analysis, admin, cluster, bench, verify, experiments)
 
 
 def _print_version(is_requested: bool) -> None:
@@ -54,7 +54,8 @@ def main(arguments: list[str] | None = None) -> None:
     try:
         build_app()(arguments, prog_name="qlease")
     except QleaseError as error:
-        retry = "" if error.retry_after_s is None else f" (retry after {error.retry_after_s:.3g} s)"
+        needs_retry_hint = error.retry_after_s is not None and "retry after" not in error.message
+        retry = f" (retry after {error.retry_after_s:.3g} s)" if needs_retry_hint else ""
         print(f"error: {error.message}{retry}", file=sys.stderr)
         sys.exit(error.exit_status)
     except OSError as error:

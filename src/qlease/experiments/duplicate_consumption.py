@@ -1,0 +1,140 @@
+"""Leader failures under load, after which workers resend reports that may already have committed."""
+
+import contextlib
+import time
+from typing import Final
+from unittest.mock import patch
+
+from qlease.experiments.loaded_cluster import WARM_UP_S, generate_load, list_program_figures, open_loaded_cluster
+from qlease.experiments.probe import sample_shards
+from qlease.experiments.results import ExperimentOptions, Figure, Measurement
+from qlease.experiments.simulation import start_simulated_batch
+from qlease.ledger.leasing import LeaseService
+from qlease.ledger.state import LedgerState
+from qlease.model.node import MILLISECOND, SECOND, Kind
+from qlease.model.reports import Report
+from qlease.model.settings import Settings
+from qlease.model.testbed import BUILT_IN_TESTBEDS
+from qlease.verify.audit import REPORT_DELAY_NS, audit_cluster
+from qlease.verify.evidence import AuditReport
+from qlease.verify.simulated_audit import SimulatedAuditor
+from qlease.verify.simulated_cluster import SimulatedCluster
+
+FAULT_COUNT: Final = 3
+BASELINE_S: Final = 1.5
+OUTAGE_S: Final = 1.0
+MAX_TRIAL_S: Final = 10.0
+MIN_RESERVATION_RATE: Final = 50_000
+SIMULATED_PROGRAM_COUNT: Final = 4
+SIMULATED_OPERATION_COUNT: Final = 3000
+SIMULATED_INTERVAL_NS: Final = 300 * MILLISECOND
+RETRIED_INTERVAL_NS: Final = 50 * MILLISECOND
+
+
+def list_deduplication_patches() -> list[tuple[type, str, object]]:
+    """Return the (class, name, method) replacements with which a ledger logs and applies every copy of a report."""
+    accept_sequence, handle_report = LedgerState._accept_sequence, LeaseService.handle_report
+
+    def accept_repeated_sequence(self: LedgerState, report: Report) -> bool:
+        worker = self.record.workers.get(report.worker)
+        is_retry = worker is not None and report.sequence <= worker.sequences.get(report.incarnation, 0)
+        return is_retry or accept_sequence(self, report)
+
+    def propose_every_report(self: LeaseService, payload: bytes) -> None:
+        backlog_bytes = self._replica.backlog_bytes
+        handle_report(self, payload)
+        if self._replica.backlog_bytes == backlog_bytes:
+            self._replica.propose(payload)
+
+    return [
+        (LedgerState, "_accept_sequence", accept_repeated_sequence),
+        (LeaseService, "handle_report", propose_every_report),
+    ]
+
+
+def simulate_leader_faults(options: ExperimentOptions, deduplicates: bool) -> Measurement:
+    """Alternately kill and pause the leader of a small simulated cluster, and audit it."""
+    with contextlib.ExitStack() as patches:
+        for replacement in [] if deduplicates else list_deduplication_patches():
+            patches.enter_context(patch.object(*replacement))
+        testbed, settings = BUILT_IN_TESTBEDS["small"], Settings(trace=True)
+        cluster = start_simulated_batch(
+            "adjacent", options, testbed, settings, SIMULATED_PROGRAM_COUNT, SIMULATED_OPERATION_COUNT
+        )
+        auditor = SimulatedAuditor(cluster)
+        retry_count = sum(_fail_leader(cluster, is_paused=index % 2 == 1) for index in range(2 * FAULT_COUNT))
+        audit = auditor.audit_after_recovery()
+    figures = [Figure("retried_reports", retry_count), *_list_audit_figures(audit)]
+    return Measurement(figures, messages=[str(violation) for violation in audit.violations])
+
+
+def _fail_leader(cluster: SimulatedCluster, is_paused: bool) -> int:
+    """Fail the leader, send its successor the last reports again, and return their number.
+
+    A worker resends only what the successor has not acknowledged, so its own retries rarely repeat a committed report.
+    """
+    simulator, replicas = cluster.simulator, cluster.groups[1]
+    reports: list[tuple[str, bytes]] = []
+
+    def record_report(source: str, destination: str, payload: bytes) -> bytes:
+        if payload[0] == Kind.REPORT:
+            reports.append((source, payload))
+        return payload
+
+    simulator.wait_until(lambda: all(map(cluster.is_voter, replicas)), 10 * SECOND)
+    simulator.run_for(SIMULATED_INTERVAL_NS)
+    simulator.interceptor = record_report
+    simulator.run_for(RETRIED_INTERVAL_NS)
+    simulator.interceptor = None
+    simulator.wait_until(lambda: cluster.find_leader(replicas), 10 * SECOND)
+    leader = str(cluster.find_leader(replicas))
+    if is_paused:
+        simulator.pause_node(leader, SIMULATED_INTERVAL_NS)
+    else:
+        cluster.crash_node(leader)
+    simulator.wait_until(lambda: cluster.find_leader(replicas) not in (None, leader), 10 * SECOND)
+    for source, payload in reports:
+        simulator.start_node(source).send(str(cluster.find_leader(replicas)), payload)
+    cluster.start_node(leader)
+    return len(reports)
+
+
+def audit_leader_faults(options: ExperimentOptions, fault: str) -> Measurement:
+    """Apply `fault` to the leaders of `FAULT_COUNT` shards in turn on a traced cluster at peak load, and audit it."""
+    duration_s = (WARM_UP_S + FAULT_COUNT * MAX_TRIAL_S) * options.duration_scale
+    workload = generate_load("adjacent", options, duration_s, burst=options.program_count)
+    trials: list[dict[str, float | str | None]] = []
+    rates = []
+    with open_loaded_cluster(options, {"max_running_programs": options.program_count, "trace": True}) as cluster:
+        with sample_shards(cluster.handle) as series:
+            cluster.start_load(workload)
+            cluster.sleep(WARM_UP_S)
+            for index in range(FAULT_COUNT):
+                shard, start = index % cluster.handle.layout.shard_count, time.monotonic()
+                cluster.sleep(BASELINE_S)
+                fault_at = time.monotonic()
+                leader = series.find_leader(shard, fault_at)
+                with cluster.processes.faults[fault]([leader]):
+                    cluster.sleep(OUTAGE_S)
+                cluster.wait_until_serving([leader])
+                rates.append(series.compute_rate("reservations", start, fault_at))
+                successor = series.find_leader(shard, time.monotonic())
+                trials.append({"leader": leader, "successor": successor, "reservation_rate": rates[-1]})
+        _, checks = cluster.finish_load()
+        time.sleep(REPORT_DELAY_NS / SECOND * options.testbed.time_scale)
+        options.report_progress("Auditing")
+        audit = audit_cluster(cluster.handle.data_directory, running_nodes=cluster.processes.names)
+    rate = Figure("reservation_rate", sum(rates) / len(rates), minimum=MIN_RESERVATION_RATE)
+    figures = [rate, *_list_audit_figures(audit), *list_program_figures(checks)]
+    return Measurement(figures, trials, [*checks.messages, *map(str, audit.violations)])
+
+
+def _list_audit_figures(audit: AuditReport) -> list[Figure]:
+    """A pair that is used twice violates P1, and one that has two final states violates P5."""
+    counts = audit.violation_counts
+    pair_count = counts.get("P1", 0) + counts.get("P5", 0)
+    return [
+        Figure("audited_pairs", audit.counts.get("pairs", 0), minimum=1),
+        Figure("pair_violations", pair_count, maximum=0),
+        Figure("other_violations", sum(counts.values()) - pair_count, maximum=0),
+    ]

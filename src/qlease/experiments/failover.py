@@ -1,0 +1,177 @@
+"""The loss and return of one whole coordinator at peak load."""
+
+import contextlib
+import shutil
+import time
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import replace
+from statistics import median
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from qlease.cluster.config import list_replicas
+from qlease.experiments.loaded_cluster import (
+    WARM_UP_S,
+    LoadedCluster,
+    generate_load,
+    list_program_figures,
+    open_loaded_cluster,
+)
+from qlease.experiments.probe import ShardSeries, read_workers, sample_shards, sum_timeliness
+from qlease.experiments.results import ExperimentOptions, Figure, Measurement
+from qlease.model.errors import QleaseError
+from qlease.model.ledger_api import WorkerStatus
+
+BASELINE_S: Final = 1.5
+OUTAGE_S: Final = 2.0
+# A returned coordinator takes its shards back 3 s after it has caught up. That handover belongs to the trial.
+HANDOVER_S: Final = 3.5
+# The workload has arrivals for this long per trial. They stop after the last trial.
+MAX_TRIAL_S: Final = 20.0
+RECOVERED_SHARE: Final = 0.9
+TRAILING_WINDOW_S: Final = 0.1
+SUSTAINED_WINDOW_S: Final = 1.0
+SEARCH_STEP_S: Final = 0.005
+MAX_RECOVERY_MS: Final = 500.0
+MIN_ON_TIME_SHARE: Final = 0.999
+MAX_ADDED_LATENCY_MS: Final = 5.0
+CONTROL_ELECTION_TIMEOUT_MS: Final = 1000.0
+
+_GOODPUT: Final = "remote_operations"
+
+
+class _Event(NamedTuple):
+    at: float
+    workers: Mapping[str, WorkerStatus]
+
+
+class _Trial(NamedTuple):
+    coordinator: int
+    nodes: list[str]
+    baseline: _Event
+    fault: _Event
+    returned: _Event
+    voter_at: float
+    end: _Event
+
+
+def measure_slow_elections(options: ExperimentOptions) -> Measurement:
+    """The control: one kill, with an election timeout that is usual for Raft."""
+    settings = {"election_timeout_ms": CONTROL_ELECTION_TIMEOUT_MS}
+    return measure_failovers(replace(options, trial_count=1), "kill", settings)
+
+
+def measure_failovers(options: ExperimentOptions, fault: str, settings: Mapping[str, object] = {}) -> Measurement:
+    """Apply `fault` to each coordinator in turn, `options.trial_count` times in all."""
+    duration_s = (WARM_UP_S + options.trial_count * MAX_TRIAL_S) * options.duration_scale
+    workload = generate_load("adjacent", options, duration_s, burst=options.program_count)
+    trials = []
+    with open_loaded_cluster(options, {"max_running_programs": options.program_count, **settings}) as cluster:
+        with sample_shards(cluster.handle) as series:
+            cluster.start_load(workload)
+            cluster.sleep(WARM_UP_S)
+            for index in range(options.trial_count):
+                trials.append(_run_trial(cluster, fault, index % cluster.handle.layout.coordinator_count))
+                if trials[-1].returned.at > cluster.started_at + duration_s:
+                    raise QleaseError(f"the {duration_s:g} s of arrivals ended before trial {index + 1} did")
+        _, checks = cluster.finish_load()
+    rows = [_summarize_trial(trial, series, options.duration_scale) for trial in trials]
+    figures = _list_figures(trials, rows, options.testbed.time_scale)
+    return Measurement([*figures, *list_program_figures(checks)], [{**row} for row in rows], checks.messages)
+
+
+def find_recovery_s(
+    series: ShardSeries, baseline_rate: float, fault_at: float, resumed_at: float, end: float, scale: float = 1.0
+) -> float | None:
+    """Return the time from `fault_at` until goodput is back at `RECOVERED_SHARE` of `baseline_rate`.
+
+    That is the first time, once every shard has resumed, at which both the trailing window and the following one reach
+    that rate. The second window excludes a recovery that consists only of the backlog committing at once.
+    """
+    trailing_s, sustained_s = TRAILING_WINDOW_S * scale, SUSTAINED_WINDOW_S * scale
+    for at in np.arange(resumed_at, end - sustained_s, SEARCH_STEP_S).tolist():
+        windows = ((at - trailing_s, at), (at, at + sustained_s))
+        if all(series.compute_rate(_GOODPUT, *window) >= RECOVERED_SHARE * baseline_rate for window in windows):
+            return float(at - fault_at)
+    return None
+
+
+def _run_trial(cluster: LoadedCluster, fault: str, coordinator: int) -> _Trial:
+    def record_event() -> _Event:
+        workers = read_workers(cluster.handle)
+        return _Event(time.monotonic(), workers)
+
+    nodes = cluster.list_coordinator_nodes(coordinator)
+    replicas = [name for name in nodes if name in list_replicas(cluster.handle.layout)]
+    baseline = record_event()
+    cluster.sleep(BASELINE_S)
+    fault_event = record_event()
+    with _apply_fault(cluster, fault, nodes, replicas):
+        cluster.sleep(OUTAGE_S)
+        returned = record_event()
+    cluster.wait_until_serving(replicas)
+    voter_at = time.monotonic()
+    cluster.sleep(HANDOVER_S)
+    cluster.wait_until_serving(nodes)
+    return _Trial(coordinator, nodes, baseline, fault_event, returned, voter_at, record_event())
+
+
+@contextlib.contextmanager
+def _apply_fault(cluster: LoadedCluster, fault: str, nodes: list[str], replicas: list[str]) -> Iterator[None]:
+    faults = cluster.processes.faults
+    if fault == "empty-disk":
+        with faults["kill"](nodes):
+            for name in replicas:
+                shutil.rmtree(cluster.handle.directory.get_node_directory(name))
+            yield
+    else:
+        with faults[fault](nodes):
+            yield
+
+
+def _summarize_trial(trial: _Trial, series: ShardSeries, scale: float) -> dict[str, float | None]:
+    baseline, fault, returned, end = trial.baseline, trial.fault, trial.returned, trial.end
+    rate = series.compute_rate(_GOODPUT, baseline.at, fault.at)
+    resumed_at = series.find_resumption(trial.nodes, fault.at)
+    recovery_s = resumed_at and find_recovery_s(series, rate, fault.at, resumed_at, end.at, scale)
+    catch_up = sum_timeliness([(returned.workers, end.workers)])
+    return {
+        "coordinator": trial.coordinator,
+        "goodput": rate,
+        "reservation_rate": series.compute_rate("reservations", baseline.at, fault.at),
+        "resumption_ms": resumed_at and 1e3 * (resumed_at - fault.at),
+        "recovery_ms": recovery_s and 1e3 * recovery_s,
+        "outage_goodput": series.compute_rate(_GOODPUT, fault.at, returned.at),
+        "outage_rollbacks": series.count_events("rollbacks", fault.at, returned.at),
+        "catch_up_s": trial.voter_at - returned.at,
+        "catch_up_goodput": series.compute_rate(_GOODPUT, returned.at, end.at),
+        "catch_up_gap_ms": 1e3 * series.find_longest_gap_s(returned.at, end.at),
+        "catch_up_rollbacks": series.count_events("rollbacks", returned.at, end.at),
+        "catch_up_on_time": catch_up.on_time_share,
+        "catch_up_p99_ms": catch_up.get_added_latency_ms("p99"),
+    }
+
+
+def _list_figures(trials: list[_Trial], rows: list[dict[str, float | None]], time_scale: float) -> list[Figure]:
+    def summarize_column(name: str, function: Callable[[list[float]], float]) -> float | None:
+        values = [value for row in rows if (value := row[name]) is not None]
+        return function(values) if len(values) == len(rows) else None
+
+    baseline = sum_timeliness([(trial.baseline.workers, trial.fault.workers) for trial in trials])
+    outage = sum_timeliness([(trial.fault.workers, trial.returned.workers) for trial in trials])
+    catch_up = sum_timeliness([(trial.returned.workers, trial.end.workers) for trial in trials])
+    return [
+        Figure("median_goodput", summarize_column("goodput", median)),
+        Figure("median_reservation_rate", summarize_column("reservation_rate", median)),
+        Figure("median_recovery_ms", summarize_column("recovery_ms", median)),
+        Figure("worst_recovery_ms", summarize_column("recovery_ms", max), maximum=MAX_RECOVERY_MS * time_scale),
+        Figure("worst_catch_up_s", summarize_column("catch_up_s", max)),
+        Figure("outage_rollbacks", summarize_column("outage_rollbacks", sum)),
+        Figure("catch_up_rollbacks", summarize_column("catch_up_rollbacks", sum)),
+        Figure("baseline_on_time_share", baseline.on_time_share),
+        Figure("outage_on_time_share", outage.on_time_share, minimum=MIN_ON_TIME_SHARE),
+        Figure("catch_up_on_time_share", catch_up.on_time_share, minimum=MIN_ON_TIME_SHARE),
+        Figure("baseline_added_latency_p99_ms", baseline.get_added_latency_ms("p99")),
+        Figure("catch_up_added_latency_p99_ms", catch_up.get_added_latency_ms("p99"), maximum=MAX_ADDED_LATENCY_MS),
+    ]
