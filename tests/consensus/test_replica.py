@@ -273,3 +273,18 @@ def test_full_disk_stalls_one_replica_until_space_returns(name):
     assert group[name].replica.applied_index == applied_index
     group.disks[name].is_full = False
     group.check_final_state()
+
+
+def test_slow_entries_cause_a_snapshot_before_the_log_has_grown():
+    group = Group(limits=Limits(snapshot_interval_ns=30 * MILLISECOND)).start()
+    group.wait_for_convergence()
+    slow = group["c"]
+
+    def consume_time(*_):
+        slow.clock_origin_ns += MILLISECOND
+
+    slow.machine.on_entry = consume_time
+    group.commit(200)
+    group.check_final_state()
+    assert slow.replica.applied_index - slow.storage.snapshot_position.index <= 40
+    assert group["b"].storage.snapshot_position.index == 0

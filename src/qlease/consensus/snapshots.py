@@ -8,6 +8,8 @@ from qlease.consensus.member import Member
 
 # While a follower receives a transfer, the leader keeps this many snapshot intervals of entries for it.
 _TRANSFER_RETENTION_FACTOR: Final = 8
+# Apply time makes a snapshot due only once it exceeds this multiple of the last snapshot's duration.
+_MIN_APPLY_TIME_FACTOR: Final = 10
 
 
 class Snapshotter:
@@ -16,6 +18,8 @@ class Snapshotter:
     def __init__(self, member: Member) -> None:
         self.is_transfer_active = False
         self.last_duration_ns = 0
+        # The time spent applying entries since the last snapshot.
+        self.apply_time_ns = 0
         self._member = member
         self._index = member.storage.snapshot_position.index
         self._save_count = 0
@@ -23,6 +27,7 @@ class Snapshotter:
         # The first interval depends on the member's rank, so that replicas snapshot at different times.
         rank = member.members.index(member.name)
         self._interval_bytes = member.limits.snapshot_interval_bytes * (rank + 1) // len(member.members)
+        self._interval_ns = member.limits.snapshot_interval_ns * (rank + 1) // len(member.members)
 
     def request_snapshot(self) -> None:
         """Replace the snapshot file soon, because it is corrupt."""
@@ -34,7 +39,8 @@ class Snapshotter:
             return False
         # A routine snapshot waits for the end of a long command. A repair cannot, because the quorum may need it.
         has_grown = member.log.count_bytes(self._index, member.applied_index) > self._interval_bytes
-        return self._is_requested or (has_grown and not member.applier.fragment_count)
+        is_replay_slow = self.apply_time_ns > self._interval_ns
+        return self._is_requested or ((has_grown or is_replay_slow) and not member.applier.fragment_count)
 
     def create_snapshot(self) -> None:
         member = self._member
@@ -67,4 +73,6 @@ class Snapshotter:
         self._index = snapshot.position.index
         # A large state is written less often, which bounds write amplification.
         self._interval_bytes = max(member.limits.snapshot_interval_bytes, len(snapshot.state) // 2)
+        self._interval_ns = max(member.limits.snapshot_interval_ns, _MIN_APPLY_TIME_FACTOR * self.last_duration_ns)
+        self.apply_time_ns = 0
         member.storage.save_snapshot(snapshot, finish_saving)

@@ -12,6 +12,7 @@ from qlease.consensus.log import Log
 from qlease.consensus.record_table import RecordTable
 from qlease.consensus.records import RecordStore
 from qlease.consensus.recovery import SNAPSHOT_FILE, StoredLog, list_segments, read_log, read_snapshot, read_vote
+from qlease.model.node import SECOND
 
 _logger = logging.getLogger(__name__)
 
@@ -27,6 +28,8 @@ class Limits:
     segment_bytes: int = 16 << 20
     # Log growth between snapshots. As much again stays in memory for slow followers.
     snapshot_interval_bytes: int = 32 << 20
+    # Time spent applying entries between snapshots. A restart takes about as long to replay them.
+    snapshot_interval_ns: int = 4 * SECOND
     transfer_bytes_per_second: int = 64 << 20
     # Applying pauses while more record data than this awaits the disk.
     unwritten_record_bytes: int = 256 << 20
