@@ -17,6 +17,7 @@ class Request(LinkMessage, tag=0):
     key: int
     hop: int
     priority: int
+    is_one_hop: bool = False
 
 
 class Cancel(LinkMessage, tag=1):
@@ -124,7 +125,7 @@ _PoolMessage = PairDemand | Assignment | Withdrawal
 
 
 class Frame(msgspec.Struct, array_like=True):
-    """Link-layer messages from one worker to another, as (delay, message, time of sending). A `sequence` of 0 carries none.
+    """Messages from one worker to another, as (delay, message, time of sending). A `sequence` of 0 carries none.
 
     `echo_ns` is a lower bound on the receiver's clock at `sent_ns`, which is on the sender's clock.
     """
