@@ -6,9 +6,10 @@ import pytest
 from qlease.cluster.config import read_config, write_config
 from qlease.cluster.options import ClusterOptions, build_local_config, parse_setting_overrides, update_local_config
 from qlease.cluster.ports import PortReservations
-from qlease.cluster.trace_file import TraceWriter, list_trace_files, read_trace_records
+from qlease.cluster.trace_file import END_RECORD, TraceWriter, list_trace_files, read_trace_records
 from qlease.model.errors import InvalidInputError
 from qlease.model.testbed import BUILT_IN_TESTBEDS
+from qlease.transport.framing import encode_frame
 
 SMALL = BUILT_IN_TESTBEDS["small"]
 
@@ -91,5 +92,5 @@ def test_trace_reader_omits_a_torn_record(tmp_path):
         writer.append_record(record)
     writer.close()
     (path,) = list_trace_files(tmp_path)
-    path.write_bytes(path.read_bytes()[:-1])
+    path.write_bytes(path.read_bytes()[: -len(encode_frame(END_RECORD)) - 1])
     assert list(read_trace_records(path)) == [b"first", b"second"]

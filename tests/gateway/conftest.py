@@ -7,14 +7,14 @@ from tests.gateway.harness import RunningGateway
 
 
 @pytest.fixture
-def start_gateway(tmp_path, monkeypatch):
+def start_gateway(monkeypatch):
     """Return a function that starts a gateway with fake back ends; its keyword arguments override limits."""
     monkeypatch.setattr(stream_routes, "format_results", lambda page: page.lines)
     monkeypatch.setattr(stream_routes, "format_pairs", lambda page: page.lines)
     gateways = []
 
     def start(**options):
-        gateways.append(RunningGateway(tmp_path, **options))
+        gateways.append(RunningGateway(**options))
         return gateways[-1]
 
     yield start

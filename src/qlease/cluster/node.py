@@ -38,7 +38,9 @@ THREAD_SWITCH_INTERVAL_S: Final = 0.001
 logger = logging.getLogger("qlease.cluster.node")
 
 
-def build_protocol_node(runner: SocketRunner, config: ClusterConfig, data_directory: Path) -> Node:
+def build_protocol_node(
+    runner: SocketRunner, config: ClusterConfig, data_directory: Path, cleanup: contextlib.ExitStack
+) -> Node:
     role, layout = get_role(runner.name), config.layout
     if role in ("worker", "relay") and layout.settings.real_time_priority:
         request_real_time_priority()
@@ -49,7 +51,7 @@ def build_protocol_node(runner: SocketRunner, config: ClusterConfig, data_direct
             runner.coalescing_ns = round(layout.settings.worker_tick_us * MICROSECOND * layout.testbed.time_scale)
         if not layout.settings.trace:
             return Worker(runner, layout)
-        trace_writer = TraceWriter(data_directory)
+        trace_writer = cleanup.enter_context(contextlib.closing(TraceWriter(data_directory)))
         runner.before_write = trace_writer.flush
         return Worker(runner, layout, trace=trace_writer.append_record)
     if role == "relay":
@@ -85,7 +87,6 @@ def build_service(
     assert http_port is not None
     options = GatewayOptions(
         node_name=client.name,
-        data_directory=directory.get_node_directory(client.name),
         host=config.addresses[client.name].listen_host,
         port=http_port,
         ssl_context=load_server_context(directory.gateway_key_file) if config.use_tls else None,
@@ -95,7 +96,7 @@ def build_service(
     return run_gateway(config.layout, client, options)
 
 
-async def serve_node(name: str, directory: ClusterDirectory) -> None:
+async def serve_node(name: str, directory: ClusterDirectory, cleanup: contextlib.ExitStack) -> None:
     """Run the node until SIGTERM or SIGINT, or raise the exception that stopped it."""
     addresses = AddressBook(directory.cluster_file)
     config = addresses.config
@@ -110,7 +111,7 @@ async def serve_node(name: str, directory: ClusterDirectory) -> None:
         runner.start(client)
         coroutines.append(build_service(client, config, directory))
     else:
-        runner.start(build_protocol_node(runner, config, data_directory))
+        runner.start(build_protocol_node(runner, config, data_directory, cleanup))
     gc.freeze()
     gc.enable()
     await runner.network.listen(config.addresses[name].listen_host, config.addresses[name].port)
@@ -141,7 +142,8 @@ def run_node(name: str, directory: ClusterDirectory) -> int:
     with contextlib.suppress(OSError):
         Path("/proc/self/comm").write_text(name[:15])
     try:
-        uvloop.new_event_loop().run_until_complete(serve_node(name, directory))
+        with contextlib.ExitStack() as cleanup:
+            uvloop.new_event_loop().run_until_complete(serve_node(name, directory, cleanup))
     except Exception:
         logger.exception("node failed")
         return 1

@@ -1,5 +1,7 @@
 """A worker's trace files: one per process, each a sequence of length-prefixed records."""
 
+import os
+import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -9,18 +11,37 @@ from qlease.transport.framing import FrameDecoder, encode_frame
 
 TRACE_SUFFIX: Final = ".trace-v1"
 READ_CHUNK_BYTES: Final = 1 << 20
+SYNC_INTERVAL_S: Final = 1.0
+# The last record of a process that exited cleanly.
+END_RECORD: Final = b"\xc1end of trace"
 
 
 class TraceWriter:
-    """After `flush`, records survive the death of the process, though not of the machine."""
+    """After `flush`, records survive the death of the process, and about `sync_interval_s` later a power loss."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, sync_interval_s: float = SYNC_INTERVAL_S) -> None:
         self._file = (directory / f"{time.time_ns()}{TRACE_SUFFIX}").open("xb", buffering=1 << 16)
         self.flush = self._file.flush
-        self.close = self._file.close
+        _sync_directory(directory)
+        self._closing = threading.Event()
+        self._sync_thread = threading.Thread(target=self._sync_periodically, args=(sync_interval_s,), daemon=True)
+        self._sync_thread.start()
 
     def append_record(self, record: bytes) -> None:
         self._file.write(encode_frame(record))
+
+    def close(self) -> None:
+        """Mark the trace as complete, and sync it."""
+        self._closing.set()
+        self._sync_thread.join()
+        with self._file:
+            self.append_record(END_RECORD)
+            self.flush()
+            os.fsync(self._file.fileno())
+
+    def _sync_periodically(self, interval_s: float) -> None:
+        while not self._closing.wait(interval_s):
+            os.fsync(self._file.fileno())
 
 
 def list_trace_files(directory: Path) -> list[Path]:
@@ -33,4 +54,20 @@ def read_trace_records(path: Path) -> Iterator[bytes]:
     decoder = FrameDecoder()
     with path.open("rb") as file:
         while chunk := file.read(READ_CHUNK_BYTES):
-            yield from decoder.decode(chunk)
+            yield from (record for record in decoder.decode(chunk) if record != END_RECORD)
+
+
+def is_trace_closed(path: Path) -> bool:
+    """Return whether the process that wrote `path` exited cleanly, so that no record is missing."""
+    end_frame = encode_frame(END_RECORD)
+    with path.open("rb") as file:
+        file.seek(max(path.stat().st_size - len(end_frame), 0))
+        return file.read() == end_frame
+
+
+def _sync_directory(directory: Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

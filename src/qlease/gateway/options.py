@@ -2,7 +2,6 @@
 
 import ssl
 from dataclasses import dataclass
-from pathlib import Path
 
 MIB = 1 << 20
 
@@ -17,10 +16,12 @@ class GatewayLimits:
     max_buffered_bytes_per_user: int = 384 * MIB
     requests_per_second: float = 5_000.0
     request_burst: int = 10_000
+    max_connections: int = 16_384
     max_open_streams: int = 8192
     max_open_streams_per_user: int = 2048
     max_pending_compilations: int = 2048
     max_pending_compilations_per_user: int = 512
+    max_predicted_compile_wait_s: float = 20.0
     compile_queue_timeout_s: float = 60.0
     compile_timeout_s: float = 120.0
     compiler_restart_s: float = 2.0
@@ -41,7 +42,6 @@ class GatewayOptions:
     """`urls` are the public addresses of every gateway of the cluster; clients fail over between them."""
 
     node_name: str
-    data_directory: Path
     host: str = "127.0.0.1"
     port: int
     ssl_context: ssl.SSLContext | None = None

@@ -14,7 +14,7 @@ from collections import defaultdict
 from collections.abc import Collection, Iterator, Sequence
 from concurrent.futures import Executor
 from pathlib import Path
-from typing import Final, NamedTuple
+from typing import Any, Final, NamedTuple
 
 import msgspec
 
@@ -22,11 +22,11 @@ from qlease.cluster.control import NotRunningError
 from qlease.cluster.handle import ClusterHandle
 from qlease.cluster.launcher import open_cluster
 from qlease.cluster.options import count_usable_cores
-from qlease.cluster.trace_file import list_trace_files, read_trace_records
+from qlease.cluster.trace_file import is_trace_closed, list_trace_files, read_trace_records
 from qlease.devices.trace import AnyTrace
 from qlease.model.errors import QleaseError
-from qlease.model.layout import Layout
-from qlease.model.node import MILLISECOND, SECOND
+from qlease.model.layout import Layout, get_node_index
+from qlease.model.node import SECOND
 from qlease.model.testbed import Testbed
 from qlease.verify.audit_records import read_client_records, read_outages
 from qlease.verify.evidence import AuditReport, DeviceEvent, Outage, ShardContext, Violation
@@ -36,9 +36,8 @@ from qlease.verify.parallel import open_executor
 from qlease.verify.program_audit import ProgramEvidence, audit_program
 from qlease.verify.replica_reader import ReplicaExport, decode_program, export_replica
 from qlease.verify.trace_checks import get_program_id
+from qlease.verify.trace_gaps import TraceExtent, list_trace_gaps
 
-# Workers on different machines are compared by their estimates of log time, which are off by a message's latency.
-REMOTE_CLOCK_ERROR_NS: Final = 2 * MILLISECOND
 # How long a running worker's report may take to reach the replica's disk.
 REPORT_DELAY_NS: Final = 2 * SECOND
 TRACE_BATCH_RECORDS: Final = 200_000
@@ -46,11 +45,12 @@ BYTES_PER_PROCESS: Final = 4 << 20
 
 
 class _TraceSource(NamedTuple):
-    """Events of `path` from shared time `unreported_from_ns` on may be missing from the ledger."""
+    """Events of `path` from monotonic time `unreported_from_ns` on may be missing from the ledger."""
 
     path: Path
     number: int
-    is_local: bool
+    worker: int
+    is_complete: bool
     unreported_from_ns: int
 
 
@@ -72,8 +72,12 @@ def audit_cluster(
     outages: Sequence[Outage] = (),
     process_count: int | None = None,
     running_nodes: Collection[str] | None = None,
+    has_complete_traces: bool = False,
 ) -> AuditReport:
-    """Check every stored program. `outages` adds to the recorded ones; `running_nodes` overrides the supervisor."""
+    """Check every stored program. `outages` adds to the recorded ones; `running_nodes` overrides the supervisor.
+
+    `has_complete_traces` declares that no worker lost power, so that no missing trace record is excused.
+    """
     cluster = open_cluster(data_directory)
     if running_nodes is None:
         running_nodes = _list_running_nodes(cluster)
@@ -81,7 +85,7 @@ def audit_cluster(
         size = sum(path.stat().st_size for path in cluster.directory.nodes.glob("*/*") if path.exists())
         process_count = min(count_usable_cores(), 1 + size // BYTES_PER_PROCESS)
     with tempfile.TemporaryDirectory(prefix="qlease-audit-") as path, open_executor(process_count) as executor:
-        return _Auditor(cluster, Path(path), executor, running_nodes, outages).run()
+        return _Auditor(cluster, Path(path), executor, running_nodes, outages).run(has_complete_traces)
 
 
 def _list_running_nodes(cluster: ClusterHandle) -> list[str]:
@@ -109,14 +113,15 @@ class _Auditor:
         self._report = AuditReport()
         self._client_records: defaultdict[str, list[ClientRecord]] = defaultdict(list)
         self._trace_sources: defaultdict[str, list[_TraceSource]] = defaultdict(list)
+        self._trace_extents: list[TraceExtent] = []
 
-    def run(self) -> AuditReport:
+    def run(self, has_complete_traces: bool) -> AuditReport:
         for record in read_client_records(self._cluster.directory):
             self._client_records[record.program_id].append(record)
         started_ns = time.monotonic_ns()
         groups = list(map(self._layout.list_ledger_replicas, range(self._layout.shard_count)))
         exports = self._export_replicas([name for group in groups for name in group], committed_only=False)
-        self._split_traces(started_ns)
+        self._split_traces(started_ns, has_complete_traces)
         tasks = [
             task
             for shard, group in enumerate(groups)
@@ -141,18 +146,24 @@ class _Auditor:
         }
         return {name: export for name, future in futures.items() if (export := future.result())}
 
-    def _split_traces(self, started_ns: int) -> None:
+    def _split_traces(self, started_ns: int, has_complete_traces: bool) -> None:
         sources: list[_TraceSource] = []
         for worker in self._layout.list_workers():
             paths = list_trace_files(self._cluster.directory.get_node_directory(worker))
             for path in paths:
                 is_running = path == paths[-1] and worker in self._running_nodes and self._cluster.config.is_local
                 unreported_from_ns = started_ns - self._testbed.scale(REPORT_DELAY_NS) if is_running else 0
-                sources.append(_TraceSource(path, len(sources), self._cluster.config.is_local, unreported_from_ns))
+                is_complete = has_complete_traces or is_running or is_trace_closed(path)
+                sources.append(
+                    _TraceSource(path, len(sources), get_node_index(worker), is_complete, unreported_from_ns)
+                )
         futures = [self._executor.submit(_split_trace_file, source, self._work_directory) for source in sources]
         for source, future in zip(sources, futures, strict=True):
-            for program_id in future.result():
+            extent = TraceExtent(source.worker, source.is_complete, {})
+            self._trace_extents.append(extent)
+            for program_id, times_ns in future.result().items():
                 self._trace_sources[program_id].append(source)
+                _extend_range(extent.times_ns, self._layout.get_shard(program_id), times_ns)
 
     def _list_tasks(self, shard: int, exports: dict[str, ReplicaExport]) -> Iterator[_ProgramTask]:
         replicas = self._layout.list_ledger_replicas(shard)
@@ -173,7 +184,8 @@ class _Auditor:
             newest,
             exports[newest].now,
             [*self._outages, *read_outages(self._cluster.directory, shard, replicas)],
-            0 if self._cluster.config.is_local else REMOTE_CLOCK_ERROR_NS,
+            self._cluster.config.is_local,
+            list(list_trace_gaps(self._trace_extents, shard, self._layout, self._testbed)),
         )
         for program_id in sorted({*exports[newest].programs, *self._client_records, *self._trace_sources}):
             if self._layout.get_shard(program_id) == shard:
@@ -215,18 +227,23 @@ def _export_to_files(
         return None
 
 
-def _split_trace_file(source: _TraceSource, work_directory: Path) -> set[str]:
-    """Write the records of each program to a file of their own, as JSON lines, and return the programs' IDs."""
-    program_ids: set[str] = set()
+def _extend_range(ranges: dict[Any, tuple[int, int]], key: object, values: Collection[int]) -> None:
+    bounds = (*ranges.get(key, ()), min(values), max(values))
+    ranges[key] = (min(bounds), max(bounds))
+
+
+def _split_trace_file(source: _TraceSource, work_directory: Path) -> dict[str, tuple[int, int]]:
+    """Write the records of each program to a file of their own, as JSON lines, and return their range of log time."""
+    times_ns: dict[str, tuple[int, int]] = {}
     records, encoder = read_trace_records(source.path), msgspec.json.Encoder()
     while True:
         batches: defaultdict[str, list[AnyTrace]] = defaultdict(list)
         for record in map(decode_trace, itertools.islice(records, TRACE_BATCH_RECORDS)):
             batches[get_program_id(record.pair_id)].append(record)
         if not batches:
-            return program_ids
-        program_ids.update(batches)
+            return times_ns
         for program_id, batch in batches.items():
+            _extend_range(times_ns, program_id, [record.time_ns for record in batch])
             with (work_directory / f"{program_id}.{source.number}").open("ab") as file:
                 file.write(encoder.encode_lines(batch))
 
@@ -234,8 +251,7 @@ def _split_trace_file(source: _TraceSource, work_directory: Path) -> set[str]:
 def _read_events(task: _ProgramTask, source: _TraceSource) -> Iterator[DeviceEvent]:
     content = (task.work_directory / f"{task.program_id}.{source.number}").read_bytes()
     for record in msgspec.json.Decoder(AnyTrace).decode_lines(content):
-        time_ns = record.clock_ns if source.is_local else record.time_ns
-        yield DeviceEvent(record, time_ns, source.number, time_ns >= source.unreported_from_ns)
+        yield DeviceEvent(record, record.clock_ns, source.number, record.clock_ns >= source.unreported_from_ns)
 
 
 def _audit_task(task: _ProgramTask) -> AuditReport:

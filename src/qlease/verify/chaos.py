@@ -118,7 +118,12 @@ class _ChaosRun:
                 self._report.add_violation(violation)
             self._wait_for_recovery()
             time.sleep(REPORT_DELAY_NS / SECOND * self._layout.testbed.time_scale)
-            self._report.merge(audit_cluster(self._cluster.data_directory, running_nodes=self._processes.names))
+            # No fault here drops unsynced writes.
+            self._report.merge(
+                audit_cluster(
+                    self._cluster.data_directory, running_nodes=self._processes.names, has_complete_traces=True
+                )
+            )
         return ChaosReport(faults, self._report)
 
     def _split_load(self, share_count: int) -> list[LoadShare]:

@@ -79,7 +79,7 @@ class StoredProgram:
 
 
 class DeviceEvent(NamedTuple):
-    """A trace record, with its time on a clock that all workers share.
+    """A trace record, with its time on a monotonic clock: see `ShardContext.has_shared_clock`.
 
     `process` identifies the worker process. `may_be_unreported` is set if that has ended,
     or if its report may still be on its way.
@@ -98,10 +98,19 @@ class Outage(NamedTuple):
     end: float
 
 
+class TraceGap(NamedTuple):
+    """A period, in Unix seconds of log time, for which the records of one worker's devices may be lost."""
+
+    start: float
+    end: float
+    processors: frozenset[int]
+    links: frozenset[tuple[int, int]]
+
+
 class ShardContext(NamedTuple):
     """`newest_replica` has the most advanced log, which ends at log time `now`.
 
-    `clock_error_ns` bounds the disagreement between the `DeviceEvent.time_ns` of different workers.
+    Unless `has_shared_clock`, `DeviceEvent.time_ns` is comparable only within one process.
     """
 
     testbed: Testbed
@@ -109,4 +118,5 @@ class ShardContext(NamedTuple):
     newest_replica: str
     now: float
     outages: Sequence[Outage]
-    clock_error_ns: int = 0
+    has_shared_clock: bool = True
+    trace_gaps: Sequence[TraceGap] = ()

@@ -54,6 +54,8 @@ def audit_program(evidence: ProgramEvidence, context: ShardContext) -> AuditRepo
         report.add_violation(violation)
     if tracer is not None:
         report.add_count("unreported_heralds", tracer.unreported_count)
+        if tracer.untraced_pair_ids:
+            report.add_count("pairs_with_lost_traces", len(tracer.untraced_pair_ids))
     return report
 
 

@@ -6,15 +6,18 @@ from typing import Any
 from qlease.devices.trace import HeraldTrace, MeasurementTrace
 from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.results import OperationResult
+from qlease.verify.clock_bounds import ClockBounds
 from qlease.verify.evidence import DeviceEvent, ShardContext, StoredProgram, Violation
 from qlease.verify.pair_checks import extend_deadline, get_finalization_limit_s
 
 
 class TraceChecker:
-    """`unreported_count` totals the excused heralds once checked."""
+    """Once checked, `unreported_count` totals the excused heralds, and `untraced_pair_ids` lack excused records."""
 
     def __init__(self, program: StoredProgram, context: ShardContext) -> None:
         self.unreported_count = 0
+        self.untraced_pair_ids: set[str] = set()
+        self._clock_bounds: ClockBounds | None = None
         self._program = program
         self._testbed = context.testbed
         self._context = context
@@ -26,12 +29,57 @@ class TraceChecker:
     def check_events(self, events: Iterable[DeviceEvent]) -> Iterator[Violation]:
         """`events` must list the events of each process in their order."""
         yield from self._index_events(events)
+        if not self._context.has_shared_clock:
+            self._clock_bounds = ClockBounds(self._list_dependencies())
         yield from self._check_heralds()
         yield from self._check_uses()
-        for result in self._program.iterate_remote_results():
-            if result.route and result.pairs and len(result.route) == len(result.pairs) + 1:
-                yield from self._check_result(result, result.route, result.pairs)
+        for result, halves in self._list_result_halves():
+            yield from self._check_result(result, halves)
         yield from self._check_physical_order()
+
+    def _list_result_halves(self) -> Iterator[tuple[OperationResult, list[tuple[str, int]]]]:
+        """Yield each remote result with the (pair ID, processor) of its halves, in the order of its route."""
+        for result in self._program.iterate_remote_results():
+            route, pairs = result.route, result.pairs
+            if route and pairs and len(route) == len(pairs) + 1:
+                yield result, [(pair_id, route[hop + side]) for hop, pair_id in enumerate(pairs) for side in (0, 1)]
+
+    def _list_dependencies(self) -> Iterator[tuple[DeviceEvent, DeviceEvent]]:
+        """Yield (cause, effect): a use follows its herald, and a correction the whole route's measurements."""
+        for (pair_id, _), use in (*self._measurements.items(), *self._corrections.items()):
+            if herald := self._heralds.get(pair_id):
+                yield herald, use
+        for _, halves in self._list_result_halves():
+            causes = [event for half in halves for event in (self._heralds.get(half[0]), self._measurements.get(half))]
+            effects = (self._corrections.get(halves[0]), self._corrections.get(halves[-1]))
+            yield from ((cause, effect) for cause in causes for effect in effects if cause and effect)
+
+    def _compute_age_ns(self, herald: DeviceEvent, use: DeviceEvent) -> int:
+        """Return the age of a pair at its use, or a lower bound if the two events are on different clocks."""
+        if self._clock_bounds is None:
+            return use.time_ns - herald.time_ns
+        return self._clock_bounds.compute_min_elapsed_ns(herald, use)
+
+    def _excuse_lost_record(self, pair_id: str, processor: int | None = None) -> bool:
+        """Return whether a trace gap covers the pair's use at `processor`, or its herald if that is None."""
+        pair, lifetime_s = self._pairs.get(pair_id), self._testbed.lifetime_ns / SECOND
+        is_lost = pair is not None and any(
+            (pair.link in gap.links if processor is None else processor in gap.processors)
+            and gap.start - lifetime_s <= pair.heralded_at <= gap.end
+            for gap in self._context.trace_gaps
+        )
+        if is_lost:
+            self.untraced_pair_ids.add(pair_id)
+        return is_lost
+
+    def _is_herald_lost(self, pair_id: str, processor: int, use: DeviceEvent) -> bool:
+        """Like `_excuse_lost_record`. For a pair that the ledger never saw, any link of `processor` may be its link."""
+        if pair_id in self._pairs:
+            return self._excuse_lost_record(pair_id)
+        return any(
+            gap.start <= use.record.time_ns / SECOND <= gap.end and any(processor in link for link in gap.links)
+            for gap in self._context.trace_gaps
+        )
 
     def _index_events(self, events: Iterable[DeviceEvent]) -> Iterator[Violation]:
         for event in events:
@@ -67,7 +115,7 @@ class TraceChecker:
             elif event.record.is_lost and pair.state == "consumed":
                 yield Violation("P1", f"pair {pair_id}", "it was lost in memory, but it is consumed")
         for pair_id in self._pairs:
-            if pair_id not in self._heralds:
+            if pair_id not in self._heralds and not self._excuse_lost_record(pair_id):
                 yield Violation("P5", f"pair {pair_id}", "the ledger lists it, but no link heralded it")
 
     def _find_revocation_problem(self, event: DeviceEvent) -> str | None:
@@ -88,11 +136,9 @@ class TraceChecker:
             for (pair_id, processor), event in uses.items():
                 subject, herald = f"pair {pair_id}", self._heralds.get(pair_id)
                 if herald is None:
-                    if not event.may_be_unreported:
+                    if not (event.may_be_unreported or self._is_herald_lost(pair_id, processor, event)):
                         yield Violation("P1", subject, f"processor {processor} {action} it, but no link heralded it")
-                elif (
-                    age_ns := event.time_ns - herald.time_ns - self._context.clock_error_ns
-                ) > self._testbed.lifetime_ns:
+                elif (age_ns := self._compute_age_ns(herald, event)) > self._testbed.lifetime_ns:
                     yield Violation("P2", subject, f"processor {processor} {action} it at age {_format_ms(age_ns)}")
         for pair_id, processor in self._corrections:
             pair = self._pairs.get(pair_id)
@@ -101,17 +147,19 @@ class TraceChecker:
                 message = f"processor {processor} completed an operation with it, but no result lists it"
                 yield Violation("P1", f"pair {pair_id}", message)
 
-    def _check_result(
-        self, result: OperationResult, route: tuple[int, ...], pairs: tuple[str, ...]
-    ) -> Iterator[Violation]:
-        halves = [(pair_id, route[hop + side]) for hop, pair_id in enumerate(pairs) for side in (0, 1)]
-        try:
-            heralds = [self._heralds[pair_id] for pair_id in pairs]
-            measurements: list[Any] = [self._measurements[half].record for half in halves]
-            corrections: list[Any] = [self._corrections[halves[0]], self._corrections[halves[-1]]]
-        except KeyError as error:
-            yield Violation("P1", self._name_result(result), f"it has a result, but the devices never used {error}")
+    def _check_result(self, result: OperationResult, halves: list[tuple[str, int]]) -> Iterator[Violation]:
+        pair_ids, ends = result.pairs or (), (halves[0], halves[-1])
+        missing: list[tuple[str, int | None]] = [(key, None) for key in pair_ids if key not in self._heralds]
+        missing += [half for half in halves if half not in self._measurements]
+        missing += [half for half in ends if half not in self._corrections]
+        if unexcused := [key for key in missing if not self._excuse_lost_record(*key)]:
+            message = f"it has a result, but the devices never used {unexcused[0]}"
+            yield Violation("P1", self._name_result(result), message)
+        if missing:
             return
+        heralds = [self._heralds[pair_id] for pair_id in pair_ids]
+        measurements: list[Any] = [self._measurements[half].record for half in halves]
+        corrections: list[Any] = [self._corrections[half] for half in ends]
         traced = (
             tuple(record.measured_bit for record in measurements),
             tuple(event.record.correction for event in corrections),
@@ -119,8 +167,7 @@ class TraceChecker:
         if traced != (stored := (result.measured_bits, result.corrections)):
             message = f"the devices recorded (measured_bits, corrections) {traced}, but the result has {stored}"
             yield Violation("answer", self._name_result(result), message)
-        age_ns = max(event.time_ns for event in corrections) - min(event.time_ns for event in heralds)
-        age_ns -= self._context.clock_error_ns
+        age_ns = max(self._compute_age_ns(herald, correction) for herald in heralds for correction in corrections)
         # pair_age_ms is rounded to microseconds.
         if age_ns > min(self._testbed.lifetime_ns, ((result.pair_age_ms or 0) + 0.001) * MILLISECOND):
             message = f"its oldest pair was {_format_ms(age_ns)} old, and pair_age_ms is {result.pair_age_ms}"

@@ -1,0 +1,42 @@
+"""Lower bounds on the time between trace events of processes that share no clock.
+
+If a cause at time `a` on one clock precedes its effect at time `b` on another, the second clock is at most `b - a`
+ahead of the first. The tightest such bound, widened by the tolerated drift, holds for the other events too.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from itertools import pairwise
+
+from qlease.model.node import CLOCK_DRIFT_DIVISOR
+from qlease.verify.evidence import DeviceEvent
+
+
+class ClockBounds:
+    """`dependencies` lists (cause, effect). Each event's `time_ns` is on the monotonic clock of its own process."""
+
+    def __init__(self, dependencies: Iterable[tuple[DeviceEvent, DeviceEvent]]) -> None:
+        # By the two processes, and then by the time of the cause.
+        self._max_offsets_ns: defaultdict[tuple[int, int], dict[int, int]] = defaultdict(dict)
+        for cause, effect in dependencies:
+            if cause.process != effect.process:
+                offsets_ns = self._max_offsets_ns[cause.process, effect.process]
+                offset_ns = effect.time_ns - cause.time_ns
+                offsets_ns[cause.time_ns] = min(offsets_ns.get(cause.time_ns, offset_ns), offset_ns)
+        for offsets_ns in self._max_offsets_ns.values():
+            times_ns = sorted(offsets_ns)
+            for source_ns, target_ns in (*pairwise(times_ns), *pairwise(reversed(times_ns))):
+                widened_ns = offsets_ns[source_ns] + _compute_drift_ns(abs(target_ns - source_ns))
+                offsets_ns[target_ns] = min(offsets_ns[target_ns], widened_ns)
+
+    def compute_min_elapsed_ns(self, cause: DeviceEvent, effect: DeviceEvent) -> int:
+        """Return a lower bound on the time between the two events of one of the `dependencies`."""
+        elapsed_ns = effect.time_ns - cause.time_ns
+        if cause.process == effect.process:
+            return elapsed_ns
+        elapsed_ns -= self._max_offsets_ns[cause.process, effect.process][cause.time_ns]
+        return elapsed_ns - _compute_drift_ns(elapsed_ns)
+
+
+def _compute_drift_ns(duration_ns: int) -> int:
+    return -(-duration_ns // CLOCK_DRIFT_DIVISOR)

@@ -1,0 +1,104 @@
+"""The audit of workers that share no clock, and of traces that lost their unsynced tail."""
+
+import os
+import threading
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from qlease.cluster.config import read_config, write_config
+from qlease.cluster.trace_file import END_RECORD, TraceWriter, is_trace_closed, list_trace_files, read_trace_records
+from qlease.devices.trace import CorrectionTrace, HeraldTrace
+from qlease.model.node import MILLISECOND, SECOND
+from qlease.transport.framing import encode_frame
+from qlease.verify.audit import audit_cluster
+from qlease.verify.lines import decode_trace
+from qlease.verify.simulated_audit import SimulatedAuditor
+from tests.verify.harness import create_cluster, submit_mirror_program, write_data_directory
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    cluster = create_cluster()
+    auditor = SimulatedAuditor(cluster)
+    submit_mirror_program(cluster, executions=2)
+    assert auditor.audit_after_recovery().is_clean
+    return cluster
+
+
+@pytest.fixture
+def directory(cluster, tmp_path):
+    """A deployment in which worker-1 has another clock that drifts, and lagging estimates of log time."""
+    directory = write_data_directory(cluster, tmp_path)
+    write_config(replace(read_config(directory.cluster_file), is_local=False), directory.cluster_file)
+    path, records = read_trace(directory, "worker-1")
+    for record in records:
+        record.clock_ns += 1000 * SECOND - record.clock_ns // 1000
+        record.time_ns -= 7 * MILLISECOND * isinstance(record, HeraldTrace)
+    write_trace(path, records)
+    return directory
+
+
+def read_trace(directory, worker):
+    (path,) = list_trace_files(directory.get_node_directory(worker))
+    return path, list(map(decode_trace, read_trace_records(path)))
+
+
+def write_trace(path, records, is_closed=True):
+    path.write_bytes(b"".join(map(encode_frame, [*map(msgspec.msgpack.encode, records), *[END_RECORD] * is_closed])))
+
+
+def test_clock_offset_drift_and_lagging_estimates_cause_no_violation(directory):
+    assert audit_cluster(directory.path).violations == []
+
+
+@pytest.mark.parametrize("is_herald_local", [True, False])
+def test_late_correction_is_caught_without_a_shared_clock(directory, is_herald_local):
+    traces = [read_trace(directory, worker) for worker in ("worker-0", "worker-1")]
+    late_count = 0
+    for path, records in traces:
+        heralded_ids = {record.pair_id for record in records if isinstance(record, HeraldTrace)}
+        for record in records:
+            if isinstance(record, CorrectionTrace) and (record.pair_id in heralded_ids) == is_herald_local:
+                record.clock_ns += 42 * MILLISECOND
+                late_count += 1
+        write_trace(path, records)
+    assert audit_cluster(directory.path).violation_counts["P2"] >= late_count > 0
+
+
+@pytest.mark.parametrize("kept_fraction", [0, 0.5])
+def test_lost_tail_is_excused_only_after_an_unclean_exit(directory, kept_fraction):
+    path, records = read_trace(directory, "worker-1")
+    write_trace(path, records[: int(kept_fraction * len(records))], is_closed=False)
+    report = audit_cluster(directory.path)
+    assert report.violations == []
+    assert report.counts["pairs_with_lost_traces"] > 0
+    assert audit_cluster(directory.path, has_complete_traces=True).violation_counts.keys() == {"P1", "P5"}
+    write_trace(path, records[: int(kept_fraction * len(records))])
+    assert audit_cluster(directory.path).violation_counts.keys() == {"P1", "P5"}
+
+
+@pytest.mark.parametrize("missing_from", ["synced part", "next process", "other worker"])
+def test_record_outside_the_lost_tail_is_not_excused(directory, missing_from):
+    path, records = read_trace(directory, "worker-1")
+    if missing_from == "synced part":
+        write_trace(path, records[20:], is_closed=False)
+    elif missing_from == "next process":
+        write_trace(path, [], is_closed=False)
+        write_trace(path.with_name(f"9{path.name}"), records[:-20])
+    else:
+        write_trace(path, [], is_closed=False)
+        other_path, other_records = read_trace(directory, "worker-0")
+        write_trace(other_path, other_records[:-20])
+    assert "P1" in audit_cluster(directory.path).violation_counts
+
+
+def test_writer_syncs_on_another_thread_and_marks_a_clean_exit(tmp_path, monkeypatch):
+    writer, synced, caller = TraceWriter(tmp_path, sync_interval_s=0.01), threading.Event(), threading.current_thread()
+    monkeypatch.setattr(os, "fsync", lambda _: threading.current_thread() is caller or synced.set())
+    (path,) = list_trace_files(tmp_path)
+    assert synced.wait(30)
+    assert not is_trace_closed(path)
+    writer.close()
+    assert is_trace_closed(path)
