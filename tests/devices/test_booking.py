@@ -1,5 +1,6 @@
 from collections import Counter
 from random import Random
+from statistics import mean
 
 import pytest
 
@@ -72,26 +73,33 @@ def test_a_link_borrows_slots_within_the_capacity_of_its_processor():
     assert max_lent_count > 2
 
 
-def test_contended_route_consumes_its_pairs_unlike_greedy():
-    shares = {}
-    for policy in ("reserve-ahead", "greedy"):
-        cluster = create_cluster(build_line_testbed(8, coordinator_round_trip_ms=(20, 20)), 2, 1, policy=policy)
-        submit_pinned_programs(cluster, [(0, 4), (3, 7), (1, 6), (5, 2)] * 2, 8, 30)
-        assert_right_answers(cluster)
-        shares[policy] = compute_consumed_share(cluster)
-    assert shares["reserve-ahead"] >= 0.95
-    assert shares["greedy"] < 0.8
+def run_contended_line(policy, seed):
+    testbed = build_line_testbed(8, coordinator_round_trip_ms=(20, 20))
+    cluster = create_cluster(testbed, 2, 1, seed, policy=policy)
+    submit_pinned_programs(cluster, [(0, 4), (3, 7), (1, 6), (5, 2)] * 2, 8, 30)
+    assert_right_answers(cluster)
+    return compute_consumed_share(cluster)
+
+
+def test_booking_wastes_far_fewer_pairs_than_greedy_on_a_contended_line():
+    # One run has so few pairs that its share varies from 0.86 to 0.99.
+    assert mean(run_contended_line("reserve-ahead", seed) for seed in range(8)) >= 0.9
+    assert mean(run_contended_line("greedy", seed) for seed in range(3)) < 0.7
+
+
+def run_overbooked_line(protocol, seed):
+    testbed = build_line_testbed(4, coordinator_round_trip_ms=(20, 20))
+    cluster = create_cluster(testbed, 2, 1, seed, claim_protocol=protocol, calendar_slack=0.9)
+    submit_pinned_programs(cluster, [(0, 3)] * 6, 10, 60)
+    assert_right_answers(cluster)
+    return compute_consumed_share(cluster)
 
 
 def test_releasing_late_bookings_wastes_fewer_pairs_on_overbooked_links():
-    shares = {}
-    for protocol in ("calendar-release", "calendar"):
-        testbed = build_line_testbed(4, coordinator_round_trip_ms=(20, 20))
-        cluster = create_cluster(testbed, 2, 1, claim_protocol=protocol, calendar_slack=0.9)
-        submit_pinned_programs(cluster, [(0, 3)] * 6, 10, 60)
-        assert_right_answers(cluster)
-        shares[protocol] = compute_consumed_share(cluster)
-    assert shares["calendar-release"] > shares["calendar"] + 0.1
+    with_release, without_release = (
+        mean(run_overbooked_line(protocol, seed) for seed in range(6)) for protocol in ("calendar-release", "calendar")
+    )
+    assert with_release > without_release + 0.1
 
 
 @pytest.mark.parametrize(("swapping", "is_ordered"), [("sequential", True), ("parallel", False)])
