@@ -91,7 +91,8 @@ class RouteModel:
         completion_ns = self._compute_completion_ns(generation_ns)
         attempt_ns = 2 * timing.propagation_ns + completion_ns
         if len(links) > 1:
-            attempt_ns += 3 * timing.propagation_ns + self.settings.calendar_slack * max(generation_ns) / 2
+            # The probe, the booking and the join overlap generation in part. An idle calendar adds no wait.
+            attempt_ns += timing.propagation_ns / 2
         if trip_ns:
             # A pool generates during the trips of the operation before.
             attempt_ns = max(completion_ns - timing.feed_forward_ns, trip_ns)
