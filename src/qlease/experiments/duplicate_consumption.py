@@ -5,7 +5,7 @@ import time
 from typing import Final
 from unittest.mock import patch
 
-from qlease.experiments.loaded_cluster import WARM_UP_S, generate_load, list_program_figures, open_loaded_cluster
+from qlease.experiments.loaded_cluster import WARM_UP_S, Fault, generate_load, list_program_figures, open_loaded_cluster
 from qlease.experiments.probe import sample_shards
 from qlease.experiments.results import ExperimentOptions, Figure, Measurement
 from qlease.experiments.simulation import start_simulated_batch
@@ -99,7 +99,7 @@ def _fail_leader(cluster: SimulatedCluster, is_paused: bool) -> int:
     return len(reports)
 
 
-def audit_leader_faults(options: ExperimentOptions, fault: str) -> Measurement:
+def audit_leader_faults(options: ExperimentOptions, fault: Fault) -> Measurement:
     """Apply `fault` to the leaders of `FAULT_COUNT` shards in turn on a traced cluster at peak load, and audit it."""
     duration_s = (WARM_UP_S + FAULT_COUNT * MAX_TRIAL_S) * options.duration_scale
     workload = generate_load("adjacent", options, duration_s, burst=options.program_count)
@@ -114,7 +114,7 @@ def audit_leader_faults(options: ExperimentOptions, fault: str) -> Measurement:
                 cluster.sleep(BASELINE_S)
                 fault_at = time.monotonic()
                 leader = series.find_leader(shard, fault_at)
-                with cluster.processes.faults[fault]([leader]):
+                with cluster.inject_fault(fault, [leader]):
                     cluster.sleep(OUTAGE_S)
                 cluster.wait_until_serving([leader])
                 rates.append(series.compute_rate("reservations", start, fault_at))
@@ -123,7 +123,7 @@ def audit_leader_faults(options: ExperimentOptions, fault: str) -> Measurement:
         _, checks = cluster.finish_load()
         time.sleep(REPORT_DELAY_NS / SECOND * options.testbed.time_scale)
         options.report_progress("Auditing")
-        audit = audit_cluster(cluster.handle.data_directory, running_nodes=cluster.processes.names)
+        audit = audit_cluster(cluster.handle.data_directory)
     rate = Figure("reservation_rate", sum(rates) / len(rates), minimum=MIN_RESERVATION_RATE)
     figures = [rate, *_list_audit_figures(audit), *list_program_figures(checks)]
     return Measurement(figures, trials, [*checks.messages, *map(str, audit.violations)])

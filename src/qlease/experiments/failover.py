@@ -1,9 +1,7 @@
 """The loss and return of one whole coordinator at peak load."""
 
-import contextlib
-import shutil
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import replace
 from statistics import median
 from typing import Final, NamedTuple
@@ -13,6 +11,7 @@ import numpy as np
 from qlease.cluster.config import list_replicas
 from qlease.experiments.loaded_cluster import (
     WARM_UP_S,
+    Fault,
     LoadedCluster,
     generate_load,
     list_program_figures,
@@ -62,7 +61,7 @@ def measure_slow_elections(options: ExperimentOptions) -> Measurement:
     return measure_failovers(replace(options, trial_count=1), "kill", settings)
 
 
-def measure_failovers(options: ExperimentOptions, fault: str, settings: Mapping[str, object] = {}) -> Measurement:
+def measure_failovers(options: ExperimentOptions, fault: Fault, settings: Mapping[str, object] = {}) -> Measurement:
     """Apply `fault` to each coordinator in turn, `options.trial_count` times in all."""
     duration_s = (WARM_UP_S + options.trial_count * MAX_TRIAL_S) * options.duration_scale
     workload = generate_load("adjacent", options, duration_s, burst=options.program_count)
@@ -97,7 +96,7 @@ def find_recovery_s(
     return None
 
 
-def _run_trial(cluster: LoadedCluster, fault: str, coordinator: int) -> _Trial:
+def _run_trial(cluster: LoadedCluster, fault: Fault, coordinator: int) -> _Trial:
     def record_event() -> _Event:
         workers = read_workers(cluster.handle)
         return _Event(time.monotonic(), workers)
@@ -107,7 +106,7 @@ def _run_trial(cluster: LoadedCluster, fault: str, coordinator: int) -> _Trial:
     baseline = record_event()
     cluster.sleep(BASELINE_S)
     fault_event = record_event()
-    with _apply_fault(cluster, fault, nodes, replicas):
+    with cluster.inject_fault(fault, nodes):
         cluster.sleep(OUTAGE_S)
         returned = record_event()
     cluster.wait_until_serving(replicas)
@@ -115,19 +114,6 @@ def _run_trial(cluster: LoadedCluster, fault: str, coordinator: int) -> _Trial:
     cluster.sleep(HANDOVER_S)
     cluster.wait_until_serving(nodes)
     return _Trial(coordinator, nodes, baseline, fault_event, returned, voter_at, record_event())
-
-
-@contextlib.contextmanager
-def _apply_fault(cluster: LoadedCluster, fault: str, nodes: list[str], replicas: list[str]) -> Iterator[None]:
-    faults = cluster.processes.faults
-    if fault == "empty-disk":
-        with faults["kill"](nodes):
-            for name in replicas:
-                shutil.rmtree(cluster.handle.directory.get_node_directory(name))
-            yield
-    else:
-        with faults[fault](nodes):
-            yield
 
 
 def _summarize_trial(trial: _Trial, series: ShardSeries, scale: float) -> dict[str, float | None]:

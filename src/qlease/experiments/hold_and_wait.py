@@ -12,7 +12,7 @@ from qlease.model.settings import Settings
 OPERATION_COUNT: Final = 400
 TIMEOUT_S: Final = 10.0
 SAMPLE_INTERVAL_NS: Final = 50 * MILLISECOND
-# A program starves if none of its operations is acknowledged for this long.
+# A placed program starves if none of its operations is acknowledged for this long.
 STARVATION_S: Final = 2.0
 MIN_CONSUMED_SHARE: Final = 0.95
 
@@ -28,13 +28,16 @@ def simulate_crossing_routes(options: ExperimentOptions, policy: Literal["greedy
     # By program: its acknowledged operations, and when that count was first seen.
     last_progress: dict[str, tuple[int, int]] = {}
     stalls_ns: dict[str, int] = {}
-    max_running_count = 0
+    max_running_count, queued_until_ns = 0, start_ns
     while True:
         cluster.simulator.run_for(scale(SAMPLE_INTERVAL_NS))
         status: ShardStatus = cluster.call(cluster.groups[1], GetShardStatus(), ShardStatus)
         max_running_count = max(max_running_count, sum(item.placement_version > 0 for item in status.programs))
         for item in status.programs:
-            count, since_ns = last_progress.get(item.program_id, (0, start_ns))
+            if not item.placement_version:
+                queued_until_ns = cluster.time_ns
+                continue
+            count, since_ns = last_progress.setdefault(item.program_id, (0, cluster.time_ns))
             stalls_ns[item.program_id] = max(stalls_ns.get(item.program_id, 0), cluster.time_ns - since_ns)
             if item.acknowledged_operation_count > count:
                 last_progress[item.program_id] = (item.acknowledged_operation_count, cluster.time_ns)
@@ -49,6 +52,7 @@ def simulate_crossing_routes(options: ExperimentOptions, policy: Literal["greedy
             Figure("starved_programs", starved_count, maximum=0),
             Figure("consumed_share", consumed_share, minimum=MIN_CONSUMED_SHARE),
             Figure("longest_stall_s", max(stalls_ns.values(), default=0) / SECOND),
+            Figure("longest_queue_wait_s", (queued_until_ns - start_ns) / SECOND),
             Figure("concurrent_programs", max_running_count),
             Figure("goodput", counters.get("remote_operations", 0) / elapsed_s),
             Figure("elapsed_s", elapsed_s),

@@ -2,15 +2,17 @@
 
 import contextlib
 import gc
+import os
+import shutil
+import signal
 import tempfile
 import threading
 import time
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from dataclasses import replace
 from pathlib import Path
-from random import Random
-from typing import Any, Final
+from typing import Any, Final, Literal
 
 import uvloop
 
@@ -20,15 +22,20 @@ from qlease.benchmark.generation import WorkloadOptions, generate_workload
 from qlease.benchmark.load import LoadOptions, Recording, drive_load
 from qlease.benchmark.runner import open_local_cluster, raise_open_file_limit
 from qlease.benchmark.workload import Workload
+from qlease.cluster.config import list_node_names, list_replica_groups, list_replicas
 from qlease.cluster.launcher import ClusterHandle
+from qlease.consensus.service import ReplicaStatus
 from qlease.experiments.results import ExperimentOptions, Figure
 from qlease.model.errors import QleaseError
 from qlease.model.layout import get_coordinator
-from qlease.verify.process_faults import FaultyProcesses
+
+Fault = Literal["kill", "pause", "empty-disk"]
 
 READY_TIMEOUT_S: Final = 180.0
 DRAIN_TIMEOUT_S: Final = 180.0
 WARM_UP_S: Final = 8.0
+POLL_INTERVAL_S: Final = 0.05
+MAX_ENTRY_LAG: Final = 16
 
 
 def generate_load(name: str, options: ExperimentOptions, duration_s: float, **fields: Any) -> Workload:
@@ -42,9 +49,8 @@ def generate_load(name: str, options: ExperimentOptions, duration_s: float, **fi
 class LoadedCluster:
     """`started_at` is the workload's time zero on the monotonic clock."""
 
-    def __init__(self, handle: ClusterHandle, processes: FaultyProcesses, options: ExperimentOptions) -> None:
+    def __init__(self, handle: ClusterHandle, options: ExperimentOptions) -> None:
         self.handle = handle
-        self.processes = processes
         self.endpoint = Endpoint(handle.urls, handle.admin_token, str(handle.ca_file) if handle.ca_file else None)
         self.started_at = 0.0
         self._options = options
@@ -89,17 +95,48 @@ class LoadedCluster:
         time.sleep(duration_s * self._options.duration_scale)
 
     def list_coordinator_nodes(self, coordinator: int) -> list[str]:
-        return [name for name in self.processes.names if get_coordinator(name) == coordinator]
+        return [name for name in list_node_names(self.handle.layout) if get_coordinator(name) == coordinator]
+
+    @contextlib.contextmanager
+    def inject_fault(self, fault: Fault, names: Collection[str]) -> Iterator[None]:
+        """Apply `fault` to the nodes in `names`, and to their children, for the duration of the block.
+
+        The supervisor starts them, as in production. The replacement nodes of a chaos run would distort the timing.
+        """
+        processes = self.handle.get_processes()
+        group_ids = [pid for name in names if (pid := processes[name].pid)]
+        if len(group_ids) < len(names):
+            raise QleaseError(f"one of the nodes {', '.join(names)} has exited without a fault")
+        for group_id in group_ids:
+            os.killpg(group_id, signal.SIGSTOP if fault == "pause" else signal.SIGKILL)
+        if fault == "empty-disk":
+            for name in set(names).intersection(list_replicas(self.handle.layout)):
+                self.handle.stop_node(name)
+                shutil.rmtree(self.handle.directory.get_node_directory(name))
+        yield
+        for name, group_id in zip(names, group_ids, strict=True):
+            if fault == "pause":
+                os.killpg(group_id, signal.SIGCONT)
+            else:
+                self.handle.start_node(name)
 
     def wait_until_serving(self, names: Collection[str]) -> None:
-        """Return when the nodes in `names` serve and the replicas among them are voters."""
+        """Return when the nodes in `names` serve, and the replicas among them are voters that have caught up."""
+        self.handle.wait_until_ready(names, READY_TIMEOUT_S)
+        groups = [group for group in list_replica_groups(self.handle.layout) if not set(group).isdisjoint(names)]
         deadline = time.monotonic() + READY_TIMEOUT_S
-        while unready_names := self.handle.find_unready_nodes(names):
-            if exited_names := self.processes.restart_exited_nodes():
-                raise QleaseError(f"nodes exited without a fault: {', '.join(exited_names)}")
-            if time.monotonic() > deadline:
-                raise QleaseError(f"not ready after {READY_TIMEOUT_S:g} s: {', '.join(unready_names)}")
-            time.sleep(0.1)
+        # A paused replica remains a voter, so its index is compared too.
+        while groups:
+            statuses = self.handle.query_replicas([name for group in groups for name in group])
+            groups = [group for group in groups if not _is_caught_up([statuses.get(name) for name in group])]
+            if groups and time.monotonic() > deadline:
+                raise QleaseError(f"the replicas {', '.join(groups[0])} still differ after {READY_TIMEOUT_S:g} s")
+            time.sleep(POLL_INTERVAL_S)
+
+
+def _is_caught_up(statuses: Sequence[ReplicaStatus | None]) -> bool:
+    indices = [status.applied_index for status in statuses if status is not None]
+    return len(indices) == len(statuses) and max(indices) - min(indices) <= MAX_ENTRY_LAG
 
 
 @contextlib.contextmanager
@@ -115,15 +152,10 @@ def open_loaded_cluster(options: ExperimentOptions, settings: Mapping[str, objec
         directory = Path(tempfile.mkdtemp(prefix="cluster-", dir=options.data_directory))
         options.report_progress(f"The cluster's data is in {directory}")
     with open_local_cluster(cluster_options, directory) as handle, contextlib.ExitStack() as cleanup:
-        processes = FaultyProcesses(handle, Random(options.seed))
-        cleanup.callback(processes.stop)
-        processes.start()
-        cluster = LoadedCluster(handle, processes, options)
-        cluster.wait_until_serving(processes.names)
         # A full collection would traverse the workload and delay arrivals.
         gc.freeze()
         cleanup.callback(gc.unfreeze)
-        yield cluster
+        yield LoadedCluster(handle, options)
 
 
 def list_program_figures(checks: CheckSummary) -> list[Figure]:

@@ -56,7 +56,7 @@ def measure_burst(options: ExperimentOptions, has_admission_limits: bool) -> Mea
         cluster.start_load(workload)
         cluster.sleep(BEFORE_S + KILL_DELAY_S)
         # The first coordinator leads the catalog, which makes the admission decisions.
-        with cluster.processes.faults["kill"](cluster.list_coordinator_nodes(0)):
+        with cluster.inject_fault("kill", cluster.list_coordinator_nodes(0)):
             cluster.sleep(OUTAGE_S)
         recording, checks = cluster.finish_load(stops_arrivals=False)
     figures = _BurstAnalysis(recording, options).list_figures(peak)

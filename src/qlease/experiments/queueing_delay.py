@@ -22,6 +22,7 @@ from qlease.experiments.probe import Timeliness, read_workers, sample_shards, su
 from qlease.experiments.results import ExperimentOptions, Figure, Measurement
 from qlease.experiments.saturation import saturate_gateways, saturate_ledgers
 from qlease.experiments.simulation import start_simulated_batch
+from qlease.model.errors import QleaseError
 from qlease.model.layout import get_role
 from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.settings import Settings
@@ -109,8 +110,10 @@ def saturate_coordinators(options: ExperimentOptions, feed_forward: FeedForward)
 def _read_cpu_times(cluster: LoadedCluster) -> Counter[str]:
     """Return the CPU milliseconds of each node, and under `compilers` those of all gateways' children."""
     times_ms: Counter[str] = Counter()
-    for name in cluster.processes.names:
-        process = psutil.Process(cluster.processes.get_pid(name))
+    for name, status in cluster.handle.get_processes().items():
+        if status.pid is None:
+            raise QleaseError(f"node {name} has exited")
+        process = psutil.Process(status.pid)
         times_ms[name] = round(1e3 * sum(process.cpu_times()[:2]))
         for child in process.children() if get_role(name) == "gateway" else ():
             with contextlib.suppress(psutil.Error):

@@ -66,9 +66,6 @@ class FaultyProcesses:
             self._kill_node(name)
         shutil.rmtree(get_fault_file(self._directory, self.names[0]).parent, ignore_errors=True)
 
-    def get_pid(self, name: str) -> int:
-        return self._processes[name].pid
-
     def restart_exited_nodes(self) -> list[str]:
         """Start the nodes that exited by themselves, and return their names."""
         names = [name for name, process in self._processes.items() if _has_exited(process)]
