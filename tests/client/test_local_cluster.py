@@ -5,12 +5,14 @@ import subprocess
 import sys
 from pathlib import Path
 
+import httpx
 import msgspec
 import pytest
 import stim
 from qiskit import QuantumCircuit
 
 import qlease
+from qlease.model.errors import ConflictError
 from qlease.model.testbed import BUILT_IN_TESTBEDS
 
 pytestmark = pytest.mark.cluster
@@ -91,3 +93,22 @@ def test_benchmark_exits_with_1_on_a_wrong_answer_only(cluster, tmp_path):
     process = run_command(cluster, "bench", tmp_path)
     assert process.returncode == 1
     assert "expected ['00']" in process.stderr
+
+
+def test_create_user_returns_a_valid_token_after_a_lost_response(cluster, monkeypatch):
+    send, lost_responses = httpx.Client.send, []
+
+    def lose_first_response(self, request, **options):
+        response = send(self, request, **options)
+        if not lost_responses:
+            lost_responses.append(response)
+            raise httpx.ReadError("connection reset")
+        return response
+
+    monkeypatch.setattr(httpx.Client, "send", lose_first_response)
+    token = cluster.create_user("retried")
+    assert token == lost_responses[0].json()["token"]
+    with qlease.Client(cluster.urls, token) as client:
+        assert client.get_current_user().name == "retried"
+    with pytest.raises(ConflictError):
+        cluster.create_user("retried")

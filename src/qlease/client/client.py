@@ -181,11 +181,9 @@ class Client:
         return self._connection.call("GET", "/v1/me", User)
 
     def create_user(self, name: str, **options: Unpack[UserOptions]) -> str:
-        """Create a user and return their token, which cannot be read again. Needs the admin role.
-
-        If a gateway fails after creating the user, the retry raises `ConflictError`; `rotate_token` then gives a token.
-        """
-        return self._connection.call("POST", "/v1/users", _IssuedToken, body={"name": name, **options}).token
+        """Create a user and return their token, which cannot be read again. Needs the admin role."""
+        body, key = {"name": name, **options}, _resolve_idempotency_key(None)
+        return self._connection.call("POST", "/v1/users", _IssuedToken, body=body, idempotency_key=key).token
 
     def list_users(self) -> list[User]:
         """Needs the admin role."""

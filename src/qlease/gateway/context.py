@@ -18,7 +18,7 @@ from qlease.gateway.options import GatewayOptions
 from qlease.gateway.quotas import Quota, RateLimiter
 from qlease.gateway.submission import Submitter
 from qlease.model.catalog_api import User
-from qlease.model.errors import NotFoundError, PermissionDeniedError
+from qlease.model.errors import InvalidInputError, NotFoundError, PermissionDeniedError
 from qlease.model.layout import Layout
 from qlease.transport.client import AsyncRequestClient
 from qlease.transport.pool import JobTimeoutError, ProcessPool
@@ -84,6 +84,12 @@ class Call:
         if not re.fullmatch("[0-9a-f]{24}", program_id):
             raise NotFoundError(f"program {program_id[:64]!r} does not exist; an ID has 24 hexadecimal digits")
         return program_id
+
+    def get_idempotency_key(self, min_length: int = 1) -> str | None:
+        key = self.request.headers.get("Idempotency-Key")
+        if key is not None and not re.fullmatch(f"[ -~]{{{min_length},256}}", key):
+            raise InvalidInputError(f"Idempotency-Key must have {min_length} to 256 printable ASCII characters")
+        return key
 
     def hold_quota(self, quota: Quota, amount: int = 1) -> None:
         self.resources.enter_context(quota.hold(self.user.name, amount))

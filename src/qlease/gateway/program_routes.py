@@ -2,7 +2,6 @@
 
 import heapq
 import itertools
-import re
 import time
 from types import NoneType
 from typing import Annotated
@@ -14,7 +13,6 @@ from msgspec import Meta
 from qlease.gateway.bodies import decode_query
 from qlease.gateway.context import WAIT_SLICE_MS, Call, Route
 from qlease.gateway.responses import build_json_response
-from qlease.model.errors import InvalidInputError
 from qlease.model.ledger_api import CancelProgram, DeleteProgram, GetProgram, ListPrograms
 from qlease.model.program import FINAL_STATES, ProgramStatus
 
@@ -29,9 +27,7 @@ class ListQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 async def submit_program(call: Call) -> web.Response:
-    key = call.request.headers.get("Idempotency-Key")
-    if key is not None and not re.fullmatch("[ -~]{1,256}", key):
-        raise InvalidInputError("Idempotency-Key must have 1 to 256 printable ASCII characters")
+    key = call.get_idempotency_key()
     body = await call.read_body(call.gateway.limits.max_submission_bytes)
     status = await call.gateway.submitter.submit_program(call.user.name, body, key)
     response = build_json_response(status, 201)

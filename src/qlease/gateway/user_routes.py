@@ -10,9 +10,11 @@ from qlease.gateway.context import Call, Route
 from qlease.gateway.responses import build_json_response
 from qlease.model.catalog_api import CreateUser, ListUsers, SetToken, UpdateUser, User
 from qlease.model.errors import InvalidInputError, NotFoundError
-from qlease.model.tokens import generate_token, hash_token
+from qlease.model.tokens import derive_token, generate_token, hash_token
 
 MAX_NAME_LENGTH = 128
+# A key is all that protects the token from someone who later learns the admin's.
+MIN_KEY_LENGTH = 32
 
 Role = Literal["admin", "user"]
 Weight = Annotated[float, Meta(ge=0.001, le=1000)]
@@ -46,6 +48,9 @@ async def create_user(call: Call) -> web.Response:
     fields = msgspec.structs.asdict(await call.read_json(NewUser))
     _validate_name(fields["name"])
     token = generate_token()
+    if key := call.get_idempotency_key(MIN_KEY_LENGTH):
+        # Every gateway derives the same token for a retry, and the catalog accepts a repeated name with its token.
+        token = derive_token(call.request.headers["Authorization"], msgspec.json.encode([key, fields]))
     user = await call.gateway.backend.call_catalog(CreateUser(User(**fields), hash_token(token)), User)
     return build_json_response(msgspec.structs.asdict(user) | {"token": token}, 201)
 
