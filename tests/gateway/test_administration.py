@@ -1,6 +1,7 @@
 import hashlib
 from urllib.parse import quote
 
+import httpx
 import msgspec
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
@@ -148,3 +149,27 @@ def test_metrics_survive_an_unavailable_catalog(gateway):
     samples = scrape_metrics(gateway.alice)
     assert samples["qlease_catalog_up",] == 0
     assert samples["qlease_replica_up", "ledger-0-c1"] == 1
+
+
+def test_connection_beyond_the_limit_is_closed_until_another_ends(start_gateway):
+    gateway = start_gateway(max_connections=1)
+
+    def is_served(client):
+        try:
+            return client.get("/v1/me").is_success
+        except httpx.TransportError:
+            return False
+
+    assert (is_served(gateway.alice), is_served(gateway.bob), is_served(gateway.alice)) == (True, False, True)
+    gateway.alice.close()
+    wait_until(lambda: is_served(gateway.bob))
+
+
+def test_created_token_depends_on_the_idempotency_key_and_the_body(gateway):
+    def create_user(key, **fields):
+        return gateway.admin.post("/v1/users", json={"name": "carol", **fields}, headers={"Idempotency-Key": key})
+
+    assert_error(create_user("short"), 400, "invalid_input", "32 to 256")
+    assert create_user("a" * 32).status_code == 201
+    assert_error(create_user("b" * 32), 409, "conflict")
+    assert_error(create_user("a" * 32, role="admin"), 409, "conflict")

@@ -88,6 +88,9 @@ def test_panels_follow_the_cluster(gateway, page):
         on_time_count=1000,
         added_latency_counts=[980, 0, 0, 20, *gateway.cluster.status.added_latency_counts[4:]],
         links=[msgspec.structs.replace(first_link, herald_rate=250.0), *other_links],
+        processors=[
+            msgspec.structs.replace(item, occupied_slot_count=0.5) for item in gateway.cluster.status.processors
+        ],
     )
     expect(page.locator("#indicators")).to_contain_text("51,234/s")
     expect(page.locator("#indicators")).to_contain_text("≤ 1 ms")

@@ -82,3 +82,20 @@ def test_default_rate_admits_200_programs_polled_ten_times_a_second():
     for _ in range(request_count):
         limiter.count_request("alice")
     assert next(times, None) is None
+
+
+def test_long_predicted_wait_refuses_only_the_user_with_the_backlog():
+    async def run_scenario():
+        now_s = 0
+        queue = CompileQueue(1, GatewayLimits(max_predicted_compile_wait_s=20), lambda: now_s)
+        async with queue.hold_slot("alice"):
+            now_s = 8
+        async with queue.hold_slot("alice"):
+            waiters = [asyncio.create_task(acquire_slot(queue, user)) for user in ("alice",) * 4 + ("bob",)]
+            await asyncio.sleep(0)
+        return await asyncio.gather(*waiters, return_exceptions=True)
+
+    *served, refusal, other = asyncio.run(run_scenario())
+    assert (served, other) == (["alice"] * 3, "bob")
+    assert isinstance(refusal, OverloadedError)
+    assert refusal.retry_after_s == 4

@@ -39,7 +39,7 @@ class ProcessorSummary(msgspec.Struct, frozen=True, kw_only=True):
 
     index: int
     slot_count: int
-    occupied_slot_count: int
+    occupied_slot_count: float
     data_qubit_count: int
     used_data_qubit_count: int
     program_count: int

@@ -82,16 +82,25 @@ def _summarize_links(leader: CatalogLeader) -> list[LinkSummary]:
     ]
 
 
+def _count_occupied_slots(leader: CatalogLeader) -> dict[int, float]:
+    """Return each processor's stored halves, plus one slot for the share of time that each link generates."""
+    statuses = leader.workers.list_statuses(only_fresh=True).values()
+    counts = {index: float(count) for status in statuses for index, count in status.occupied_slots.items()}
+    for link in _summarize_links(leader):
+        for end in link.ends:
+            counts[end] = counts.get(end, 0.0) + min(link.herald_rate / link.capacity, 1.0)
+    return counts
+
+
 def _summarize_processors(leader: CatalogLeader) -> list[ProcessorSummary]:
     table = leader.keeper.table
     program_counts = Counter(index for p in table.list_running() if p.plan for index in p.plan.placement.processors)
-    statuses = leader.workers.list_statuses(only_fresh=True).values()
-    occupied_counts = {index: count for status in statuses for index, count in status.occupied_slots.items()}
+    occupied_counts = _count_occupied_slots(leader)
     return [
         ProcessorSummary(
             index=index,
             slot_count=spec.communication_qubits,
-            occupied_slot_count=occupied_counts.get(index, 0),
+            occupied_slot_count=min(occupied_counts.get(index, 0.0), spec.communication_qubits),
             data_qubit_count=spec.data_qubits,
             used_data_qubit_count=int(table.running_load.data_qubits[index]),
             program_count=program_counts[index],

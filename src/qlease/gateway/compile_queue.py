@@ -1,14 +1,18 @@
 """Shares a gateway's compiler processes fairly between users."""
 
 import asyncio
+import time
 from collections import Counter, deque
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterator, Callable, Iterator
+from contextlib import asynccontextmanager, contextmanager
 
 from qlease.gateway.options import GatewayLimits
 from qlease.gateway.quotas import RETRY_AFTER_S, Quota
 from qlease.model.errors import OverloadedError
 from qlease.transport.pool import ChildExitedError, JobTimeoutError
+
+# The weight of the latest compilation in a user's mean duration.
+DURATION_SMOOTHING = 0.2
 
 
 class CompileQueue:
@@ -18,13 +22,18 @@ class CompileQueue:
     process for the other users. A slot whose process was lost stays charged to its user while the process restarts.
     """
 
-    def __init__(self, process_count: int, limits: GatewayLimits) -> None:
+    def __init__(
+        self, process_count: int, limits: GatewayLimits, read_clock: Callable[[], float] = time.monotonic
+    ) -> None:
         self.pending = Quota(
             "pending compilations", limits.max_pending_compilations_per_user, limits.max_pending_compilations
         )
         self._timeout_s = limits.compile_queue_timeout_s
         self._restart_delay_s = limits.compiler_restart_s
-        self._free_slot_count = process_count
+        self._max_predicted_wait_s = limits.max_predicted_compile_wait_s
+        self._read_clock = read_clock
+        self._mean_durations_s: dict[str, float] = {}
+        self._process_count = self._free_slot_count = process_count
         self._user_slot_limit = max(1, process_count - 1)
         self._running_counts: Counter[str] = Counter()
         # Insertion order is the round-robin order.
@@ -32,7 +41,10 @@ class CompileQueue:
 
     @asynccontextmanager
     async def hold_slot(self, user: str) -> AsyncIterator[None]:
-        """Wait for a compiler process. Raise `OverloadedError` if the queue is full or the wait times out."""
+        """Wait for a compiler process. Raise `OverloadedError` if the queue is full or the wait is too long."""
+        if (excess_s := self._predict_wait_s(user) - self._max_predicted_wait_s) > 0:
+            message = f"the predicted wait for a compiler process exceeds {self._max_predicted_wait_s:g} s"
+            raise OverloadedError(message, max(excess_s, RETRY_AFTER_S))
         with self.pending.hold(user):
             grant = asyncio.get_running_loop().create_future()
             self._waiters.setdefault(user, deque()).append(grant)
@@ -43,7 +55,8 @@ class CompileQueue:
                     await asyncio.wait([grant], timeout=self._timeout_s)
                 if not grant.done():
                     raise OverloadedError(f"no compiler process was free within {self._timeout_s:g} s", RETRY_AFTER_S)
-                yield
+                with self._measure_duration(user):
+                    yield
             except (ChildExitedError, JobTimeoutError):
                 has_lost_process = True
                 raise
@@ -54,6 +67,28 @@ class CompileQueue:
                     self._release_slot(user)
                 else:
                     self._remove_waiter(user, grant)
+
+    @contextmanager
+    def _measure_duration(self, user: str) -> Iterator[None]:
+        started_at = self._read_clock()
+        try:
+            yield
+        finally:
+            duration_s = self._read_clock() - started_at
+            mean_s = self._mean_durations_s.get(user, duration_s)
+            self._mean_durations_s[user] = mean_s + DURATION_SMOOTHING * (duration_s - mean_s)
+
+    def _predict_wait_s(self, user: str) -> float:
+        """Each waiting request of `user` takes one round, which also serves one request of every other user.
+
+        A user with none waiting is not refused, because the others' backlog delays them by one round at most.
+        """
+        round_count = len(self._waiters.get(user, ()))
+        if not round_count:
+            return 0.0
+        durations_s = self._mean_durations_s
+        work_s = sum(min(len(queue), round_count) * durations_s.get(name, 0.0) for name, queue in self._waiters.items())
+        return max(work_s / self._process_count, round_count * durations_s.get(user, 0.0) / self._user_slot_limit)
 
     def _grant_slots(self) -> None:
         while self._free_slot_count:

@@ -13,9 +13,12 @@ logger = logging.getLogger(__name__)
 
 
 class Connection(web.RequestHandler):
-    """One client connection. It is aborted once its send buffer has stayed full for `write_timeout_s`."""
+    """One client connection. It is aborted once its send buffer has stayed full for `write_timeout_s`.
 
-    def __init__(self, server: web.Server, limits: GatewayLimits) -> None:
+    `open_connections` is shared by one listener. A connection beyond `max_connections` is closed at once.
+    """
+
+    def __init__(self, server: web.Server, limits: GatewayLimits, open_connections: set["Connection"]) -> None:
         super().__init__(
             server,
             loop=asyncio.get_running_loop(),
@@ -24,8 +27,17 @@ class Connection(web.RequestHandler):
             # `bodies.read_body` decompresses, so a refused body is never inflated.
             auto_decompress=False,
         )
+        self._open_connections = open_connections
+        self._max_connections = limits.max_connections
         self._write_timeout_s = limits.write_timeout_s
         self._write_timer: asyncio.TimerHandle | None = None
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        if len(self._open_connections) < self._max_connections:
+            self._open_connections.add(self)
+        elif self.transport is not None:
+            self.transport.abort()
 
     def pause_writing(self) -> None:
         super().pause_writing()
@@ -37,6 +49,7 @@ class Connection(web.RequestHandler):
         super().resume_writing()
 
     def connection_lost(self, exc: BaseException | None) -> None:
+        self._open_connections.discard(self)
         self._cancel_write_timer()
         super().connection_lost(exc)
 

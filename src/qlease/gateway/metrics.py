@@ -111,7 +111,7 @@ def _collect_resources(status: ClusterStatus) -> Iterator[Metric]:
     herald_rates = {f"{link.ends[0]}-{link.ends[1]}": link.herald_rate for link in status.links}
     yield _build_gauge("link_herald_rate", "Heralded pairs per second.", "link", herald_rates)
     slot_counts = {str(processor.index): processor.occupied_slot_count for processor in status.processors}
-    yield _build_gauge("occupied_slots", "Communication qubits that store a pair's half.", "processor", slot_counts)
+    yield _build_gauge("occupied_slots", "Slots that store a half or generate a pair.", "processor", slot_counts)
     lags = {str(worker.index): worker.lag_ms / 1000 for worker in status.workers}
     yield _build_gauge("worker_lag_seconds", "Recent mean lateness of events.", "worker", lags)
     busy_fractions = {str(worker.index): worker.busy_fraction for worker in status.workers}

@@ -52,9 +52,10 @@ async def serve_http(gateway: Gateway) -> AsyncIterator[int]:
     await runner.setup()
     server = runner.server
     assert server is not None
+    open_connections: set[Connection] = set()
     try:
         listener = await asyncio.get_running_loop().create_server(
-            lambda: Connection(server, options.limits),
+            lambda: Connection(server, options.limits, open_connections),
             options.host,
             options.port,
             ssl=options.ssl_context,

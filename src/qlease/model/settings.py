@@ -37,6 +37,12 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # workers host few devices, so `cluster plan` turns it on; see journal/scaling.md.
     relay_batch_us: float = 700.0
     relay_hold_us: float = 0.0
+    # Both holds may be this long even for a processor with a shorter declared delay, whose corrections then take
+    # longer. It is for hosts whose CPU time goes to packets; see journal/scaling.md.
+    relay_min_hold_us: float = 0.0
+    # A one-hop request to another worker waits for a frame that goes there anyway, until this long after the last
+    # frame. That saves a third of the link frames with one processor per worker, and delays lightly loaded links.
+    request_hold_us: float = 0.0
     report_interval_ms: float = 25.0
 
     # Ledger
@@ -60,7 +66,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     unavailable_timeout_s: float = 60.0
     min_free_disk_mib: int = 512
 
-    # Devices and gateways record what they did in their data directories, for the audit.
+    # Workers record what their devices did in their data directories, for the audit.
     trace: bool = False
 
     @property

@@ -2,7 +2,6 @@
 
 import { createHtml, createMeter, createTable, formatCount, formatDuration, formatPercent, sumValues } from "./dom.js";
 import { WINDOW_S } from "./history.js";
-import { countUsedSlots } from "./topology.js";
 
 const STATE_TONES = { queued: "neutral", running: "accent", completed: "good", failed: "bad", cancelled: "warning" };
 const OUTCOME_TONES = { consumed: "good", expired: "bad", discarded: "warning" };
@@ -26,7 +25,7 @@ export function createIndicators(cluster, corrections, addedLatency) {
   const capacity = sumValues(cluster.links.map((link) => link.capacity));
   const heraldRate = sumValues(cluster.links.map((link) => link.herald_rate));
   const slotCount = sumValues(cluster.processors.map((processor) => processor.slot_count));
-  const occupiedCount = sumValues(countUsedSlots(cluster));
+  const occupiedCount = sumValues(cluster.processors.map((processor) => processor.occupied_slot_count));
   const onTimeShare = corrections.onTimeCount / (corrections.onTimeCount + corrections.lateCount);
   const suspended = cluster.suspended_count ? `, ${cluster.suspended_count} suspended` : "";
   return [

@@ -12,16 +12,6 @@ const MINIMUM_SIZE = [380, 220];
 const getTone = (device) => (device.is_down ? "bad" : device.is_drained ? "warning" : "");
 const describeState = (device) => (device.is_down ? " (down)" : device.is_drained ? " (drained)" : "");
 
-/**
- * Returns each processor's slots in use. `occupied_slot_count` counts only stored halves, but a link also needs one slot
- * at each end while it generates, which it does for the fraction `herald_rate / capacity` of the time.
- */
-export function countUsedSlots(cluster) {
-  const counts = cluster.processors.map((processor) => processor.occupied_slot_count);
-  for (const link of cluster.links) for (const end of link.ends) counts[end] += link.herald_rate / link.capacity;
-  return counts.map((count, index) => Math.min(count, cluster.processors[index].slot_count));
-}
-
 export class Topology {
   constructor(svg, cluster) {
     const links = cluster.links.map((link) => link.ends);
@@ -36,7 +26,7 @@ export class Topology {
 
   update(cluster) {
     cluster.links.forEach((link, index) => updateLink(this.links[index], link));
-    countUsedSlots(cluster).forEach((count, index) => updateProcessor(this.processors[index], cluster.processors[index], count));
+    cluster.processors.forEach((processor, index) => updateProcessor(this.processors[index], processor));
   }
 }
 
@@ -78,12 +68,12 @@ function updateLink(element, link) {
     `Backlog ${link.backlog_s.toFixed(1)} s`;
 }
 
-function updateProcessor(element, processor, usedSlotCount) {
+function updateProcessor(element, processor) {
   element.setAttribute("class", `processor ${getTone(processor)}`);
-  element.querySelector(".slots").style.strokeDasharray = `${usedSlotCount / processor.slot_count} 1`;
+  element.querySelector(".slots").style.strokeDasharray = `${processor.occupied_slot_count / processor.slot_count} 1`;
   element.firstChild.textContent =
     `Processor ${processor.index}${describeState(processor)}\n` +
-    `${usedSlotCount.toFixed(1)} of ${processor.slot_count} slots in use, ${processor.occupied_slot_count} storing a half\n` +
+    `${processor.occupied_slot_count.toFixed(1)} of ${processor.slot_count} slots in use\n` +
     `${processor.used_data_qubit_count} of ${processor.data_qubit_count} data qubits\n` +
     `${processor.program_count} programs, round trip ${processor.round_trip_ms.toFixed(1)} ms`;
 }
