@@ -9,7 +9,7 @@ import threading
 import pytest
 
 from qlease.cli.main import main
-from tests.client.stub_gateway import Stream, build_error, build_status, encode_results
+from tests.client.stub_gateway import PAUSE, Stream, build_error, build_status, encode_results
 
 COMPLETED = build_status(state="completed", name="[red]\x1b[2J", counts={"00": 6, "11": 2}, shots=8)
 USER = {"name": "bob", "role": "user", "weight": 2.0, "max_active_programs": None, "token": "issued"}
@@ -124,3 +124,14 @@ def test_admin_command_sends_its_request(start_gateway, run_command, command, ex
     gateway = start_gateway((200, USER))
     assert run_command(*command.split(), "--url", gateway.url)[0] == 0
     assert [(request.method, request.path, request.body) for request in gateway.requests] == [expected]
+
+
+@pytest.mark.parametrize("command", ["run", "bench"])
+def test_interrupt_before_acceptance_exits_with_status_1_and_no_traceback(start_gateway, circuit, command):
+    requested = threading.Event()
+    gateway = start_gateway(lambda request: requested.set() or PAUSE)
+    arguments = [command, circuit if command == "run" else "adjacent", "--url", gateway.url]
+    with subprocess.Popen([sys.executable, "-m", "qlease", *arguments], stderr=subprocess.PIPE, text=True) as process:
+        assert requested.wait(60)
+        process.send_signal(signal.SIGINT)
+        assert (process.communicate(timeout=60)[1], process.returncode) == ("error: interrupted\n", 1)

@@ -1,0 +1,42 @@
+"""Assembles the subcommands of `qlease`."""
+
+from typing import Annotated
+
+import typer
+
+from qlease.cli import admin, analysis, bench, cluster, experiments, programs, verify
+
+COMMAND_MODULES = (programs, analysis, admin, cluster, bench, verify, experiments)
+
+
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        from importlib.metadata import version
+
+        print(f"qlease {version('qlease')}")
+        raise typer.Exit
+
+
+def _accept_global_options(
+    version: Annotated[
+        bool, typer.Option("--version", callback=_print_version, is_eager=True, help="Print the version and exit.")
+    ] = False,
+) -> None:
+    """Run quantum programs in real time on simulated, linked processors.
+
+    Exit status: 0 success, 1 failure or interrupt, 2 invalid input, 3 refused.
+    """
+
+
+def build_app() -> typer.Typer:
+    app = typer.Typer(
+        callback=_accept_global_options,
+        no_args_is_help=True,
+        add_completion=False,
+        pretty_exceptions_enable=False,
+        rich_markup_mode=None,
+        context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 120},
+    )
+    for module in COMMAND_MODULES:
+        module.register_commands(app)
+    return app
