@@ -7,7 +7,7 @@ from qlease.model.errors import OverloadedError, ProgramRefusedError
 from qlease.model.node import MILLISECOND
 from qlease.model.program import Demand
 from qlease.scheduler.dispatch import HOT_FACTOR, RESERVE_DIVISOR, Dispatcher
-from qlease.scheduler.estimate import estimate_duration_s
+from qlease.scheduler.estimate import estimate_lease_time_s, estimate_run_time_s
 from qlease.scheduler.footprint import Footprint, Load
 from qlease.scheduler.network import Network
 from qlease.scheduler.planner import Plan, Steps, plan_on_idle_network
@@ -231,7 +231,8 @@ class Admission:
             raise ProgramRefusedError(
                 f"deadline_s = {deadline_s:g} cannot be met: on an idle testbed the program needs {needed_s:.3g} s "
                 f"with a safety margin (dependency chain {footprint.chain_s:.3g} s, busiest link "
-                f"{footprint.work_s.max(initial=0):.3g} s, sampling {demand.sampling_cost_s:.3g} s)"
+                f"{footprint.work_s.max(initial=0):.3g} s, "
+                f"lease window {estimate_lease_time_s(network, demand):.3g} s, sampling {demand.sampling_cost_s:.3g} s)"
             )
 
     def _check_deadlines(self, program: ScheduledProgram, footprint: Footprint, blocker: Blocker | None) -> None:
@@ -261,8 +262,8 @@ class Admission:
             return
         competing = copy.deepcopy(load)
         competing.add_footprint(other.plan.footprint, other.remaining_fraction, -1)
-        needed_s = estimate_duration_s(
-            self._complete_network, other.plan.footprint, competing, other.remaining_fraction
+        needed_s = estimate_run_time_s(
+            self._complete_network, other.demand, other.plan.footprint, competing, other.remaining_fraction
         )
         left_s = other.admitted_at_s + other.demand.deadline_s - now_s
         if other.remaining_s <= left_s < needed_s:
@@ -270,7 +271,7 @@ class Admission:
             raise ResourceExhaustedError("link", detail, other.remaining_s)
 
     def _estimate_needed_s(self, demand: Demand, footprint: Footprint, load: Load) -> float:
-        duration_s = estimate_duration_s(self._complete_network, footprint, load)
+        duration_s = estimate_run_time_s(self._complete_network, demand, footprint, load)
         if self.conditions.capacity and load is self._table.running_load:
             # A saturated cluster gives each running program about an equal share of its goodput.
             fair_rate = self.conditions.capacity / (self._table.running_count + 1)

@@ -38,14 +38,24 @@ def estimate_lease_time_s(network: Network, demand: Demand) -> float:
     return max(demand.operation_count / settings.lease_window - 1, 0) * cycle_s
 
 
+def estimate_run_time_s(
+    network: Network, demand: Demand, footprint: Footprint, load: Load, fraction: float = 1.0
+) -> float:
+    """Return `estimate_duration_s`, extended where the lease window also limits the program."""
+    bounds_s = [
+        estimate_duration_s(network, footprint, load, fraction),
+        fraction * estimate_lease_time_s(network, demand),
+    ]
+    return float(np.linalg.norm(bounds_s, _NORM_EXPONENT))
+
+
 def build_estimate(network: Network, demand: Demand, plan: Plan, load: Load, queue_wait_s: float) -> Estimate:
-    bounds_s = [estimate_duration_s(network, plan.footprint, load), estimate_lease_time_s(network, demand)]
     return Estimate(
         placement=plan.placement,
         remote_operation_count=demand.remote_operation_count,
         mean_hop_count=plan.footprint.mean_hop_count,
         pair_count=plan.footprint.pair_count,
         queue_wait_s=queue_wait_s,
-        duration_s=float(np.linalg.norm(bounds_s, _NORM_EXPONENT)),
+        duration_s=estimate_run_time_s(network, demand, plan.footprint, load),
         mean_remote_fidelity=plan.footprint.mean_fidelity,
     )

@@ -1,0 +1,45 @@
+"""A program that is admitted with the tightest possible deadline meets it."""
+
+import pytest
+from msgspec.structs import replace
+
+from qlease.compiler.pipeline import compile_submission
+from qlease.model.node import SECOND
+from qlease.model.program import Submission
+from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
+from tests.verify.harness import build_line_testbed
+
+
+def build_submission(hop_count, width, depth, local_layer_count=0, first_processor=0):
+    source = f"qreg a[{width}]; qreg b[{width}];" + ("cx a,b;" + "h a; h b;" * local_layer_count) * depth
+    partition = (first_processor,) * width + (first_processor + hop_count,) * width
+    return Submission(source, partition=partition, pinned=True, shots=0)
+
+
+def submit_with_tightest_deadline(cluster, submission):
+    program = compile_submission(submission, cluster.testbed)
+    for step in range(150):
+        demand = replace(program.demand, deadline_s=0.02 * 1.04**step)
+        job = cluster.submit(replace(program, demand=demand))
+        assert cluster.simulator.wait_until(lambda job=job: job.refusal or job.status, SECOND)
+        if job.refusal is None:
+            return job
+    pytest.fail(f"every deadline was refused, last with: {job.refusal}")
+
+
+@pytest.mark.parametrize("other_count", [0, 6])
+@pytest.mark.parametrize(
+    "shape",
+    [(1, 20, 1, 500), (1, 1, 10), (1, 20, 8), (3, 10, 6), (5, 1, 3)],
+    ids=["mostly local", "chain", "wide", "wide over 3 hops", "chain over 5 hops"],
+)
+def test_tightest_admitted_deadline_is_met(shape, other_count):
+    cluster = SimulatedCluster(build_layout(build_line_testbed(7), 2, coordinator_count=3))
+    for index in range(other_count):
+        cluster.submit(build_submission(1 + index % 3, 4, 300, first_processor=index % 3), "other", at_ns=SECOND)
+    cluster.run_until(3 * SECOND // 2)
+    job = submit_with_tightest_deadline(cluster, build_submission(*shape))
+    assert cluster.simulator.wait_until(lambda: job.is_done, 60 * SECOND)
+    status = job.status
+    assert status.state == "completed"
+    assert status.deadline_s / 3 < status.finished_at - status.submitted_at <= status.deadline_s
