@@ -27,10 +27,11 @@ def skip_retry_deduplication(monkeypatch):
 
 def commit_before_predecessors(monkeypatch):
     def commit_at_once(self, number, finished_us):
-        if not self._reported_flags[number]:
-            self._reported_flags[number], self._pending_counts[number] = 1, 0
-            self._finish_times[number] = finished_us
+        is_new = self._pending_counts[number] > 0
+        if is_new:
+            self._pending_counts[number], self._finish_times[number] = 0, finished_us
             self.newly_committed.append(number)
+        return is_new
 
     def take_without_successors(self):
         committed, self.newly_committed = self.newly_committed, []

@@ -40,7 +40,8 @@ class PairLedger:
             self._finalize(herald, self._record.epoch, attempt.outcome, now_us)
         else:
             attempt.heralds.append(herald)
-            attempt.deadline_us = min(attempt.deadline_us, deadline_us)
+            if deadline_us < attempt.deadline_us:
+                attempt.deadline_us = deadline_us
             self._join(herald.key, attempt)
 
     def add_end(self, end: EndReport, now_us: int) -> None:
@@ -69,10 +70,12 @@ class PairLedger:
         """Append the newly committed results, and consume their pairs in the same step."""
         record, committed = self._record, self._progress.take_committed()
         joined_keys = record.joined_keys
+        joined_count = len(joined_keys)
         for number in committed:
             if number in joined_keys:
                 self._consume(joined_keys.pop(number), now_us)
-        record.history.numbers += array("i", committed)
+        record.remote_count += joined_count - len(joined_keys)
+        record.history.numbers.extend(array("i", committed))
         record.progress.committed_count += len(committed)
 
     def expire_attempts(self, now_us: int) -> bool:
@@ -102,16 +105,15 @@ class PairLedger:
         first, second = attempt.ends
         is_complete = len(attempt.heralds) == first.hop_count == len(attempt.swaps) + 1 and first.side != second.side
         number = key >> ATTEMPT_BITS
-        if is_complete and self._is_on_time(first, second) and not self._progress.is_reported(number):
+        finished_us = first.finished_us if first.finished_us > second.finished_us else second.finished_us
+        if is_complete and self._is_on_time(first, second) and self._progress.report(number, finished_us):
             self._record.joined_keys[number] = key
-            self._progress.report(number, max(first.finished_us, second.finished_us))
 
     def _is_on_time(self, first: EndReport, second: EndReport) -> bool:
         return first.age_us <= self._lifetime_us >= second.age_us
 
     def _consume(self, key: int, now_us: int) -> None:
         record = self._record
-        history = record.history
         attempt = self._attempts.pop(key)
         first, second = attempt.ends
         if first.side:
@@ -126,18 +128,19 @@ class PairLedger:
                 bits.append(swap.z_basis_bit)
         bits[-1] += 2 * second.measured_bit
         for pair in attempt.heralds:
-            history.hops += HOP_ROW.pack(pair.link, pair.sequence, bits[pair.hop])
+            record.history.hops.extend(HOP_ROW.pack(pair.link, pair.sequence, bits[pair.hop]))
             self._finalize(pair, record.epoch, _CONSUMED, now_us)
-        history.remotes += REMOTE_ROW.pack(
+        # A conditional expression takes a quarter of the time of a call to `max`.
+        row = REMOTE_ROW.pack(
             first.hop_count,
             key % ATTEMPT_COUNT,
-            max(first.age_us, second.age_us),
+            first.age_us if first.age_us > second.age_us else second.age_us,
             storage_us,
             first.correction + 2 * second.correction,
-            max(first.ready_us, second.ready_us),
-            max(first.measured_us, second.measured_us),
+            first.ready_us if first.ready_us > second.ready_us else second.ready_us,
+            first.measured_us if first.measured_us > second.measured_us else second.measured_us,
         )
-        record.remote_count += 1
+        record.history.remotes.extend(row)
 
     def _finalize_attempt(self, attempt: OpenAttempt, outcome: int, now_us: int) -> None:
         for pair in attempt.heralds:
@@ -146,7 +149,6 @@ class PairLedger:
 
     def _finalize(self, pair: HeraldReport, epoch: int, outcome: int, time_us: int) -> None:
         record = self._record
-        record.history.pairs += PAIR_ROW.pack(
-            pair.key, epoch, pair.hop, pair.sequence, pair.link, pair.birth_us, time_us, outcome
-        )
+        row = PAIR_ROW.pack(pair.key, epoch, pair.hop, pair.sequence, pair.link, pair.birth_us, time_us, outcome)
+        record.history.pairs.extend(row)
         record.outcome_counts[outcome] += 1

@@ -18,9 +18,9 @@ def _list_edges(graph: ProgramGraph) -> tuple[NDArray[np.int64], NDArray[np.int6
 def create_progress_record(program: CompiledProgram) -> ProgressRecord:
     count = program.circuit.operation_count
     in_execution, from_previous = np.bincount(_list_edges(program.graph)[1], minlength=2 * count).reshape(2, count)
-    pending_counts = np.tile((1 + in_execution + from_previous).astype(np.int32), program.executions)
-    pending_counts[:count] = 1 + in_execution
-    return ProgressRecord(bytearray(pending_counts), bytearray(len(pending_counts)), bytearray(8 * len(pending_counts)))
+    pending_counts = np.tile((1 + 2 * (in_execution + from_previous)).astype(np.int32), program.executions)
+    pending_counts[:count] = 1 + 2 * in_execution
+    return ProgressRecord(bytearray(pending_counts), bytearray(8 * len(pending_counts)))
 
 
 class Progress:
@@ -31,25 +31,23 @@ class Progress:
         self._program = program
         self._operation_count = program.circuit.operation_count
         self._pending_counts = memoryview(record.pending_counts).cast("i")
-        self._reported_flags = record.reported_flags
         self._finish_times = memoryview(record.finish_times).cast("q")
         self._successor_starts = memoryview(program.graph.successor_starts).cast("i")
         self._successor_steps = memoryview(program.graph.successor_steps).cast("i")
-        self.total_count = len(record.reported_flags)
+        self.total_count = len(self._pending_counts)
         self.newly_committed: list[int] = []
 
-    def is_reported(self, number: int) -> bool:
-        return bool(self._reported_flags[number])
-
-    def report(self, number: int, finished_us: int) -> None:
-        """Record that an operation finished. It commits once its predecessors have."""
-        if not self._reported_flags[number]:
-            self._reported_flags[number] = 1
-            if self._finish_times[number] < finished_us:
-                self._finish_times[number] = finished_us
-            self._pending_counts[number] = remaining_count = self._pending_counts[number] - 1
-            if not remaining_count:
-                self.newly_committed.append(number)
+    def report(self, number: int, finished_us: int) -> bool:
+        """Record that an operation finished, and return whether that is new. It commits once its predecessors have."""
+        pending_count = self._pending_counts[number]
+        if not pending_count & 1:
+            return False
+        self._pending_counts[number] = pending_count - 1
+        if self._finish_times[number] < finished_us:
+            self._finish_times[number] = finished_us
+        if pending_count == 1:
+            self.newly_committed.append(number)
+        return True
 
     def take_committed(self) -> list[int]:
         """Return `newly_committed` followed by the successors that it completes, in dependency order.
@@ -70,7 +68,7 @@ class Progress:
                 if successor < total_count:
                     if finish_times[successor] < finished_us:
                         finish_times[successor] = finished_us
-                    pending_counts[successor] = remaining_count = pending_counts[successor] - 1
+                    pending_counts[successor] = remaining_count = pending_counts[successor] - 2
                     if not remaining_count:
                         committed.append(successor)
         return committed
@@ -78,10 +76,7 @@ class Progress:
     def discard_reports(self) -> None:
         """Forget the reports of operations that are not committed."""
         pending_counts = np.asarray(self._pending_counts)
-        flags = np.frombuffer(self._reported_flags, dtype=np.uint8)
-        is_void = (flags > 0) & (pending_counts > 0)
-        pending_counts[is_void] += 1
-        flags[is_void] = 0
+        pending_counts |= pending_counts > 0
 
     def list_arrivals(self) -> list[list[int]]:
         """Return, for each part, the target of every edge from a committed operation to one that is not."""

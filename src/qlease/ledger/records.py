@@ -45,13 +45,12 @@ class HistoryRecord(msgspec.Struct):
 
 
 class ProgressRecord(msgspec.Struct):
-    """Per operation number: what it waits for (int32), whether it was reported (uint8), and its finish time (int64).
+    """Per operation number: what it waits for (int32) and its finish time (int64).
 
-    An operation waits for its report and for each predecessor, so it is committed when its count is 0.
+    A missing report counts 1 and each uncommitted predecessor 2, so an operation is committed when its count is 0.
     """
 
     pending_counts: bytearray
-    reported_flags: bytearray
     finish_times: bytearray
     committed_count: int = 0
 
