@@ -65,3 +65,22 @@ def test_category_scan_needs_no_sort(owner):
     storage.records.scan("status/", owner, 100, 10)
     (step,) = storage.disk.database.execute(f"EXPLAIN QUERY PLAN {statements[0]}").fetchall()
     assert ("records_by_owner" if owner else "records_by_order") in step[-1]
+
+
+def test_deleting_small_records_frees_their_pages():
+    callbacks, random = [], Random(0)
+    storage = MemoryStorage(callbacks.append)
+    records, keys = storage.records, [f"item/{index}" for index in range(500)]
+
+    def write_and_count_pages():
+        records.write()
+        finish_jobs(storage, callbacks)
+        return records.writer.connection.execute("PRAGMA page_count").fetchone()[0]
+
+    for key in keys:
+        records.put(key, random.randbytes(800))
+    full_page_count = write_and_count_pages()
+    records.version += 1
+    for key in keys:
+        records.delete(key)
+    assert write_and_count_pages() < full_page_count / 4

@@ -35,6 +35,7 @@ INSERT INTO records VALUES (?, ?, ?, ?, ?, ?, ?) ON CONFLICT (key) DO UPDATE SET
     checksum = excluded.checksum, category = excluded.category, value = excluded.value
 WHERE excluded.version >= records.version
 """
+_DELETE_ROW: Final = "DELETE FROM records WHERE key = ? AND version <= ?"
 _CATEGORY_PATTERN: Final = re.compile(r"[^/:]*[/:]")
 _MAX_CHARACTER: Final = "\U0010ffff"
 _COMPRESSION_LEVEL: Final = 1
@@ -143,7 +144,10 @@ class RecordTable:
             for row in rows:
                 value = row.compressed_value
                 category = None if value is None else _get_category(row.key)
-                has_tombstone |= value is None
+                if value is None:
+                    # SQLite merges sparse pages after a DELETE, but not after an UPDATE that shrinks a row.
+                    self.connection.execute(_DELETE_ROW, (row.key, row.version))
+                    has_tombstone = True
                 columns = (row.key, row.owner, row.order, row.version, row.checksum, category, value)
                 self.connection.execute(_UPSERT_ROW, columns)
             self.connection.execute("UPDATE coverage SET log_index = ?1 WHERE log_index < ?1", (covered_index,))
