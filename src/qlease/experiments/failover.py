@@ -19,15 +19,15 @@ from qlease.experiments.loaded_cluster import (
 )
 from qlease.experiments.probe import ShardSeries, read_workers, sample_shards, sum_timeliness
 from qlease.experiments.results import ExperimentOptions, Figure, Measurement
-from qlease.model.errors import QleaseError
 from qlease.model.ledger_api import WorkerStatus
 
 BASELINE_S: Final = 1.5
 OUTAGE_S: Final = 2.0
 # A returned coordinator takes its shards back 3 s after it has caught up. That handover belongs to the trial.
 HANDOVER_S: Final = 3.5
-# The workload has arrivals for this long per trial. They stop after the last trial.
-MAX_TRIAL_S: Final = 20.0
+# The workload has arrivals for this long per trial. They stop after the last trial, and no trial starts near
+# their end.
+MAX_TRIAL_S: Final = 16.0
 RECOVERED_SHARE: Final = 0.9
 TRAILING_WINDOW_S: Final = 0.1
 SUSTAINED_WINDOW_S: Final = 1.0
@@ -65,19 +65,25 @@ def measure_failovers(options: ExperimentOptions, fault: Fault, settings: Mappin
     """Apply `fault` to each coordinator in turn, `options.trial_count` times in all."""
     duration_s = (WARM_UP_S + options.trial_count * MAX_TRIAL_S) * options.duration_scale
     workload = generate_load("adjacent", options, duration_s, burst=options.program_count)
-    trials = []
+    trials: list[_Trial] = []
+    rows = []
     with open_loaded_cluster(options, {"max_running_programs": options.program_count, **settings}) as cluster:
         with sample_shards(cluster.handle) as series:
             cluster.start_load(workload)
             cluster.sleep(WARM_UP_S)
-            for index in range(options.trial_count):
-                trials.append(_run_trial(cluster, fault, index % cluster.handle.layout.coordinator_count))
-                if trials[-1].returned.at > cluster.started_at + duration_s:
-                    raise QleaseError(f"the {duration_s:g} s of arrivals ended before trial {index + 1} did")
+            last_start = cluster.started_at + duration_s - MAX_TRIAL_S / 2 * options.duration_scale
+            while not trials or (len(trials) < options.trial_count and time.monotonic() < last_start):
+                trials.append(_run_trial(cluster, fault, len(trials) % cluster.handle.layout.coordinator_count))
+                rows.append(_summarize_trial(trials[-1], series, options.duration_scale))
+                values = (f"{name} {value:.5g}" for name, value in rows[-1].items() if value is not None)
+                options.report_progress(f"Trial {len(trials)}: {', '.join(values)}")
         _, checks = cluster.finish_load()
-    rows = [_summarize_trial(trial, series, options.duration_scale) for trial in trials]
-    figures = _list_figures(trials, rows, options.testbed.time_scale)
-    return Measurement([*figures, *list_program_figures(checks)], [{**row} for row in rows], checks.messages)
+    figures = [
+        Figure("trials", len(trials), minimum=options.trial_count),
+        *_list_figures(trials, rows, options.testbed.time_scale),
+        *list_program_figures(checks),
+    ]
+    return Measurement(figures, [{**row} for row in rows], checks.messages)
 
 
 def find_recovery_s(
@@ -128,6 +134,7 @@ def _summarize_trial(trial: _Trial, series: ShardSeries, scale: float) -> dict[s
         "reservation_rate": series.compute_rate("reservations", baseline.at, fault.at),
         "resumption_ms": resumed_at and 1e3 * (resumed_at - fault.at),
         "recovery_ms": recovery_s and 1e3 * recovery_s,
+        "leader_changes": series.count_leader_changes(baseline.at, end.at),
         "outage_goodput": series.compute_rate(_GOODPUT, fault.at, returned.at),
         "outage_rollbacks": series.count_events("rollbacks", fault.at, returned.at),
         "catch_up_s": trial.voter_at - returned.at,

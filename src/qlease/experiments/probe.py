@@ -55,6 +55,10 @@ class ShardSeries:
     def find_leader(self, shard: int, at: float) -> str:
         return _find_sample(self._samples[shard], at).leader
 
+    def count_leader_changes(self, start: float, end: float) -> int:
+        leaders = ([s.leader for s in shard if start <= s.received_at <= end] for shard in self._samples)
+        return sum(first != second for names in leaders for first, second in itertools.pairwise(names))
+
     def find_resumption(self, failed_nodes: Collection[str], start: float) -> float | None:
         """Return when every shard had acknowledged an operation after `start` under a leader that has not failed."""
         times = []
