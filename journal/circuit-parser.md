@@ -65,3 +65,11 @@ Found by the equivalence tests, with Qiskit 2.6.3 and qiskit-qasm3-import 0.6.0:
 
 An inexact integer division in an angle is refused. The language makes `rz(1/2*pi)` a rotation by 0, which its author
 does not mean, and evaluating it as π/2 would disagree with the language.
+
+## Sources that emit nothing
+
+A lower total would refuse real circuits with many `if` statements. OpenQASM steps now also fill a bucket of 5,000,000, which
+each emitted operation drains by 1,000, so operations emitted earlier buy no later work. On a loaded machine, empty
+gates, loops, blocks and conditions were then refused in at most 2.5 s of CPU. Arithmetic on 4,000-bit integers took 5.9 s,
+and `pow(0)` of a gate of 262,144 rotations 10 s. Tokens count only toward the total, because a long unused definition cannot be told from
+one that is used later.

@@ -94,3 +94,13 @@ The audit found nothing else. It was not run on E and F.
 - Clock skew during a failover looked like the likeliest way to break P5. It had no effect, because a new leader continues
   from its voters' log time. Only a restart of all replicas takes up a wrong wall clock.
 - C was meant to cause refusals and caused none: the programs were too short. E lowers the admission limits instead.
+
+## Fixes
+
+- **Finding 1.** Followers could have listened for the workers' broadcast heartbeats, but a worker that still receives grants, or
+  never had one, sends none. The leader instead asks every replica to probe the silent workers, and hands over to one that
+  reaches more of all workers. Counts give a strict order, so a static partition causes one handover, and a dead worker none.
+- **Finding 4.** A thread syncs each trace once a second, and a clean exit appends an end record. Only the tail of a trace
+  without one is excused.
+- **Finding 5.** The maximum offset over 10 s removed the false reports, but an estimate's lag has no bound. The audit now
+  compares monotonic clocks: exactly within a process, and between processes by the bound that causality gives.

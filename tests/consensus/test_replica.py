@@ -74,6 +74,20 @@ def test_stall_in_applying_a_long_command_causes_no_election():
     assert group.wait_for_convergence().replica.term == 1
 
 
+def test_stall_of_the_followers_after_a_long_command_causes_no_election():
+    group = Group().start()
+    leader = group.wait_for_convergence()
+    command = group.propose(leader, 12 * group.limits.message_bytes)
+    group.wait_until(lambda: command in group.acknowledged)
+    followers = [group[name] for name in leader.replica.peers]
+    for follower in followers:
+        follower.is_paused = True
+    group.run_for(600)
+    for follower in followers:
+        follower.resume()
+    assert group.wait_for_convergence().replica.term == 1
+
+
 def test_isolated_follower_does_not_disrupt_the_leader():
     group = Group().start()
     group.wait_for_convergence()

@@ -72,6 +72,9 @@ class CircuitBuilder:
         self._scratch_count = 0
         self._step_count = 0
         self._iteration_count = 0
+        self._reserved_end = 0
+        self._unproductive_step_count = 0
+        self._credited_row_count = 0
 
     def add_qubits(self, count: int) -> range:
         """Allocate `count` qubits."""
@@ -99,9 +102,31 @@ class CircuitBuilder:
         """Check that `operation_count` more operations fit the limit."""
         if len(self.rows) + operation_count > limits.MAX_OPERATIONS:
             check_limit(len(self.rows) + operation_count, limits.MAX_OPERATIONS, "operations after expansion")
+        if len(self.rows) + operation_count > self._reserved_end:
+            self._reserved_end = len(self.rows) + int(operation_count)
+
+    def release_reservation(self) -> None:
+        """Declare that the reserved operations which are not in `rows` may never be appended."""
+        self._reserved_end = 0
 
     def count_steps(self, step_count: int) -> None:
-        """Account for work that may emit no operation, which bounds the compile time of any source."""
+        """Account for work that loops and definitions multiply. It must keep emitting operations."""
+        self.count_bounded_steps(step_count)
+        self._unproductive_step_count += step_count
+        if self._unproductive_step_count > limits.MAX_UNPRODUCTIVE_STEPS // 16:
+            self._check_productivity()
+
+    def _check_productivity(self) -> None:
+        """Emitted operations cancel earlier steps only, and reserved ones defer the check until they are emitted."""
+        row_count = len(self.rows)
+        credit = limits.STEPS_PER_OPERATION * (row_count - self._credited_row_count)
+        self._credited_row_count = row_count
+        self._unproductive_step_count = step_count = max(self._unproductive_step_count - credit, 0)
+        step_count -= limits.STEPS_PER_OPERATION * max(self._reserved_end - row_count, 0)
+        check_limit(step_count, limits.MAX_UNPRODUCTIVE_STEPS, "expansion steps that emit too few operations")
+
+    def count_bounded_steps(self, step_count: int) -> None:
+        """Account for work that is fast or proportional to the source, and is subject only to the total limit."""
         self._step_count += step_count
         if self._step_count > limits.MAX_EXPANSION_STEPS:
             check_limit(self._step_count, limits.MAX_EXPANSION_STEPS, "expansion steps")

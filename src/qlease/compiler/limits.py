@@ -1,11 +1,10 @@
 """Limits on the input of the compiler. `docs/circuits.md` lists them."""
 
-from qlease.model.program import MAX_TOTAL_OPERATIONS
-
 MAX_SOURCE_BYTES = 64 * 2**20
 MAX_QUBITS = 100_000
 MAX_CLBITS = 1_000_000
-MAX_OPERATIONS = MAX_TOTAL_OPERATIONS
+# Of one execution. A replica loads a program in one turn, and twice this size caused elections.
+MAX_OPERATIONS = 1_000_000
 MAX_NOISE_CHANNELS = 2_000_000
 MAX_EXECUTIONS = 100_000
 MAX_SHOTS = 10_000_000
@@ -18,6 +17,9 @@ MAX_NESTING = 64
 MAX_LOOP_ITERATIONS = 2_000_000
 # Work that may emit no operation. One step is about the time to evaluate one token.
 MAX_EXPANSION_STEPS = 50_000_000
+# Steps of interpreting OpenQASM beyond `STEPS_PER_OPERATION` for each operation that they emit.
+MAX_UNPRODUCTIVE_STEPS = 5_000_000
+STEPS_PER_OPERATION = 1000
 # Classical bits that the conditions of all operations read together. Each is an edge of the dependency graph.
 MAX_CONDITION_READS = 4_000_000
 MAX_CONDITION_TERMS = 100_000

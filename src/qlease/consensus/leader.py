@@ -17,7 +17,7 @@ _HANDOVER_STABILITY_FACTOR: Final = 20
 _MIN_GRACE_FACTOR: Final = 4
 _MAX_GRACE_FACTOR: Final = 10
 # Applying a command of this many fragments may stall the process beyond the election timeout.
-_LONG_COMMAND_FRAGMENT_COUNT: Final = 16
+_LONG_COMMAND_FRAGMENT_COUNT: Final = 8
 # A successor may be this many entries behind in applying when a handover starts.
 _HANDOVER_MAX_LAG: Final = 16
 
@@ -33,10 +33,10 @@ class Leader:
         self.first_index = log.last_index + 1
         self._member = member
         self._snapshotter = snapshotter
-        self._batch_interval_ns = batch_interval_ns
+        self.batch_interval_ns = batch_interval_ns
         self._progress = {peer: Progress(member, snapshotter, peer, now_ns) for peer in member.peers}
         self._required_index = self.first_index
-        self._batch_ns = self._advanced_ns = self._resumed_ns = self._applying_ns = now_ns
+        self._batch_ns = self._advanced_ns = self._resumed_ns = self._applying_ns = self._stall_end_ns = now_ns
         self._applied_index = member.applied_index
         self._successor: Progress | None = None
         self._handover_deadline_ns = NEVER
@@ -107,12 +107,15 @@ class Leader:
         self._advanced_ns = now_ns
         if member.applied_index != self._applied_index or member.applied_index == log.commit_index:
             self._applied_index, self._applying_ns = member.applied_index, now_ns
+        if member.applier.fragment_count >= _LONG_COMMAND_FRAGMENT_COUNT:
+            # The followers stall on this command after the leader has.
+            self._stall_end_ns = now_ns + _MAX_GRACE_FACTOR * timeout_ns
         if log.jobs.is_blocked:
             return "its disk rejects writes"
         if now_ns - max(self._applying_ns, self._resumed_ns) > _APPLY_TIMEOUT_FACTOR * timeout_ns:
             return "its disk is too slow to apply committed entries"
         oldest_ns = now_ns - _QUORUM_TIMEOUT_FACTOR * timeout_ns
-        if self._resumed_ns >= oldest_ns:
+        if max(self._resumed_ns, self._stall_end_ns) >= oldest_ns:
             return None
         reachable = [peer for peer, item in self._progress.items() if item.is_counted and item.contact_ns >= oldest_ns]
         return None if member.has_quorum([member.name, *reachable]) else "it cannot reach a majority of voters"
@@ -173,4 +176,4 @@ class Leader:
         member, log, proposals = self._member, self._member.log, self.proposals
         commands = proposals.take_batch(log.last_index + 1, member.limits.message_bytes)
         log.append(Entry(member.term, member.clock.read_leader_time(), commands, proposals.split_offset > 0))
-        self._batch_ns = now_ns + self._batch_interval_ns
+        self._batch_ns = now_ns + self.batch_interval_ns

@@ -120,7 +120,7 @@ class FastPath:
             qubit, _, clbit = operands.partition("->")
             row = pack_row(Gate.MEASURE, self._qubits[qubit], self._clbits[clbit])
         elif name == "barrier":
-            self._builder.count_steps(8 * len([self._qubits[operand] for operand in operands.split(",")]))
+            self._builder.count_bounded_steps(8 * len([self._qubits[operand] for operand in operands.split(",")]))
             return
         elif self._version == 3 and (match := _ASSIGNED_MEASUREMENT.fullmatch(text)):
             row = pack_row(Gate.MEASURE, self._qubits[match[2]], self._clbits[match[1]])
@@ -138,7 +138,7 @@ class FastPath:
         if not len(qubits) == len(set(qubits)) == gate.qubit_count:
             raise _NotSimpleError
         if gate.primitive is None:
-            self._builder.count_steps(10)
+            self._builder.count_bounded_steps(10)
             self._builder.add_template(self._gates.lower_gate(gate, angles), qubits)
             return None
         row = pack_row(gate.primitive, qubits[0], qubits[-1])

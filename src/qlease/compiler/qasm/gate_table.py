@@ -87,6 +87,7 @@ class GateTable:
             if applied:
                 factors = self._apply_modifiers(factors, range(gate.qubit_count + _count_controls(applied)), applied)
             template = synthesize_factors(factors, self._builder)
+            self._builder.release_reservation()
             if len(self._templates) < _MAX_CACHED_TEMPLATES:
                 self._templates[key] = template
         return template

@@ -31,7 +31,7 @@ def blank_comments(source: str, builder: CircuitBuilder) -> str:
     """Return `source` with its comments replaced by spaces, so that every offset stays valid."""
 
     def replace_match(match: re.Match[str]) -> str:
-        builder.count_steps(_TOKEN_STEPS)
+        builder.count_bounded_steps(_TOKEN_STEPS)
         text = match[0]
         if text.startswith("/*") and not text.endswith("*/", 2):
             raise SourceError("the comment has no closing '*/'", match.start())
@@ -64,7 +64,7 @@ class Lexer:
         self.text = match[kind]
         self.position, self._end = match.span(kind)
         self.token_count += 1
-        self._builder.count_steps(_TOKEN_STEPS)
+        self._builder.count_bounded_steps(_TOKEN_STEPS)
         return consumed
 
     def skip_line(self) -> None:

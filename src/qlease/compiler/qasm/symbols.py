@@ -69,7 +69,7 @@ class SymbolTable:
         if guard_depth != symbol.guard_depth:
             raise InvalidInputError(f"{quote_text(name)} cannot be assigned under a condition on measured bits")
         if isinstance(value, Clbits | Word):
-            self._builder.count_steps(10 * measure_size(value))
+            self._builder.count_bounded_steps(10 * measure_size(value))
         symbol.value = cast_value(symbol.type_name, symbol.width, value)
         symbol.assigned_at = len(self._builder.rows)
 
@@ -93,7 +93,7 @@ class SymbolTable:
         return qubit
 
     def _is_stale(self, value: Clbits | Word, assigned_at: int) -> bool:
-        self._builder.count_steps(10 * measure_size(value))
+        self._builder.count_bounded_steps(10 * measure_size(value))
         predicates = [bit for bit in convert_to_bits(value) if not isinstance(bit, bool)]
         clbits = {clbit for predicate in predicates for clbit in predicate.condition.list_clbits()}
         return self._builder.is_written(clbits, assigned_at)

@@ -71,7 +71,7 @@ class InstructionCompiler:
 
     def compile_instruction(self, name: str, arguments: list[float], targets: list[str]) -> list[Action]:
         """Return the actions of one instruction. `name` is in upper case."""
-        self._builder.count_steps(_TARGET_STEPS * len(targets))
+        self._builder.count_bounded_steps(_TARGET_STEPS * len(targets))
         if name in TEMPLATES:
             _check_probabilities(name, arguments, 0)
             return self._compile_gate(name, targets)
@@ -122,7 +122,7 @@ class InstructionCompiler:
 
     def _parse_products(self, targets: list[str]) -> list[_Product]:
         text = " ".join(targets).replace(" *", "*").replace("* ", "*")
-        self._builder.count_steps(_TARGET_STEPS * text.count("*"))
+        self._builder.count_bounded_steps(_TARGET_STEPS * text.count("*"))
         return [self._parse_product(product.split("*")) for product in text.split()]
 
     def _compile_gate(self, name: str, targets: list[str]) -> list[Action]:

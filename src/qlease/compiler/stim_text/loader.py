@@ -45,7 +45,7 @@ def _split_lines(source: str, builder: CircuitBuilder) -> Iterator[str]:
         end = source.find("\n", start + _WINDOW)
         end = len(source) if end < 0 else end
         lines = source[start:end].split("\n")
-        builder.count_steps(2 * len(lines))
+        builder.count_bounded_steps(2 * len(lines))
         builder.reserve(0)
         yield from lines
         start = end + 1
@@ -89,7 +89,7 @@ class _Loader:
         is_structural = False
         actions: list[Action] = []
         while text and text[0] != "#":
-            self._builder.count_steps(_PARSE_STEPS + len(text) // 16)
+            self._builder.count_bounded_steps(_PARSE_STEPS + len(text) // 16)
             if text[0] == "}":
                 self._close_block()
                 text, is_structural = text[1:].lstrip(), True
@@ -136,7 +136,9 @@ class _Loader:
         builder = self._builder
         self.line_index = block.line_index
         builder.count_iterations(block.repetition_count)
-        builder.count_steps(block.repetition_count * _ACTION_STEPS * sum(1 + len(actions) for _, actions in block.body))
+        builder.count_bounded_steps(
+            block.repetition_count * _ACTION_STEPS * sum(1 + len(actions) for _, actions in block.body)
+        )
         start = len(builder.rows)
         for repetition in range(block.repetition_count):
             for self.line_index, actions in block.body:
