@@ -1,0 +1,106 @@
+"""Every release must open the replica directories that format version 1 wrote.
+
+Never regenerate or edit `format_v1/`: it represents the data that users already have. If a change fails these tests,
+make the code read the old format. A new format version gets its own directory, and this one stays.
+
+Each replica has a snapshot and a log tail. The ledger holds an archived program, a running program in its snapshot
+and another that its log tail creates. `programs.jsonl` has what a client read from them just before the power loss.
+"""
+
+import contextlib
+import shutil
+import sqlite3
+from functools import partial
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from qlease.catalog.state import CatalogState
+from qlease.consensus.disk_storage import RECORDS_FILE
+from qlease.consensus.inspection import load_replica
+from qlease.ledger.pages import PairPage, ResultPage, format_pairs, format_results
+from qlease.ledger.queries import LedgerQueries
+from qlease.ledger.state import LedgerState
+from qlease.model import ledger_api as api
+from qlease.model.catalog_api import User
+from qlease.model.layout import Layout
+from qlease.model.node import SECOND
+from qlease.model.program import ProgramStatus
+from qlease.model.tokens import hash_token
+from qlease.verify.simulated_cluster import SimulatedCluster
+
+FIXTURE_DIRECTORY = Path(__file__).with_name("format_v1")
+
+
+@pytest.fixture
+def directory(tmp_path):
+    return shutil.copytree(FIXTURE_DIRECTORY, tmp_path / "data")
+
+
+@pytest.fixture
+def layout():
+    return msgspec.json.decode((FIXTURE_DIRECTORY / "layout.json").read_bytes(), type=Layout)
+
+
+@pytest.fixture
+def programs():
+    return decode_lines((FIXTURE_DIRECTORY / "programs.jsonl").read_bytes())
+
+
+def decode_lines(content):
+    return msgspec.json.Decoder().decode_lines(content)
+
+
+def assert_rows_start_with(content, expected_rows):
+    """A later release may add fields to a row."""
+    rows = decode_lines(content)[: len(expected_rows)]
+    for row, expected_row in zip(rows, expected_rows, strict=True):
+        for field, value in expected_row.items():
+            assert row[field] == (pytest.approx(value, rel=1e-12) if field == "fidelity" else value)
+
+
+def restore_disk(disk, replica_directory):
+    disk.files = {path.name: bytearray(path.read_bytes()) for path in replica_directory.iterdir()}
+    del disk.files[RECORDS_FILE]
+    with contextlib.closing(sqlite3.connect(replica_directory / RECORDS_FILE)) as connection:
+        connection.backup(disk.database)
+
+
+def test_catalog_keeps_its_users_and_programs(directory, programs):
+    with contextlib.closing(load_replica(directory / "catalog-c0", lambda _: CatalogState())) as replica:
+        state = replica.state_machine
+    assert set(state.users) == {"admin", "researcher", "colleague", "visitor"}
+    assert state.find_user(hash_token("admin")).role == "admin"
+    assert state.find_user(hash_token("colleague")) == User("colleague", weight=2.0, max_active_programs=3)
+    assert state.find_user(hash_token("visitor")) == User("visitor")
+    assert set(state.programs) == {program["id"] for program in programs if program["state"] == "running"}
+
+
+def test_ledger_keeps_what_it_acknowledged(directory, layout, programs):
+    with contextlib.closing(load_replica(directory / "ledger-0-c0", partial(LedgerState, layout, 0))) as replica:
+        queries = LedgerQueries(replica.state_machine)
+        assert [program["id"] in replica.state_machine.programs for program in programs] == [False, True, True]
+        for program in programs:
+            status = queries.get_status(program["id"], "researcher")
+            assert (status.state, status.counts) == (program["state"], program["counts"])
+            assert status.acknowledged_operation_count >= program["acknowledged_operation_count"] > 0
+            assert_rows_start_with(format_results(queries.read_results(status.id, None, 0)), program["results"])
+            assert_rows_start_with(format_pairs(queries.read_pairs(status.id, None, 0)), program["pairs"])
+
+
+def test_running_programs_resume_and_give_the_right_answer(directory, layout, programs):
+    cluster = SimulatedCluster(layout)
+    for name, disk in cluster.disks.items():
+        cluster.crash_node(name)
+        restore_disk(disk, directory / name)
+        cluster.start_node(name)
+    cluster.simulator.run_for(20 * SECOND)
+    call_shard = partial(cluster.call, cluster.groups[1])
+    for program in programs:
+        status = call_shard(api.GetProgram(program["id"], "researcher"), ProgramStatus)
+        assert (status.state, list(status.counts)) == ("completed", [program["expected_bits"]])
+        assert status.acknowledged_operation_count == status.operation_count
+        results = call_shard(api.ReadResults(status.id, None, 0), ResultPage)
+        assert_rows_start_with(format_results(results), program["results"])
+        assert_rows_start_with(format_pairs(call_shard(api.ReadPairs(status.id, None, 0), PairPage)), program["pairs"])
