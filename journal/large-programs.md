@@ -23,3 +23,6 @@ other programs ran meanwhile. Each entry is one run.
 One execution is limited to 1,000,000 operations. In one of the elections the leader resigned because its followers
 stalled after it had, so a long command now suspends that check too, and "long" starts at 8 MiB instead of 16. Loading on
 another thread was not tried; the workers' stall on their plans would remain.
+
+Afterwards, four more programs of 1,000,000 operations caused no election and 3 or 4 rollbacks each. 100,000 executions of 20
+operations caused one election, without a rollback, in seven runs; its cause was not found.
