@@ -32,6 +32,7 @@ MUTABLE_SETTINGS: Final = frozenset(
         "relay_min_hold_us",
         "request_hold_us",
         "report_interval_ms",
+        "busy_log_batch_ms",
         "election_timeout_ms",
         "placement",
         "max_running_programs",

@@ -91,6 +91,11 @@ class Replica(Member):
         """Call `on_ready` after applying an entry that is proposed after this call: a linearizable read barrier."""
         self._submit(Proposal(None, lambda _: on_ready(), on_abort))
 
+    def set_batch_interval(self, interval_ns: int) -> None:
+        """Replace `batch_interval_ns` for the rest of this replica's term as leader."""
+        if self._leader is not None:
+            self._leader.batch_interval_ns = interval_ns
+
     def transfer_leadership(self, peer: str | None = None) -> bool:
         """Start handing leadership to `peer`, by default to any other voter. Return whether one is eligible."""
         return self._leader is not None and self._leader.request_handover(self.environment.read_clock(), peer)

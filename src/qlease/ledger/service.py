@@ -24,6 +24,7 @@ SAMPLING_CLAIM_NS = 3 * SECOND
 RETENTION_INTERVAL_NS = SECOND
 RETENTION_BATCH_SIZE = 200
 POLL_INTERVAL_NS = 50 * MILLISECOND
+BUSY_PROGRAM_COUNT = 16
 
 Request = (
     api.CreateProgram
@@ -60,7 +61,6 @@ class LedgerService(ReplicatedService):
         members = layout.list_ledger_replicas(shard)
         self.state = LedgerState(layout, shard, storage.records)
         self.queries = LedgerQueries(self.state)
-        batch_ms = layout.settings.pool_log_batch_ms if layout.settings.is_pooling else layout.settings.log_batch_ms
         super().__init__(
             environment,
             members,
@@ -69,7 +69,7 @@ class LedgerService(ReplicatedService):
             Request,
             election_timeout_ns=self.state.testbed.scale(layout.settings.election_timeout_ms * MILLISECOND),
             preferred_leader=members[shard % len(members)],
-            batch_interval_ns=self.state.testbed.scale(batch_ms * MILLISECOND),
+            batch_interval_ns=self._choose_batch_interval(),
         )
         self._leases: LeaseService | None = None
         self._long_polls: dict[tuple[str, int], _LongPoll] = {}
@@ -102,6 +102,8 @@ class LedgerService(ReplicatedService):
     def advance_leader(self) -> int:
         assert self._leases is not None
         now_ns = self.environment.read_clock()
+        if self.state.changed_workers:
+            self.replica.set_batch_interval(self._choose_batch_interval())
         due_ns = self._leases.advance()
         if self.replica.applied_index != self._polled_index or now_ns - self._polled_ns >= POLL_INTERVAL_NS:
             self._polled_index, self._polled_ns = self.replica.applied_index, now_ns
@@ -156,6 +158,19 @@ class LedgerService(ReplicatedService):
                 reply.send(self._renew_claim(program_id))
             case _:
                 self.commit(encode_command(request), reply)
+
+    def _choose_batch_interval(self) -> int:
+        """Admission checks deadlines against `log_batch_ms`, so a program with a deadline keeps that interval."""
+        settings = self.state.layout.settings
+        demands = [
+            program.compiled.demand for program in self.state.programs.values() if program.record.run is not None
+        ]
+        batch_ms = settings.log_batch_ms
+        if settings.is_pooling:
+            batch_ms = settings.pool_log_batch_ms
+        elif len(demands) >= BUSY_PROGRAM_COUNT and all(demand.deadline_s is None for demand in demands):
+            batch_ms = max(batch_ms, settings.busy_log_batch_ms)
+        return self.state.testbed.scale(batch_ms * MILLISECOND)
 
     def _answer(self, reply: Reply, compute: Callable[[], object]) -> None:
         try:

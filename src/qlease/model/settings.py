@@ -51,6 +51,9 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     worker_timeout_ms: float = 450.0
     # The shortest time between two log entries of a shard.
     log_batch_ms: float = 10.0
+    # Replaces a lower `log_batch_ms` while a shard runs 16 or more programs and none has a deadline. It saves 12-22% of
+    # the replicas' CPU time and delays each commit; see journal/ledger-cpu.md.
+    busy_log_batch_ms: float = 25.0
     # Replaces `log_batch_ms` under `reserve-after-herald`, where every remote operation waits for a log entry.
     pool_log_batch_ms: float = 0.5
     election_timeout_ms: float = 150.0
