@@ -40,6 +40,8 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # Both holds may be this long even for a processor with a shorter declared delay, whose corrections then take
     # longer. It is for hosts whose CPU time goes to packets; see journal/scaling.md.
     relay_min_hold_us: float = 0.0
+    # With 1, a relay's failure rolls back the programs of its workers, and the relays' frames are halved.
+    relay_copy_count: int = 2
     # A one-hop request to another worker waits for a frame that goes there anyway, until this long after the last
     # frame. That saves a third of the link frames with one processor per worker, and delays lightly loaded links.
     request_hold_us: float = 0.0
@@ -51,8 +53,8 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     worker_timeout_ms: float = 450.0
     # The shortest time between two log entries of a shard.
     log_batch_ms: float = 10.0
-    # Replaces a lower `log_batch_ms` while a shard runs 16 or more programs and none has a deadline. It saves 12-22% of
-    # the replicas' CPU time and delays each commit; see journal/ledger-cpu.md.
+    # Replaces a lower `log_batch_ms` while a shard runs 16 or more programs and none has a deadline. It saves about 10%
+    # of the replicas' CPU time and delays each commit; see journal/ledger-cpu.md.
     busy_log_batch_ms: float = 25.0
     # Replaces `log_batch_ms` under `reserve-after-herald`, where every remote operation waits for a log entry.
     pool_log_batch_ms: float = 0.5
@@ -61,6 +63,11 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # Admission
     # `load-aware`, `shortest-path`, or "module:Class" naming a subclass of `scheduler.policy.PlacementPolicy`.
     placement: str = "load-aware"
+    # The shortest time between two log entries of the catalog.
+    catalog_batch_ms: float = 1.0
+    # Off, the catalog asks each shard four times a second and not at every change. That delays the start of a program
+    # by up to 250 ms, and halves the catalog's messages with dozens of shards; see journal/scaling.md.
+    long_poll_shards: bool = True
     max_running_programs: int = 400
     max_queued_programs: int = 200
     # The unfinished work, on one link or the whole testbed, beyond which the heaviest users are refused.
