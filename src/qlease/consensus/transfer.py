@@ -12,6 +12,9 @@ from qlease.model.node import SECOND
 
 # The first resend allows for a link of 80 Mbit/s.
 _RESEND_NS_PER_BYTE = 100
+# The receiver stores a batch of rows in one transaction. A larger one rewrites each index page less often, but the
+# sender verifies it on its event loop.
+_CHUNKS_PER_BATCH = 3
 
 
 class TransferSender:
@@ -85,10 +88,10 @@ class TransferSender:
         storage, cursor = self._member.storage, self._cursor
         # The snapshot is loaded as late as possible, so that few entries separate it from the end of the log.
         max_version = (self._snapshot.position if self._snapshot else storage.snapshot_position).index
+        batch_bytes = _CHUNKS_PER_BATCH * storage.limits.message_bytes
         self._is_reading = True
         storage.bulk_jobs.submit(
-            lambda: storage.records.writer.list_changes(cursor, max_version, storage.limits.message_bytes // 2),
-            self._accept_rows,
+            lambda: storage.records.writer.list_changes(cursor, max_version, batch_bytes), self._accept_rows
         )
 
     def _accept_rows(self, rows: list[Row]) -> None:
