@@ -25,7 +25,7 @@ from qlease.model.layout import get_role
 from qlease.model.node import MICROSECOND, Node
 from qlease.transport.client import AsyncRequestClient
 from qlease.transport.logs import configure_logging
-from qlease.transport.process import request_real_time_priority
+from qlease.transport.process import release_free_memory, request_real_time_priority
 from qlease.transport.runner import SocketRunner
 
 # Raising a priority needs privileges, so the roles off the feed-forward path lower theirs.
@@ -34,6 +34,7 @@ NICENESS_BY_ROLE: Final = {"worker": 0, "relay": 0, "ledger": 2, "catalog": 3, "
 GC_THRESHOLDS: Final = (10_000, 20, 100)
 # A replica's storage thread gets the interpreter lock within this time.
 THREAD_SWITCH_INTERVAL_S: Final = 0.001
+MEMORY_RELEASE_INTERVAL_S: Final = 20.0
 
 logger = logging.getLogger("qlease.cluster.node")
 
@@ -112,11 +113,20 @@ async def serve_node(name: str, directory: ClusterDirectory, cleanup: contextlib
         coroutines.append(build_service(client, config, directory))
     else:
         runner.start(build_protocol_node(runner, config, data_directory, cleanup))
+    if get_role(name) in ("ledger", "catalog"):
+        coroutines.append(_release_memory_periodically())
     gc.freeze()
     gc.enable()
     await runner.network.listen(config.addresses[name].listen_host, config.addresses[name].port)
     logger.info("started", extra={"pid": os.getpid()})
     await _run_until_signal(coroutines)
+
+
+async def _release_memory_periodically() -> None:
+    """Keep a replica's resident size from staying at its highest value; see journal/archive.md."""
+    while True:
+        await asyncio.sleep(MEMORY_RELEASE_INTERVAL_S)
+        release_free_memory()
 
 
 async def _run_until_signal(coroutines: list[Coroutine[Any, Any, None]]) -> None:

@@ -36,6 +36,12 @@ def request_real_time_priority() -> None:
         os.sched_setscheduler(0, os.SCHED_RR | os.SCHED_RESET_ON_FORK, os.sched_param(2))
 
 
+def release_free_memory() -> None:
+    """Return the free pages inside glibc's heap to the kernel. `free` returns only those at the heap's end."""
+    if hasattr(libc, "malloc_trim"):
+        libc.malloc_trim(ctypes.c_size_t(0))
+
+
 def adopt_orphans() -> None:
     """Become the parent of every descendant whose own parent exits, so that this process can wait for it."""
     _call_prctl(_PR_SET_CHILD_SUBREAPER, 1)
