@@ -1,0 +1,42 @@
+# Measuring the peers
+
+## Problem
+
+A goodput figure needs a reference, and no single tool does the same job. The risk is a flattering comparison: a peer in
+a bad configuration, or a unit that is not named. `docs/peers.md` has the method and the chosen figures.
+
+## Configurations tried
+
+The machine was never idle, which hurts the peers. Each run's load average was recorded, and SeQUeNCe's CPU time too.
+
+| SeQUeNCe, 0.1 simulated seconds | Gates | Gates per wall-clock second | Requests accepted |
+|---|---|---|---|
+| Adjacent, 8 memories per request (1 run) | 3,669 | 11.7 | 48 |
+| Adjacent, 2 memories | 908 | 14.7, 12.1, 19.6 | 48 |
+| Random, 2 memories (1 run) | 253 | 3.0 | 14 |
+| Random, 1 memory | 288 | 4.1, 3.5, 2.7 | 33 |
+
+The first guess was that all 8 memories would be its best case. They raise the gates per simulated second fourfold, but the
+wall-clock cost follows the number of attempts, so the rate per real second does not improve and a run takes five minutes.
+On random pairs a reservation holds its memories for the whole window, so smaller requests get more accepted.
+
+| SimulaQron, 32 nodes | Gates per second | Load average |
+|---|---|---|
+| Receive retry 100 ms (default) | 51.4, 51.7, 52.1 | 47 to 62 |
+| Receive retry 5 ms | 52.0, 52.5, 51.8 | 32 to 40 |
+
+The retry interval looked like the limit and is not. Each stream makes 3.2 gates/s whatever the load, which suggests fixed
+waits rather than CPU time. They were not located.
+
+| etcd, 5 replicas, per second | 64 in flight | 1,024 in flight | 100 records per value | Load average |
+|---|---|---|---|---|
+| 3.4.16, conda-forge | 5,590; 5,878; 3,042 | 5,626; 6,454; 5,104 | 423,475; 395,150; 354,550 | 41 to 71 |
+| 3.4.23, Debian | 4,439; 6,091; 6,082 | 6,839; 5,641; 6,316 | 274,575; 519,250; 512,950 | 31 to 52 |
+
+The leader used 3.6 to 6 cores at 1,024 in flight and the clients under 0.25 each, so the clients were not the limit.
+
+## Decision
+
+Publish the better configuration and build of each peer. Publish etcd's batched figure as well, although it is higher than
+anything that qlease reports: leaving it out would suggest that a faster consensus protocol explains the difference, when
+batching does. Neither distribution offered etcd 3.5 or later, and the page says so.
