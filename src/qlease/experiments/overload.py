@@ -55,8 +55,8 @@ def measure_burst(options: ExperimentOptions, has_admission_limits: bool) -> Mea
     with open_loaded_cluster(options, {} if has_admission_limits else UNLIMITED_SETTINGS) as cluster:
         cluster.start_load(workload)
         cluster.sleep(BEFORE_S + KILL_DELAY_S)
-        # The first coordinator leads the catalog, which makes the admission decisions.
-        with cluster.inject_fault("kill", cluster.list_coordinator_nodes(0)):
+        # The last coordinator leads the catalog, which makes the admission decisions.
+        with cluster.inject_fault("kill", cluster.list_coordinator_nodes(cluster.handle.layout.coordinator_count - 1)):
             cluster.sleep(OUTAGE_S)
         recording, checks = cluster.finish_load(stops_arrivals=False)
     figures = _BurstAnalysis(recording, options).list_figures(peak)

@@ -27,6 +27,8 @@ MAX_INLINE_DECODE_BYTES = 4 * MIB
 # During a longer wait for a compiler the cluster may have filled up, or the client may have succeeded on another
 # gateway. Both are checked again, because needless compilation would lengthen the queue further.
 RECHECK_AFTER_S = 0.5
+# A smaller body compiles faster than a shard answers a lookup, so no compiler is kept idle for that lookup.
+LARGE_BODY_BYTES = MIB // 2
 
 
 class _Attempt(NamedTuple):
@@ -105,13 +107,16 @@ class Submitter:
     async def _accept_program(self, attempt: _Attempt) -> ProgramStatus:
         program_id, user = attempt.program_id, attempt.user
         await self._backend.call_catalog(CheckAdmission(user), NoneType)
-        queued_at = time.monotonic()
+        queued_at, is_large = time.monotonic(), len(attempt.body) > LARGE_BODY_BYTES
         async with self._queue.hold_slot(user):
-            if time.monotonic() - queued_at > RECHECK_AFTER_S:
-                if status := await self._find_program(attempt):
-                    return status
+            has_waited = time.monotonic() - queued_at > RECHECK_AFTER_S
+            if has_waited:
                 await self._backend.call_catalog(CheckAdmission(user), NoneType)
+                if is_large and (status := await self._find_program(attempt)):
+                    return status
             compiled = await self._compile_body(attempt.body)
+        if has_waited and not is_large and (status := await self._find_program(attempt)):
+            return status
         await self._backend.call_catalog(AdmitProgram(program_id, user, compiled.demand), NoneType)
         return await self._create_program(CreateProgram(program_id, user, attempt.digest, compiled.program))
 

@@ -21,6 +21,9 @@ BLOCKER_QUEUE_DIVISOR = 4
 DEADLINE_SAFETY_FACTOR = 1.2
 # One program counts for at most this share of `max_backlog_s`, because others share the links with it, not wait for it.
 _MAX_BACKLOG_SHARE = 0.05
+# The usage that the queue's reserve admits falls with this power of its free share. A linear fall lets a flood hold
+# the queue so near its limit that light users find it full.
+_RESERVE_EXPONENT = 3
 _MIN_RETRY_AFTER_S = 1.0
 _MAX_RETRY_AFTER_S = 60.0
 _MIB = 1 << 20
@@ -161,9 +164,8 @@ class Admission:
             waiting = [p for p in waiting if p.blocker and (p.blocker.resource, p.blocker.device) == key]
             limit = max(limit // BLOCKER_QUEUE_DIVISOR, min(limit, 1))
         reserve = max(limit // RESERVE_DIVISOR, 1)
-        if len(waiting) >= limit or self._exceeds_fair_share(
-            user, (len(waiting) - limit + limit // RESERVE_DIVISOR) / reserve
-        ):
+        free_share = (limit - limit // RESERVE_DIVISOR + reserve - len(waiting)) / reserve
+        if len(waiting) >= limit or self._exceeds_fair_share(user, 1 - free_share**_RESERVE_EXPONENT):
             detail = f"{blocker.message}, and the queue holds {len(waiting)} of {limit} programs"
             raise self._build_share_error(
                 blocker.resource, detail, user, self.estimate_queue_wait_s() / RESERVE_DIVISOR
