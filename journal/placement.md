@@ -85,7 +85,7 @@ One core of a busy 32-core machine, links loaded at random between 0.8 and 1.2. 
 | Ring of 320 | | 73 (67) |
 | All-to-all of 320 | | 7,500 (104) |
 
-Searching only 96 processors around the least loaded neighborhood makes the time independent of the testbed's size.
+Searching only 96 processors around the least loaded neighborhood makes the time independent of the testbed's size. The region later shrank to 40 processors; see scaling.md.
 Counting only a part's 24 heaviest edges in the beam search cut the longest step of the last row from 448 ms. Very wide
 programs embed poorly: the 8 x 12 grid itself, as a program, gets 2.04 hops per edge where 1 is possible.
 

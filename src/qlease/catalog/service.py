@@ -66,7 +66,7 @@ class CatalogService(ReplicatedService):
             election_timeout_ns=self._model.testbed.scale(layout.settings.election_timeout_ms * MILLISECOND),
             # Shard i prefers coordinator i, so the last coordinator has the fewest leaders.
             preferred_leader=replicas[-1],
-            batch_interval_ns=MILLISECOND,
+            batch_interval_ns=round(layout.settings.catalog_batch_ms * MILLISECOND),
         )
 
     def handle_leadership_change(self, is_leader: bool) -> None:

@@ -62,6 +62,7 @@ class ShardFollower:
         self._replicas = layout.list_ledger_replicas(index)
         self._time_scale = max(layout.testbed.time_scale, 1.0)
         self._is_polling = False
+        self._wait_ms = POLL_WAIT_MS if layout.settings.long_poll_shards else 0
         self._history: deque[tuple[int, dict[str, int]]] = deque()
         self._confirmed_ids: set[str] = set()
         self._pending_ids: set[str] = set()
@@ -83,7 +84,7 @@ class ShardFollower:
     def poll_status(self) -> None:
         if not self._is_polling:
             self._is_polling = True
-            request = GetShardStatus(-1 if self.status is None else self.status.revision, POLL_WAIT_MS)
+            request = GetShardStatus(-1 if self.status is None else self.status.revision, self._wait_ms)
             self._call(request, ShardStatus, self._handle_status)
 
     def reconcile_program(self, program_id: str) -> None:
@@ -127,7 +128,8 @@ class ShardFollower:
         self._listener.handle_status(self)
         for program_id in self.programs:
             self.reconcile_program(program_id)
-        self.poll_status()
+        if self._wait_ms:
+            self.poll_status()
 
     def _handle_demand(self, request: GetDemand, demand: ProgramDemand) -> None:
         self._confirmed_ids.add(request.program_id)

@@ -10,9 +10,9 @@ import logging
 import os
 import signal
 import sys
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from pathlib import Path
-from typing import Any, Final
+from typing import TYPE_CHECKING, Any, Final
 
 import uvloop
 
@@ -22,14 +22,20 @@ from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.probe import ProbeService
 from qlease.cluster.trace_file import TraceWriter
 from qlease.model.layout import get_role
-from qlease.model.node import MICROSECOND, Node
-from qlease.transport.client import AsyncRequestClient
+from qlease.model.node import MICROSECOND, MILLISECOND, Node
+from qlease.transport.client import LEADER_PROBE_INTERVAL_NS, AsyncRequestClient
 from qlease.transport.logs import configure_logging
 from qlease.transport.process import release_free_memory, request_real_time_priority
 from qlease.transport.runner import SocketRunner
 
+if TYPE_CHECKING:
+    from qlease.consensus.service import ReplicatedService
+
 # Raising a priority needs privileges, so the roles off the feed-forward path lower theirs.
 NICENESS_BY_ROLE: Final = {"worker": 0, "relay": 0, "ledger": 2, "catalog": 3, "gateway": 4, "sampler": 4}
+# Below that of workers and relays. With fewer cores, real-time leaders could starve their own followers.
+LEADER_PRIORITY: Final = 1
+MIN_LEADER_CORE_COUNT: Final = 8
 # Young collections stay short, and full collections, which would stall a worker, become rare.
 GC_THRESHOLDS: Final = (10_000, 20, 100)
 # A replica's storage thread gets the interpreter lock within this time.
@@ -62,15 +68,36 @@ def build_protocol_node(
 
     from qlease.consensus.disk_storage import DiskStorage
 
+    service: ReplicatedService
     storage = DiskStorage(data_directory, runner.call_soon_threadsafe)
     if role == "ledger":
         from qlease.ledger.service import LedgerService
 
-        return LedgerService(runner, layout, storage)
+        service = LedgerService(runner, layout, storage)
+    else:
+        from qlease.catalog.service import CatalogService
 
-    from qlease.catalog.service import CatalogService
+        service = CatalogService(runner, layout, storage, config.admin_token_hash)
+    if layout.settings.real_time_priority and config.is_local and len(os.sched_getaffinity(0)) >= MIN_LEADER_CORE_COUNT:
+        runner.before_write = build_priority_updater(lambda: service.replica.leader == runner.name)
+    return service
 
-    return CatalogService(runner, layout, storage, config.admin_token_hash)
+
+def build_priority_updater(is_leading: Callable[[], bool]) -> Callable[[], None]:
+    """Return a function that keeps this thread at `LEADER_PRIORITY` exactly while `is_leading()` holds.
+
+    An ordinary thread can wait behind a busy real-time worker for longer than the election timeout, even while other
+    cores are idle. See journal/failover.md.
+    """
+    was_leading = False
+
+    def update_priority() -> None:
+        nonlocal was_leading
+        if is_leading() != was_leading:
+            was_leading = not was_leading
+            request_real_time_priority(LEADER_PRIORITY if was_leading else 0)
+
+    return update_priority
 
 
 def build_service(
@@ -108,7 +135,9 @@ async def serve_node(name: str, directory: ClusterDirectory, cleanup: contextlib
     runner.handle_probe = ProbeService(runner, credentials, addresses.resolve_address, data_directory).handle_message
     coroutines = [runner.wait_for_failure()]
     if get_role(name) in ("gateway", "sampler"):
-        client = AsyncRequestClient(runner, runner.wake)
+        # Probes for a new leader need not be much more frequent than elections.
+        probe_interval_ns = round(config.layout.settings.election_timeout_ms * MILLISECOND * 2 / 3)
+        client = AsyncRequestClient(runner, runner.wake, max(probe_interval_ns, LEADER_PROBE_INTERVAL_NS))
         runner.start(client)
         coroutines.append(build_service(client, config, directory))
     else:

@@ -30,7 +30,10 @@ MUTABLE_SETTINGS: Final = frozenset(
         "relay_batch_us",
         "relay_hold_us",
         "relay_min_hold_us",
+        "relay_copy_count",
         "request_hold_us",
+        "catalog_batch_ms",
+        "long_poll_shards",
         "report_interval_ms",
         "busy_log_batch_ms",
         "election_timeout_ms",
@@ -135,7 +138,7 @@ def build_local_config(options: ClusterOptions, core_count: int) -> ClusterConfi
     spec = options.testbed or TestbedSpec()
     if options.is_embedded:
         core_count = min(core_count, 11)
-    worker_count = options.worker_count or max(1, min(core_count * 3 // 8, math.ceil(spec.processor_count / 4)))
+    worker_count = options.worker_count or max(1, min(core_count // 2, math.ceil(spec.processor_count / 4)))
     layout = Layout(
         spec,
         *assign_workers(spec, worker_count),

@@ -46,7 +46,13 @@ class AttemptTable:
     def request_pair(self, attempt: Attempt, port: Port, wait_ns: int = 0) -> None:
         assert attempt.priority is not None
         request = Request(
-            port.link, port.side, attempt.run.number, attempt.key, attempt.get_hop(port), attempt.priority
+            port.link,
+            port.side,
+            attempt.run.number,
+            attempt.key,
+            attempt.get_hop(port),
+            attempt.priority,
+            len(attempt.route) == 2,
         )
         port.send_to_generator(wait_ns + port.delay_ns, request)
         port.request_count += 1

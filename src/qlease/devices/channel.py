@@ -5,7 +5,7 @@ from collections.abc import Callable
 from itertools import islice
 from typing import Any
 
-from qlease.devices.messages import Booking, Frame, Herald, Joined, LinkMessage, Probe
+from qlease.devices.messages import Booking, Frame, Herald, Joined, LinkMessage, Probe, Request
 from qlease.devices.timeline import Timeline
 from qlease.model.node import CLOCK_DRIFT_DIVISOR, MILLISECOND, Environment, Kind, encode_payload
 
@@ -34,6 +34,7 @@ class Channel:
         peer: str,
         deliver: Callable[[int, LinkMessage], None],
         handle_reset: Callable[[], None],
+        request_hold_ns: int = 0,
     ) -> None:
         self._environment = environment
         self._timeline = timeline
@@ -41,6 +42,7 @@ class Channel:
         self._peer = peer
         self._deliver = deliver
         self._handle_reset = handle_reset
+        self._request_hold_ns = request_hold_ns
         self.outbox: DelayedMessages = []
         self.heard_ns = timeline.now_ns
         self.sent_frame_count = 0
@@ -59,6 +61,10 @@ class Channel:
 
     def can_defer_flush(self, next_turn_ns: int) -> bool:
         """Return whether the outbox, which must not be empty, can wait for the worker's turn at `next_turn_ns`."""
+        if next_turn_ns < self._sent_ns + self._request_hold_ns and all(
+            type(message) is Request and message.is_one_hop for _, message, _ in self.outbox
+        ):
+            return True
         return (
             type(self.outbox[-1][1]) in _DEFERRABLE_TYPES
             and next_turn_ns < self._sent_ns + MAX_FRAME_INTERVAL_NS

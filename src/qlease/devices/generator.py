@@ -39,6 +39,8 @@ class LinkGenerator:
         self._queue: list[_Entry] = []
         self._unleased: list[_Entry] = []
         self._is_generating = False
+        self._input_ns = host.timeline.now_ns
+        self._max_lateness_ns = host.testbed.lifetime_ns // 40
         self.herald_count = 0
 
     def handle_request(self, request: Request) -> None:
@@ -60,7 +62,7 @@ class LinkGenerator:
     def handle_credit(self, credit: Credit) -> None:
         self._credit_counts[credit.side] += 1
         self._is_demanding[credit.side] = False
-        self._generate_next(self._timeline.now_ns)
+        self._generate_since(self._timeline.due_ns)
 
     def reset_side(self, side: int) -> None:
         """Forget the credits of a processor that restarted."""
@@ -82,8 +84,14 @@ class LinkGenerator:
                 heappush(self._queue, self._unleased.pop())
             self._generate_next(self._timeline.now_ns)
 
+    def _generate_since(self, due_ns: int) -> None:
+        # The link does not wait for this process, but after a long stall it must not make pairs that are already old.
+        self._generate_next(max(due_ns, self._timeline.now_ns - self._max_lateness_ns))
+
     def _generate_next(self, start_ns: int) -> None:
         credit_counts = self._credit_counts
+        # Events can run out of order, and generation starts only after the last of its inputs.
+        self._input_ns = start_ns = max(start_ns, self._input_ns)
         if not self._is_generating and self._queue and credit_counts[0] and credit_counts[1]:
             self._is_generating = True
             attempt_count = int(log(1 - self._host.random.random()) / self._log_failure) + 1
@@ -145,5 +153,4 @@ class LinkGenerator:
                 heappush(self._queue, (priority, attempt_id, hop, sequence + 1, run))
             else:
                 host.fault_run(run)
-        # The link does not wait for this process, but after a long stall it must not make pairs that are already old.
-        self._generate_next(max(birth_ns, now_ns - self._host.testbed.lifetime_ns // 40))
+        self._generate_since(birth_ns)

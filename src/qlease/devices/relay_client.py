@@ -15,7 +15,6 @@ IDLE_PING_INTERVAL_NS = SECOND
 PING_TIMEOUT_NS = 60 * MILLISECOND
 # Every candidate relay sends to the neighboring workers this often, so that a failover finds those paths open.
 PATH_KEEPALIVE_INTERVAL_NS = 10 * SECOND
-COPY_COUNT = 2
 
 
 class RelayClient:
@@ -31,7 +30,7 @@ class RelayClient:
         hold_times_ns = compute_hold_times_ns(layout, layout.settings.relay_batch_us)
         self._hold_ns = hold_times_ns.get(worker, 0)
         self._relays = _list_candidates(layout, worker, len(hold_times_ns)) if worker in hold_times_ns else []
-        self._copy_count = COPY_COUNT if layout.settings.feed_forward == "relay" else 1
+        self._copy_count = layout.settings.relay_copy_count if layout.settings.feed_forward == "relay" else 1
         self._selected = self._relays[: self._copy_count]
         self._neighbors = _list_neighbors(layout, worker)
         self._ping_timeout_ns = round(PING_TIMEOUT_NS * layout.testbed.time_scale)

@@ -7,7 +7,7 @@ from itertools import islice
 from qlease.devices.timeline import Timeline
 from qlease.model.ledger_api import WorkerStatus
 from qlease.model.node import CLOCK_DRIFT_DIVISOR, MILLISECOND, Environment, Kind, encode_payload
-from qlease.model.reports import Grant, Heartbeat, Report
+from qlease.model.reports import Grant, Heartbeat, Report, RunPlan
 
 HEARTBEAT_INTERVAL_NS = 100 * MILLISECOND
 RESEND_TIMEOUT_NS = 250 * MILLISECOND
@@ -43,6 +43,7 @@ class ShardSession:
         self.leased_runs: set[int] = set()
         self.missing_runs: set[int] = set()
         self.sent_frame_count = 0
+        self._graphs: dict[int, list[bytes]] = {}
         self._leader = replicas[0]
         self._grant_order = (0, 0)
         self._granted_ns = self._resend_ns = self._complete_ns = timeline.now_ns
@@ -81,6 +82,20 @@ class ShardSession:
         if is_new_leader:
             self._resend_reports()
         return is_addressee
+
+    def complete_plans(self, grant: Grant) -> dict[int, RunPlan]:
+        """Return, by run, the plans of `grant` whose graphs are included or remembered."""
+        plans = {}
+        for plan in grant.plans:
+            if plan.graph_run is not None and plan.parts:
+                if plan.graph_run not in self._graphs:
+                    continue
+                for part, graph in zip(plan.parts, self._graphs[plan.graph_run], strict=True):
+                    part.graph = graph
+            plans[plan.run] = plan
+            self._graphs[plan.run] = [part.graph for part in plan.parts]
+        self._graphs = {lease.run: self._graphs[lease.run] for lease in grant.leases if lease.run in self._graphs}
+        return plans
 
     def send_heartbeat(self) -> None:
         self._heartbeat_ns = now_ns = self._timeline.now_ns

@@ -11,15 +11,16 @@ Argument = TypeVar("Argument")
 class Timeline:
     """Runs each event once its time has passed on the real clock.
 
-    `now_ns` is the clock at the start of the present event. Adding `network_offset_ns` gives *network time*, which
-    neighbors keep roughly equal by adopting the highest value that they hear. It orders work and never decides expiry.
+    `now_ns` is the clock at the start of the present event, which was scheduled for `due_ns`. Adding
+    `network_offset_ns` gives *network time*, which neighbors keep roughly equal by adopting the highest value that
+    they hear. It orders work and never decides expiry.
     """
 
-    __slots__ = ("_counter", "_events", "network_offset_ns", "now_ns", "read_clock")
+    __slots__ = ("_counter", "_events", "due_ns", "network_offset_ns", "now_ns", "read_clock")
 
     def __init__(self, read_clock: Callable[[], int]) -> None:
         self.read_clock = read_clock
-        self.now_ns = read_clock()
+        self.now_ns = self.due_ns = read_clock()
         self.network_offset_ns = -self.now_ns
         self._events: list[tuple[int, int, Callable[[Any], None], Any]] = []
         self._counter = count()
@@ -42,6 +43,6 @@ class Timeline:
         self.now_ns = now_ns = read_clock()
         end_ns = now_ns + max_duration_ns
         while events[0][0] <= now_ns < end_ns:
-            _, _, handler, argument = heappop(events)
+            self.due_ns, _, handler, argument = heappop(events)
             handler(argument)
             self.now_ns = now_ns = read_clock()

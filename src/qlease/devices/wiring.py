@@ -15,7 +15,7 @@ from qlease.devices.pooling.processor import PoolProcessor
 from qlease.devices.processor import Processor
 from qlease.devices.slots import Port
 from qlease.model.layout import get_worker_name
-from qlease.model.node import Environment
+from qlease.model.node import MICROSECOND, Environment
 
 _GENERATOR_INPUTS = (messages.Request, messages.Cancel, messages.Credit)
 
@@ -67,8 +67,9 @@ class Wiring:
             return self._deliver
         if worker not in self.channels:
             name, reset = get_worker_name(worker), partial(self._reset_links, worker)
+            hold_ns = self._host.testbed.scale(self._host.layout.settings.request_hold_us * MICROSECOND)
             self.channels[worker] = Channel(
-                self._environment, self._timeline, self._incarnation, name, self._deliver, reset
+                self._environment, self._timeline, self._incarnation, name, self._deliver, reset, hold_ns
             )
         outbox, timeline = self.channels[worker].outbox, self._timeline
         return lambda delay_ns, message: outbox.append((delay_ns, message, timeline.now_ns))

@@ -161,7 +161,7 @@ class Worker:
     def _apply_grant(self, item: tuple[ShardSession, Grant]) -> None:
         session, grant = item
         host = self._host
-        plans = {plan.run: plan for plan in grant.plans}
+        plans = session.complete_plans(grant)
         leased_runs = {lease.run for lease in grant.leases}
         for number in sorted(session.leased_runs - leased_runs):
             session.report.stopped_runs.append(number)

@@ -44,6 +44,8 @@ class _Contact:
         self.is_proposing = False
         self.proposed_sequences: dict[int, int] = {}
         self.plans_sent_ns: dict[int, int] = {}
+        # The run and the placement version of each program in the last grant.
+        self.granted_runs: dict[str, tuple[int, int]] = {}
 
 
 class LeaseService:
@@ -175,15 +177,16 @@ class LeaseService:
         state, contact = self._state, self._get_contact(worker)
         contact.renewal_due_ns = now_ns + RENEWAL_INTERVAL_NS - TICK_NS // 2
         log_time_ns, incarnation = self._replica.read_log_time(), state.get_incarnation(worker)
-        leases, plans, plans_sent_ns = [], [], {}
+        leases, plans, plans_sent_ns, granted_runs = [], [], {}, {}
         for program in self._programs_by_worker.get(worker, ()):
             if (run := program.record.run) is not None:
                 leases.append(self._build_lease(program, run, log_time_ns))
                 plans_sent_ns[run] = contact.plans_sent_ns.get(run, now_ns)
+                granted_runs[program.record.program_id] = (run, program.record.placement_version)
                 # A run that an earlier leader started is sent again only if the worker reports it missing.
                 if run not in contact.plans_sent_ns and (contact.status or run >= self._first_run):
                     plans.append(self._build_plan(program, run, worker))
-        contact.plans_sent_ns = plans_sent_ns
+        contact.plans_sent_ns, contact.granted_runs = plans_sent_ns, granted_runs
         expires_ns, max_offset_ns = -(1 << 62), None
         if contact.status is not None and contact.status.incarnation == incarnation:
             worker_ns, sampled_ns = contact.clock_sample
@@ -217,6 +220,8 @@ class LeaseService:
     def _build_plan(self, program: Program, run: int, worker: int) -> RunPlan:
         record, compiled = program.record, program.compiled
         assert record.placement is not None
+        last_run, version = self._contacts[worker].granted_runs.get(record.program_id, (run, 0))
+        is_rollback = last_run != run and last_run in record.runs and version == record.placement_version
         return RunPlan(
             run,
             record.program_id,
@@ -227,8 +232,9 @@ class LeaseService:
             [(first, second) for first, second, _ in compiled.demand.edges],
             record.placement,
             [
-                PartPlan(part, compiled.graph.parts[part], record.arrivals[part])
+                PartPlan(part, b"" if is_rollback else compiled.graph.parts[part], record.arrivals[part])
                 for part, processor in enumerate(record.placement.processors)
                 if self._state.layout.processor_workers[processor] == worker
             ],
+            last_run if is_rollback else None,
         )

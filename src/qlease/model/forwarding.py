@@ -17,13 +17,14 @@ _decoder = msgspec.msgpack.Decoder(dict[int, msgspec.Raw])
 def compute_hold_times_ns(layout: Layout, limit_us: float) -> dict[int, int]:
     """Return, for each worker with a processor, how long a message to or from it may wait for a batch.
 
-    The wait is spent as part of the processor's declared one-way delay, so it adds no latency.
+    The wait is spent as part of the processor's declared one-way delay, so only `relay_min_hold_us` adds latency.
     """
     testbed = Testbed(layout.testbed)
     limit_ns = testbed.scale(limit_us * MICROSECOND)
+    least_ns = testbed.scale(layout.settings.relay_min_hold_us * MICROSECOND)
     hold_times_ns: dict[int, int] = {}
     for worker, processor in zip(layout.processor_workers, testbed.processors, strict=True):
-        hold_times_ns[worker] = min(hold_times_ns.get(worker, limit_ns), processor.one_way_delay_ns)
+        hold_times_ns[worker] = min(hold_times_ns.get(worker, limit_ns), max(processor.one_way_delay_ns, least_ns))
     return hold_times_ns
 
 

@@ -134,7 +134,11 @@ class PartPlan(msgspec.Struct, array_like=True):
 
 
 class RunPlan(msgspec.Struct, array_like=True):
-    """What one worker needs for a run. `edges` lists the two parts of each of `placement.routes`."""
+    """What one worker needs for a run. `edges` lists the two parts of each of `placement.routes`.
+
+    After a rollback, `parts` omit their graphs, which are those of `graph_run`. A worker that lacks them reports the
+    run as missing and then gets a complete plan.
+    """
 
     run: int
     program_id: str
@@ -145,6 +149,7 @@ class RunPlan(msgspec.Struct, array_like=True):
     edges: list[tuple[int, int]]
     placement: Placement
     parts: list[PartPlan]
+    graph_run: int | None = None
 
 
 class Lease(msgspec.Struct, array_like=True, gc=False):

@@ -26,17 +26,15 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     latency_margin_ms: float = 4.0
     # The shortest sleep of a worker. Longer sleeps save wakeups and add latency.
     worker_tick_us: float = 250.0
-    # A worker whose next event is within one tick ignores messages until then. That saves about 12% of the
-    # workers' CPU time. It is off because it delays link messages by up to a tick; turn it on when workers are short
-    # of CPU. See journal/socket-runner.md.
-    coalesce_wakeups: bool = False
-    # Workers and relays ask for SCHED_RR, which needs root or an `rtprio` limit.
+    # A worker whose next event is within one tick ignores messages until then. That saves CPU time, and the idle time
+    # keeps the kernel from suspending a real-time process. See journal/worker-latency.md.
+    coalesce_wakeups: bool = True
+    # Workers, relays and a local cluster's leaders ask for SCHED_RR, which needs root or an `rtprio` limit.
     real_time_priority: bool = True
     # How long a worker, and then a relay, may hold a correction to send it in a batch. Each hold is part of a
-    # processor's declared one-way delay and never exceeds it, so it adds no latency. A relay's hold saves frames when
-    # workers host few devices, so `cluster plan` turns it on; see journal/scaling.md.
-    relay_batch_us: float = 700.0
-    relay_hold_us: float = 0.0
+    # processor's declared one-way delay and never exceeds it, so it adds no latency.
+    relay_batch_us: float = 2000.0
+    relay_hold_us: float = 1500.0
     # Both holds may be this long even for a processor with a shorter declared delay, whose corrections then take
     # longer. It is for hosts whose CPU time goes to packets; see journal/scaling.md.
     relay_min_hold_us: float = 0.0

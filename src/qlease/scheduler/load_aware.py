@@ -14,8 +14,9 @@ from qlease.scheduler.network import UNREACHABLE, BoolArray, FloatArray, IntArra
 from qlease.scheduler.policy import PlacementPolicy, PlacementRequest
 from qlease.scheduler.routing import compute_congestion, compute_load_unit, compute_slot_prices
 
-# On a larger testbed the search covers only this many processors around its least loaded neighborhood.
-REGION_SIZE = 96
+# Above `MAX_FULL_SEARCH_SIZE` processors, the search covers only `REGION_SIZE` around the least loaded neighborhood.
+MAX_FULL_SEARCH_SIZE = 128
+REGION_SIZE = 40
 # Prices, in typical generation times: one more hop, and a processor whose data qubits are all in use.
 HOP_PENALTY = 12.0
 DATA_QUBIT_PRICE = 4.0
@@ -99,9 +100,9 @@ def _select_processors(request: PlacementRequest, relative_load: FloatArray) -> 
     """Return the processors to search: all of them, or those nearest to the least loaded neighborhood."""
     network = request.network
     part_count = len(request.demand.qubit_counts)
-    size = max(REGION_SIZE, part_count * 3 // 2)
+    size = max(REGION_SIZE, min(4 * part_count, 96), part_count * 3 // 2)
     fits = request.free_data_qubits >= max(request.demand.qubit_counts)
-    if network.processor_count > size * 4 // 3 and fits.sum() >= part_count:
+    if network.processor_count > max(MAX_FULL_SEARCH_SIZE, size * 4 // 3) and fits.sum() >= part_count:
         ends = network.link_ends
         degrees = np.bincount(ends.ravel(), minlength=network.processor_count)
         link_load = np.where(network.is_link_available, relative_load[: network.link_count], 2.0)

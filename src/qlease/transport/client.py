@@ -69,7 +69,8 @@ def _get_decoder(response_type: Any) -> msgspec.msgpack.Decoder[Any]:
 class RequestClient:
     """Calls replica groups and single nodes, without I/O. Requests must be idempotent, because they are retried."""
 
-    def __init__(self, environment: Environment) -> None:
+    def __init__(self, environment: Environment, probe_interval_ns: int = LEADER_PROBE_INTERVAL_NS) -> None:
+        self._probe_interval_ns = probe_interval_ns
         self._environment = environment
         # A random origin keeps responses to an earlier process of the same name from matching.
         self._last_id = environment.random.getrandbits(62)
@@ -185,11 +186,11 @@ class RequestClient:
         for replica in group.replicas if group.is_searching else (group.target,):
             self._environment.send(replica, payload)
         group.is_searching = True
-        group.probe_at_ns = now_ns + SEARCH_INTERVAL_NS
+        group.probe_at_ns = now_ns + SEARCH_INTERVAL_NS * self._probe_interval_ns // LEADER_PROBE_INTERVAL_NS
 
     def _confirm_target(self, group: _Group) -> None:
         group.is_searching = False
-        group.probe_at_ns = self._environment.read_clock() + LEADER_PROBE_INTERVAL_NS
+        group.probe_at_ns = self._environment.read_clock() + self._probe_interval_ns
 
     def _handle_result(self, call: _Call, sender: str, response: Response) -> None:
         result = build_error(response.error) if response.error else _decode_result(call, response)
@@ -237,9 +238,11 @@ def _decode_result(call: _Call, response: Response) -> Any:
 class AsyncRequestClient:
     """A `RequestClient` for asyncio programs. It is the `Node` of its runner; `wake` makes the runner advance it."""
 
-    def __init__(self, environment: Environment, wake: Callable[[], None]) -> None:
+    def __init__(
+        self, environment: Environment, wake: Callable[[], None], probe_interval_ns: int = LEADER_PROBE_INTERVAL_NS
+    ) -> None:
         self.name = environment.name
-        self._client = RequestClient(environment)
+        self._client = RequestClient(environment, probe_interval_ns)
         self._wake = wake
         self.handle_message = self._client.handle_message
         self.advance = self._client.advance
