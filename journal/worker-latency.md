@@ -22,3 +22,38 @@ not help against unrelated jobs, which the kernel groups by session and weighs e
 
 CPU per operation falls as load rises, because a wake-up costs about as much as the events of several operations. A
 longer tick therefore costs almost no goodput until the credit loop grows (see slot-credits.md).
+
+## On an otherwise idle machine
+
+The figures above flattered the system. A fresh 32-vCPU virtual machine gave only 48,000-55,000/s: the workers were 95%
+busy, and with 27 vCPUs in use everything ran at about half its single-process speed. Each row is three alternating runs of
+`adjacent` at peak (200 programs, 5 coordinators, 5 shards, fsync on, `time_scale` 1, windows of 7-9 s). Rows of different
+groups come from different machines, whose hosts took up to 430 vCPU-seconds from a run.
+
+| Group | Variant | Goodput | Rollbacks | Worker us per remote operation |
+|---|---|---|---|---|
+| 1 | Baseline, 12 workers | 48,470-54,079 | 853-1,264 | 217-241 |
+| 1 | Compressed programs, tick 250 us | 51,674-55,125 | 907-1,264 | 207-224 |
+| 1 | The same without real-time priority | 39,450-52,150 | 478-3,136 | 204-250 |
+| 1 | The same with coalesced wake-ups | 52,229-56,080 | 233-543 | 205-229 |
+| 1 | The same with 16 workers and a tick of 100 us | 46,274-52,616 | 207-451 | 292-320 |
+| 2 | Link delays count from sending; pyenv's interpreter | 50,864-57,645 | 616-1,045 | 197-220 |
+| 2 | Coalesced | 53,049-60,968 | 100-185 | 186-202 |
+| 2 | Debian's interpreter, not coalesced | 58,374-62,982 | 536-769 | 180-189 |
+| 2 | Debian's, coalesced | 61,218-62,519 | 7-177 | 172-177 |
+| 2 | Debian's, coalesced, tick 350 us | 60,694-63,599 | 0-29 | 165-179 |
+| 2 | Debian's, coalesced, 14 workers | 57,217-63,273 | 0-10 | 189-198 |
+| 3 | Debian's, coalesced, 16 workers | 44,574-62,710 | 0-353 | 197-247 |
+| 3 | The same, corrections held 2 ms in the worker and 1.5 ms in the relay (default) | 60,351-65,269 | 0-68 | 182-201 |
+
+- A wrong guess: a shorter tick with more workers should have shortened the credit loop. It spent the CPU on wake-ups and
+  starved the ledger.
+- pyenv builds CPython without profile-guided optimization. A loop of method calls took 0.41 s there and 0.25 s on Debian's
+  build of the same minor version, and goodput differed by 6% at the median. `make` now prefers the distribution's.
+- Without coalescing, the worst added latency was nearly always about 50 ms. I suspect the kernel's reserve for ordinary
+  tasks, which suspends a real-time process that never sleeps, but did not trace it.
+- Starting a link message's delay at an upper bound on its sending time, instead of on arrival, and trimming calls on the
+  one-hop path, were measured only together: 18,145-18,545/s became 18,412-18,932/s on 24 processors in the simulator. The
+  worker's profile is flat, at about 300 Python calls per remote operation.
+- On `pinned` with 16 workers, the longer holds raised goodput from 5,755-7,109/s to 6,455-7,332/s. A tick of 400 us saved
+  7% of worker CPU there and cost one point of consumed share.

@@ -26,8 +26,8 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     latency_margin_ms: float = 4.0
     # The shortest sleep of a worker. Longer sleeps save wakeups and add latency.
     worker_tick_us: float = 250.0
-    # A worker whose next event is within one tick ignores messages until then. That saves CPU time, and the idle time
-    # keeps the kernel from suspending a real-time process. See journal/worker-latency.md.
+    # A worker whose next event is within one tick ignores messages until then. That saves CPU time and most late
+    # corrections at peak. See journal/worker-latency.md.
     coalesce_wakeups: bool = True
     # Workers, relays and a local cluster's leaders ask for SCHED_RR, which needs root or an `rtprio` limit.
     real_time_priority: bool = True
