@@ -30,10 +30,14 @@ def exit_with_parent(parent_pid: int) -> None:
         os._exit(1)
 
 
-def request_real_time_priority() -> None:
-    """Let this thread preempt ordinary processes as soon as it wakes, if the user's limits permit that."""
+def request_real_time_priority(priority: int = 2) -> None:
+    """Let this thread preempt ordinary processes as soon as it wakes, if the user's limits permit that.
+
+    A `priority` of 0 makes it an ordinary thread again.
+    """
+    policy = os.SCHED_RR if priority else os.SCHED_OTHER
     with contextlib.suppress(PermissionError):
-        os.sched_setscheduler(0, os.SCHED_RR | os.SCHED_RESET_ON_FORK, os.sched_param(2))
+        os.sched_setscheduler(0, policy | os.SCHED_RESET_ON_FORK, os.sched_param(priority))
 
 
 def release_free_memory() -> None:
