@@ -141,3 +141,8 @@ of a worker's samples are in socket writes, timer calls and the event loop. Fewe
 
 The margin per hop is expensive: with 250 us between workers in the simulator, 10% per hop consumed 91.5% of pairs and 4%
 consumed 94.9% (slack 1.15).
+
+## The default slack
+
+The simulator favored 1.25, which the tables above use. With 16 real workers that consumed only 91-94.6% of the pairs
+(seven runs), so the default is 1.35.
