@@ -23,7 +23,7 @@ from qlease.verify.simulated_cluster import SimulatedCluster
 FAULT_COUNT: Final = 3
 BASELINE_S: Final = 1.5
 OUTAGE_S: Final = 1.0
-MAX_TRIAL_S: Final = 10.0
+MAX_TRIAL_S: Final = 16.0
 MIN_RESERVATION_RATE: Final = 50_000
 SIMULATED_PROGRAM_COUNT: Final = 4
 SIMULATED_OPERATION_COUNT: Final = 3000

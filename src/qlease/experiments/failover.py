@@ -27,7 +27,7 @@ OUTAGE_S: Final = 2.0
 HANDOVER_S: Final = 3.5
 # The workload has arrivals for this long per trial. They stop after the last trial, and no trial starts near
 # their end.
-MAX_TRIAL_S: Final = 16.0
+MAX_TRIAL_S: Final = 35.0
 RECOVERED_SHARE: Final = 0.9
 TRAILING_WINDOW_S: Final = 0.1
 SUSTAINED_WINDOW_S: Final = 1.0
@@ -71,7 +71,7 @@ def measure_failovers(options: ExperimentOptions, fault: Fault, settings: Mappin
         with sample_shards(cluster.handle) as series:
             cluster.start_load(workload)
             cluster.sleep(WARM_UP_S)
-            last_start = cluster.started_at + duration_s - MAX_TRIAL_S / 2 * options.duration_scale
+            last_start = cluster.started_at + duration_s - MAX_TRIAL_S / 4 * options.duration_scale
             while not trials or (len(trials) < options.trial_count and time.monotonic() < last_start):
                 trials.append(_run_trial(cluster, fault, len(trials) % cluster.handle.layout.coordinator_count))
                 rows.append(_summarize_trial(trials[-1], series, options.duration_scale))
