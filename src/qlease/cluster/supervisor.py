@@ -38,7 +38,7 @@ from qlease.cluster.node import run_node
 from qlease.model.errors import InvalidInputError, QleaseError
 from qlease.model.layout import get_role
 from qlease.transport.logs import configure_logging
-from qlease.transport.process import adopt_orphans, exit_with_parent
+from qlease.transport.process import adopt_orphans, exit_with_parent, request_session_weight
 
 STOP_TIMEOUT_S: Final = 3.0
 POLL_INTERVAL_S: Final = 0.25
@@ -69,6 +69,8 @@ class Supervisor:
         self._options = options
         self._directory = ClusterDirectory(options.data_directory)
         config = read_config(self._directory.cluster_file)
+        if config.layout.settings.real_time_priority:
+            request_session_weight()
         names = config.group_nodes_by_host()[options.host] if options.host else list_node_names(config.layout)
         self._nodes = {name: NodeProcess(name) for name in names}
         self._is_stop_requested = False

@@ -5,10 +5,13 @@ import ctypes
 import os
 import signal
 import sys
+from pathlib import Path
 from typing import Final
 
 _PR_SET_PDEATHSIG: Final = 1
 _PR_SET_CHILD_SUBREAPER: Final = 36
+# About nine times the default weight.
+_SESSION_NICENESS: Final = -10
 
 # Numerical libraries otherwise start one thread per core in every process.
 _SINGLE_THREAD_ENVIRONMENT: Final = dict.fromkeys(
@@ -44,6 +47,16 @@ def release_free_memory() -> None:
     """Return the free pages inside glibc's heap to the kernel. `free` returns only those at the heap's end."""
     if hasattr(libc, "malloc_trim"):
         libc.malloc_trim(ctypes.c_size_t(0))
+
+
+def request_session_weight() -> None:
+    """Raise the CPU share of the session that this process leads, if the user's limits permit that.
+
+    Desktop kernels share the CPU by session, which gives a whole cluster the weight of any one other job.
+    """
+    if os.getsid(0) == os.getpid():
+        with contextlib.suppress(OSError):
+            Path("/proc/self/autogroup").write_text(str(_SESSION_NICENESS))
 
 
 def adopt_orphans() -> None:
