@@ -128,6 +128,25 @@ def test_admission_is_checked_again_after_a_queue_wait(gateway, monkeypatch):
     assert not gateway.pool.sources
 
 
+@pytest.mark.parametrize(("large_body_bytes", "expected_sources"), [(0, []), (1 << 20, ["circuit"])])
+def test_program_accepted_elsewhere_during_a_queue_wait_is_returned(
+    gateway, monkeypatch, large_body_bytes, expected_sources
+):
+    async def restore_program(request):
+        gateway.cluster.programs.update(stored)
+
+    first = submit_source(gateway.alice, key="key")
+    stored = dict(gateway.cluster.programs)
+    gateway.cluster.programs.clear()
+    gateway.pool.sources.clear()
+    monkeypatch.setattr(submission, "RECHECK_AFTER_S", -1)
+    monkeypatch.setattr(submission, "LARGE_BODY_BYTES", large_body_bytes)
+    gateway.cluster.interceptors[CheckAdmission] = restore_program
+    assert submit_source(gateway.alice, key="key").json() == first.json()
+    assert gateway.pool.sources == expected_sources
+    assert len(gateway.cluster.list_requests(AdmitProgram)) == 1
+
+
 def test_estimate_admits_nothing(gateway):
     estimate = gateway.alice.post("/v1/estimates", json={"source": "circuit"}).json()
     assert estimate["placement"]["processors"] == [4, 5]

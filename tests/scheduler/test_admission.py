@@ -91,6 +91,15 @@ def test_queue_is_bounded_for_any_number_of_users():
         scheduler.admit_program("last")
 
 
+def test_moderate_users_leave_room_in_the_queue_for_light_users():
+    scheduler = Scheduler(SMALL, max_running_programs=4, max_queued_programs=160, max_backlog_s=1e6)
+    scheduler.admit_until_refused("flooding")
+    scheduler.admit_until_refused("moderate")
+    assert scheduler.table.waiting_count <= 152
+    for index in range(8):
+        scheduler.admit_program(f"light-{index}")
+
+
 def test_running_programs_are_shared_by_weight():
     scheduler = Scheduler(SMALL, [User("triple", weight=3)], max_running_programs=4)
     first = [scheduler.admit_program("first") for _ in range(4)]
