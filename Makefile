@@ -9,7 +9,7 @@ run: install
 
 # Tests that start clusters run apart from the CPU-bound ones, which would otherwise delay their timers.
 test: lint
-	$(BIN)/pytest -m "not cluster" --numprocesses auto --maxprocesses 24 --dist worksteal
+	$(BIN)/pytest -m "not cluster" --numprocesses $$(nproc) --maxprocesses 24 --dist worksteal
 	$(BIN)/pytest -m cluster --numprocesses $$(( ($$(nproc) + 7) / 8 )) --dist loadfile
 
 lint: install
