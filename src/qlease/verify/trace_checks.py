@@ -1,10 +1,12 @@
 """Compares one program's ledger entries with what the devices recorded themselves."""
 
 from collections.abc import Iterable, Iterator
+from itertools import product
 from typing import Any
 
 from qlease.devices.trace import HeraldTrace, MeasurementTrace
 from qlease.model.node import MILLISECOND, SECOND
+from qlease.model.pooling import get_herald_delay_ns
 from qlease.model.results import OperationResult
 from qlease.verify.clock_bounds import ClockBounds
 from qlease.verify.evidence import DeviceEvent, ShardContext, StoredProgram, Violation
@@ -45,14 +47,25 @@ class TraceChecker:
                 yield result, [(pair_id, route[hop + side]) for hop, pair_id in enumerate(pairs) for side in (0, 1)]
 
     def _list_dependencies(self) -> Iterator[tuple[DeviceEvent, DeviceEvent]]:
-        """Yield (cause, effect): a use follows its herald, and a correction the whole route's measurements."""
+        """Yield (cause, effect): a use follows its herald, and a correction the whole route's measurements.
+
+        An end measures only after every herald and swap of its route. These messages take link delays and not a
+        coordinator trip, so they give the tightest bounds between workers that share no link.
+        """
         for (pair_id, _), use in (*self._measurements.items(), *self._corrections.items()):
             if herald := self._heralds.get(pair_id):
                 yield herald, use
         for _, halves in self._list_result_halves():
-            causes = [event for half in halves for event in (self._heralds.get(half[0]), self._measurements.get(half))]
-            effects = (self._corrections.get(halves[0]), self._corrections.get(halves[-1]))
-            yield from ((cause, effect) for cause in causes for effect in effects if cause and effect)
+            ends = (halves[0], halves[-1])
+            route_events = [self._heralds.get(pair_id) for pair_id, _ in halves[::2]]
+            route_events += map(self._measurements.get, halves[1:-1])
+            end_measurements = [self._measurements.get(end) for end in ends]
+            corrections = [self._corrections.get(end) for end in ends]
+            dependencies = (
+                *product(route_events, end_measurements + corrections),
+                *product(end_measurements, corrections),
+            )
+            yield from ((cause, effect) for cause, effect in dependencies if cause and effect)
 
     def _compute_age_ns(self, herald: DeviceEvent, use: DeviceEvent) -> int:
         """Return the age of a pair at its use, or a lower bound if the two events are on different clocks."""
@@ -97,19 +110,20 @@ class TraceChecker:
             index[key] = event
 
     def _check_heralds(self) -> Iterator[Violation]:
-        # A process reports in order, so a herald that the ledger saw proves that the earlier ones were reported.
-        reporting_processes = set()
+        # A herald that the ledger saw proves that its process reported the earlier ones with no longer a delay.
+        reported_delays_ns: dict[int, int] = {}
         for pair_id, event in reversed(self._heralds.items()):
             assert isinstance(event.record, HeraldTrace)
             link = self._testbed.links[event.record.link].ends
-            # Pool pairs are reported after the delay of their own link, so they are in order only within a link.
-            reporter = (event.process, link if "-pool-" in pair_id else None)
+            # A pool pair's report takes the delay of its own link. All other heralds of a process share one delay.
+            delay_ns = get_herald_delay_ns(self._testbed, event.record.link) if "-pool-" in pair_id else 0
+            reported_delay_ns = reported_delays_ns.get(event.process, -1)
             if (pair := self._pairs.get(pair_id)) is None:
-                is_excusable = event.may_be_unreported and reporter not in reporting_processes
+                is_excusable = event.may_be_unreported and delay_ns > reported_delay_ns
                 if problem := self._find_revocation_problem(event) if is_excusable else "the ledger never saw it":
                     yield Violation("P5", f"pair {pair_id}", f"link {link} heralded it, but {problem}")
                 continue
-            reporting_processes.add(reporter)
+            reported_delays_ns[event.process] = max(reported_delay_ns, delay_ns)
             if pair.link != link:
                 yield Violation("P1", f"pair {pair_id}", f"link {link} heralded it, but the ledger says {pair.link}")
             elif event.record.is_lost and pair.state == "consumed":
