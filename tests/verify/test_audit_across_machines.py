@@ -7,6 +7,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from qlease.cli.main import main
 from qlease.cluster.config import read_config, write_config
 from qlease.cluster.trace_file import END_RECORD, TraceWriter, is_trace_closed, list_trace_files, read_trace_records
 from qlease.devices.trace import CorrectionTrace, HeraldTrace
@@ -15,7 +16,7 @@ from qlease.transport.framing import encode_frame
 from qlease.verify.audit import audit_cluster
 from qlease.verify.lines import decode_trace
 from qlease.verify.simulated_audit import SimulatedAuditor
-from tests.verify.harness import create_cluster, submit_mirror_program, write_data_directory
+from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program, write_data_directory
 
 
 @pytest.fixture(scope="module")
@@ -67,6 +68,22 @@ def test_late_correction_is_caught_without_a_shared_clock(directory, is_herald_l
     assert audit_cluster(directory.path).violation_counts["P2"] >= late_count > 0
 
 
+def test_understated_age_is_caught_when_no_herald_comes_from_the_worker_of_an_end(tmp_path):
+    cluster = create_cluster(build_line_testbed(4), worker_count=None)
+    auditor = SimulatedAuditor(cluster)
+    job = submit_mirror_program(cluster, partition=(0, 3, 0, 3), gate_count=20)
+    assert auditor.audit_after_recovery().is_clean
+    directory = write_data_directory(cluster, tmp_path)
+    write_config(replace(read_config(directory.cluster_file), is_local=False), directory.cluster_file)
+    assert audit_cluster(directory.path).violations == []
+    for worker in cluster.layout.list_workers():
+        path, records = read_trace(directory, worker)
+        for record in records:
+            record.clock_ns += 3 * MILLISECOND * isinstance(record, CorrectionTrace)
+        write_trace(path, records)
+    assert audit_cluster(directory.path).violation_counts.get("P2") == job.status.remote_operation_count > 0
+
+
 @pytest.mark.parametrize("kept_fraction", [0, 0.5])
 def test_lost_tail_is_excused_only_after_an_unclean_exit(directory, kept_fraction):
     path, records = read_trace(directory, "worker-1")
@@ -77,6 +94,14 @@ def test_lost_tail_is_excused_only_after_an_unclean_exit(directory, kept_fractio
     assert audit_cluster(directory.path, has_complete_traces=True).violation_counts.keys() == {"P1", "P5"}
     write_trace(path, records[: int(kept_fraction * len(records))])
     assert audit_cluster(directory.path).violation_counts.keys() == {"P1", "P5"}
+
+
+@pytest.mark.parametrize(("options", "exit_status"), [([], 0), (["--complete-traces"], 1)])
+def test_command_can_require_complete_traces(directory, options, exit_status):
+    write_trace(read_trace(directory, "worker-1")[0], [], is_closed=False)
+    with pytest.raises(SystemExit) as exit_info:
+        main(["audit", "--data-dir", str(directory.path), *options])
+    assert exit_info.value.code == exit_status
 
 
 @pytest.mark.parametrize("missing_from", ["synced part", "next process", "other worker"])

@@ -24,6 +24,9 @@ OutagesOption = Annotated[
     list[str] | None,
     typer.Option("--outage", metavar="START..END", help="Unix seconds without a majority, for P5; repeatable."),
 ]
+CompleteTracesOption = Annotated[
+    bool, typer.Option("--complete-traces", help="No worker's machine lost power: excuse no missing trace record.")
+]
 FaultsOption = Annotated[
     list[str] | None, typer.Option("--fault", metavar="KIND", help="Inject only this kind; repeatable [all].")
 ]
@@ -52,6 +55,7 @@ def audit_data_directory(
     data_directory: cluster_options.DataDirectoryOption,
     as_json: JsonOption = False,
     outages: OutagesOption = None,
+    has_complete_traces: CompleteTracesOption = False,
     process_count: ProcessesOption = None,
 ) -> None:
     """Check promises P1 to P6 on the data of a running or stopped cluster. Exits with status 1 on a violation.
@@ -61,7 +65,9 @@ def audit_data_directory(
     from qlease.verify.audit import audit_cluster
 
     parsed_outages = [_parse_outage(text) for text in outages or ()]
-    report = audit_cluster(data_directory, outages=parsed_outages, process_count=process_count)
+    report = audit_cluster(
+        data_directory, outages=parsed_outages, process_count=process_count, has_complete_traces=has_complete_traces
+    )
     _finish_audit(report, {}, as_json)
 
 
