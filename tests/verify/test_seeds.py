@@ -9,18 +9,29 @@ import pytest
 
 from qlease.cli.main import main
 from qlease.model.errors import InvalidInputError
-from qlease.verify.scenario import run_seed
+from qlease.verify.scenario import FIRST_CLAIM_PROTOCOL_SEED, OTHER_CLAIM_PROTOCOLS, run_seed
 from qlease.verify.seeds import parse_seed_range
 from tests.verify import defects
 
 SEED_COUNT = 300
 SEEDS_PER_TEST = 5
+SEEDS_PER_CLAIM_PROTOCOL = 10
 
 
 @pytest.mark.parametrize("first_seed", range(0, SEED_COUNT, SEEDS_PER_TEST))
 def test_promises_hold_under_random_faults(first_seed):
     for seed in range(first_seed, first_seed + SEEDS_PER_TEST):
         result = run_seed(seed)
+        assert result.report.is_clean, "\n".join(map(str, [f"seed {seed}", *result.faults, *result.report.violations]))
+
+
+@pytest.mark.parametrize("protocol", OTHER_CLAIM_PROTOCOLS)
+def test_promises_hold_under_random_faults_with_every_claim_protocol(protocol):
+    step = len(OTHER_CLAIM_PROTOCOLS)
+    seeds = range(FIRST_CLAIM_PROTOCOL_SEED, FIRST_CLAIM_PROTOCOL_SEED + step * SEEDS_PER_CLAIM_PROTOCOL)
+    for seed in (seed for seed in seeds if OTHER_CLAIM_PROTOCOLS[seed % step] == protocol):
+        result = run_seed(seed)
+        assert f", {protocol} claims" in result.description
         assert result.report.is_clean, "\n".join(map(str, [f"seed {seed}", *result.faults, *result.report.violations]))
 
 

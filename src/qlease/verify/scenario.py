@@ -22,6 +22,9 @@ FAULT_PERIOD_NS: Final = 2 * SECOND
 MAX_FAULT_DURATION_NS: Final = 2 * SECOND
 # Some faults last three times as long, past the lease duration and the time for which finished programs stay in memory.
 LONG_FAULT_PROBABILITY: Final = 0.05
+# Lower seeds use the default `claim_protocol`. From this one on, seeds take the others in turn.
+FIRST_CLAIM_PROTOCOL_SEED: Final = 1_000_000
+OTHER_CLAIM_PROTOCOLS: Final = ("calendar", "try-release", "wound-wait")
 # Small limits make short runs split commands, roll segments, compact the log and transfer snapshots.
 SMALL_LIMITS: Final = Limits(
     message_bytes=4096, window_bytes=32_768, segment_bytes=8192, snapshot_interval_bytes=16_384
@@ -44,6 +47,8 @@ def run_seed(seed: int, node_types: NodeTypes | None = None, is_pooling: bool = 
     """Run the scenario of `seed`. An exception of a node is reported as a violation."""
     random = Random(seed)
     layout = _draw_layout(random)
+    if seed >= FIRST_CLAIM_PROTOCOL_SEED:
+        layout = _select_claim_protocol(layout, seed)
     if is_pooling:
         layout = _select_pooling(layout)
     cluster = SimulatedCluster(
@@ -104,6 +109,11 @@ def _draw_layout(random: Random) -> Layout:
     )
 
 
+def _select_claim_protocol(layout: Layout, seed: int) -> Layout:
+    protocol = OTHER_CLAIM_PROTOCOLS[seed % len(OTHER_CLAIM_PROTOCOLS)]
+    return msgspec.structs.replace(layout, settings=msgspec.structs.replace(layout.settings, claim_protocol=protocol))
+
+
 def _select_pooling(layout: Layout) -> Layout:
     """Return `layout` under `reserve-after-herald`, with round trips of which two fit the pair lifetime."""
     return msgspec.structs.replace(
@@ -118,7 +128,8 @@ def _describe_layout(layout: Layout) -> str:
     return (
         f"{layout.coordinator_count} coordinators, {layout.shard_count} shards, {layout.worker_count} workers, "
         f"{testbed.processor_count} processors with {testbed.communication_qubits} slots, {len(testbed.links)} links, "
-        f"{layout.settings.swapping} swapping, feed-forward through the {layout.settings.feed_forward}"
+        f"{layout.settings.claim_protocol} claims, {layout.settings.swapping} swapping, "
+        f"feed-forward through the {layout.settings.feed_forward}"
     )
 
 
