@@ -24,9 +24,6 @@ class History:
         self._testbed = testbed
         self._archive = archive
 
-    def count_final_pairs(self) -> int:
-        return self._tail.pair_starts[-1] + len(self._tail.pairs) // PAIR_ROW.size
-
     def compute_log_fidelity(self) -> float:
         """Return the logarithm of the product of all remote operations' fidelities."""
         remotes, hops = read_columns(self._tail.remotes, REMOTE_ROW), read_columns(self._tail.hops, HOP_ROW)

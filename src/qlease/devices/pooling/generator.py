@@ -107,7 +107,7 @@ class PoolGenerator(LinkGenerator):
         self._rebuild_queue()
         if self._queue and all(self._credit_counts):
             self._add_pair(self._pools[self._queue[0][4].number], birth_ns)
-        self._generate_next(max(birth_ns, self._timeline.now_ns - self._host.testbed.lifetime_ns // 40))
+        self._generate_since(birth_ns)
 
     def _add_pair(self, pool: _Pool, birth_ns: int) -> None:
         host, link, run = self._host, self._link, pool.run
