@@ -113,6 +113,10 @@ Eight short programs that start together on a line of eight processors with 20 m
 asserts a mean of 90%. Releasing for 16 attempts gave 93.7%, and a backlog limit of 3 gave 94.1%. My untested guess is
 that simultaneous probes book the same near period, too late for a refusal or a release.
 
+A review kept the 95% limit as an expected failure. At slack 1.35, an unrelated change to the workers' random draws moved
+the mean of the 8 seeds from 92.7% to 94.6%. Programs four times as long do not reliably reach the limit either: 14 runs
+consumed 93.1% to 98.0%, with a mean of 95.9%. Nearly every wasted pair ended as `route_timeout`.
+
 ## Real processes
 
 The simulator hid the largest problem. A hop takes about 20 events and 3 frames, or about 300 us of a worker, so 12

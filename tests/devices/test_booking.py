@@ -1,3 +1,4 @@
+import functools
 from collections import Counter
 from random import Random
 from statistics import mean
@@ -73,6 +74,7 @@ def test_a_link_borrows_slots_within_the_capacity_of_its_processor():
     assert max_lent_count > 2
 
 
+@functools.cache
 def run_contended_line(policy, seed):
     testbed = build_line_testbed(8, coordinator_round_trip_ms=(20, 20))
     cluster = create_cluster(testbed, 2, 1, seed, policy=policy)
@@ -85,6 +87,11 @@ def test_booking_wastes_far_fewer_pairs_than_greedy_on_a_contended_line():
     # One run has so few pairs that its share varies from 0.86 to 0.99.
     assert mean(run_contended_line("reserve-ahead", seed) for seed in range(8)) >= 0.9
     assert mean(run_contended_line("greedy", seed) for seed in range(3)) < 0.7
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known miss; see journal/claim-protocols.md")
+def test_contended_line_consumes_95_percent_of_its_pairs():
+    assert min(run_contended_line("reserve-ahead", seed) for seed in range(8)) >= 0.95
 
 
 def run_overbooked_line(protocol, seed):
