@@ -100,13 +100,18 @@ def check_completion(history, limits):
             "P3",
             f"{status['acknowledged_operation_count']} results were acknowledged and {len(history.results)} exist",
         )
+    if status["acknowledged_remote_operation_count"] != len(history.remote_results):
+        yield "P3", f"the status does not count the {len(history.remote_results)} remote results: {status}"
+    pair_counts = (len(history.pairs), sum(pair["state"] == "consumed" for pair in history.pairs))
+    if status["consumed_pair_count"] != pair_counts[1] or status["heralded_pair_count"] > pair_counts[0]:
+        yield "P5", f"the status does not count the listed (heralded, consumed) pairs {pair_counts}: {status}"
     if status["state"] == "cancelled" and history.select_events("cancel"):
         return
     if status["state"] != "completed":
         yield "P6", f"the accepted program is {status['state']}: {status['error']}"
         return
     result_count = len(history.job["operations"]) * submission["executions"]
-    if len(history.results) != result_count:
+    if not len(history.results) == status["operation_count"] == result_count:
         yield "P6", f"the completed program has {len(history.results)} of {result_count} results"
     if status["counts"] != history.job["expected"]:
         yield "answer", f"counts are {status['counts']}; expected {history.job['expected']}"
@@ -182,6 +187,8 @@ def check_order(history, limits):
 def check_corrections(history, limits):
     """Each end is corrected by the parity of the bits that the other halves of the pairs gave."""
     for result in history.remote_results:
+        if len(result["measured_bits"]) != 2 * len(result["pairs"]):
+            yield "answer", f"result {result['sequence']} does not have one measured bit for each half"
         parities = [functools.reduce(operator.xor, result["measured_bits"][offset::2]) for offset in (1, 0)]
         if result["corrections"] != parities:
             yield "answer", f"result {result['sequence']} has corrections {result['corrections']}, not {parities}"

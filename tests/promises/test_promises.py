@@ -105,6 +105,8 @@ ALTERATIONS = {
     },
     "check_completion": {
         "were acknowledged": lambda record: record.status_read["body"].update(acknowledged_operation_count=10**6),
+        "remote results": lambda record: record.status_read["body"].update(acknowledged_remote_operation_count=0),
+        "count the listed": lambda record: record.status_read["body"].update(heralded_pair_count=10**6),
         "is failed": lambda record: record.status_read["body"].update(state="failed"),
         "completed program has": lambda record: record.get_last_read("results")["lines"].pop(),
         "counts are": lambda record: record.status_read["body"].update(counts={"0": 12}),
@@ -126,6 +128,7 @@ ALTERATIONS = {
         "its parts are": lambda record: record.update_results(processors=[0]),
     },
     "check_corrections": {
+        "for each half": lambda record: record.update_results(measured_bits=[0, 1, 0]),
         "has corrections": lambda record: record.update_results(measured_bits=[0, 1], corrections=[0, 1]),
     },
     "check_consumption": {
