@@ -39,6 +39,9 @@ def test_unusable_circuits_are_invalid_input(tmp_path):
         "[0, 0, 1, 12]",
         "0,0,1,12\n",
         "0 0\t1 12",
+        '"0";"0";"1";"12"',
+        "0 0 # first\r1 12\r",
+        "".join(f"{part:.18e}\n" for part in (0, 0, 1, 12)),
         "\ufeff0\r\n0\r\n\r\n1\r\n12\r\n",
         "# parts [a]\n[\n 0, 0, // first\n 1, 12, # second\n]\n",
     ],
@@ -50,7 +53,13 @@ def test_partition_file_variants_are_equal(tmp_path, text):
 
 @pytest.mark.parametrize(
     ("text", "message"),
-    [("0\n1.5", "line 2: '1.5'"), ("[0, -1]", "line 1: '-1'"), ("[[0], [1]]", "line 1"), ("# none", "no integer")],
+    [
+        ("0\n1.5", "line 2: '1.5'"),
+        ("1e99", "'1e99'"),
+        ("[0, -1]", "line 1: '-1'"),
+        ("[[0], [1]]", "line 1"),
+        ("# none", "no integer"),
+    ],
 )
 def test_invalid_partition_file_names_the_line(tmp_path, text, message):
     (tmp_path / "parts").write_text(text)
@@ -67,6 +76,11 @@ def test_numpy_values_are_accepted_as_options():
 def test_invalid_option_is_named(options):
     with pytest.raises(qlease.InvalidInputError, match=next(iter(options))):
         build_submission(SOURCE, **options)
+
+
+def test_misspelled_option_names_the_nearest_valid_one():
+    with pytest.raises(qlease.InvalidInputError, match="nearest valid key is 'processor_count'"):
+        build_submission(SOURCE, processors=2)
 
 
 def test_client_and_command_import_no_heavy_library():

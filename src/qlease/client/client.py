@@ -18,6 +18,7 @@ from qlease.client.sources import CircuitInput, convert_number, load_partition, 
 from qlease.model.catalog_api import Estimate, User
 from qlease.model.errors import InvalidInputError, OverloadedError
 from qlease.model.program import ProgramStatus, Submission
+from qlease.model.schema import check_keys
 from qlease.model.testbed import TestbedSpec
 
 _MAX_OVERLOAD_BACKOFF_S = 10.0
@@ -69,6 +70,7 @@ class _IssuedToken(msgspec.Struct):
 
 def build_submission(circuit: "CircuitInput | Submission", **options: Unpack[SubmissionOptions]) -> Submission:
     """Return the request body for `circuit`. `options` replace the fields of a `Submission`."""
+    check_keys(options, Submission.__struct_fields__, "invalid submission")
     if isinstance(partition := options.get("partition"), str | os.PathLike):
         options["partition"] = load_partition(partition)
     if isinstance(deadline_s := options.get("deadline_s"), float) and not math.isfinite(deadline_s):

@@ -2,6 +2,7 @@
 
 import os
 import re
+from decimal import Decimal
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeAlias
 
@@ -16,6 +17,7 @@ if TYPE_CHECKING:
 CircuitInput: TypeAlias = "QuantumCircuit | stim.Circuit | os.PathLike[str] | str"
 
 _CIRCUIT_SUFFIXES = (".qasm", ".qasm2", ".qasm3", ".stim")
+_NUMBER = re.compile(r'("?)([0-9]{1,18}(?:\.[0-9]{1,24})?(?:[eE]\+?[0-9]{1,2})?)\1')
 
 
 def read_text_file(path: str | os.PathLike[str]) -> str:
@@ -56,22 +58,28 @@ def _is_path(text: str) -> bool:
 
 
 def load_partition(path: str | os.PathLike[str]) -> tuple[int, ...]:
-    """Return the integers of a partition file: a JSON list, or values separated by commas or whitespace.
+    """Return the integers of a partition file: a JSON list, or values separated by commas, semicolons or whitespace.
 
     `#` and `//` start a comment.
     """
-    text = re.sub(r"(#|//).*", "", read_text_file(path))
+    text = re.sub(r"(#|//).*", "", "\n".join(read_text_file(path).splitlines()))
     if match := re.fullmatch(r"(\s*)\[(.*)\]\s*", text, re.DOTALL):
         text = match[1] + match[2]
-    parts = []
+    parts: list[int] = []
     for line_number, line in enumerate(text.split("\n"), 1):
-        for value in line.replace(",", " ").split():
-            if not re.fullmatch(r"[0-9]{1,18}", value):
-                raise InvalidInputError(f"{path}, line {line_number}: {value[:40]!r} is not a non-negative integer")
-            parts.append(int(value))
+        parts += (_parse_part(value, f"{path}, line {line_number}") for value in re.findall(r"[^\s,;]+", line))
     if not parts:
         raise InvalidInputError(f"{path} lists no integer; a partition has one for each qubit")
     return tuple(parts)
+
+
+def _parse_part(value: str, location: str) -> int:
+    """Return a non-negative integer, which may be quoted or in the float notation of `numpy.savetxt`."""
+    if match := _NUMBER.fullmatch(value):
+        number = Decimal(match[2])
+        if number < 10**18 and number == int(number):
+            return int(number)
+    raise InvalidInputError(f"{location}: {value[:40]!r} is not a non-negative integer")
 
 
 def convert_number(value: object) -> object:
