@@ -73,6 +73,12 @@ def test_exit_status_follows_the_error(start_gateway, run_command, circuit, resp
     assert message in stderr
 
 
+def test_missing_url_and_token_name_their_source(start_gateway, run_command):
+    assert "qlease cluster status" in run_command("list")[2]
+    gateway = start_gateway(build_error(401, "unauthenticated"))
+    assert "admin.token" in run_command("list", "--url", gateway.url)[2]
+
+
 def test_invalid_input_is_reported_before_a_cluster_starts(run_command, circuit, monkeypatch):
     monkeypatch.setattr("qlease.client.local_cluster.start_cluster", lambda *_: pytest.fail("a cluster was started"))
     assert run_command("run", circuit, "--pinned")[0] == 2

@@ -146,7 +146,10 @@ class Connection:
             return response
         error = protocol.decode_error(response.status_code, response.read(), response.headers.get("Retry-After"))
         if isinstance(error, AuthenticationError) and not self._token:
-            raise AuthenticationError(f"no token: pass one or set {protocol.TOKEN_VARIABLE}")
+            raise AuthenticationError(
+                f"no token: set {protocol.TOKEN_VARIABLE} to the output of `qlease user create`, "
+                "or to the content of admin.token in the cluster's data directory"
+            )
         raise error
 
     def _discover_gateways(self, url: str) -> None:

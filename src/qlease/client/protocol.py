@@ -30,7 +30,7 @@ def parse_urls(url: str | Sequence[str] | None) -> list[str]:
     entries = url.split(",") if isinstance(url, str) else url
     urls = [_check_url(entry.strip().rstrip("/")) for entry in entries if entry.strip()]
     if not urls:
-        raise InvalidInputError(f"no gateway URL: pass one or set {URL_VARIABLE}")
+        raise InvalidInputError(f"no gateway URL: set {URL_VARIABLE}; `qlease cluster status` prints a cluster's URLs")
     return list(dict.fromkeys(urls))
 
 
