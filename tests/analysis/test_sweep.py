@@ -97,6 +97,16 @@ def test_command_writes_table_and_plot(tmp_path, capsys, monkeypatch):
     assert (tmp_path / "plot.png").read_bytes().startswith(b"\x89PNG")
 
 
+def test_command_prints_no_rounding_error_as_an_interval(tmp_path, capsys):
+    (tmp_path / "bell.stim").write_text("H 0\nCX 0 1\nM 0 1\n")
+    options = "--testbed small --vary link_rate=10,100 --seeds 3 --processes 1"
+    with pytest.raises(SystemExit, match=r"^0$"):
+        main(["sweep", str(tmp_path / "bell.stim"), *options.split()])
+    table = capsys.readouterr().out
+    assert " ± 0" in table
+    assert "e-1" not in table
+
+
 @pytest.mark.cluster
 def test_cluster_engine_has_the_outcomes_of_the_simulator():
     testbed = msgspec.structs.replace(TESTBED, time_scale=4.0)

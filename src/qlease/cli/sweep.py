@@ -159,4 +159,7 @@ def _format_interval(mean: float, half_width: float) -> str:
     if math.isnan(mean):
         return "-"
     text = f"{mean:,.0f}" if mean >= 1e4 else f"{mean:.4g}"
+    # Equal trials leave a half-width that is only floating-point rounding error.
+    if half_width < 1e-12 * abs(mean):
+        half_width = 0.0
     return text if math.isnan(half_width) else f"{text} ± {float(f'{half_width:.2g}'):g}"
