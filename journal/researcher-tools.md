@@ -20,9 +20,9 @@ window of 2,048 operations advances once per 70 ms, which caps one program at ab
 |---|---|---|
 | A Bell circuit: 0.061 s estimated, 0.075 s measured | Start and finish 50 ms -> 60 ms | 0.071 s against 0.068 s |
 | No term for the lease window | Windows x (report interval + 2 log batches + round trip) | 100,000 operations: 3.36 s against 3.45 s |
-| 4 and 6 hops overestimated by 17% to 26% | None; the route model's booking term is the suspect | Open |
+| 4 and 6 hops overestimated by 17% to 26% | The route model counts 2.5 crossings and no calendar wait | +4% and +5% |
 
-Admission's deadline check does not use the lease term yet. The first test of that term compared it with the simulator and
+The first test of the lease term compared it with the simulator and
 failed (0.48 s against 0.28 s). The simulator was the wrong reference, probably because its timers lock in phase:
 
 | 40,000 nearly local operations, two circuits (s) | Round trip 2 ms | 10 ms | 25 ms |

@@ -1,4 +1,4 @@
-"""Helpers for tests of real clusters."""
+"""Utilities for tests of real clusters."""
 
 import subprocess
 import sys
