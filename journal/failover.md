@@ -1,0 +1,59 @@
+# Losing a coordinator at peak load
+
+## Problem
+
+When a whole coordinator fails at peak load, goodput must be back at 90% within 500 ms, no program may fail, and the
+coordinator's catch-up must not make corrections late.
+
+All figures are from `qlease experiment failover` on one 32-core machine that others used too: 5 coordinators, 5 shards,
+12 workers, fsync on, `time_scale` 1.
+
+## Measuring it
+
+- The public counters are cached for 100 ms and refreshed every 250 ms, so the experiment reads every shard's leader
+  itself, every 25 ms. Growth counts when the probe receives it, which includes the probe's own search for the new leader.
+- A plain "back at 90%" would pass almost at once. One coordinator leads one shard of five, devices keep working under
+  their leases, and the backlog then commits in one burst. So recovery needs three things together: every shard has
+  acknowledged an operation under a live leader, the last 100 ms are at 90%, and so is the following second.
+- A paused replica is still a voter when it wakes. Catch-up therefore also waits until it is within 16 entries of the others.
+- The first version ran the chaos test's replacement nodes. They share the load generator's scheduling group, and start
+  without the supervisor's shared imports. The experiment now signals the supervisor's own processes. That was not the
+  cause of the trouble below, although it was the first guess.
+
+## Elections without a fault
+
+A trial should have two leader changes: away from the failed coordinator, and back. The first trials had 7 to 22, and one
+had 107. Leaders were being deposed about once a second with no fault at all.
+
+The guesses were garbage collection, snapshots and the disk. Sampling `/proc/PID/schedstat` of every ledger replica
+refuted all three: in gaps of 130 to 545 ms a replica used 10 to 70 ms of CPU, had no major fault, and spent nearly all
+the rest runnable, while 8% of the machine was idle. Workers run at `SCHED_RR` and were 85 to 97% busy, and the kernel is
+slow to move an ordinary thread off a core that a real-time thread occupies.
+
+| Option | Outcome |
+|---|---|
+| A longer or adaptive election timeout | Not built. The pair limit leaves about 400 ms for an election, and the waits were longer than that |
+| Pin workers and replicas to separate cores | Not built. Two clusters on one machine would choose the same cores |
+| Every replica at real-time priority | Not built. 25 replicas use 9 cores, which would move the starvation to their storage threads |
+| Only leaders at real-time priority, below workers | Chosen. The kernel moves a real-time thread at once, and leaders use about 3 cores |
+
+| Kills | Load average | Leader changes per trial | Recovery, ms | Rollbacks | Catch-up, s |
+|---|---|---|---|---|---|
+| Before, 8 trials | 29 to 43 | 7 to 107 | 113 to 666 | 946 | 4.7 to 29 |
+| Before, 5 trials | about 50 | 6 to 18 | 236 to 445 | at least 80 | 3.8 to 7.7 in the first three |
+| After, 5 trials | 41 to 66 | 1 to 3 | 81 to 316 | 37 | 13 to 28 |
+| After, 4 trials | 62 to 92 | 2 | 269 to 400 | 26 | 14 to 62 |
+
+The recoveries under 150 ms are trials in which the coordinator led no shard at the time. The runs were not alternated.
+Ten pauses after the change took 239 to 461 ms, with 2 leader changes in nine of them.
+The priority applies only to a local cluster with at least 8 cores; on separate hosts no worker competes with a leader.
+
+## What remains
+
+- **Catch-up became slower.** A returning replica is an ordinary process on a machine that the cluster itself saturates. It
+  replays up to 4 s of log and gains only what it gets beyond the third of a core that keeping up takes. One failure fewer
+  is tolerated meanwhile. Sending a fresh snapshot to a replica that is far behind in applying should remove most of this.
+- **Followers still starve sometimes.** Four times in 160 s a leader resigned because it had heard no majority for 300 ms.
+  The shard then acknowledged nothing for up to 1 s.
+- **With twice as many runnable processes as cores** (load average 60 to 70, before the change), every group held elections
+  continuously and catch-up did not finish. Nothing damps that: the election timeout does not grow after needless elections.

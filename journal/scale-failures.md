@@ -1,0 +1,70 @@
+# Reproducing the failures at scale
+
+## Problem
+
+A passing run proves little unless the same conditions break a design without the protection. Each experiment therefore
+has a control, and a control that passes makes the verdict `inconclusive`. Real-process figures are from one shared
+32-core machine with 5 coordinators, 5 shards, 12 workers, fsync on and `time_scale` 1.
+
+## Hold-and-wait
+
+The simulator suffices, because the failure is in the protocol. Programs have 400 operations, since even then the control
+takes several CPU minutes. With seeds 1, 2 and 3 the default consumed 95.5%, 96.7% and 95.7% of its pairs, and 96.2% with
+seed 1 on later code. The margin over 95% is small.
+
+The first definition of starvation counted time in the admission queue. Seed 3 then failed: two programs waited 2.7 s to
+be placed, and all 200 finished. That wait is admission's decision and not hold-and-wait, so it is now a figure of its
+own and starvation counts from placement. The definition was changed after that failure.
+
+The example needed a small case in which `greedy` visibly fails. Fewer slots seemed the obvious way, but they break the
+default too. Each run had 4 s of virtual time:
+
+| Grid, slots, programs | Consumed by `greedy` | By the default |
+|---|---|---|
+| 3 x 8, 2, 16 | 13% | 17% |
+| 4 x 6, 3, 24 | 30% | 56% |
+| 3 x 8, 4, 24 | 56% | 87% |
+| 2 x 10, 8, 32 (the example) | 63% | 97% |
+
+## Duplicate consumption
+
+The first control passed. Six leader failures made workers resend 38 reports, and removing deduplication changed nothing:
+a worker learns of a new leader from a grant, that grant acknowledges everything committed, and only the rest is resent.
+Repeats of committed reports come from a duplicating network or a slow commit instead. The simulated runs now replay the
+last 50 ms of reports to the successor, as a client that retries blindly would. The control then has 236 to 366
+violations. Those that were inspected are second final states, because the join refuses to report an operation twice.
+
+The runs on real processes have only the workers' own retries.
+
+## Queueing delay
+
+The simulator has no CPU cost, so a busy leader is a leader paused for 30 ms at a time. On real processes the ledger's
+load goes to the leaders directly, on the reasoning that a gateway costs more per listing and would saturate first.
+
+The collapse shows in goodput more than in the on-time share. In the control 93% of corrections were on time, but each late
+one rolls a program back, and goodput fell from 33,528/s to 5,767/s. The leaders used only half a core each, at a load
+average of 76 to 92, so these runs saturated the machine and not each process.
+
+## Overload
+
+Admission had only run in the simulator. On real processes, with a burst at four times the measured peak:
+
+| | Load average | Burst goodput / peak | Light users refused | Their submit latency, p50 | Their slowdown |
+|---|---|---|---|---|---|
+| First run | 46 to 52 | 89.7% | 37% | 2.7 s | 2.6 |
+| After three changes | 54 to 62 | 102% | 6.7% | 1.0 s | 1.94 |
+
+These are single runs. Between them the compilers per gateway also went from two to three, and the killed coordinator
+became the one that leads the catalog. Only the second change was measured alone.
+
+1. **A compiler idled during a lookup.** After waiting 0.5 s, a submission asked its shard whether a retry had already
+   succeeded, while it held a compiler. That takes a log commit, and the compilation takes 10 ms, so a queue that had once
+   formed drained more slowly. Bodies up to 512 KiB are now looked up after the compiler is released.
+2. **A flood held the queue at its limit.** The usage that is still admitted fell linearly over the queue's last eighth, so
+   the queue settled at 195 to 200 of 200 and light users often found it full. In a model with the real admission code and
+   equal sharing of 66,000 operations/s, exponents 1, 3 and 5 refused 43, 27 and 28 of 430 light submissions, and the queue
+   ended at 199, 189 and 186. The exponent is now 3.
+3. **Leaders run at real-time priority.** The first run had 93 elections; see [failover.md](failover.md).
+
+The catalog was suspected too. Admission and dispatch took 0.45 to 0.55 of a core at 190 submissions/s, so it was left alone.
+The slowdown of 1.94 is close to its limit, and 1 s of it is still submit latency.
