@@ -73,6 +73,7 @@ def test_workload_reports_its_refused_share():
         ({"pair_lifetime_ms": [-1]}, "pair_lifetime_ms"),
         ({"pair_lifetime_ms": 5}, "list of values"),
         ({"pair_lifetime_ms": []}, "no values"),
+        ({"swapping": ["paralel"]}, "'paralel' is not one of parallel, sequential"),
         ({"link_rate": [0]}, "positive"),
         ({"placement": ["missing:Policy"]}, "cannot load"),
         ({"seed": range(1000), "executions": range(1, 1000)}, "limit"),

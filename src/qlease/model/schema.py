@@ -58,6 +58,8 @@ def read_toml(path: Path) -> dict[str, Any]:
 def _check_value(value: object, expected: inspect.Type, location: str) -> None:
     if isinstance(value, float) and not math.isfinite(value):
         raise InvalidInputError(f"{location}: {value} is not a finite number")
+    if isinstance(expected, inspect.LiteralType) and isinstance(value, str) and value not in expected.values:
+        raise InvalidInputError(f"{location}: {value!r:.100} is not one of {', '.join(map(str, expected.values))}")
     if isinstance(expected, inspect.UnionType):
         for member in expected.types:
             _check_value(value, member, location)
