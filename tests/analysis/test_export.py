@@ -71,7 +71,7 @@ def test_overview_of_a_program_without_results(record):
 
 def test_plot_command_writes_the_format_of_the_suffix(saved_directory, tmp_path):
     with pytest.raises(SystemExit, match=r"^0$"):
-        main(["plot", str(saved_directory), "--kind", "link-use", "-o", str(tmp_path / "links.pdf")])
-    assert (tmp_path / "links.pdf").read_bytes().startswith(b"%PDF")
+        main(["plot", str(saved_directory), "--kind", "link-use", "-o", str(tmp_path / "new/links.pdf")])
+    assert (tmp_path / "new/links.pdf").read_bytes().startswith(b"%PDF")
     with pytest.raises(SystemExit, match=r"^2$"):
         main(["plot", str(saved_directory), "-o", str(tmp_path / "links.txt")])

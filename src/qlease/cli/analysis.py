@@ -65,6 +65,7 @@ def plot_program(
 
     output_file = output_file or Path(f"{kind}.png")
     figures.check_figure_path(output_file)
+    output_file.parent.mkdir(parents=True, exist_ok=True)
     getattr(plots, f"plot_{kind.replace('-', '_')}")(_read_record(program, url)).savefig(output_file)
     print(f"Wrote {output_file}")
 
