@@ -67,11 +67,13 @@ def test_no_host_serves_two_coordinators_and_ports_are_distinct(host_count, core
         assert len(set(ports)) == len(ports) and max(ports) < 16384
 
 
-def test_thousand_one_core_hosts_get_one_device_each_and_relays_run_alone():
+def test_thousand_one_core_hosts_get_one_processor_each_and_relays_run_alone():
     config = build_plan(build_hosts(1000), "large", 133_000)
     roles = [list(map(get_role, names)) for names in config.group_nodes_by_host().values()]
     counts = collections.Counter(map(tuple, roles))
-    assert counts["worker",] == 920
+    assert counts["worker",] == 320
+    assert config.layout.settings.request_hold_us > build_plan(build_hosts(5, 16)).layout.settings.request_hold_us
+    assert build_plan(build_hosts(500), worker_count="per-device").layout.worker_count == 276
     assert counts["relay",] == len(config.layout.list_relays()) > 5
     assert config.layout.shard_count > build_plan(build_hosts(330)).layout.shard_count > 1
 
@@ -92,7 +94,8 @@ def test_verdict_names_the_exhausted_resource():
     def list_problems(hosts):
         return assess_capacity(build_plan(hosts), hosts, 50_000).problems
 
-    assert list_problems(build_hosts(400)) == []
+    assert list_problems(build_hosts(5, 32)) == []
+    assert "limits goodput" in list_problems(build_hosts(400))[-1]
     assert "limits goodput" in list_problems(build_hosts(3))[-1]
     assert "GiB of memory" in list_problems([host._replace(memory_gib=0.2) for host in build_hosts(400)])[0]
 

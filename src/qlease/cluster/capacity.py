@@ -1,7 +1,7 @@
 """The planner's cost model, and its verdict on a set of hosts. `qlease doctor` and `qlease bench` measure instead."""
 
 import collections
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Final
 
 import msgspec
@@ -17,6 +17,18 @@ TARGET_LINK_UTILIZATION: Final = 0.5
 # CPU microseconds to provision per remote operation, summed over a role's nodes; for `ledger`, over one coordinator's.
 # A gateway includes its compilers. The values extrapolate one measurement with TLS; see journal/deployment-layout.md.
 CPU_US_PER_OPERATION: Final = {"worker": 370, "ledger": 65, "relay": 110, "gateway": 50, "sampler": 20, "catalog": 5}
+# The same with a one-core host per processor, where frames cost far more than operations. These are the cores per
+# operation of the measured deployments, and `worker` counts the processors' hosts only; see journal/scaling.md.
+SMALL_HOST_CPU_US_PER_OPERATION: Final = {
+    "worker": 2280,
+    "ledger": 475,
+    "relay": 1200,
+    "gateway": 150,
+    "sampler": 100,
+    "catalog": 22,
+}
+# Five coordinators with one host for each role.
+MIN_COORDINATOR_HOST_COUNT: Final = 25
 NODE_MEMORY_GIB: Final = {"worker": 0.15, "ledger": 0.5, "relay": 0.05, "gateway": 0.3, "sampler": 0.1, "catalog": 0.3}
 POOL_PROCESS_MEMORY_GIB: Final = 0.5
 
@@ -36,22 +48,30 @@ def compute_link_rate(spec: TestbedSpec) -> float:
     return sum(SECOND / link.mean_generation_ns for link in Testbed(spec).links)
 
 
-def estimate_role_cores(role: str, goodput: float) -> float:
-    return CPU_US_PER_OPERATION[role] * goodput / 1e6
+def has_small_host_per_processor(hosts: Sequence[Host], spec: TestbedSpec) -> bool:
+    has_enough_hosts = len(hosts) >= spec.processor_count + MIN_COORDINATOR_HOST_COUNT
+    return has_enough_hosts and all(host.core_count == 1 for host in hosts)
 
 
-def estimate_node_cores(layout: Layout, goodput: float) -> dict[str, float]:
-    """Return the cores that each node needs at `goodput`."""
+def estimate_role_cores(hosts: Sequence[Host], spec: TestbedSpec, goodput: float) -> dict[str, float]:
+    """Return the cores that each role needs at `goodput`."""
+    costs_us = SMALL_HOST_CPU_US_PER_OPERATION if has_small_host_per_processor(hosts, spec) else CPU_US_PER_OPERATION
+    return {role: cost_us * goodput / 1e6 for role, cost_us in costs_us.items()}
+
+
+def estimate_node_cores(layout: Layout, role_cores: Mapping[str, float]) -> dict[str, float]:
+    """Return the cores that each node needs, given those of each role."""
     names = list_node_names(layout)
     counts = collections.Counter(map(get_role, names))
     # Every coordinator applies every log entry.
     counts["ledger"], counts["catalog"] = layout.shard_count, 1
-    return {name: estimate_role_cores(get_role(name), goodput) / counts[get_role(name)] for name in names}
+    counts["worker"] = len(set(layout.processor_workers))
+    return {name: role_cores[get_role(name)] / counts[get_role(name)] for name in names}
 
 
 def assess_capacity(config: ClusterConfig, hosts: Sequence[Host], target_goodput: float) -> CapacityReport:
     nodes_by_host = config.group_nodes_by_host()
-    unit_cores = estimate_node_cores(config.layout, 1)
+    unit_cores = estimate_node_cores(config.layout, estimate_role_cores(hosts, config.layout.testbed, 1))
     goodputs, memory_problems = {}, []
     for host in (host for host in hosts if host.name in nodes_by_host):
         names = nodes_by_host[host.name]

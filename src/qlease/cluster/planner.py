@@ -6,10 +6,12 @@ A host serves at most one coordinator, so two replicas of a group never share a 
 import collections
 import heapq
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Final
 
-from qlease.cluster.capacity import estimate_node_cores, estimate_role_cores
+import msgspec
+
+from qlease.cluster.capacity import estimate_node_cores, estimate_role_cores, has_small_host_per_processor
 from qlease.cluster.config import Address, ClusterConfig, list_node_names
 from qlease.cluster.inventory import Host
 from qlease.cluster.options import (
@@ -21,6 +23,7 @@ from qlease.cluster.options import (
 )
 from qlease.model.errors import InvalidInputError
 from qlease.model.layout import Layout, get_coordinator, get_role
+from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec
 
 DEFAULT_BASE_PORT: Final = 7400
@@ -36,14 +39,18 @@ def plan_deployment(
     """Return the configuration of a deployment, without credentials. Sizes in `options` override the planner's."""
     spec = options.testbed or TestbedSpec()
     coordinator_count = _choose_coordinator_count(hosts, options)
-    role_cores = _estimate_coordinator_cores(options, coordinator_count, target_goodput)
-    worker_cores = math.ceil(estimate_role_cores("worker", target_goodput))
+    needed_cores = estimate_role_cores(hosts, spec, max(target_goodput, 1))
+    role_cores = _estimate_coordinator_cores(options, coordinator_count, needed_cores)
+    has_small_hosts = has_small_host_per_processor(hosts, spec)
+    worker_cores = spec.processor_count if has_small_hosts else math.ceil(needed_cores["worker"])
     device_count = spec.processor_count + len(spec.links)
     full_core_count = 1 + sum(role_cores.values())
-    has_host_per_device = len(hosts) >= device_count + coordinator_count * math.ceil(full_core_count / 2)
-    worker_count = options.worker_count or (PER_DEVICE if has_host_per_device else None)
+    has_host_per_device = len(hosts) >= device_count + coordinator_count * full_core_count
+    worker_count = options.worker_count or (PER_DEVICE if has_host_per_device and not has_small_hosts else None)
     worker_share = worker_cores / (worker_cores + coordinator_count * full_core_count)
     worker_host_count = device_count if worker_count == PER_DEVICE else round(worker_share * len(hosts))
+    if has_small_hosts and worker_count != PER_DEVICE:
+        worker_host_count = spec.processor_count
     coordinator_hosts, worker_hosts = _split_hosts(hosts, coordinator_count, full_core_count, worker_host_count)
 
     core_count = min(map(_count_cores, coordinator_hosts))
@@ -54,7 +61,7 @@ def plan_deployment(
         core_count = min(core_count, round((1 - worker_share) * _count_cores(hosts) / coordinator_count))
     else:
         available_worker_cores = _count_cores(worker_hosts)
-    _shrink_roles(role_cores, core_count - 1, coordinator_count)
+    _shrink_roles(role_cores, core_count - 1, coordinator_count, needed_cores)
 
     pool_limit = min(MAX_POOL_SIZE, *(host.core_count for group in coordinator_hosts for host in group))
     gateway_count = options.gateway_count or math.ceil(role_cores["gateway"] / pool_limit)
@@ -67,7 +74,9 @@ def plan_deployment(
         gateway_count=gateway_count,
         relay_count=options.relay_count or role_cores["relay"],
         sampler_count=sampler_count,
-        settings=options.resolve_settings(build_default_settings(spec)),
+        settings=options.resolve_settings(
+            _build_small_host_settings(spec) if has_small_hosts else build_default_settings(spec)
+        ),
     )
     return ClusterConfig(
         is_local=False,
@@ -77,7 +86,25 @@ def plan_deployment(
         compiler_process_count=options.compiler_process_count or max(2, min(pool_limit, role_cores["gateway"])),
         sampler_process_count=math.ceil((options.sampler_process_count or role_cores["sampler"]) / sampler_count),
         layout=layout,
-        addresses=_assign_ports(_assign_hosts(layout, coordinator_hosts, worker_hosts, target_goodput), base_port),
+        addresses=_assign_ports(_assign_hosts(layout, coordinator_hosts, worker_hosts, needed_cores), base_port),
+    )
+
+
+def _build_small_host_settings(spec: TestbedSpec) -> Settings:
+    """Return settings that accept longer delays for fewer frames and wake-ups."""
+    max_delay_us = 500 * spec.coordinator_round_trip_ms[1]
+    return msgspec.structs.replace(
+        build_default_settings(spec),
+        worker_tick_us=min(1000.0, 25 * spec.pair_lifetime_ms),
+        relay_batch_us=max_delay_us,
+        relay_hold_us=max_delay_us,
+        relay_min_hold_us=5000.0,
+        request_hold_us=6000.0,
+        report_interval_ms=100.0,
+        log_batch_ms=40.0,
+        election_timeout_ms=400.0,
+        catalog_batch_ms=100.0,
+        long_poll_shards=False,
     )
 
 
@@ -91,7 +118,9 @@ def _choose_coordinator_count(hosts: Sequence[Host], options: ClusterOptions) ->
     return count
 
 
-def _estimate_coordinator_cores(options: ClusterOptions, coordinator_count: int, goodput: float) -> dict[str, int]:
+def _estimate_coordinator_cores(
+    options: ClusterOptions, coordinator_count: int, needed_cores: Mapping[str, float]
+) -> dict[str, int]:
     """Return the cores that each scaled role needs on one coordinator, with one coordinator down."""
     requested = {
         "ledger": options.shard_count,
@@ -102,15 +131,17 @@ def _estimate_coordinator_cores(options: ClusterOptions, coordinator_count: int,
     cores = {}
     for role in SCALED_ROLES:
         divisor = 1 if role == "ledger" else coordinator_count - 1
-        cores[role] = requested[role] or max(1, math.ceil(estimate_role_cores(role, goodput) / divisor))
+        cores[role] = requested[role] or max(1, math.ceil(needed_cores[role] / divisor))
     return cores
 
 
-def _shrink_roles(role_cores: dict[str, int], core_count: int, coordinator_count: int) -> None:
+def _shrink_roles(
+    role_cores: dict[str, int], core_count: int, coordinator_count: int, needed_cores: Mapping[str, float]
+) -> None:
     """Reduce `role_cores` to a sum of `core_count`, always in the role whose remaining cores are least loaded."""
 
     def compute_load(role: str) -> float:
-        return estimate_role_cores(role, 1) / (1 if role == "ledger" else coordinator_count) / (role_cores[role] - 1)
+        return needed_cores[role] / (1 if role == "ledger" else coordinator_count) / (role_cores[role] - 1)
 
     while sum(role_cores.values()) > max(core_count, len(role_cores)):
         role_cores[min((role for role in role_cores if role_cores[role] > 1), key=compute_load)] -= 1
@@ -137,10 +168,10 @@ def _count_cores(hosts: Sequence[Host]) -> int:
 
 
 def _assign_hosts(
-    layout: Layout, coordinator_hosts: list[list[Host]], worker_hosts: list[Host], goodput: float
+    layout: Layout, coordinator_hosts: list[list[Host]], worker_hosts: list[Host], needed_cores: Mapping[str, float]
 ) -> dict[str, str]:
     """Put each node, largest first, on the least loaded host that may take it. A relay counts as a whole core."""
-    node_cores = estimate_node_cores(layout, max(goodput, 1))
+    node_cores = estimate_node_cores(layout, needed_cores)
     node_cores |= {name: max(1, node_cores[name]) for name in layout.list_relays()}
     names_by_coordinator = collections.defaultdict(list)
     for name in sorted(node_cores, key=lambda name: -node_cores[name]):
