@@ -12,8 +12,6 @@ from qlease.model.reports import Grant, Heartbeat, Report, RunPlan
 HEARTBEAT_INTERVAL_NS = 100 * MILLISECOND
 RESEND_TIMEOUT_NS = 250 * MILLISECOND
 LEADER_TIMEOUT_NS = 600 * MILLISECOND
-# Followers get a heartbeat this often, so that a new leader does not have to dial every worker at once.
-FOLLOWER_KEEPALIVE_INTERVAL_NS = 10_000 * MILLISECOND
 MAX_RESENT_REPORTS = 128
 
 
@@ -48,7 +46,6 @@ class ShardSession:
         self._grant_order = (0, 0)
         self._granted_ns = self._resend_ns = self._complete_ns = timeline.now_ns
         self._heartbeat_ns = timeline.now_ns - HEARTBEAT_INTERVAL_NS
-        self._keepalive_due_ns = timeline.now_ns + environment.random.randrange(FOLLOWER_KEEPALIVE_INTERVAL_NS)
         self._sealed_sequence = self._acknowledged_sequence = 0
         self._unacknowledged: deque[tuple[int, bytes]] = deque()
 
@@ -100,10 +97,7 @@ class ShardSession:
     def send_heartbeat(self) -> None:
         self._heartbeat_ns = now_ns = self._timeline.now_ns
         payload = encode_payload(Kind.HEARTBEAT, Heartbeat(now_ns, sorted(self.missing_runs), self._get_status()))
-        is_broadcast = now_ns - self._granted_ns > LEADER_TIMEOUT_NS or now_ns >= self._keepalive_due_ns
-        if is_broadcast:
-            self._keepalive_due_ns = now_ns + FOLLOWER_KEEPALIVE_INTERVAL_NS
-        for replica in self._replicas if is_broadcast else [self._leader]:
+        for replica in self._replicas if now_ns - self._granted_ns > LEADER_TIMEOUT_NS else [self._leader]:
             self._send(replica, payload)
 
     def mark_complete(self, time_ns: int) -> None:
