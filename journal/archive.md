@@ -68,3 +68,10 @@ the transfer from the first row. Building the indexes after the import, or copyi
   Four compilers raised the rate from about 80 to 130-290 programs per second.
 - The catalog's leader used a whole core, about 70% of its samples in placement, with unpinned programs. The last 77,000
   were therefore pinned to random links.
+
+## The catalog's retained log
+
+With 100,000 programs the catalog had grown from 79 to 98-122 MiB, and in the long run at peak it gained 4.5 MiB a minute.
+It kept as much log as a ledger replica, 32 to 64 MiB, and 16.7 MB of its small entries took 45 MiB as objects. Its snapshot
+is only 100 kB, so it now takes one per MiB of log. Over 9,000 small programs (3.9 MB of log) it then stayed at 80 MiB. The
+two long measurements were not repeated.

@@ -36,6 +36,8 @@ NICENESS_BY_ROLE: Final = {"worker": 0, "relay": 0, "ledger": 2, "catalog": 3, "
 # Below that of workers and relays. With fewer cores, real-time leaders could starve their own followers.
 LEADER_PRIORITY: Final = 1
 MIN_LEADER_CORE_COUNT: Final = 8
+# The catalog's snapshots are small, and its many small entries take three times their size in memory.
+CATALOG_SNAPSHOT_INTERVAL_BYTES: Final = 1 << 20
 # Young collections stay short, and full collections, which would stall a worker, become rare.
 GC_THRESHOLDS: Final = (10_000, 20, 100)
 # A replica's storage thread gets the interpreter lock within this time.
@@ -67,9 +69,11 @@ def build_protocol_node(
         return Relay(runner, layout)
 
     from qlease.consensus.disk_storage import DiskStorage
+    from qlease.consensus.storage import Limits
 
     service: ReplicatedService
-    storage = DiskStorage(data_directory, runner.call_soon_threadsafe)
+    limits = Limits() if role == "ledger" else Limits(snapshot_interval_bytes=CATALOG_SNAPSHOT_INTERVAL_BYTES)
+    storage = DiskStorage(data_directory, runner.call_soon_threadsafe, limits=limits)
     if role == "ledger":
         from qlease.ledger.service import LedgerService
 
