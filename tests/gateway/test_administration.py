@@ -169,7 +169,8 @@ def test_created_token_depends_on_the_idempotency_key_and_the_body(gateway):
     def create_user(key, **fields):
         return gateway.admin.post("/v1/users", json={"name": "carol", **fields}, headers={"Idempotency-Key": key})
 
-    assert_error(create_user("short"), 400, "invalid_input", "32 to 256")
+    assert create_user("short", name="dave").status_code == 201
+    assert_error(create_user("short", name="dave"), 409, "conflict")
     assert create_user("a" * 32).status_code == 201
     assert_error(create_user("b" * 32), 409, "conflict")
     assert_error(create_user("a" * 32, role="admin"), 409, "conflict")

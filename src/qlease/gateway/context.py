@@ -85,10 +85,10 @@ class Call:
             raise NotFoundError(f"program {program_id[:64]!r} does not exist; an ID has 24 hexadecimal digits")
         return program_id
 
-    def get_idempotency_key(self, min_length: int = 1) -> str | None:
+    def get_idempotency_key(self) -> str | None:
         key = self.request.headers.get("Idempotency-Key")
-        if key is not None and not re.fullmatch(f"[ -~]{{{min_length},256}}", key):
-            raise InvalidInputError(f"Idempotency-Key must have {min_length} to 256 printable ASCII characters")
+        if key is not None and not re.fullmatch("[ -~]{1,256}", key):
+            raise InvalidInputError("Idempotency-Key must have 1 to 256 printable ASCII characters")
         return key
 
     def hold_quota(self, quota: Quota, amount: int = 1) -> None:

@@ -13,7 +13,7 @@ from qlease.model.errors import InvalidInputError, NotFoundError
 from qlease.model.tokens import derive_token, generate_token, hash_token
 
 MAX_NAME_LENGTH = 128
-# A key is all that protects the token from someone who later learns the admin's.
+# A key is all that protects the token from someone who later learns the admin's, so a shorter one is ignored.
 MIN_KEY_LENGTH = 32
 
 Role = Literal["admin", "user"]
@@ -48,7 +48,7 @@ async def create_user(call: Call) -> web.Response:
     fields = msgspec.structs.asdict(await call.read_json(NewUser))
     _validate_name(fields["name"])
     token = generate_token()
-    if key := call.get_idempotency_key(MIN_KEY_LENGTH):
+    if len(key := call.get_idempotency_key() or "") >= MIN_KEY_LENGTH:
         # Every gateway derives the same token for a retry, and the catalog accepts a repeated name with its token.
         token = derive_token(call.request.headers["Authorization"], msgspec.json.encode([key, fields]))
     user = await call.gateway.backend.call_catalog(CreateUser(User(**fields), hash_token(token)), User)
