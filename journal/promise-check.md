@@ -104,3 +104,49 @@ The audit found nothing else. It was not run on E and F.
   without one is excused.
 - **Finding 5.** The maximum offset over 10 s removed the false reports, but an estimate's lag has no bound. The audit now
   compares monotonic clocks: exactly within a process, and between processes by the bound that causality gives.
+
+## Second check
+
+By a second checker who wrote none of the system, on 14 new machines of the same sizes and settings, with Debian's Python
+3.11. The checker now also compares a program's remote-result and pair counts with its lines. Each run was made once.
+
+| Run | Commit | Load | Faults |
+|---|---|---|---|
+| G | a3c99b7 | 5 programs/s for 353 s | Both shard leaders cut off from all workers, two-way and one-way. Power loss of one, two and all coordinators, and of two workers. Eight other partitions, four of them one-way. Three pauses. A destroyed and replaced coordinator and another with a 4-minute-old disk, then power loss of two others. Clocks at +10 s and -10 s during failovers |
+| H | a3c99b7 | Beside G, for its first 130 s: 1.5 programs/s of about 1,200 remote operations | Those of G in that time |
+| I | 2a0391b | 8 programs/s of about 360 remote operations for 82 s | Both shard leaders cut off from all workers. Power loss of two coordinators, of a worker and of all coordinators. Two other partitions. A pause |
+
+| Run | Completed | Cancelled | Refused | Failed | Pairs | Rollbacks | Latest final state after expiry | Violations |
+|---|---|---|---|---|---|---|---|---|
+| G | 1,685 | 77 | 4 | 0 | 410,550 | 280 | 0.60 s | 0 |
+| H | 184 | 11 | 0 | 0 | 303,043 | 243 | 0.60 s | 0 |
+| I | 625 | 29 | 2 | 0 | 305,910 | 267 | 0.62 s | 0 |
+
+The load was at most about 2,800 remote operations per second, far below peak. The only `--outage` in G and in I was the
+power loss of all coordinators (7.0 s and 6.5 s, of which 4 s and 3 s passed before the restart). Pairs that were open then
+became final up to 5.7 s late. Every refusal named a pinned processor that was down.
+
+- **Finding 1 is fixed.** Leaders without workers handed over once and took leadership back after the heal. Results
+  stopped for 0.61 to 0.85 s. No other minority fault stopped all streams for more than 0.32 s.
+- **Finding 2 remains.** 595 pairs were listed after their deadline, and 238 are final before their herald.
+- **Finding 3 is improved.** Every shard served about 3 s after all coordinators were started.
+- **Findings 4 and 5 are fixed, but the audit crashed.** One trace ended in 87 zero bytes after its worker's power loss,
+  and the frame decoder raised. With a reader that ends an unclosed trace at its first 16 consecutive zero bytes, the audit
+  found no violation in G and H (713,593 pairs, 212 with lost traces) or in I (305,910 pairs, 112). A shorter run of
+  zeros at the end would still stop it.
+
+## Review of changed checks
+
+- The causal age bound was weaker than the tolerance that it replaced. On a three-hop route in the simulator it was up to
+  22 ms below the true age, because workers that share no link had only corrections as a reference. An end's measurement
+  follows every herald and swap of its route; with that dependency the bound is within 1.6 ms.
+- `qlease audit` excused missing records after any killed worker. `--complete-traces` restores the earlier check.
+- An unreported pool herald was excused unless a later one of its own link had been reported. Any later herald of its
+  process with at least its delay now disproves the excuse.
+- A new kind of fault changed what every seed draws. Seeds 0 to 299 also pass with the earlier list of kinds.
+- Seeds 1,000,000 to 1,000,299, which use the three other claim protocols, found nothing.
+- Of seeds 8 to 149 under `reserve-after-herald`, seed 107 fails the 60 s liveness limit, also without its faults. A
+  three-hop program takes 81 s for 104 remote operations and consumes 312 of 36,540 pairs; 7,398 were too old after their
+  reservation. Its testbed has round trips of 1 to 10 ms, memory loss 0.2 and swap success 0.8. This is not fixed.
+- The hold-and-wait experiment no longer counts the admission queue as starvation, which is looser: only the run's 10 s
+  now limit that wait, and no limit requires all 200 programs to run at once.
