@@ -104,6 +104,25 @@ def test_command_can_require_complete_traces(directory, options, exit_status):
     assert exit_info.value.code == exit_status
 
 
+@pytest.mark.parametrize("zero_count", [4096, 1 << 20], ids=["hole", "tail"])
+def test_zeros_after_a_power_loss_end_the_trace(directory, zero_count):
+    path, records = read_trace(directory, "worker-1")
+    write_trace(path, records, is_closed=False)
+    with path.open("r+b") as file:
+        file.seek(path.stat().st_size // 4)
+        file.write(bytes(zero_count))
+    report = audit_cluster(directory.path)
+    assert report.violations == []
+    assert report.counts["pairs_with_lost_traces"] > 0
+
+
+def test_a_short_run_of_zeros_ends_the_trace(directory):
+    path, records = read_trace(directory, "worker-1")
+    write_trace(path, records, is_closed=False)
+    path.write_bytes(path.read_bytes() + bytes(8))
+    assert len(read_trace(directory, "worker-1")[1]) in (len(records) - 1, len(records))
+
+
 @pytest.mark.parametrize("missing_from", ["synced part", "next process", "other worker"])
 def test_record_outside_the_lost_tail_is_not_excused(directory, missing_from):
     path, records = read_trace(directory, "worker-1")

@@ -1,5 +1,6 @@
 """A worker's trace files: one per process, each a sequence of length-prefixed records."""
 
+import mmap
 import os
 import threading
 import time
@@ -7,13 +8,15 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Final
 
-from qlease.transport.framing import FrameDecoder, encode_frame
+from qlease.transport.framing import HEADER, FrameDecoder, encode_frame
 
 TRACE_SUFFIX: Final = ".trace-v1"
 READ_CHUNK_BYTES: Final = 1 << 20
 SYNC_INTERVAL_S: Final = 1.0
 # The last record of a process that exited cleanly.
 END_RECORD: Final = b"\xc1end of trace"
+# After a power loss, unsynced bytes may read as zeros. No record contains this many in a row.
+ZERO_RUN: Final = bytes(16)
 
 
 class TraceWriter:
@@ -51,9 +54,9 @@ def list_trace_files(directory: Path) -> list[Path]:
 
 def read_trace_records(path: Path) -> Iterator[bytes]:
     """Yield the records of one trace file. A truncated last record is omitted."""
-    decoder = FrameDecoder()
+    decoder, end = FrameDecoder(), _find_intact_size(path)
     with path.open("rb") as file:
-        while chunk := file.read(READ_CHUNK_BYTES):
+        while chunk := file.read(min(READ_CHUNK_BYTES, end - file.tell())):
             yield from (record for record in decoder.decode(chunk) if record != END_RECORD)
 
 
@@ -63,6 +66,21 @@ def is_trace_closed(path: Path) -> bool:
     with path.open("rb") as file:
         file.seek(max(path.stat().st_size - len(end_frame), 0))
         return file.read() == end_frame
+
+
+def _find_intact_size(path: Path) -> int:
+    """Return the size of `path`, or the offset of its first `ZERO_RUN` if its process did not exit cleanly."""
+    size = path.stat().st_size
+    if not size or is_trace_closed(path):
+        return size
+    with path.open("rb") as file, mmap.mmap(file.fileno(), size, access=mmap.ACCESS_READ) as content:
+        offset = content.find(ZERO_RUN)
+        if offset < 0:
+            # A shorter run at the end would read as the header of an empty frame.
+            tail = content[-len(ZERO_RUN) :]
+            zero_count = len(tail) - len(tail.rstrip(b"\0"))
+            return size - zero_count if zero_count >= HEADER.size else size
+    return offset
 
 
 def _sync_directory(directory: Path) -> None:
