@@ -51,7 +51,9 @@ def build_protocol_node(
     runner: SocketRunner, config: ClusterConfig, data_directory: Path, cleanup: contextlib.ExitStack
 ) -> Node:
     role, layout = get_role(runner.name), config.layout
-    if role in ("worker", "relay") and layout.settings.real_time_priority:
+    # More real-time workers than cores would leave no CPU time to the replicas, and nothing would commit.
+    is_crowded = role == "worker" and config.is_local and layout.worker_count > len(os.sched_getaffinity(0))
+    if role in ("worker", "relay") and layout.settings.real_time_priority and not is_crowded:
         request_real_time_priority()
     if role == "worker":
         from qlease.devices.worker import Worker
