@@ -10,3 +10,6 @@ Commit be6a643, three minutes older, was checked by hand, with other uncommitted
 
 It already contains the first two changes of worker-latency.md, which were needed to run 200 programs without thousands
 of rollbacks. The very first end-to-end run, before them, reached 26,839/s.
+
+At peak on `adjacent` (32 cores, 5 coordinators, 5 shards, 12 workers, 77 processes, fsync on, `time_scale` 1, 60 s windows,
+Debian's Python) it gave 53,007, 56,107 and 59,354 remote operations/s, with 99.91-99.95% of attempts on time.

@@ -57,3 +57,13 @@ groups come from different machines, whose hosts took up to 430 vCPU-seconds fro
   worker's profile is flat, at about 300 Python calls per remote operation.
 - On `pinned` with 16 workers, the longer holds raised goodput from 5,755-7,109/s to 6,455-7,332/s. A tick of 400 us saved
   7% of worker CPU there and cost one point of consumed share.
+
+## Real-time priority has a limit
+
+With one worker per device, 276 real-time processes on 32 cores left the replicas no CPU time. At peak load goodput swung
+between 0 and 5,093/s, and none of three runs ended before its timeout. Workers now ask for the priority only while they do
+not outnumber the cores. Three alternating runs then gave 3,249, 4,091 and 3,887/s with 89-90% on time: admission reacts, but
+too slowly to keep the workers on time. The default layout was unchanged in the same runs (10 s windows): 63,428, 67,048 and
+66,792/s before, and 63,933, 65,854 and 66,926/s after.
+
+In the 30-minute run the catalog grew from 84 MiB to a plateau of 138-150 MiB; archive.md has the cause and the fix.
