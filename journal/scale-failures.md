@@ -14,7 +14,8 @@ seed 1 on later code. The margin over 95% is small.
 
 The first definition of starvation counted time in the admission queue. Seed 3 then failed: two programs waited 2.7 s to
 be placed, and all 200 finished. That wait is admission's decision and not hold-and-wait, so it is now a figure of its
-own and starvation counts from placement. The definition was changed after that failure.
+own and starvation counts from placement. The definition was changed after that failure. A review found that less strict,
+so the queue wait has the 2 s limit again. Seed 1 passes, and seed 3 still fails it, at 2.77 s.
 
 The example needed a small case in which `greedy` visibly fails. Fewer slots seemed the obvious way, but they break the
 default too. Each run had 4 s of virtual time:

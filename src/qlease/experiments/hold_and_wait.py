@@ -52,7 +52,11 @@ def simulate_crossing_routes(options: ExperimentOptions, policy: Literal["greedy
             Figure("starved_programs", starved_count, maximum=0),
             Figure("consumed_share", consumed_share, minimum=MIN_CONSUMED_SHARE),
             Figure("longest_stall_s", max(stalls_ns.values(), default=0) / SECOND),
-            Figure("longest_queue_wait_s", (queued_until_ns - start_ns) / SECOND),
+            Figure(
+                "longest_queue_wait_s",
+                (queued_until_ns - start_ns) / SECOND,
+                maximum=scale(STARVATION_S * SECOND) / SECOND,
+            ),
             Figure("concurrent_programs", max_running_count),
             Figure("goodput", counters.get("remote_operations", 0) / elapsed_s),
             Figure("elapsed_s", elapsed_s),
