@@ -1,6 +1,8 @@
 """A heuristic for the quadratic assignment problem of mapping parts to processors: beam search, then exchanges."""
 
+import functools
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 from scipy.sparse.csgraph import shortest_path
@@ -10,11 +12,15 @@ from qlease.scheduler.network import FloatArray, IntArray
 # The beam holds about this many (part, candidate) pairs, which bounds the time of a search.
 _BEAM_AREA = 1024
 _MIN_BEAM_WIDTH = 6
-_MAX_BEAM_WIDTH = 160
+_MAX_BEAM_WIDTH = 64
 _MAX_EXCHANGE_COUNT = 48
 # The search counts only a part's heaviest edges; the exchanges count all.
 _MAX_NEIGHBOR_COUNT = 24
 _MAX_LOOKAHEAD_PART_COUNT = 12
+# Up to this many parts, exchanges rarely improve on the beam, and the steps of the search are cached by shape.
+_MAX_SMALL_PART_COUNT = 8
+_WEIGHT_LEVEL_COUNT = 3
+_CACHED_SHAPE_COUNT = 1024
 
 
 @dataclass(frozen=True)
@@ -32,15 +38,41 @@ class EmbeddingProblem:
     hop_price: float
 
 
+class _Step(NamedTuple):
+    """Places `part`. `neighbors` and `open_steps` are the numbers of earlier steps.
+
+    The parts of `open_steps` are `edge_distances` edges from this one, and on a cycle with it that is not closed yet.
+    """
+
+    part: int
+    neighbors: list[int]
+    open_steps: list[int]
+    edge_distances: list[float]
+
+
 def solve_embedding(problem: EmbeddingProblem) -> IntArray:
     """Return a distinct processor for each part. An assignment of finite cost must exist."""
-    assignment = _search_beam(problem, _order_by_connectivity(problem.weights))
+    assignment = _search_beam(problem, _list_steps_by_connectivity(problem.weights))
     if assignment is None:
         # The sets of processors that fit are nested, so taking the most constrained part first cannot fail.
         order = np.argsort(np.isfinite(problem.part_costs).sum(axis=1), kind="stable")
-        assignment = _search_beam(problem, order)
+        assignment = _search_beam(problem, _list_steps(problem.weights, order))
     assert assignment is not None
-    return _improve_by_exchanges(problem, assignment)
+    return assignment if len(assignment) <= _MAX_SMALL_PART_COUNT else _improve_by_exchanges(problem, assignment)
+
+
+def _list_steps_by_connectivity(weights: FloatArray) -> list[_Step]:
+    if len(weights) > _MAX_SMALL_PART_COUNT:
+        return _list_steps(weights, _order_by_connectivity(weights))
+    # Part graphs with the same edges and similar weights share their steps.
+    levels = np.ceil(weights * (_WEIGHT_LEVEL_COUNT / max(weights.max(), 1e-300))).astype(np.uint8)
+    return _get_shape_steps(levels.tobytes(), len(weights))
+
+
+@functools.lru_cache(_CACHED_SHAPE_COUNT)
+def _get_shape_steps(levels: bytes, part_count: int) -> list[_Step]:
+    weights = np.frombuffer(levels, np.uint8).reshape(part_count, part_count).astype(np.float64)
+    return _list_steps(weights, _order_by_connectivity(weights))
 
 
 def _order_by_connectivity(weights: FloatArray) -> IntArray:
@@ -54,40 +86,60 @@ def _order_by_connectivity(weights: FloatArray) -> IntArray:
     return np.array(order, dtype=np.intp)
 
 
-def _search_beam(problem: EmbeddingProblem, order: IntArray) -> IntArray | None:
+def _list_steps(part_weights: FloatArray, order: IntArray) -> list[_Step]:
+    weights = part_weights[np.ix_(order, order)]
+    is_edge = weights > 0
+    has_cycle = is_edge.sum() // 2 >= len(order)
+    edge_distances = shortest_path(is_edge, unweighted=True) if has_cycle and not is_edge[0, 1:].all() else None
+    last_neighbors = (is_edge * np.arange(len(order))).max(axis=1)
+    steps = []
+    for step, part in enumerate(order.tolist()):
+        neighbors = np.flatnonzero(is_edge[step, :step])
+        neighbors = neighbors[weights[step, neighbors].argsort(kind="stable")[-_MAX_NEIGHBOR_COUNT:]]
+        if edge_distances is None or last_neighbors[step] <= step:
+            steps.append(_Step(part, neighbors.tolist(), [], []))
+        else:
+            is_open = (last_neighbors[:step] > step) & ~is_edge[step, :step]
+            open_steps = np.flatnonzero(is_open)[-_MAX_LOOKAHEAD_PART_COUNT:]
+            steps.append(
+                _Step(part, neighbors.tolist(), open_steps.tolist(), edge_distances[step, open_steps].tolist())
+            )
+    return steps
+
+
+def _search_beam(problem: EmbeddingProblem, steps: list[_Step]) -> IntArray | None:
     part_count, processor_count = problem.part_costs.shape
     width = min(max(_BEAM_AREA // part_count, _MIN_BEAM_WIDTH), _MAX_BEAM_WIDTH)
-    weights = problem.weights[np.ix_(order, order)]
-    is_edge = weights > 0
-    has_cycle = is_edge.sum() // 2 >= part_count
-    edge_distances = shortest_path(is_edge, unweighted=True) if has_cycle and not is_edge[0, 1:].all() else None
-    last_neighbors = (is_edge * np.arange(part_count)).max(axis=1)
-    beam = np.zeros((1, 0), dtype=np.intp)
+    order = [step.part for step in steps]
+    # beam[step, candidate] is the processor that the candidate gives to that step's part.
+    beam = np.zeros((part_count, 1), dtype=np.intp)
     costs = np.zeros(1)
-    for step, part in enumerate(order):
-        totals = costs[:, None] + problem.part_costs[part]
-        neighbors = np.flatnonzero(is_edge[step, :step])
-        if len(neighbors) > _MAX_NEIGHBOR_COUNT:
-            neighbors = neighbors[weights[step, neighbors].argsort(kind="stable")[-_MAX_NEIGHBOR_COUNT:]]
-        if len(neighbors):
-            totals += weights[step, neighbors] @ problem.distances[beam[:, neighbors]]
-        totals[np.arange(len(beam))[:, None], beam] = np.inf
+    for number, step in enumerate(steps):
+        weights = problem.weights[step.part]
+        totals = costs[:, None] + problem.part_costs[step.part]
+        for neighbor in step.neighbors:
+            totals += weights[order[neighbor]] * problem.distances.take(beam[neighbor], axis=0)
+        totals[np.arange(len(costs)), beam[:number]] = np.inf
         scores = totals
-        if edge_distances is not None and last_neighbors[step] > step:
-            is_open = (last_neighbors[:step] > step) & ~is_edge[step, :step]
-            open_parts = np.flatnonzero(is_open)[-_MAX_LOOKAHEAD_PART_COUNT:]
-            excess = problem.hop_counts[beam[:, open_parts]] - edge_distances[step, open_parts][:, None]
-            scores = totals + excess.max(axis=1, initial=0) * problem.hop_price * weights[step, step + 1 :].max()
-        flat_scores = scores.ravel()
-        best = flat_scores.argpartition(min(width, flat_scores.size - 1))[:width]
-        best = best[np.isfinite(flat_scores[best])]
+        if step.open_steps:
+            excess = problem.hop_counts[beam[step.open_steps]] - np.array(step.edge_distances)[:, None, None]
+            scores = totals + excess.max(axis=0, initial=0) * (problem.hop_price * weights[order[number + 1 :]].max())
+        best = _select_least(scores.ravel(), width if number + 1 < part_count else 1)
         if not len(best):
             return None
-        beam = np.column_stack([beam[best // processor_count], best % processor_count])
-        costs = totals.ravel()[best]
+        beam = beam.take(best // processor_count, axis=1)
+        beam[number] = best % processor_count
+        costs = totals.take(best)
     assignment = np.empty(part_count, dtype=np.intp)
-    assignment[order] = beam[costs.argmin()]
+    assignment[order] = beam[:, 0]
     return assignment
+
+
+def _select_least(scores: FloatArray, count: int) -> IntArray:
+    """Return the indices of up to `count` least finite `scores`."""
+    best = scores.argmin(keepdims=True) if count == 1 else scores.argpartition(min(count, len(scores) - 1))[:count]
+    finite: IntArray = best[scores[best] < np.inf]
+    return finite
 
 
 def _improve_by_exchanges(problem: EmbeddingProblem, assignment: IntArray) -> IntArray:

@@ -48,7 +48,7 @@ class FootprintBuilder:
         self._network = network
         self._demand = demand
         self._processors = processors
-        self._link_pair_counts = [0.0] * network.link_count
+        self._link_pair_counts = np.zeros(network.link_count)
         self._latency_s = self._hop_count = self._pair_count = self._fidelity = 0.0
         self._operation_count = 0
         self._min_window_ns = network.testbed.lifetime_ns
@@ -72,7 +72,7 @@ class FootprintBuilder:
 
     def build_footprint(self) -> Footprint:
         network, demand = self._network, self._demand
-        pair_counts = np.array(self._link_pair_counts)
+        pair_counts = self._link_pair_counts
         slot_work_s = np.bincount(
             network.link_ends.ravel(), (network.slot_work_s * pair_counts[:, None]).ravel(), network.processor_count
         )
@@ -98,7 +98,7 @@ class FootprintBuilder:
 def estimate_nominal_times(network: Network, demand: Demand) -> tuple[float, float]:
     """Return the chain time and the duration of `demand` if each edge had a typical link to itself."""
     runtime_s = network.testbed.scale(RUNTIME_LATENCY_NS) / SECOND
-    latency_s = 2 * float(network.one_way_delay_s.mean()) + network.typical_generation_s + runtime_s
+    latency_s = network.mean_round_trip_s + network.typical_generation_s + runtime_s
     chain_s = demand.local_path_ns / SECOND + demand.remote_depth * latency_s
     link_s = max((count for _, _, count in demand.edges), default=0) * network.typical_generation_s
     return chain_s, max(chain_s, link_s, 1e-6)

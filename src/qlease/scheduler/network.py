@@ -40,6 +40,10 @@ class Network:
         self.is_processor_available = np.array([i not in excluded_processors for i in range(self.processor_count)])
         self.data_qubits: IntArray = np.array([spec.data_qubits for spec in testbed.processors], dtype=np.intp)
         self.one_way_delay_s: FloatArray = np.array([spec.one_way_delay_ns for spec in testbed.processors]) / SECOND
+        self.mean_round_trip_s = 2 * float(self.one_way_delay_s.mean())
+        self.max_measurement_ns = max(
+            spec.gate_duration_ns + spec.measurement_duration_ns for spec in testbed.processors
+        )
         self.can_swap = [spec.communication_qubits >= 2 for spec in testbed.processors]
 
         self.link_ends: IntArray = np.array([link.ends for link in testbed.links], dtype=np.intp).reshape(-1, 2)
@@ -48,6 +52,8 @@ class Network:
         self.generation_s: FloatArray = np.array([link.mean_generation_ns for link in testbed.links]) / SECOND
         self.link_delay_s: FloatArray = np.array([link.delay_ns for link in testbed.links]) / SECOND
         self.typical_generation_s = float(np.median(self.generation_s)) if testbed.links else 1.0
+        self.typical_link_delay_s = float(np.median(self.link_delay_s)) if testbed.links else 0.0
+        self.degrees: IntArray = np.bincount(self.link_ends.ravel(), minlength=self.processor_count)
         # slot_work_s[link, end] is the share of that end's communication qubits that one pair takes, times the time.
         slot_counts = np.array([spec.communication_qubits for spec in testbed.processors])
         holding_s = self.generation_s + 2 * self.link_delay_s + testbed.scale(RUNTIME_LATENCY_NS) / SECOND / 2

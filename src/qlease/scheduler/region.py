@@ -1,0 +1,124 @@
+"""The processors that one placement search covers, with the tables that do not depend on load."""
+
+import functools
+from typing import NamedTuple
+
+import numpy as np
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import shortest_path
+
+from qlease.model.node import SECOND
+from qlease.scheduler.network import UNREACHABLE, BoolArray, FloatArray, IntArray, Network
+
+# Above `MAX_FULL_SEARCH_SIZE` processors, the search covers only `REGION_SIZE` around the least loaded neighborhood.
+MAX_FULL_SEARCH_SIZE = 128
+REGION_SIZE = 40
+_CACHED_REGION_COUNT = 512
+
+
+class _Layer(NamedTuple):
+    """The last hops of all shortest routes of one length. Pairs are flat indices into a square matrix.
+
+    Candidate `i` extends the route of pair `prefixes[i]` over link `links[i]`, and joins pair `pairs[i]`.
+    """
+
+    pairs: IntArray
+    prefixes: IntArray
+    links: IntArray
+
+
+class Region:
+    """The subgraph that `processors` induce. Its matrices are indexed by position in `processors`."""
+
+    def __init__(self, network: Network, processors: IntArray) -> None:
+        self._network = network
+        self.processors = processors
+        size = len(processors)
+        positions = np.full(network.processor_count, -1)
+        positions[processors] = np.arange(size)
+        ends = positions[network.link_ends]
+        self.links = np.flatnonzero(network.is_link_available & (ends >= 0).all(axis=1))
+        self._ends = ends[self.links].T
+        graph = csr_array((np.ones(len(self.links)), tuple(self._ends.astype(np.int32))), shape=(size, size))
+        self.hop_counts: FloatArray = np.minimum(shortest_path(graph, directed=False, unweighted=True), UNREACHABLE)
+        self.max_hop_count = int(self.hop_counts[self.hop_counts < UNREACHABLE].max())
+        self.unusable_pairs = np.flatnonzero(self._find_unusable_pairs())
+        self._get_layer = functools.cache(self._build_layer)
+
+    def compute_route_prices(self, link_prices: FloatArray, exact_hop_count: int) -> FloatArray:
+        """Return the price of the cheapest route with the fewest hops between each two processors.
+
+        Beyond `exact_hop_count` hops, the price is the highest exact one plus a mean link price for each further hop.
+        """
+        prices = np.where(self.hop_counts.ravel() > 0, np.inf, 0.0)
+        max_price = 0.0
+        for hop_count in range(1, min(exact_hop_count, self.max_hop_count) + 1):
+            layer = self._get_layer(hop_count)
+            np.minimum.at(prices, layer.pairs, prices[layer.prefixes] + link_prices[layer.links])
+            max_price = float(prices[layer.pairs].max())
+        further_counts = self.hop_counts - exact_hop_count
+        mean_price = float(link_prices[self.links].sum()) / max(len(self.links), 1)
+        return np.where(
+            further_counts > 0, max_price + further_counts * mean_price, prices.reshape(further_counts.shape)
+        )
+
+    def _build_layer(self, hop_count: int) -> _Layer:
+        size = len(self.processors)
+        tails, heads = np.concatenate([self._ends, self._ends[::-1]], axis=1)
+        is_last_hop = (self.hop_counts[:, tails] == hop_count - 1) & (self.hop_counts[:, heads] == hop_count)
+        sources, arcs = np.nonzero(is_last_hop)
+        return _Layer(sources * size + heads[arcs], sources * size + tails[arcs], self.links[arcs % len(self.links)])
+
+    def _find_unusable_pairs(self) -> BoolArray:
+        """Estimate which pairs of processors no route joins within the pair lifetime. Routing decides exactly."""
+        network = self._network
+        delays_s = network.one_way_delay_s[self.processors]
+        budget_s = (network.testbed.lifetime_ns - network.model.margin_ns - network.max_measurement_ns) / SECOND
+        windows_s = budget_s - delays_s[:, None] - delays_s - self.hop_counts * network.typical_link_delay_s
+        if network.model.settings.is_pooling:
+            # The reservation is a second trip over the same path, with a margin of its own.
+            windows_s = 2 * windows_s - budget_s - network.model.margin_ns / SECOND
+        hop_counts = np.maximum(self.hop_counts, 1)
+        spread = hop_counts - 1 if network.model.settings.swapping == "sequential" else np.log(hop_counts)
+        is_unusable: BoolArray = (windows_s < spread * network.typical_generation_s) & (self.hop_counts > 0)
+        return is_unusable if any(network.can_swap) else is_unusable | (self.hop_counts > 1)
+
+
+def select_region(network: Network, part_count: int, fits: BoolArray, link_load: FloatArray) -> Region:
+    """Return all processors, or those nearest to the neighborhood with the least `link_load`.
+
+    `fits` marks the processors that have enough free data qubits for any of the `part_count` parts.
+    """
+    size = max(REGION_SIZE, min(4 * part_count, 96), part_count * 3 // 2)
+    if network.processor_count > max(MAX_FULL_SEARCH_SIZE, size * 4 // 3) and fits.sum() >= part_count:
+        center = _find_least_loaded_processor(network, fits, link_load)
+        # Only small regions are worth their memory.
+        region = (_get_small_region if size == REGION_SIZE else _build_region)(network, center, size)
+        if fits[region.processors].sum() >= part_count:
+            return region
+    return _get_whole_region(network)
+
+
+def _find_least_loaded_processor(network: Network, fits: BoolArray, link_load: FloatArray) -> int:
+    firsts, seconds = network.link_ends.T
+    count = network.processor_count
+    link_load = np.where(network.is_link_available, link_load, 2.0)
+    divisors = np.maximum(network.degrees, 1)
+    for _ in range(3):
+        scores = (np.bincount(firsts, link_load, count) + np.bincount(seconds, link_load, count)) / divisors
+        link_load = (scores[firsts] + scores[seconds]) / 2
+    return int(np.where(fits & (network.degrees > 0), scores, np.inf).argmin())
+
+
+def _build_region(network: Network, center: int, size: int) -> Region:
+    hop_counts = np.array(network.get_hop_counts(center))
+    nearest = hop_counts.argsort(kind="stable")[:size]
+    return Region(network, np.sort(nearest[hop_counts[nearest] < UNREACHABLE]))
+
+
+_get_small_region = functools.lru_cache(_CACHED_REGION_COUNT)(_build_region)
+
+
+@functools.lru_cache(4)
+def _get_whole_region(network: Network) -> Region:
+    return Region(network, np.arange(network.processor_count))
