@@ -137,7 +137,7 @@ def _search_beam(problem: EmbeddingProblem, steps: list[_Step]) -> IntArray | No
 
 def _select_least(scores: FloatArray, count: int) -> IntArray:
     """Return the indices of up to `count` least finite `scores`."""
-    best = scores.argmin(keepdims=True) if count == 1 else scores.argpartition(min(count, len(scores) - 1))[:count]
+    best = scores.argmin(0, keepdims=True) if count == 1 else scores.argpartition(min(count, len(scores) - 1))[:count]
     finite: IntArray = best[scores[best] < np.inf]
     return finite
 
