@@ -1,6 +1,6 @@
 """Reliable, ordered delivery of link-layer messages between two workers, with a bound on their clock offset."""
 
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable
 from itertools import islice
 from typing import Any
@@ -44,6 +44,8 @@ class Channel:
         self._handle_reset = handle_reset
         self._request_hold_ns = request_hold_ns
         self.outbox: DelayedMessages = []
+        # For the `HeraldWitness`, by the peer's incarnation and run.
+        self.received_heralds: defaultdict[tuple[int, int], list[Herald]] = defaultdict(list)
         self.heard_ns = timeline.now_ns
         self.sent_frame_count = 0
         self._peer_incarnation = 0
@@ -138,6 +140,8 @@ class Channel:
             if type(message) is Herald or type(message) is Joined:
                 age_ns = frame.sent_ns - message.birth_ns
                 message.birth_ns = frame.echo_ns - age_ns - age_ns // CLOCK_DRIFT_DIVISOR
+                if type(message) is Herald and message.report_sequence:
+                    self.received_heralds[frame.incarnation, message.run].append(message)
             self._deliver(self._departure_ns + delay_ns - self._timeline.now_ns, message)
 
     def _send_frame(self, sequence: int, messages: DelayedMessages) -> None:

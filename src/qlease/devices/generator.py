@@ -147,8 +147,9 @@ class LinkGenerator:
                 credit_counts[1] -= 1
                 # The herald left at `birth_ns`, so the lateness of this event is part of its delay.
                 delay_ns = birth_ns + spec.delay_ns - now_ns
-                self._senders[0](delay_ns, Herald(link, 0, run.number, key, sequence, birth_ns))
-                self._senders[1](delay_ns, Herald(link, 1, run.number, key, sequence, birth_ns))
+                report_sequence = run.session.next_sequence
+                self._senders[0](delay_ns, Herald(link, 0, run.number, key, sequence, birth_ns, hop, report_sequence))
+                self._senders[1](delay_ns, Herald(link, 1, run.number, key, sequence, birth_ns, hop, report_sequence))
             elif sequence + 1 < SEQUENCE_COUNT:
                 heappush(self._queue, (priority, attempt_id, hop, sequence + 1, run))
             else:

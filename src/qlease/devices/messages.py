@@ -32,12 +32,17 @@ class Credit(LinkMessage, tag=2):
 
 
 class Herald(LinkMessage, tag=3):
-    """To a processor: a slot now holds half of a pair. Across workers, `birth_ns` becomes a lower bound."""
+    """To a processor: a slot now holds half of a pair. Across workers, `birth_ns` becomes a lower bound.
+
+    `report_sequence` names the generator's report that lists the pair, or is 0 if that is not known yet.
+    """
 
     run: int
     key: int
     sequence: int
     birth_ns: int
+    hop: int = 0
+    report_sequence: int = 0
 
 
 class SlotDemand(LinkMessage, tag=4):

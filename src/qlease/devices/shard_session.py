@@ -46,12 +46,13 @@ class ShardSession:
         self._grant_order = (0, 0)
         self._granted_ns = self._resend_ns = self._complete_ns = timeline.now_ns
         self._heartbeat_ns = timeline.now_ns - HEARTBEAT_INTERVAL_NS
-        self._sealed_sequence = self._acknowledged_sequence = 0
+        self.next_sequence = 1
+        self._acknowledged_sequence = 0
         self._unacknowledged: deque[tuple[int, bytes]] = deque()
 
     @property
     def is_idle(self) -> bool:
-        is_reporting = self._acknowledged_sequence < self._sealed_sequence or self.report != self._empty_report
+        is_reporting = self._acknowledged_sequence + 1 < self.next_sequence or self.report != self._empty_report
         return not (self.leased_runs or is_reporting)
 
     def accept_grant(self, sender: str, grant: Grant) -> bool:
@@ -123,7 +124,8 @@ class ShardSession:
 
     def _encode_report(self, report: Report) -> tuple[int, bytes]:
         """Give `report` the next sequence, and return that and the payload."""
-        report.sequence = self._sealed_sequence = self._sealed_sequence + 1
+        report.sequence = self.next_sequence
+        self.next_sequence += 1
         report.acknowledged_sequence = self._acknowledged_sequence
         report.offset_us = self.log_offset_ns // 1000
         return report.sequence, encode_payload(Kind.REPORT, report)

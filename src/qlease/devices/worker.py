@@ -15,6 +15,7 @@ from qlease.devices.relay_client import RelayClient
 from qlease.devices.shard_session import ShardSession
 from qlease.devices.timeline import Timeline
 from qlease.devices.wiring import Wiring
+from qlease.devices.witness import HeraldWitness
 from qlease.model.layout import Layout, get_node_index, get_worker_name
 from qlease.model.ledger_api import GetWorkerStatus, WorkerStatus
 from qlease.model.node import MICROSECOND, MILLISECOND, SECOND, Environment, Kind
@@ -50,6 +51,7 @@ class Worker:
         self._processors = self._wiring.processors
         self._channels = list(self._wiring.channels.values())
         self._channels_by_name = {get_worker_name(worker): channel for worker, channel in self._wiring.channels.items()}
+        self._witness = HeraldWitness(host, self._wiring.channels)
         testbed = host.testbed
         self._tick_ns = testbed.scale(layout.settings.worker_tick_us * MICROSECOND)
         self._timer_interval_ns = testbed.scale(layout.settings.report_interval_ms * MILLISECOND)
@@ -156,6 +158,7 @@ class Worker:
                 self.get_status,
             )
         if session.accept_grant(sender, grant):
+            self._witness.release_heralds(shard, grant.neighbor_sequences)
             timeline.schedule(timeline.now_ns + self._coordinator_delay_ns, self._apply_grant, (session, grant))
 
     def _apply_grant(self, item: tuple[ShardSession, Grant]) -> None:
@@ -227,6 +230,7 @@ class Worker:
             processor.check_timeouts()
         for channel in self._channels:
             channel.run_timers()
+        self._witness.report_heralds()
         sessions = [session for session in self._host.sessions.values() if not session.is_idle]
         for session in sessions:
             session.mark_complete(due_ns)

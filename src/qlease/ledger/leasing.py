@@ -1,5 +1,7 @@
 """The shard leader's exchange with workers: it sends them committed leases and logs their reports."""
 
+from collections import defaultdict
+
 import msgspec
 
 from qlease.consensus.replica import Replica
@@ -7,10 +9,11 @@ from qlease.ledger.commands import SetIncarnation, encode_command
 from qlease.ledger.pooling import ReservationSender
 from qlease.ledger.program import Program
 from qlease.ledger.state import LedgerState
-from qlease.model.layout import get_worker_name
+from qlease.model.layout import Layout, get_worker_name
 from qlease.model.ledger_api import WorkerStatus
 from qlease.model.node import CLOCK_DRIFT_DIVISOR, MILLISECOND, Environment, Kind, encode_payload
 from qlease.model.reports import Grant, Heartbeat, Lease, PartPlan, RunPlan
+from qlease.model.testbed import Testbed
 
 RENEWAL_INTERVAL_NS = 100 * MILLISECOND
 TICK_NS = 25 * MILLISECOND
@@ -48,6 +51,16 @@ class _Contact:
         self.granted_runs: dict[str, tuple[int, int]] = {}
 
 
+def _list_heralding_neighbors(layout: Layout, testbed: Testbed) -> defaultdict[int, list[int]]:
+    """Return, by worker, the other workers that host a generator of one of its processors."""
+    neighbors: defaultdict[int, list[int]] = defaultdict(list)
+    for link, link_worker in zip(testbed.links, layout.link_workers, strict=True):
+        for worker in (layout.processor_workers[end] for end in link.ends):
+            if worker != link_worker and link_worker not in neighbors[worker]:
+                neighbors[worker].append(link_worker)
+    return neighbors
+
+
 class LeaseService:
     """Lives for one term of leadership."""
 
@@ -60,6 +73,7 @@ class LeaseService:
         self._worker_timeout_ns = scale(settings.worker_timeout_ms * MILLISECOND)
         self._contacts: dict[int, _Contact] = {}
         self._programs_by_worker: dict[int, list[Program]] = {}
+        self._heralding_neighbors = _list_heralding_neighbors(state.layout, state.testbed)
         self._ticked_ns = environment.read_clock()
         self._first_run = state.next_run
         self._reservations: ReservationSender | None = None
@@ -204,8 +218,16 @@ class LeaseService:
             leases,
             plans,
             max_offset_ns,
+            self._collect_neighbor_sequences(worker),
         )
         self._environment.send(get_worker_name(worker), encode_payload(Kind.GRANT, grant))
+
+    def _collect_neighbor_sequences(self, worker: int) -> dict[int, int]:
+        sequences: dict[int, int] = {}
+        for neighbor in self._heralding_neighbors[worker]:
+            if (record := self._state.record.workers.get(neighbor)) is not None:
+                sequences |= record.sequences
+        return sequences
 
     def _build_lease(self, program: Program, run: int, log_time_ns: int) -> Lease:
         record, progress = program.record, program.progress

@@ -11,7 +11,7 @@ from qlease.ledger.progress import Progress
 from qlease.ledger.records import ProgramRecord, RunRecord
 from qlease.model.layout import Layout
 from qlease.model.program import CompiledProgram, Placement, ProgramState, ProgramStatus
-from qlease.model.reports import Outcome
+from qlease.model.reports import HeraldReport, Outcome, format_pair_id
 from qlease.model.testbed import Testbed
 
 # A lease is extended in steps of this fraction of the window.
@@ -82,6 +82,16 @@ class Program:
         self.progress.discard_reports()
         self.history.store_results()
         record.epoch += 1
+
+    def add_revoked_herald(self, herald: HeraldReport, now_us: int, witness: int | None = None) -> None:
+        """List a pair of a revoked run once, whether its generator or the worker `witness` reports it first."""
+        record = self.record
+        run, operation_count = record.runs[herald.run], self.compiled.circuit.operation_count
+        pair_id = format_pair_id(record.program_id, run.epoch, operation_count, herald.key, herald.hop, herald.sequence)
+        if run.witnesses.pop(pair_id, None) is None:
+            self.pairs.add_revoked_herald(herald, run.epoch, run.revoked_us or now_us, now_us)
+        if witness is not None:
+            run.witnesses[pair_id] = witness
 
     def finish(self, state: ProgramState, now_us: int) -> None:
         self.record.state, self.record.finished_us = state, now_us

@@ -21,12 +21,16 @@ class OpenAttempt(msgspec.Struct, array_like=True, gc=False):
 
 
 class RunRecord(msgspec.Struct, array_like=True):
-    """One leased epoch. Revoking it discards its unreported entries. `open_workers` may still report heralds."""
+    """One leased epoch. Revoking it discards its unreported entries. `open_workers` may still report heralds.
+
+    `witnesses` maps the ID of each pair that its generator has not reported to the worker that did.
+    """
 
     epoch: int
     started_us: int
     open_workers: list[int]
     revoked_us: int | None = None
+    witnesses: dict[str, int] = {}
 
 
 class HistoryRecord(msgspec.Struct):

@@ -17,7 +17,7 @@ from qlease.model.node import MILLISECOND, SECOND, Kind
 from qlease.model.pooling import Reservation
 from qlease.model.program import CompiledProgram, ProgramState
 from qlease.model.program_codec import decode_program
-from qlease.model.reports import Report
+from qlease.model.reports import Report, WitnessReport
 from qlease.model.testbed import Testbed
 
 SWEEP_INTERVAL_NS = 25 * MILLISECOND
@@ -232,8 +232,10 @@ class LedgerState:
                 touched[herald.run] = program
                 program.pairs.add_herald(herald, now_us)
             elif (program := self._runs.get(herald.run)) is not None:
-                revoked = program.record.runs[herald.run]
-                program.pairs.add_revoked_herald(herald, revoked.epoch, revoked.revoked_us or now_us, now_us)
+                program.add_revoked_herald(herald, now_us)
+        for witnessed in report.witnessed:
+            witnessed.herald.birth_us += offset_us
+            self._add_witnessed_herald(witnessed, report.worker)
         for run, operations in report.local_operations:
             if (program := live_runs.get(run)) is not None:
                 touched[run] = program
@@ -263,6 +265,13 @@ class LedgerState:
         self._record_completeness(report)
         if self._is_pooling:
             self._reserve_pairs(report)
+
+    def _add_witnessed_herald(self, witnessed: WitnessReport, witness: int) -> None:
+        """List the pair unless its generator's report is applied, which an incarnation that is forgotten may be."""
+        herald, generator = witnessed.herald, self.record.workers.get(witnessed.worker, WorkerRecord())
+        is_reported = generator.sequences.get(witnessed.incarnation, witnessed.sequence) >= witnessed.sequence
+        if not is_reported and herald.run in self._runs and herald.run not in self._live_runs:
+            self._runs[herald.run].add_revoked_herald(herald, self.record.time_us, witness)
 
     def _reserve_pairs(self, report: Report) -> None:
         runs = {herald.run for herald in report.heralds} | {ready.run for ready in report.ready_ends}

@@ -93,6 +93,15 @@ class ReadyReport(msgspec.Struct, array_like=True, gc=False):
     deadline_ns: int
 
 
+class WitnessReport(msgspec.Struct, array_like=True, gc=False):
+    """From an end, after its run was revoked: a herald that belongs in report `sequence` of the generator's worker."""
+
+    worker: int
+    incarnation: int
+    sequence: int
+    herald: HeraldReport
+
+
 class Report(msgspec.Struct, array_like=True):
     """A batch of what a worker's devices did, resent until acknowledged. Its times plus `offset_us` are log time.
 
@@ -115,6 +124,7 @@ class Report(msgspec.Struct, array_like=True):
     stopped_runs: list[int] = []
     complete_us: int | None = None
     ready_ends: list[ReadyReport] = []
+    witnessed: list[WitnessReport] = []
 
 
 class Heartbeat(msgspec.Struct, array_like=True):
@@ -170,6 +180,7 @@ class Grant(msgspec.Struct, array_like=True):
 
     A run below `next_run` that is absent is over. The leases hold only for `incarnation`, until `expires_ns` on that
     worker's clock. `time_ns` is the log time of sending. Log time is at most `max_offset_ns` ahead of that clock.
+    `neighbor_sequences` has, by incarnation, the last applied report of the workers that herald pairs to this one.
     """
 
     index: int
@@ -181,3 +192,4 @@ class Grant(msgspec.Struct, array_like=True):
     leases: list[Lease]
     plans: list[RunPlan]
     max_offset_ns: int | None = None
+    neighbor_sequences: dict[int, int] = {}

@@ -62,6 +62,7 @@ class StoredProgram:
     """One replica's copy of a program, in its public form.
 
     `epoch_end_times` gives, by epoch, the Unix time at which its unreported pair entries were discarded.
+    `witnessed_pair_ids` are the pairs that an end reported and their generator did not.
     """
 
     status: ProgramStatus
@@ -70,6 +71,7 @@ class StoredProgram:
     results: list[OperationResult]
     pairs: list[PairRecord]
     epoch_end_times: dict[int, float]
+    witnessed_pair_ids: frozenset[str] = frozenset()
 
     def name_operation(self, execution: int | None, operation: int | None) -> str:
         return f"operation {operation} of execution {execution} of program {self.status.id}"

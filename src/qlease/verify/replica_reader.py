@@ -36,6 +36,7 @@ class _ProgramPages(msgspec.Struct):
     result_pages: list[ResultPage]
     pair_pages: list[PairPage]
     epoch_end_times: dict[int, float]
+    witnessed_pair_ids: list[str]
 
 
 def export_replica(
@@ -62,6 +63,7 @@ def decode_program(encoded: bytes) -> StoredProgram:
         [result for page in pages.result_pages for result in iterate_results(page)],
         [pair for page in pages.pair_pages for pair in iterate_pairs(page)],
         pages.epoch_end_times,
+        frozenset(pages.witnessed_pair_ids),
     )
 
 
@@ -84,6 +86,7 @@ def _encode_program(state: LedgerState, program_id: str) -> bytes:
             list(queries.iterate_result_pages(program_id)),
             list(_iterate_pair_pages(queries, program_id)),
             {run.epoch: run.revoked_us / 1e6 for run in runs if run.revoked_us is not None},
+            [pair_id for run in runs for pair_id in run.witnesses],
         )
     )
 

@@ -110,7 +110,7 @@ class TraceChecker:
             index[key] = event
 
     def _check_heralds(self) -> Iterator[Violation]:
-        # A herald that the ledger saw proves that its process reported the earlier ones with no longer a delay.
+        # A herald that its own process reported proves that this also reported the earlier ones with no longer a delay.
         reported_delays_ns: dict[int, int] = {}
         for pair_id, event in reversed(self._heralds.items()):
             assert isinstance(event.record, HeraldTrace)
@@ -123,7 +123,8 @@ class TraceChecker:
                 if problem := self._find_revocation_problem(event) if is_excusable else "the ledger never saw it":
                     yield Violation("P5", f"pair {pair_id}", f"link {link} heralded it, but {problem}")
                 continue
-            reported_delays_ns[event.process] = max(reported_delay_ns, delay_ns)
+            if pair_id not in self._program.witnessed_pair_ids:
+                reported_delays_ns[event.process] = max(reported_delay_ns, delay_ns)
             if pair.link != link:
                 yield Violation("P1", f"pair {pair_id}", f"link {link} heralded it, but the ledger says {pair.link}")
             elif event.record.is_lost and pair.state == "consumed":

@@ -1,0 +1,81 @@
+"""The ledger against the devices' traces when a worker cannot report its heralds. All times are virtual."""
+
+import pytest
+
+from qlease.devices.trace import HeraldTrace
+from qlease.model.node import MILLISECOND, SECOND
+from qlease.verify.lines import decode_trace
+from qlease.verify.simulated_audit import SimulatedAuditor
+from tests.verify.harness import create_cluster, submit_mirror_program, wait_for_results
+
+LINK = 1
+NETWORK_LATENCY_NS = MILLISECOND
+
+
+def list_heralds(cluster):
+    """Return the record and the simulator time of every herald in the traces."""
+    records = ((decode_trace(item.encoded), item.time_ns) for item in cluster.traces)
+    return [(record, time_ns) for record, time_ns in records if isinstance(record, HeraldTrace)]
+
+
+def crash_worker(cluster, worker):
+    cluster.crash_node(worker)
+    return lambda: cluster.start_node(worker)
+
+
+def restart_worker(cluster, worker):
+    crash_worker(cluster, worker)()
+    return lambda: None
+
+
+def isolate_worker(cluster, worker):
+    return cluster.simulator.partition_network([worker], [name for name in cluster.simulator.hosts if name != worker])
+
+
+def separate_from_shard(cluster, worker):
+    return cluster.simulator.partition_network([worker], cluster.groups[1])
+
+
+@pytest.mark.parametrize("inject_fault", [crash_worker, restart_worker, isolate_worker, separate_from_shard])
+@pytest.mark.parametrize("worker_count", [4, None])
+@pytest.mark.parametrize("partition", [(1, 2) * 4, (0, 3) * 4])
+def test_every_herald_that_reached_an_end_is_final_in_time(inject_fault, worker_count, partition):
+    cluster = create_cluster(worker_count=worker_count)
+    auditor = SimulatedAuditor(cluster)
+    job = submit_mirror_program(cluster, partition, gate_count=200)
+    wait_for_results(cluster, job, 5 * SECOND)
+    fault_ns = cluster.time_ns
+
+    def has_new_herald():
+        return any(record.link == LINK and time_ns > fault_ns for record, time_ns in list_heralds(cluster))
+
+    assert cluster.simulator.wait_until(has_new_herald, SECOND)
+    # The newest herald reaches its ends, and its report has not left.
+    cluster.simulator.run_for(NETWORK_LATENCY_NS)
+    fault_ns = cluster.time_ns
+    end_fault = inject_fault(cluster, f"worker-{cluster.layout.link_workers[LINK]}")
+    cluster.simulator.run_for(900 * MILLISECOND)
+    pairs = {pair.id: pair for pair in cluster.read_pairs(job)}
+    expected_ids = [
+        record.pair_id
+        for record, time_ns in list_heralds(cluster)
+        if time_ns <= fault_ns - NETWORK_LATENCY_NS and not record.is_lost
+    ]
+    assert [pair_id for pair_id in expected_ids if pair_id not in pairs or pairs[pair_id].state == "live"] == []
+
+    end_fault()
+    assert auditor.audit_after_recovery().violations == []
+    final_pairs = {pair.id: pair for pair in cluster.read_pairs(job)}
+    assert all(final_pairs[pair_id] == pairs[pair_id] for pair_id in expected_ids)
+
+
+def test_ends_report_no_herald_without_a_fault(monkeypatch):
+    witnessed = []
+    monkeypatch.setattr("qlease.devices.witness.WitnessReport", lambda *fields: witnessed.append(fields))
+    cluster = create_cluster(worker_count=None)
+    job = submit_mirror_program(cluster)
+    assert cluster.run_until_done()
+    cluster.simulator.run_for(SECOND)
+    assert (job.status.state, witnessed) == ("completed", [])
+    for name in cluster.layout.list_workers():
+        assert not any(channel.received_heralds for channel in cluster.simulator.get_node(name)._channels)
