@@ -34,6 +34,29 @@ For scale, committing with one copy too few fails 41. The tests keep all three a
 The price is availability: once fewer than a majority are voters, every replica is needed. `force_recovery` skips the
 rule for one start. It is off by default because it is the first row of the table.
 
+## The first start
+The rule makes a new group wait for all its replicas. Among a thousand machines one was always missing, and its shard never
+had a leader.
+
+| Option | Flaw |
+|---|---|
+| Empty replicas form a group with a majority | Three found a group while two are missing. One of the three loses its disk and joins those two: a second history, with one damaged disk |
+| A start-up flag, or `force_recovery` | The same, whenever the flag is still set or is used again. `force_recovery` also has to run on the hosts of a majority |
+| An operator's request, bound to the incarnations that are empty now | The same if the operator, or a deployment script, repeats it |
+| That request, with each group's founders chosen once and stored in the plan directory | Chosen |
+
+The founders are a majority that was in term 0 at one instant, and no founders were chosen before. Any earlier leader was then
+elected unanimously and left a later term on every disk, so a majority of disks would have to be damaged. Without an earlier
+leader a founder has forgotten no acknowledgement. It may have forgotten a vote in a unanimous election that is still open, but the
+intact majority voted for the same candidate. Two details matter:
+
+- An empty log is not enough, because two replicas can vote in a unanimous election and then miss every entry.
+- One slow query is not enough. Two replicas answer, the group forms and commits, a third loses its disk and answers. A second
+  query must find the same incarnations, still in term 0.
+
+`tests/consensus/test_founding.py` has these histories, and runs the random faults with an operator who repeats the command throughout.
+Seeds 0-999 passed, 977 of them with founders. Without the stored choice, 1 of 200 seeds produced a second history.
+
 ## Bugs found
 | Found by | Bug | Fix |
 |---|---|---|

@@ -7,10 +7,11 @@ import subprocess
 
 import pytest
 
+from qlease.cluster.config import list_replicas
 from qlease.cluster.doctor import examine_cluster
 from qlease.cluster.launcher import open_cluster
 from qlease.model.testbed_file import write_testbed
-from tests.cluster.harness import QLEASE_COMMAND, SLOW_TESTBED, read_counts, run_circuit, run_qlease
+from tests.cluster.harness import QLEASE_COMMAND, SLOW_TESTBED, read_counts, run_circuit, run_qlease, wait_until
 
 pytestmark = pytest.mark.cluster
 
@@ -37,12 +38,34 @@ def run_host(tmp_path, host):
             process.terminate()
 
 
-def test_deployment_serves_over_tls_and_a_dead_host_is_replaced(tmp_path):
+def write_plan(tmp_path):
     (tmp_path / "hosts.toml").write_text('hosts = ["127.0.0.[11-14]"]\ncores = 2\nmemory_gib = 8\n')
     write_testbed(SLOW_TESTBED, tmp_path / "testbed.toml")
     arguments = ["--inventory", tmp_path / "hosts.toml", "--testbed", tmp_path / "testbed.toml", "--compilers", 1]
     arguments += ["--output", tmp_path / "plan", "--base-port", find_free_base_port(), "--json"]
-    plan = json.loads(run_qlease("cluster", "plan", *arguments).stdout)
+    return json.loads(run_qlease("cluster", "plan", *arguments).stdout)
+
+
+def test_init_elects_leaders_without_a_missing_host_only_once(tmp_path):
+    hosts, command = list(write_plan(tmp_path)["hosts"]), ["cluster", "init", "--data-dir", tmp_path / "plan"]
+    cluster = open_cluster(tmp_path / "plan")
+    replicas = [name for name in list_replicas(cluster.layout) if cluster.config.addresses[name].host != hosts[0]]
+    with contextlib.ExitStack() as stack:
+        for host in hosts[1:]:
+            stack.enter_context(run_host(tmp_path, host))
+        run_qlease(*command)
+        cluster.wait_until_ready(replicas)
+    with contextlib.ExitStack() as stack:
+        (tmp_path / "erased").mkdir()
+        (tmp_path / "erased" / "plan").symlink_to(tmp_path / "plan")
+        for host in hosts[1:]:
+            stack.enter_context(run_host(tmp_path / "erased", host))
+        wait_until(lambda: len(cluster.query_replicas(replicas)) == len(replicas))
+        assert "no leader" in run_qlease(*command, "--timeout", 0, expected_status=1).stderr
+
+
+def test_deployment_serves_over_tls_and_a_dead_host_is_replaced(tmp_path):
+    plan = write_plan(tmp_path)
     assert plan["hosts_suffice"] and plan["urls"][0].startswith("https://127.0.0.11:")
     with contextlib.ExitStack() as stack:
         processes = {host: stack.enter_context(run_host(tmp_path, host)) for host in reversed(plan["hosts"])}

@@ -31,7 +31,7 @@ class FaultRun:
         group.delay_probability = random.choice([0, 0.01, 0.1])
         group.network_latency_ns = (50_000, random.choice([1, 1, 10]) * MILLISECOND)
         group.disk_latency_ns = (100_000, random.choice([2, 2, 40]) * MILLISECOND)
-        group.start()
+        self.start_group()
         self.submit_request()
         faults = [self.crash_member, self.restart_member, self.cut_links, self.heal_faults, self.pause_member]
         faults += [self.copy_disk, self.break_disk, self.corrupt_running_member, self.crash_group, self.bounce_member]
@@ -44,6 +44,9 @@ class FaultRun:
             fault(random.choice(group.names))
         self.finish()
         return group
+
+    def start_group(self):
+        self.group.start()
 
     def is_repaired(self, process):
         return process.replica.is_voter and not getattr(process, "has_latent_corruption", False)

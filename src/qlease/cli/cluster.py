@@ -126,6 +126,7 @@ def register_commands(app: typer.Typer) -> None:
     group.command("restore")(maintenance.restore_cluster)
     group.command("force-recovery")(maintenance.force_cluster_recovery)
     group.command("plan")(deployment.plan_cluster)
+    group.command("init")(maintenance.initialize_new_cluster)
     group.command("replace-host")(deployment.replace_cluster_host)
     app.command("node")(deployment.run_host)
     app.command("doctor")(maintenance.run_doctor)

@@ -1,4 +1,4 @@
-"""The commands that restart, back up, recover and examine a cluster."""
+"""The commands that initialize, restart, back up, recover and examine a cluster."""
 
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -17,6 +17,19 @@ if TYPE_CHECKING:
 MAX_PRINTED_NODE_COUNT = 20
 
 BackupArgument = Annotated[Path, typer.Argument(metavar="BACKUP_DIR")]
+
+
+def initialize_new_cluster(
+    plan_directory: Annotated[Path, typer.Option("--data-dir", metavar="DIR", help="The plan's directory.")],
+    timeout_s: Annotated[
+        float, typer.Option("--timeout", min=0, metavar="SECONDS", help="Time for every group to elect a leader.")
+    ] = 120,
+) -> None:
+    """Elect the first leaders of a new deployment although some hosts are missing. Repeating it is safe."""
+    from qlease.cluster.initialization import initialize_cluster
+
+    initialize_cluster(open_handle(plan_directory), timeout_s)
+    print("The catalog and every shard have a leader.")
 
 
 def restart_cluster_nodes(

@@ -15,6 +15,7 @@ class ClusterDirectory:
         self.node_key_file = self.credentials / "node.pem"
         self.gateway_key_file = self.credentials / "gateway.pem"
         self.ca_key_file = self.path / "ca.key"
+        self.founders_file = self.path / "founders.json"
         self.lock_file = self.path / "supervisor.lock"
         self.nodes = self.path / "nodes"
         self.logs = self.path / "logs"

@@ -75,6 +75,11 @@ class Member:
         if 0 < recovery_index <= self.applied_index:
             self._has_recovered = True
 
+    def confirm_founder(self, incarnation: int) -> bool:
+        """Become a voter if `choose_founders` chose this `incarnation`. Return whether it did."""
+        self._has_recovered |= incarnation == self.incarnation
+        return incarnation == self.incarnation
+
     def generate_id(self) -> int:
         """Return a nonce. The wall clock keeps it distinct even if a restart repeats the random seed."""
         return (self.environment.random.getrandbits(62) ^ self.environment.read_wall_clock()) % (1 << 62) + 1

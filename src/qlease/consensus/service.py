@@ -22,6 +22,12 @@ class TransferLeadership(msgspec.Struct, frozen=True, tag=True):
     """Answered by any replica -> bool: whether it leads and has started a handover to another voter."""
 
 
+class ConfirmFounder(msgspec.Struct, frozen=True, tag=True):
+    """Answered by any replica -> bool: whether it is `incarnation`, which then votes without catching up."""
+
+    incarnation: int
+
+
 class ReplicaStatus(msgspec.Struct, frozen=True):
     """One replica's view of its group. `is_voter` is false from a restart until the replica has caught up."""
 
@@ -31,6 +37,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     is_voter: bool
     applied_index: int
     free_disk_bytes: int
+    incarnation: int = 0
 
 
 class ReplicatedService:
@@ -63,7 +70,7 @@ class ReplicatedService:
             batch_interval_ns=batch_interval_ns,
         )
         self._request_decoder = msgspec.msgpack.Decoder(
-            request_type | GetReplicaStatus | TransferLeadership | CountReachable
+            request_type | GetReplicaStatus | TransferLeadership | ConfirmFounder | CountReachable
         )
         self._reachability = ReachabilityMonitor(self.replica, self)
         self._leading_term: int | None = None
@@ -133,12 +140,9 @@ class ReplicatedService:
     def _route_request(self, request: object, reply: Reply) -> None:
         replica = self.replica
         if isinstance(request, GetReplicaStatus):
-            free_bytes = self.storage.get_free_bytes()
-            reply.send(
-                ReplicaStatus(
-                    replica.leader, replica.term, replica.is_leader, replica.is_voter, replica.applied_index, free_bytes
-                )
-            )
+            reply.send(self._build_replica_status())
+        elif isinstance(request, ConfirmFounder):
+            reply.send(replica.confirm_founder(request.incarnation))
         elif isinstance(request, TransferLeadership):
             reply.send(replica.transfer_leadership())
         elif isinstance(request, CountReachable):
@@ -150,6 +154,18 @@ class ReplicatedService:
                 self.handle_request(request, reply)
             except QleaseError as error:
                 reply.fail(error)
+
+    def _build_replica_status(self) -> ReplicaStatus:
+        replica = self.replica
+        return ReplicaStatus(
+            replica.leader,
+            replica.term,
+            replica.is_leader,
+            replica.is_voter,
+            replica.applied_index,
+            self.storage.get_free_bytes(),
+            replica.incarnation,
+        )
 
     def _report_leadership(self) -> None:
         term = self.replica.term if self.replica.is_leader else None
