@@ -10,7 +10,8 @@ from qlease.model.node import CLOCK_DRIFT_DIVISOR, MILLISECOND, Environment, Kin
 from qlease.model.reports import Grant, Heartbeat, Report, RunPlan
 
 HEARTBEAT_INTERVAL_NS = 100 * MILLISECOND
-RESEND_TIMEOUT_NS = 250 * MILLISECOND
+# An acknowledgement comes with the next renewal, and may be this much later.
+ACKNOWLEDGEMENT_MARGIN_NS = 150 * MILLISECOND
 LEADER_TIMEOUT_NS = 600 * MILLISECOND
 MAX_RESENT_REPORTS = 128
 
@@ -26,12 +27,15 @@ class ShardSession:
         incarnation: int,
         replicas: list[str],
         delay_ns: int,
+        renewal_interval_ns: int,
         get_status: Callable[[], WorkerStatus],
     ) -> None:
         self._environment = environment
         self._timeline = timeline
         self._replicas = replicas
         self._delay_ns = delay_ns
+        self._renewal_interval_ns = renewal_interval_ns
+        self._resend_timeout_ns = renewal_interval_ns + ACKNOWLEDGEMENT_MARGIN_NS
         self._get_status = get_status
         self._empty_report = Report(worker, incarnation)
         self.report = Report(worker, incarnation)
@@ -45,7 +49,7 @@ class ShardSession:
         self._leader = replicas[0]
         self._grant_order = (0, 0)
         self._granted_ns = self._resend_ns = self._complete_ns = timeline.now_ns
-        self._heartbeat_ns = timeline.now_ns - HEARTBEAT_INTERVAL_NS
+        self._heartbeat_ns = self._reported_ns = timeline.now_ns - HEARTBEAT_INTERVAL_NS
         self.next_sequence = 1
         self._acknowledged_sequence = 0
         self._unacknowledged: deque[tuple[int, bytes]] = deque()
@@ -76,7 +80,7 @@ class ShardSession:
             self._acknowledged_sequence = grant.acknowledged_sequence
             while self._unacknowledged and self._unacknowledged[0][0] <= grant.acknowledged_sequence:
                 self._unacknowledged.popleft()
-                self._resend_ns = now_ns + RESEND_TIMEOUT_NS
+                self._resend_ns = now_ns + self._resend_timeout_ns
         if is_new_leader:
             self._resend_reports()
         return is_addressee
@@ -117,9 +121,9 @@ class ShardSession:
 
     def run_timers(self) -> None:
         now_ns = self._timeline.now_ns
-        if self._unacknowledged and now_ns >= self._resend_ns and now_ns - self._granted_ns < RESEND_TIMEOUT_NS:
+        if self._unacknowledged and now_ns >= self._resend_ns and now_ns - self._granted_ns < self._resend_timeout_ns:
             self._resend_reports()
-        if now_ns - self._heartbeat_ns >= HEARTBEAT_INTERVAL_NS:
+        if now_ns - max(self._heartbeat_ns, self._reported_ns) >= HEARTBEAT_INTERVAL_NS:
             self.send_heartbeat()
 
     def _encode_report(self, report: Report) -> tuple[int, bytes]:
@@ -131,13 +135,17 @@ class ShardSession:
         return report.sequence, encode_payload(Kind.REPORT, report)
 
     def _send_report(self, sealed: tuple[int, bytes]) -> None:
+        """Send a report, and a heartbeat that is due in the same write."""
+        self._reported_ns = now_ns = self._timeline.now_ns
         if not self._unacknowledged:
-            self._resend_ns = self._timeline.now_ns + RESEND_TIMEOUT_NS
+            self._resend_ns = now_ns + self._resend_timeout_ns
         self._unacknowledged.append(sealed)
         self._send(self._leader, sealed[1])
+        if now_ns - self._heartbeat_ns >= self._renewal_interval_ns:
+            self.send_heartbeat()
 
     def _resend_reports(self) -> None:
-        self._resend_ns = self._timeline.now_ns + RESEND_TIMEOUT_NS
+        self._resend_ns = self._timeline.now_ns + self._resend_timeout_ns
         for _, payload in islice(self._unacknowledged, MAX_RESENT_REPORTS):
             self._send(self._leader, payload)
 

@@ -20,7 +20,7 @@ from qlease.model.layout import Layout, get_node_index, get_worker_name
 from qlease.model.ledger_api import GetWorkerStatus, WorkerStatus
 from qlease.model.node import MICROSECOND, MILLISECOND, SECOND, Environment, Kind
 from qlease.model.pooling import Reservation
-from qlease.model.reports import Grant, Lease, RunPlan
+from qlease.model.reports import Grant, Lease, RunPlan, compute_renewal_interval_ns
 from qlease.transport.requests import decode_request
 
 IDLE_TIMER_INTERVAL_NS = 125 * MILLISECOND
@@ -155,6 +155,7 @@ class Worker:
                 self._incarnation,
                 self._layout.list_ledger_replicas(shard),
                 max(self._coordinator_delay_ns, LOOKAHEAD_NS),
+                compute_renewal_interval_ns(self._layout.settings),
                 self.get_status,
             )
         if session.accept_grant(sender, grant):

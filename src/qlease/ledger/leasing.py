@@ -12,10 +12,9 @@ from qlease.ledger.state import LedgerState
 from qlease.model.layout import Layout, get_worker_name
 from qlease.model.ledger_api import WorkerStatus
 from qlease.model.node import CLOCK_DRIFT_DIVISOR, MILLISECOND, Environment, Kind, encode_payload
-from qlease.model.reports import Grant, Heartbeat, Lease, PartPlan, RunPlan
+from qlease.model.reports import Grant, Heartbeat, Lease, PartPlan, RunPlan, compute_renewal_interval_ns
 from qlease.model.testbed import Testbed
 
-RENEWAL_INTERVAL_NS = 100 * MILLISECOND
 TICK_NS = 25 * MILLISECOND
 PLAN_RESEND_INTERVAL_NS = 300 * MILLISECOND
 MAX_BACKLOG_BYTES = 64 << 20
@@ -71,6 +70,7 @@ class LeaseService:
         scale, settings = state.testbed.scale, state.layout.settings
         self._lease_duration_ns = scale(settings.lease_duration_ms * MILLISECOND)
         self._worker_timeout_ns = scale(settings.worker_timeout_ms * MILLISECOND)
+        self._renewal_interval_ns = compute_renewal_interval_ns(settings)
         self._contacts: dict[int, _Contact] = {}
         self._programs_by_worker: dict[int, list[Program]] = {}
         self._heralding_neighbors = _list_heralding_neighbors(state.layout, state.testbed)
@@ -189,7 +189,7 @@ class LeaseService:
 
     def _send_grant(self, worker: int, now_ns: int) -> None:
         state, contact = self._state, self._get_contact(worker)
-        contact.renewal_due_ns = now_ns + RENEWAL_INTERVAL_NS - TICK_NS // 2
+        contact.renewal_due_ns = now_ns + self._renewal_interval_ns - TICK_NS // 2
         log_time_ns, incarnation = self._replica.read_log_time(), state.get_incarnation(worker)
         leases, plans, plans_sent_ns, granted_runs = [], [], {}, {}
         for program in self._programs_by_worker.get(worker, ()):

@@ -4,7 +4,7 @@ from collections import deque
 from collections.abc import Callable
 
 from qlease.devices.host import Run
-from qlease.devices.shard_session import RESEND_TIMEOUT_NS, ShardSession
+from qlease.devices.shard_session import ShardSession
 from qlease.devices.timeline import Timeline
 from qlease.model.ledger_api import WorkerStatus
 from qlease.model.node import Environment
@@ -25,9 +25,12 @@ class PoolSession(ShardSession):
         incarnation: int,
         replicas: list[str],
         delay_ns: int,
+        renewal_interval_ns: int,
         get_status: Callable[[], WorkerStatus],
     ) -> None:
-        super().__init__(environment, timeline, worker, incarnation, replicas, delay_ns, get_status)
+        super().__init__(
+            environment, timeline, worker, incarnation, replicas, delay_ns, renewal_interval_ns, get_status
+        )
         self._prompt_report: Report | None = None
         self._delayed_count = 0
         self._sent_times_ns: deque[int] = deque()
@@ -76,7 +79,7 @@ class PoolSession(ShardSession):
 
     def _resend_reports(self) -> None:
         """Resend the whole backlog. Its reports are many and small, and generators stop while it is old."""
-        self._resend_ns = self._timeline.now_ns + RESEND_TIMEOUT_NS
+        self._resend_ns = self._timeline.now_ns + self._resend_timeout_ns
         for _, payload in self._unacknowledged:
             self._send(self._leader, payload)
 
