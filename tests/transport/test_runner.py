@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import ctypes
+import os
 import socket
 import struct
 import time
@@ -50,9 +51,11 @@ class Loopback:
     def __init__(self, stack):
         self.addresses, self._stack = {}, stack
 
-    async def start_node(self, name, credentials=PLAINTEXT, is_listening=True):
+    async def start_node(self, name, credentials=PLAINTEXT, is_listening=True, has_inbox=False):
         runner = SocketRunner(name, credentials, self.addresses.get)
         self._stack.callback(runner.close)
+        if has_inbox:
+            runner.network.create_inbox()
         runner.start(node := RecordingNode(runner))
         if is_listening:
             self.addresses[name] = ("localhost", await runner.network.listen("127.0.0.1", 0))
@@ -252,5 +255,85 @@ def test_silent_connection_is_replaced_in_both_directions():
             second.runner.send("a", b"response")
             await wait_until(lambda: first.received)
         assert first.received == [("b", b"response")]
+
+    run_on_loopback(scenario)
+
+
+async def connect_through_inbox(sender, receiver):
+    """Return the receiver's connection, which no longer reads its socket."""
+    await wait_until(lambda: receiver.received, lambda: sender.runner.send(receiver.runner.name, b"first"))
+    receiver.runner.send(sender.runner.name, b"after the inbox address")
+    await wait_until(lambda: sender.received)
+    (connection,) = receiver.runner.network.connections
+    connection.transport.pause_reading()
+    sender.received.clear()
+    return connection
+
+
+@pytest.mark.parametrize(("sender_has_inbox", "receiver_has_inbox"), [(True, True), (True, False), (False, True)])
+def test_small_payloads_bypass_the_socket_only_if_both_peers_have_an_inbox(sender_has_inbox, receiver_has_inbox):
+    async def scenario(loopback):
+        receiver = await loopback.start_node("a", has_inbox=receiver_has_inbox)
+        sender = await loopback.start_node("b", has_inbox=sender_has_inbox)
+        connection = await connect_through_inbox(sender, receiver)
+        large, small = ("b", bytes(5000)), ("b", b"small")
+        sender.runner.send("a", large[1])
+        sender.runner.send("a", small[1])
+        await asyncio.sleep(0.02)
+        if sender_has_inbox and receiver_has_inbox:
+            await wait_until(lambda: small in receiver.received)
+        else:
+            assert small not in receiver.received
+        assert large not in receiver.received
+        connection.transport.resume_reading()
+        await wait_until(lambda: large in receiver.received and small in receiver.received)
+        assert {payload for _, payload in receiver.received} == {b"first", large[1], small[1]}
+
+    run_on_loopback(scenario)
+
+
+def test_payloads_that_overflow_an_inbox_arrive_once_through_the_socket():
+    async def scenario(loopback):
+        receiver, sender = [await loopback.start_node(name, has_inbox=True) for name in "ab"]
+        (await connect_through_inbox(sender, receiver)).transport.resume_reading()
+        expected = [("b", b"%04d" % index * (1 + index % 1100)) for index in range(2000)]
+        for _, payload in expected:
+            sender.runner.send("a", payload)
+        await wait_until(lambda: len(set(receiver.received)) > len(expected))
+        assert sorted(item for item in receiver.received if item[1] != b"first") == expected
+
+    run_on_loopback(scenario)
+
+
+def test_restarted_peer_gets_its_own_inbox_and_no_descriptor_leaks():
+    async def scenario(loopback):
+        sender = await loopback.start_node("sender", has_inbox=True)
+        descriptor_counts = set()
+        for _ in range(3):
+            receiver = await loopback.start_node("receiver", has_inbox=True)
+            await connect_through_inbox(sender, receiver)
+            sender.runner.send("receiver", b"payload")
+            await wait_until(lambda receiver=receiver: ("sender", b"payload") in receiver.received)
+            descriptor_counts.add(len(os.listdir("/proc/self/fd")))
+            receiver.runner.close()
+            await wait_until(lambda: not sender.runner.network.connections)
+        assert len(descriptor_counts) == 1
+
+    run_on_loopback(scenario)
+
+
+def test_errors_of_payloads_from_an_inbox_are_handled_like_those_from_a_socket():
+    async def scenario(loopback):
+        receiver, first, second = [await loopback.start_node(name, has_inbox=True) for name in "abc"]
+        await connect_through_inbox(first, receiver)
+        first.runner.send("a", b"malformed")
+        await wait_until(lambda: not receiver.runner.network.connections)
+        receiver.received.clear()
+        await connect_through_inbox(second, receiver)
+        second.runner.send("a", b"defect")
+        second.runner.send("a", b"after the defect")
+        with pytest.raises(KeyError, match="defect"):
+            await receiver.runner.wait_for_failure()
+        assert ("c", b"after the defect") not in receiver.received
 
     run_on_loopback(scenario)

@@ -55,6 +55,8 @@ def build_protocol_node(
     is_crowded = role == "worker" and config.is_local and layout.worker_count > len(os.sched_getaffinity(0))
     if role in ("worker", "relay") and layout.settings.real_time_priority and not is_crowded:
         request_real_time_priority()
+    if role in ("worker", "relay") and not config.use_tls:
+        runner.network.create_inbox()
     if role == "worker":
         from qlease.devices.worker import Worker
 

@@ -26,6 +26,7 @@ class Kind:
     GRANT: Final = 7
     HEARTBEAT: Final = 8
     RESERVATION: Final = 9
+    INBOX_ADDRESS: Final = 10
 
 
 _encoder = msgspec.msgpack.Encoder()

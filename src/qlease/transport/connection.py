@@ -1,4 +1,8 @@
-"""One authenticated TCP or TLS connection between two nodes. Payloads flow in both directions."""
+"""One authenticated TCP or TLS connection between two nodes. Payloads flow in both directions.
+
+If both nodes have an `Inbox` on the same host, small payloads go through those while the connection lasts, and can
+overtake larger ones.
+"""
 
 import asyncio
 import logging
@@ -8,8 +12,10 @@ from typing import Final, Protocol, cast
 
 import msgspec
 
-from qlease.transport.framing import MAX_FRAME_BYTES, FrameDecoder, ProtocolError, encode_frame
+from qlease.model.node import Kind, encode_payload
+from qlease.transport.framing import MAX_FRAME_BYTES, FrameDecoder, ProtocolError, encode_frame, encode_frames
 from qlease.transport.handshake import MAX_HANDSHAKE_BYTES, Handshake
+from qlease.transport.inbox import Inbox, InboxAddress, InboxWriter, open_inbox
 
 HANDSHAKE_TIMEOUT_S: Final = 5.0
 # Unacknowledged data aborts the connection after this time. Otherwise TCP's exponential backoff would keep a
@@ -31,6 +37,8 @@ def configure_socket(tcp_socket: socket.socket) -> None:
 
 
 class ConnectionOwner(Protocol):
+    inbox: Inbox | None
+
     def register_connection(self, connection: "Connection") -> MessageHandler:
         """Take an authenticated connection and return the handler of its payloads."""
 
@@ -42,12 +50,11 @@ class ConnectionOwner(Protocol):
 
 
 class Connection(asyncio.Protocol):
-    """`is_congested` is set while the write buffer is full; the sender then drops payloads."""
+    """`is_active` is set by every payload in either direction."""
 
     def __init__(self, owner: ConnectionOwner, handshake: Handshake) -> None:
         self.peer_name = handshake.peer_name
         self.is_dialer = handshake.is_dialer
-        self.is_congested = False
         self.is_active = True
         self.transport: asyncio.Transport
         self.handshake_finished = asyncio.Event()
@@ -56,6 +63,9 @@ class Connection(asyncio.Protocol):
         self._decoder = FrameDecoder(MAX_HANDSHAKE_BYTES)
         self._handle_message: MessageHandler | None = None
         self._handshake_timer: asyncio.TimerHandle | None = None
+        self._is_congested = False
+        self._inbox_address: InboxAddress | None = None
+        self._inbox_writer: InboxWriter | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
@@ -68,12 +78,28 @@ class Connection(asyncio.Protocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self._finish_handshake()
         self._owner.unregister_connection(self)
+        if self._inbox_address is not None and self._owner.inbox is not None:
+            self._owner.inbox.unregister_sender(self._inbox_address)
+        if self._inbox_writer is not None:
+            self._inbox_writer.close()
+            self._inbox_writer = None
 
     def pause_writing(self) -> None:
-        self.is_congested = True
+        self._is_congested = True
 
     def resume_writing(self) -> None:
-        self.is_congested = False
+        self._is_congested = False
+
+    def write_payloads(self, payloads: list[bytes]) -> bool:
+        """Return False if payloads were dropped because the write buffer is full."""
+        self.is_active = True
+        if self._inbox_writer is not None:
+            payloads = self._inbox_writer.write_payloads(payloads)
+            if not payloads:
+                return True
+        if not self._is_congested:
+            self.transport.write(encode_frames(payloads))
+        return not self._is_congested
 
     def data_received(self, data: bytes) -> None:
         try:
@@ -83,13 +109,39 @@ class Connection(asyncio.Protocol):
             if handle_message is not None:
                 self.is_active = True
                 for payload in self._decoder.decode(data):
-                    handle_message(sender, payload)
-        except MALFORMED_INPUT_ERRORS as error:
+                    if payload[0] != Kind.INBOX_ADDRESS:
+                        handle_message(sender, payload)
+                    else:
+                        self._open_peer_inbox(payload)
+        except Exception as error:
+            self._handle_error(error)
+        self._owner.wake()
+
+    def _handle_error(self, error: Exception) -> None:
+        if isinstance(error, MALFORMED_INPUT_ERRORS):
             logger.warning("closed a connection", extra={"peer": self.peer_name, "reason": str(error)[:200]})
             self.transport.abort()
-        except Exception as error:
+        else:
             self._owner.fail(error)
-        self._owner.wake()
+
+    def _offer_inbox(self, inbox: Inbox, handle_message: MessageHandler) -> None:
+        def handle_payload(payload: bytes) -> None:
+            self.is_active = True
+            try:
+                handle_message(self.peer_name, payload)
+            except Exception as error:
+                self._handle_error(error)
+
+        self._inbox_address = inbox.register_sender(handle_payload)
+        self.write_payloads([encode_payload(Kind.INBOX_ADDRESS, self._inbox_address)])
+
+    def _open_peer_inbox(self, payload: bytes) -> None:
+        if self._inbox_address is not None and self._inbox_writer is None:
+            self._inbox_writer = open_inbox(msgspec.msgpack.decode(payload[1:], type=InboxAddress))
+
+    def _is_peer_on_same_host(self) -> bool:
+        local, remote = (self.transport.get_extra_info(key) for key in ("sockname", "peername"))
+        return bool(local and remote and local[0] == remote[0])
 
     def _continue_handshake(self, data: bytes) -> bytes:
         """Consume handshake frames and return the rest of `data`, to which the larger frame limit applies."""
@@ -104,6 +156,8 @@ class Connection(asyncio.Protocol):
             self._decoder.max_frame_bytes = MAX_FRAME_BYTES
             self._handle_message = self._owner.register_connection(self)
             self._finish_handshake()
+            if self._owner.inbox is not None and not self.transport.is_closing() and self._is_peer_on_same_host():
+                self._offer_inbox(self._owner.inbox, self._handle_message)
         return data
 
     def _finish_handshake(self) -> None:

@@ -7,7 +7,7 @@ MAX_FRAME_BYTES: Final = 256 << 20
 HEADER: Final = struct.Struct("<I")
 HEADER_BYTES: Final = HEADER.size
 
-_unpack_header = HEADER.unpack_from
+_pack_header, _unpack_header = HEADER.pack, HEADER.unpack_from
 
 
 class ProtocolError(Exception):
@@ -15,7 +15,14 @@ class ProtocolError(Exception):
 
 
 def encode_frame(payload: bytes) -> bytes:
-    return HEADER.pack(len(payload)) + payload
+    return _pack_header(len(payload)) + payload
+
+
+def encode_frames(payloads: list[bytes]) -> bytes:
+    parts: list[bytes] = []
+    for payload in payloads:
+        parts += (_pack_header(len(payload)), payload)
+    return b"".join(parts)
 
 
 class FrameDecoder:

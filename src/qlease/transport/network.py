@@ -12,6 +12,7 @@ from typing import Final
 
 from qlease.transport.connection import HANDSHAKE_TIMEOUT_S, Connection, MessageHandler, configure_socket
 from qlease.transport.handshake import Handshake
+from qlease.transport.inbox import Inbox
 
 # The name in the certificate that all nodes share. The handshake then authenticates the individual node name.
 TLS_SERVER_NAME: Final = "node.qlease.invalid"
@@ -36,12 +37,18 @@ class Credentials:
     client_context: ssl.SSLContext | None = None
 
 
+@dataclass
+class _PendingPayloads:
+    payloads: list[bytes] = field(default_factory=list)
+    size_bytes: int = 0
+
+
 # Returns the host and port of a node, or None for a client, which is reachable only over its own connection.
 AddressResolver = Callable[[str], tuple[str, int] | None]
 
 
 class Network:
-    """Best-effort delivery of encoded frames. Data for a dead, paused or unknown peer is dropped."""
+    """Best-effort delivery of payloads. Data for a dead, paused or unknown peer is dropped."""
 
     def __init__(
         self,
@@ -56,6 +63,7 @@ class Network:
         self.fail = fail
         self.dropped_write_count = 0
         self.connections: set[Connection] = set()
+        self.inbox: Inbox | None = None
         self._name = name
         self._credentials = credentials
         self._resolve_address = resolve_address
@@ -63,7 +71,7 @@ class Network:
         self._loop = asyncio.get_running_loop()
         self._routes: dict[str, Connection] = {}
         self._connected_at: dict[str, float] = {}
-        self._pending: dict[str, bytearray] = {}
+        self._pending: dict[str, _PendingPayloads] = {}
         self._dial_tasks: dict[str, asyncio.Task[None]] = {}
         self._server: asyncio.Server | None = None
         self._is_closed = False
@@ -82,16 +90,18 @@ class Network:
         )
         return int(self._server.sockets[0].getsockname()[1])
 
-    def write(self, peer_name: str, data: bytes) -> None:
-        """Send whole frames to a peer, dialing it first if necessary."""
+    def create_inbox(self) -> None:
+        """Exchange small payloads through pipes with the peers on this host that do so too. Call it before `listen`."""
+        self.inbox = Inbox()
+        self._loop.add_reader(self.inbox.descriptor, self._read_inbox, self.inbox)
+
+    def write(self, peer_name: str, payloads: list[bytes]) -> None:
+        """Send payloads to a peer, dialing it first if necessary."""
         connection = self._routes.get(peer_name)
         if connection is None or connection.transport.is_closing():
-            self._write_when_connected(peer_name, data)
-        elif connection.is_congested:
+            self._write_when_connected(peer_name, payloads)
+        elif not connection.write_payloads(payloads):
             self.dropped_write_count += 1
-        else:
-            connection.is_active = True
-            connection.transport.write(data)
 
     def close(self) -> None:
         self._is_closed = True
@@ -102,6 +112,9 @@ class Network:
             task.cancel()
         for connection in list(self.connections):
             connection.transport.abort()
+        if self.inbox is not None:
+            self._loop.remove_reader(self.inbox.descriptor)
+            self.inbox.close()
 
     def register_connection(self, connection: Connection) -> MessageHandler:
         peer_name = connection.peer_name
@@ -112,13 +125,17 @@ class Network:
             self._routes[peer_name] = connection
             self._connected_at[peer_name] = time.monotonic()
             if pending := self._pending.pop(peer_name, None):
-                self.write(peer_name, bytes(pending))
+                self.write(peer_name, pending.payloads)
         return self._get_handler(peer_name)
 
     def unregister_connection(self, connection: Connection) -> None:
         self.connections.discard(connection)
         if self._routes.get(connection.peer_name) is connection:
             del self._routes[connection.peer_name], self._connected_at[connection.peer_name]
+
+    def _read_inbox(self, inbox: Inbox) -> None:
+        inbox.deliver_payloads()
+        self.wake()
 
     def _should_route_through(self, connection: Connection) -> bool:
         """Prefer the newest connection, because an older one may be half-open.
@@ -132,10 +149,11 @@ class Network:
             return True
         return connection.is_dialer == (self._name < connection.peer_name)
 
-    def _write_when_connected(self, peer_name: str, data: bytes) -> None:
-        pending = self._pending.setdefault(peer_name, bytearray())
-        if len(pending) < MAX_PENDING_BYTES:
-            pending += data
+    def _write_when_connected(self, peer_name: str, payloads: list[bytes]) -> None:
+        pending = self._pending.setdefault(peer_name, _PendingPayloads())
+        if pending.size_bytes < MAX_PENDING_BYTES:
+            pending.payloads += payloads
+            pending.size_bytes += sum(map(len, payloads))
         else:
             self.dropped_write_count += 1
         if peer_name not in self._dial_tasks and not self._is_closed:

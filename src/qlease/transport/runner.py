@@ -9,19 +9,19 @@ import time
 from collections.abc import AsyncIterator, Callable
 from typing import Final
 
-from qlease.model.node import Node
+from qlease.model.node import MICROSECOND, Node
 from qlease.transport.client import AsyncRequestClient
 from qlease.transport.connection import MessageHandler
-from qlease.transport.framing import HEADER, MAX_FRAME_BYTES
+from qlease.transport.framing import MAX_FRAME_BYTES
 from qlease.transport.network import AddressResolver, Credentials, Network
 from qlease.transport.timer import PreciseTimer
 
 # Payloads from a peer with this name prefix go to `SocketRunner.handle_probe` and not to the node.
 PROBE_PREFIX: Final = "probe-"
+# A sleep costs about this much CPU time in a virtual machine, so a shorter wait is a busy loop.
+MIN_SLEEP_NS: Final = 40 * MICROSECOND
 
 logger = logging.getLogger(__name__)
-
-_pack_header = HEADER.pack
 
 
 class SocketRunner:
@@ -63,9 +63,9 @@ class SocketRunner:
         if size > MAX_FRAME_BYTES:
             logger.error("dropped an oversized payload", extra={"peer": destination, "size_bytes": size})
         elif destination in self._outbox:
-            self._outbox[destination] += (_pack_header(size), payload)
+            self._outbox[destination].append(payload)
         else:
-            self._outbox[destination] = [_pack_header(size), payload]
+            self._outbox[destination] = [payload]
             if not self._is_step_scheduled:
                 self.wake()
 
@@ -123,21 +123,30 @@ class SocketRunner:
             self._is_step_scheduled = False
             if self._outbox:
                 self._write_outbox()
-            self._timer.set_deadline(deadline_ns)
-            if self.coalescing_ns and deadline_ns - self.read_clock() <= self.coalescing_ns and not self._own_payloads:
-                self._timer.block_until_deadline()
+            self._schedule_step(deadline_ns)
         except Exception as error:
             self.fail(error)
 
+    def _schedule_step(self, deadline_ns: int) -> None:
+        remaining_ns = deadline_ns - self.read_clock()
+        if remaining_ns <= MIN_SLEEP_NS:
+            while self.read_clock() < deadline_ns:
+                pass
+            self.wake()
+        elif not self._is_step_scheduled:
+            self._timer.set_deadline(deadline_ns)
+            if remaining_ns <= self.coalescing_ns:
+                self._timer.block_until_deadline()
+
     def _write_outbox(self) -> None:
         write = self.network.write
-        for destination, parts in self._outbox.items():
-            self.sent_frame_count += len(parts) >> 1
+        for destination, payloads in self._outbox.items():
+            self.sent_frame_count += len(payloads)
             if destination == self.name:
-                self._own_payloads = parts[1::2]
+                self._own_payloads = payloads
                 self.wake()
             else:
-                write(destination, b"".join(parts))
+                write(destination, payloads)
         self._outbox.clear()
 
 
