@@ -83,12 +83,12 @@ class LeaseService:
             )
         state.changed_workers.update(worker for program in state.programs.values() for worker in program.workers)
 
-    def list_statuses(self) -> dict[int, WorkerStatus]:
+    def list_statuses(self, omitted_workers: frozenset[int]) -> dict[int, WorkerStatus]:
         contacts = self._contacts.items()
         return {
             worker: contact.status
             for worker, contact in contacts
-            if contact.status and worker in self._programs_by_worker
+            if contact.status and worker in self._programs_by_worker and worker not in omitted_workers
         }
 
     def list_silent_workers(self) -> list[int]:

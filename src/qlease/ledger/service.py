@@ -1,7 +1,10 @@
 """The node that is one replica of one ledger shard."""
 
 from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple
+
+import msgspec
 
 from qlease.consensus.service import ReplicatedService
 from qlease.consensus.storage import Storage
@@ -74,6 +77,8 @@ class LedgerService(ReplicatedService):
         self._leases: LeaseService | None = None
         self._long_polls: dict[tuple[str, int], _LongPoll] = {}
         self._claim_expiries_ns: dict[str, int] = {}
+        # The ID of each `Create` that this leader has proposed and not yet applied.
+        self._creating_ids: list[str] = []
         self._polled_index = 0
         self._polled_ns = self._retention_due_ns = environment.read_clock()
         self._commit_latency_ns = 0
@@ -84,6 +89,7 @@ class LedgerService(ReplicatedService):
             self.redirect(poll.reply)
         self._long_polls.clear()
         self._claim_expiries_ns.clear()
+        self._creating_ids.clear()
 
     def get_probe_requests(self) -> dict[str, object]:
         return dict.fromkeys(self.state.layout.list_workers(), api.GetWorkerStatus())
@@ -146,8 +152,9 @@ class LedgerService(ReplicatedService):
                 reply.send(self._get_demand(program_id))
             case GetChangeCount():
                 self.read(reply, lambda: self.state.record.changes.count)
-            case api.GetShardStatus(revision, wait_ms):
-                self._poll(reply, wait_ms, lambda: self.state.record.revision != revision, self._build_status)
+            case api.GetShardStatus(revision, wait_ms, omitted_workers):
+                build_status = partial(self._build_status, omitted_workers)
+                self._poll(reply, wait_ms, lambda: self.state.record.revision != revision, build_status)
             case api.ClaimSamplingJob(wait_ms):
                 # A claim is only a hint, so it needs no read barrier.
                 poll = self._build_poll(
@@ -227,10 +234,19 @@ class LedgerService(ReplicatedService):
         try:
             self.queries.find_program(request.program_id, None)
         except NotFoundError:
-            command = commands.Create(request, self.state.record.archived_count)
-            self._commit_then_send_status(command, request.program_id, request.digest, reply)
+            self._propose_creation(request, reply)
         else:
             self.read(reply, lambda: self.queries.get_status(request.program_id, None, request.digest))
+
+    def _propose_creation(self, request: api.CreateProgram, reply: Reply) -> None:
+        program_id, archived_count = request.program_id, self.state.record.archived_count
+        command = commands.Create(msgspec.structs.replace(request, first_placement=None), archived_count)
+        self._commit_then_send_status(command, program_id, request.digest, reply)
+        # An earlier `Create` with this ID may store another program, which the placement would not fit.
+        if request.first_placement is not None and program_id not in self._creating_ids:
+            self.replica.propose(encode_command(request.first_placement))
+        self._creating_ids.append(program_id)
+        self.replica.read(lambda: self._creating_ids.remove(program_id))
 
     def _cancel_program(self, request: api.CancelProgram, reply: Reply) -> None:
         self.queries.find_program(request.program_id, request.user)
@@ -289,7 +305,7 @@ class LedgerService(ReplicatedService):
         self._claim_expiries_ns[program_id] = self.environment.read_clock() + SAMPLING_CLAIM_NS
         return program_id in programs and programs[program_id].is_sampling
 
-    def _build_status(self) -> api.ShardStatus:
+    def _build_status(self, omitted_workers: frozenset[int]) -> api.ShardStatus:
         state = self.state
         return api.ShardStatus(
             leader=self.environment.name,
@@ -307,7 +323,7 @@ class LedgerService(ReplicatedService):
                 for record in state.record.programs.values()
                 if record.finished_us is None
             ],
-            workers=self._leases.list_statuses() if self._leases else {},
+            workers=self._leases.list_statuses(omitted_workers) if self._leases else {},
             silent_workers=self._leases.list_silent_workers() if self._leases else [],
             counters=state.count_events(),
             commit_latency_ns=self._commit_latency_ns,

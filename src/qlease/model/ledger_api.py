@@ -13,13 +13,30 @@ class LedgerRequest(msgspec.Struct, frozen=True, tag=True):
     pass
 
 
-class CreateProgram(LedgerRequest, frozen=True):
-    """Store an encoded `CompiledProgram` as queued -> ProgramStatus. Another `digest` for the same ID is a conflict."""
+class PlaceProgram(LedgerRequest, frozen=True):
+    """Start or move a program, or suspend it if `placement` is None -> None.
+
+    The shard ignores a `version` that is not above the last. `delay_allowance_ns` is added to the deadlines of the
+    program's operations, so on a contended link they yield to those of a program with a smaller allowance.
+    """
+
+    program_id: str
+    version: int
+    placement: Placement | None
+    delay_allowance_ns: int = 0
+
+
+class CreateProgram(LedgerRequest, frozen=True, omit_defaults=True):
+    """Store an encoded `CompiledProgram` as queued -> ProgramStatus. Another `digest` for the same ID is a conflict.
+
+    `first_placement` is the catalog's response to the admission. It applies only if this request creates the program.
+    """
 
     program_id: str
     user: str
     digest: bytes
     program: bytes
+    first_placement: PlaceProgram | None = None
 
 
 class GetProgram(LedgerRequest, frozen=True):
@@ -72,19 +89,6 @@ class DeleteProgram(LedgerRequest, frozen=True):
     user: str | None
 
 
-class PlaceProgram(LedgerRequest, frozen=True):
-    """Start or move a program, or suspend it if `placement` is None -> None.
-
-    The shard ignores a `version` that is not above the last. `delay_allowance_ns` is added to the deadlines of the
-    program's operations, so on a contended link they yield to those of a program with a smaller allowance.
-    """
-
-    program_id: str
-    version: int
-    placement: Placement | None
-    delay_allowance_ns: int = 0
-
-
 class FailProgram(LedgerRequest, frozen=True):
     """-> None."""
 
@@ -119,10 +123,14 @@ class CommitCounts(LedgerRequest, frozen=True):
 
 
 class GetShardStatus(LedgerRequest, frozen=True):
-    """-> ShardStatus. Waits until `ShardStatus.revision` differs from `revision`."""
+    """-> ShardStatus. Waits until `ShardStatus.revision` differs from `revision`.
+
+    `ShardStatus.workers` leaves out `omitted_workers`, whose statuses the caller gets from other shards.
+    """
 
     revision: int = -1
     wait_ms: int = 0
+    omitted_workers: frozenset[int] = frozenset()
 
 
 class GetDemand(LedgerRequest, frozen=True):

@@ -1,0 +1,39 @@
+"""The placement that a gateway delivers together with a program."""
+
+from qlease.compiler.pipeline import compile_submission
+from qlease.model import ledger_api as api
+from qlease.model.errors import ConflictError
+from qlease.model.node import SECOND
+from qlease.model.program import Placement, ProgramStatus, Submission
+from qlease.model.program_codec import encode_program
+from tests.verify.harness import build_line_testbed, create_cluster
+
+PLACEMENT = api.PlaceProgram("0a", 1, Placement((0, 1), (((0, 1),),)))
+
+
+def create_programs(*variants):
+    """Send one `CreateProgram` for each (digest, placement) at once, with no catalog running. Return the responses."""
+    cluster = create_cluster(build_line_testbed(2), coordinator_count=1)
+    cluster.wait_until_ready()
+    cluster.crash_node(cluster.groups[0][0])
+    program = encode_program(compile_submission(Submission("qreg q[2]; cx q[0],q[1];", (0, 1)), cluster.testbed))
+    gateway, responses = cluster.simulator.hosts["gateway-0-c0"].process, []
+
+    def send_requests():
+        for digest, placement in variants:
+            request = api.CreateProgram("0a", "user", digest, program, placement)
+            gateway.node.call(cluster.groups[1], request, ProgramStatus, responses.append, SECOND)
+
+    gateway.call_later(0, send_requests)
+    cluster.simulator.run_for(SECOND)
+    return responses, cluster.call(cluster.groups[1], api.GetProgram("0a", None), ProgramStatus)
+
+
+def test_program_runs_without_a_request_from_the_catalog():
+    _, status = create_programs((b"digest", PLACEMENT))
+    assert (status.state, status.processors) == ("completed", (0, 1))
+
+
+def test_placement_of_a_conflicting_creation_is_ignored():
+    responses, status = create_programs((b"first", None), (b"second", PLACEMENT))
+    assert isinstance(responses[1], ConflictError) and status.state == "queued"
