@@ -1,6 +1,7 @@
 """Real catalog replicas in the simulator, with shards and workers whose state the test sets."""
 
 import itertools
+from collections import Counter
 from types import NoneType
 
 import msgspec
@@ -42,6 +43,7 @@ class StoredProgram(msgspec.Struct):
     id: str
     demand: ProgramDemand
     order: PlaceProgram | None = None
+    order_count: int = 0
     error: str | None = None
     is_sampling: bool = False
 
@@ -61,6 +63,7 @@ class FakeNode:
     def handle_message(self, sender, payload):
         request, reply = decode_request(self._environment, sender, payload, _decoder)
         cluster = self._cluster
+        cluster.request_counts[type(request)] += 1
         if isinstance(request, GetReplicaStatus):
             reply.send(ReplicaStatus(self._environment.name, 1, True, True, 0, 1 << 40))
         elif isinstance(request, GetWorkerStatus):
@@ -79,6 +82,7 @@ class FakeNode:
                 cluster.finish_program(program)
             elif program.order is None or request.version > program.order.version:
                 program.order = request
+                program.order_count += 1
             reply.send(None)
 
     def advance(self):
@@ -100,6 +104,7 @@ class CatalogCluster:
         self.replicas = self.layout.list_catalog_replicas()
         self.shard_name = self.layout.list_ledger_replicas(0)[0]
         self.programs = {}
+        self.request_counts = Counter()
         self.revision = 0
         self.free_disk_bytes = 1 << 40
         self.worker_fields = {worker: {} for worker in range(worker_count)}
@@ -130,11 +135,11 @@ class CatalogCluster:
 
     def admit_program(self, demand=None, user="user"):
         program_id = f"{next(self._ids):024x}"
-        self.call(AdmitProgram(program_id, user, demand or build_demand()))
+        self.call(AdmitProgram(program_id, user, demand or build_demand()), PlaceProgram | None)
         return program_id
 
-    def create_program(self, program_id, demand, user="user"):
-        self.programs[program_id] = program = StoredProgram(program_id, ProgramDemand(user, demand))
+    def create_program(self, program_id, demand, user="user", order=None):
+        self.programs[program_id] = program = StoredProgram(program_id, ProgramDemand(user, demand), order)
         self._increment_revision()
         self.run_for(0.01)
         return program

@@ -18,11 +18,11 @@ def test_program_moves_off_a_dead_worker_which_is_used_again_after_it_returns():
     processor = program.placement.processors[0]
     cluster.simulator.crash_node(get_host_name(cluster, processor))
     cluster.run_for(1.5)
-    assert program.order.version == 1
+    assert program.order_count == 1
     cluster.run_for(10)
     down_processors = cluster.get_status().down_processors
     assert processor in down_processors and not set(down_processors) & set(program.placement.processors)
-    assert program.order.version <= 3
+    assert program.order_count <= 3
     cluster.simulator.start_node(get_host_name(cluster, processor))
     cluster.run_for(2)
     assert cluster.submit_program(build_demand(pinned=(processor, (processor + 4) % 8))).placement is not None
@@ -50,7 +50,7 @@ def test_drained_link_reroutes_only_the_programs_on_it():
     cluster.call(SetDrained(True, link=(1, 0)))
     cluster.run_for(0.05)
     assert {len(route) for route in affected.placement.routes[0]} == {4}
-    assert other.order.version == 1
+    assert other.order_count == 1
     cluster.call(SetDrained(False, link=(0, 1)))
     assert cluster.submit_program(build_demand(pinned=(0, 1))).placement.routes == (((0, 1),),)
 
@@ -80,7 +80,7 @@ def test_shard_outage_neither_fails_nor_moves_nor_releases_programs():
     assert not cluster.get_status().shards[0].is_reachable
     cluster.simulator.start_node(cluster.shard_name)
     cluster.run_for(10)
-    assert (program.error, program.order.version, cluster.get_status().running_count) == (None, 1, 1)
+    assert (program.error, program.order_count, cluster.get_status().running_count) == (None, 1, 1)
 
 
 @pytest.mark.parametrize("restarts_catalog", [False, True])

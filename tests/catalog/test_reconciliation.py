@@ -1,8 +1,11 @@
+from types import NoneType
+
 import pytest
 
 from qlease.catalog.tasks import TaskQueue
 from qlease.model.catalog_api import AdmitProgram, CheckAdmission, Estimate, EstimateProgram, SetDrained
 from qlease.model.errors import OverloadedError
+from qlease.model.ledger_api import GetDemand, PlaceProgram
 from qlease.model.node import SECOND
 from tests.catalog.harness import CatalogCluster
 from tests.scheduler.demands import build_demand, list_chain_edges
@@ -11,7 +14,7 @@ from tests.scheduler.demands import build_demand, list_chain_edges
 def test_created_program_starts_within_10_virtual_milliseconds_and_is_released():
     cluster = CatalogCluster()
     program = cluster.submit_program()
-    assert program.order.version == 1 and len(program.placement.processors) == 2
+    assert program.order_count == 1 and len(program.placement.processors) == 2
     assert sum(processor.used_data_qubit_count for processor in cluster.get_status().processors) == 24
     cluster.finish_program(program)
     cluster.run_for(0.3)
@@ -33,9 +36,48 @@ def test_queued_program_starts_when_another_begins_sampling():
 def test_repeated_admission_counts_once_and_lapses_without_a_program():
     cluster = CatalogCluster()
     program_id = cluster.admit_program()
-    cluster.call(AdmitProgram(program_id, "user", build_demand()))
+    cluster.call(AdmitProgram(program_id, "user", build_demand()), PlaceProgram)
     assert cluster.get_status().running_count == 1
     cluster.run_for(4)
+    assert cluster.get_status().running_count == 0
+
+
+def test_placement_that_the_gateway_delivers_needs_no_further_request_even_after_a_failover():
+    cluster, demand = CatalogCluster(), build_demand()
+    program = cluster.create_program("0a", demand, order=cluster.call(AdmitProgram("0a", "user", demand), PlaceProgram))
+    cluster.crash_replica(cluster.get_status().leader)
+    cluster.run_for(5)
+    assert program.placement is not None and cluster.get_status().running_count == 1
+    assert cluster.request_counts[GetDemand] == cluster.request_counts[PlaceProgram] == 0
+
+
+def test_placement_is_withheld_from_another_demand_with_the_same_id():
+    cluster = CatalogCluster()
+    cluster.call(AdmitProgram(cluster.admit_program(), "user", build_demand(list_chain_edges(3))), NoneType)
+
+
+@pytest.mark.parametrize("is_admitted_again", [False, True])
+def test_placement_of_a_lapsed_admission_is_replaced(is_admitted_again):
+    cluster, demand = CatalogCluster(), build_demand()
+    stale_order = cluster.call(AdmitProgram("0a", "user", demand), PlaceProgram)
+    cluster.run_for(4)
+    drained_processor = stale_order.placement.processors[0]
+    cluster.call(SetDrained(True, processor=drained_processor))
+    if is_admitted_again:
+        cluster.call(AdmitProgram("0a", "user", demand), PlaceProgram)
+    program = cluster.create_program("0a", demand, order=stale_order)
+    cluster.run_for(0.05)
+    assert drained_processor not in program.placement.processors
+    assert cluster.get_status().running_count == 1
+
+
+def test_admission_outlasts_an_outage_of_its_shard():
+    cluster = CatalogCluster()
+    cluster.admit_program()
+    cluster.simulator.pause_node(cluster.shard_name, 5 * SECOND)
+    cluster.run_for(6)
+    assert cluster.get_status().running_count == 1
+    cluster.run_for(3)
     assert cluster.get_status().running_count == 0
 
 
@@ -64,7 +106,7 @@ def test_failover_keeps_placements_queue_and_drains():
     after = cluster.get_status()
     assert after.leader != before.leader
     assert (after.processors, after.queued_count) == (before.processors, 1)
-    assert [program.order and program.order.version for program in programs] == [1, 1, None]
+    assert [program.order_count for program in programs] == [1, 1, 0]
     cluster.finish_program(programs[0])
     cluster.run_for(0.05)
     assert programs[2].placement is not None

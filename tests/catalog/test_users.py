@@ -2,26 +2,46 @@ import msgspec
 import pytest
 
 from qlease.catalog.state import CatalogState, ProgramRecord, PutProgram, encode_command
-from qlease.model.catalog_api import Authenticate, CreateUser, ListUsers, SetDrained, SetToken, UpdateUser, User
-from qlease.model.errors import AuthenticationError, ConflictError, InvalidInputError, NotFoundError, QleaseError
+from qlease.model.catalog_api import (
+    CreateUser,
+    Credentials,
+    GetCredentials,
+    ListUsers,
+    SetDrained,
+    SetToken,
+    UpdateUser,
+    User,
+)
+from qlease.model.errors import ConflictError, InvalidInputError, NotFoundError, QleaseError
 from qlease.model.ordering import GetChangeCount
 from qlease.model.program import Placement
 from tests.catalog.harness import ADMIN_TOKEN_HASH, CatalogCluster
 from tests.scheduler.demands import build_demand
 
 
+def find_user(cluster, token_hash):
+    return cluster.call(GetCredentials(), Credentials).users.get(token_hash)
+
+
+def test_credentials_are_sent_only_after_a_change():
+    cluster = CatalogCluster()
+    request = GetCredentials(cluster.call(GetCredentials(), Credentials).digest)
+    assert cluster.call(request, Credentials | None) is None
+    cluster.call(UpdateUser(User("admin", "admin", weight=2)), User)
+    assert cluster.call(request, Credentials).users[ADMIN_TOKEN_HASH].weight == 2
+
+
 def test_user_is_created_idempotently_updated_and_revoked():
     cluster = CatalogCluster()
-    assert cluster.call(Authenticate(ADMIN_TOKEN_HASH), User) == User("admin", "admin")
+    assert find_user(cluster, ADMIN_TOKEN_HASH) == User("admin", "admin")
     for _ in range(2):
         assert cluster.call(CreateUser(User("ada"), b"first"), User) == User("ada")
     cluster.call(UpdateUser(User("ada", weight=2)), User)
     cluster.call(SetToken("ada", b"second"), User)
-    assert cluster.call(Authenticate(b"second"), User).weight == 2
+    assert find_user(cluster, b"second").weight == 2
     cluster.call(SetToken("ada", None), User)
     for token_hash in (b"first", b"second"):
-        with pytest.raises(AuthenticationError):
-            cluster.call(Authenticate(token_hash), User)
+        assert find_user(cluster, token_hash) is None
     assert [user.name for user in cluster.call(ListUsers(), list[User])] == ["ada", "admin"]
 
 
@@ -30,11 +50,10 @@ def test_a_delayed_copy_of_a_rotation_does_not_undo_a_revocation():
     cluster.call(CreateUser(User("ada"), b"first"), User)
     rotation = SetToken("ada", b"second", cluster.call(GetChangeCount(), int))
     cluster.call(rotation, User)
-    assert cluster.call(Authenticate(b"second"), User).name == "ada"
+    assert find_user(cluster, b"second").name == "ada"
     cluster.call(SetToken("ada", None, cluster.call(GetChangeCount(), int)), User)
     cluster.call(rotation, User)
-    with pytest.raises(AuthenticationError):
-        cluster.call(Authenticate(b"second"), User)
+    assert find_user(cluster, b"second") is None
 
 
 @pytest.mark.parametrize(
@@ -65,9 +84,8 @@ def test_restart_does_not_restore_a_replaced_admin_token():
     for name in cluster.replicas:
         cluster.crash_replica(name)
         cluster.simulator.start_node(name)
-    assert cluster.call(Authenticate(b"new"), User).name == "admin"
-    with pytest.raises(AuthenticationError):
-        cluster.call(Authenticate(ADMIN_TOKEN_HASH), User)
+    assert find_user(cluster, b"new").name == "admin"
+    assert find_user(cluster, ADMIN_TOKEN_HASH) is None
 
 
 def test_snapshot_restores_the_whole_state():

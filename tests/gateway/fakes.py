@@ -10,8 +10,8 @@ from qlease.catalog.status import ClusterStatus, LinkSummary, ProcessorSummary, 
 from qlease.compiler.payload import CompileRequest, encode_compile_request
 from qlease.compiler.pipeline import compile_payload
 from qlease.compiler.submission import decode_submission
-from qlease.model.catalog_api import Estimate, User
-from qlease.model.errors import AuthenticationError, ConflictError, NotFoundError, UnavailableError
+from qlease.model.catalog_api import Credentials, Estimate, User
+from qlease.model.errors import ConflictError, NotFoundError, UnavailableError
 from qlease.model.ledger_api import LATENCY_BUCKETS_MS
 from qlease.model.program import FINAL_STATES, Placement, ProgramStatus
 from qlease.model.testbed import BUILT_IN_TESTBEDS
@@ -110,11 +110,10 @@ class FakeCluster:
     async def _get_change_count(self, request, replicas):
         return 7
 
-    async def _authenticate(self, request, replicas):
-        for name, token_hash in self.token_hashes.items():
-            if token_hash == request.token_hash:
-                return self.users[name]
-        raise AuthenticationError("the token is unknown or revoked")
+    async def _get_credentials(self, request, replicas):
+        users = {token_hash: self.users[name] for name, token_hash in self.token_hashes.items() if token_hash}
+        digest = msgspec.msgpack.encode(users)
+        return None if digest == request.known_digest else Credentials(digest, users)
 
     async def _create_user(self, request, replicas):
         if request.user.name in self.users:

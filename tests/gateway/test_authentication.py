@@ -7,10 +7,11 @@ import pytest
 from qlease.gateway.authentication import Authenticator
 from qlease.gateway.backend import Backend
 from qlease.gateway.options import GatewayLimits
-from qlease.model.catalog_api import Authenticate
+from qlease.model.catalog_api import GetCredentials
 from qlease.model.errors import AuthenticationError, UnavailableError
 from qlease.model.layout import Layout
 from qlease.model.testbed import BUILT_IN_TESTBEDS
+from qlease.model.tokens import hash_token
 from tests.gateway.fakes import FakeCluster
 
 
@@ -31,7 +32,7 @@ def test_concurrent_and_repeated_requests_share_one_lookup():
     async def run_scenario(cache):
         assert set(await asyncio.gather(*(cache.authenticate_alice() for _ in range(20)))) == {"alice"}
         assert await cache.authenticate_alice(0.1) == "alice"
-        assert len(cache.cluster.list_requests(Authenticate)) == 1
+        assert len(cache.cluster.list_requests(GetCredentials)) == 1
 
     asyncio.run(run_scenario(TokenCache()))
 
@@ -42,7 +43,7 @@ def test_revocation_elsewhere_applies_after_the_refresh_interval_and_outlasts_an
         cache.cluster.token_hashes["alice"] = None
         with pytest.raises(AuthenticationError):
             await cache.authenticate_alice(cache.limits.token_refresh_s)
-        cache.cluster.fail_requests(Authenticate, UnavailableError("no leader"))
+        cache.cluster.fail_requests(GetCredentials, UnavailableError("no leader"))
         with pytest.raises(UnavailableError):
             await cache.authenticate_alice()
 
@@ -52,9 +53,9 @@ def test_revocation_elsewhere_applies_after_the_refresh_interval_and_outlasts_an
 def test_recent_token_is_served_while_the_catalog_is_silent():
     async def run_scenario(cache):
         await cache.authenticate_alice()
-        cache.cluster.interceptors[Authenticate] = lambda request: asyncio.Event().wait()
+        cache.cluster.interceptors[GetCredentials] = lambda request: asyncio.Event().wait()
         assert [await cache.authenticate_alice(5) for _ in range(3)] == ["alice"] * 3
-        assert len(cache.cluster.list_requests(Authenticate)) == 2
+        assert len(cache.cluster.list_requests(GetCredentials)) == 2
 
     asyncio.run(run_scenario(TokenCache(token_refresh_timeout_s=0.01)))
 
@@ -62,7 +63,7 @@ def test_recent_token_is_served_while_the_catalog_is_silent():
 def test_grace_period_ends():
     async def run_scenario(cache):
         await cache.authenticate_alice()
-        cache.cluster.fail_requests(Authenticate, UnavailableError("no leader"))
+        cache.cluster.fail_requests(GetCredentials, UnavailableError("no leader"))
         assert await cache.authenticate_alice(cache.limits.token_grace_s - 1) == "alice"
         with pytest.raises(UnavailableError):
             await cache.authenticate_alice(1)
@@ -76,10 +77,42 @@ def test_lookup_that_overlaps_an_invalidation_is_not_cached():
             cache.now += 0.01
             cache.authenticator.invalidate_user("alice")
 
-        cache.cluster.interceptors[Authenticate] = invalidate_during_lookup
+        cache.cluster.interceptors[GetCredentials] = invalidate_during_lookup
         await cache.authenticate_alice()
         cache.cluster.token_hashes["alice"] = None
         with pytest.raises(AuthenticationError):
             await cache.authenticate_alice()
+
+    asyncio.run(run_scenario(TokenCache()))
+
+
+def test_users_and_invalid_tokens_share_refreshes():
+    async def run_scenario(cache):
+        tokens = ["alice-token", "bob-token", *(f"invalid-{index}" for index in range(50))]
+        calls = (cache.authenticator.authenticate(f"Bearer {token}") for token in tokens)
+        alice, bob, *errors = await asyncio.gather(*calls, return_exceptions=True)
+        assert (alice.name, bob.name, set(map(type, errors))) == ("alice", "bob", {AuthenticationError})
+        assert len(cache.cluster.list_requests(GetCredentials)) == 2
+
+    asyncio.run(run_scenario(TokenCache()))
+
+
+def test_token_that_is_issued_during_a_refresh_is_accepted():
+    async def run_scenario(cache):
+        async def call_then_wait(*arguments, **options):
+            response = await call(*arguments, **options)
+            has_responded.set()
+            await may_deliver.wait()
+            return response
+
+        call, cache.cluster.call = cache.cluster.call, call_then_wait
+        has_responded, may_deliver = asyncio.Event(), asyncio.Event()
+        first = asyncio.create_task(cache.authenticate_alice())
+        await has_responded.wait()
+        cache.cluster.token_hashes["bob"] = hash_token("new-token")
+        second = asyncio.create_task(cache.authenticator.authenticate("Bearer new-token"))
+        await asyncio.sleep(0)
+        may_deliver.set()
+        assert (await first, (await second).name) == ("alice", "bob")
 
     asyncio.run(run_scenario(TokenCache()))

@@ -21,7 +21,7 @@ def test_submission_is_admitted_before_it_is_stored(gateway):
     assert response.status_code == 201
     assert gateway.alice.get(response.headers["Location"]).json() == response.json()
     request_types = [type(request) for _, request in gateway.cluster.requests]
-    assert request_types[1:4] == [CheckAdmission, AdmitProgram, CreateProgram]
+    assert request_types[1:3] == [AdmitProgram, CreateProgram]
 
 
 def test_submissions_without_key_are_distinct(gateway):
@@ -30,7 +30,7 @@ def test_submissions_without_key_are_distinct(gateway):
 
 def test_retry_returns_same_program_even_under_overload(gateway):
     first = submit_source(gateway.alice, key="key")
-    gateway.cluster.fail_requests(CheckAdmission, OverloadedError("queue is full", 2))
+    gateway.cluster.fail_requests(AdmitProgram, OverloadedError("queue is full", 2))
     body = b'\xef\xbb\xbf{"executions": 1,\r\n "source": "circuit"}'
     retry = gateway.alice.post("/v1/programs", content=body, headers={"Idempotency-Key": "key"})
     assert (retry.status_code, retry.json()) == (201, first.json())
@@ -58,7 +58,10 @@ def test_concurrent_retries_compile_once(gateway, executor):
     assert gateway.pool.sources == ["circuit"]
 
 
-def test_overload_is_refused_before_compilation(gateway):
+def test_overload_is_refused_before_compilation_after_the_first_refusal(gateway):
+    gateway.cluster.fail_requests(AdmitProgram, OverloadedError("queue is full", 2.2))
+    assert_error(submit_source(gateway.bob), 429, "overloaded", "queue is full")
+    gateway.pool.sources.clear()
     gateway.cluster.fail_requests(CheckAdmission, OverloadedError("queue is full", 2.2))
     response = submit_source(gateway.alice, key="key")
     assert_error(response, 429, "overloaded", "queue is full")
@@ -123,6 +126,7 @@ def test_admission_is_checked_again_after_a_queue_wait(gateway, monkeypatch):
         gateway.cluster.fail_requests(CheckAdmission, OverloadedError("queue is full", 1))
 
     monkeypatch.setattr(submission, "RECHECK_AFTER_S", -1)
+    monkeypatch.setattr(submission, "LARGE_BODY_BYTES", 0)
     gateway.cluster.interceptors[CheckAdmission] = refuse_second_check
     assert_error(submit_source(gateway.alice), 429, "overloaded")
     assert not gateway.pool.sources

@@ -71,9 +71,11 @@ def test_catalog_keeps_its_users_and_programs(directory, programs):
     with contextlib.closing(load_replica(directory / "catalog-c0", lambda _: CatalogState())) as replica:
         state = replica.state_machine
     assert set(state.users) == {"admin", "researcher", "colleague", "visitor"}
-    assert state.find_user(hash_token("admin")).role == "admin"
-    assert state.find_user(hash_token("colleague")) == User("colleague", weight=2.0, max_active_programs=3)
-    assert state.find_user(hash_token("visitor")) == User("visitor")
+    assert state.get_credentials().users[hash_token("admin")].role == "admin"
+    assert state.get_credentials().users[hash_token("colleague")] == User(
+        "colleague", weight=2.0, max_active_programs=3
+    )
+    assert state.get_credentials().users[hash_token("visitor")] == User("visitor")
     assert set(state.programs) == {program["id"] for program in programs if program["state"] == "running"}
 
 

@@ -24,7 +24,7 @@ from qlease.scheduler.planner import Steps
 from qlease.scheduler.policy import PlacementPolicy
 from qlease.scheduler.route_model import RouteModel
 from qlease.scheduler.table import ScheduledProgram
-from qlease.transport.client import RequestClient
+from qlease.transport.client import RequestClient, compute_probe_interval_ns
 
 TICK_NS = 250 * MILLISECOND
 MAX_TASK_COUNT = 1024
@@ -53,7 +53,7 @@ class CatalogLeader:
     ) -> None:
         self.environment = environment
         self.state = state
-        self.client = RequestClient(environment)
+        self.client = RequestClient(environment, compute_probe_interval_ns(layout.settings.election_timeout_ms))
         self.keeper = ProgramKeeper(environment, layout, replica, state, self.client, Network(model), policy)
         self.admission = Admission(self.keeper.dispatcher)
         self.workers = WorkerMonitor(environment, layout, model.testbed, self.client)
@@ -174,6 +174,7 @@ class CatalogLeader:
         self.workers.update_workers(statuses)
         self._update_running_limit()
         keeper.dispatcher.update_allowances()
+        self.admission.invalidate_work_summary()
         conditions = self.admission.conditions
         conditions.free_disk_bytes = min([self._storage.get_free_bytes(), *(s.free_disk_bytes for _, s in statuses)])
         sampler_count = max(len(self._layout.list_samplers()), 1)
@@ -206,9 +207,7 @@ class CatalogLeader:
         dispatcher = self.keeper.dispatcher
         link_count = dispatcher.network.link_count
         busy_link_count = float(self.keeper.table.running_load.utilization[:link_count].clip(max=1).sum())
-        is_saturated = (
-            busy_link_count > _SATURATED_LINK_SHARE * link_count or dispatcher.check_running_limit("") is not None
-        )
+        is_saturated = busy_link_count > _SATURATED_LINK_SHARE * link_count or dispatcher.is_full
         self._saturated_tick_count = self._saturated_tick_count + 1 if is_saturated else 0
         if self._saturated_tick_count < _SATURATED_TICK_COUNT:
             return None

@@ -5,9 +5,10 @@ import logging
 from qlease.catalog.shards import ShardFollower
 from qlease.catalog.state import CatalogState, ProgramRecord, PutProgram, RemovePrograms, encode_command
 from qlease.consensus.replica import Replica
+from qlease.model.catalog_api import AdmitProgram
 from qlease.model.layout import Layout
-from qlease.model.ledger_api import ProgramDemand, ProgramProgress
-from qlease.model.node import SECOND, Environment
+from qlease.model.ledger_api import PlaceProgram, ProgramDemand, ProgramProgress
+from qlease.model.node import MICROSECOND, SECOND, Environment
 from qlease.scheduler.dispatch import Dispatcher
 from qlease.scheduler.network import Network
 from qlease.scheduler.planner import Steps, measure_placement
@@ -17,6 +18,8 @@ from qlease.transport.client import RequestClient
 
 # An admission whose program has not appeared in its shard by then is released. If it appears later, it is adopted.
 ADMISSION_LAPSE_S = 3.0
+# Backlogs need no finer resolution of a program's progress, and each step costs an update of the loads.
+_PROGRESS_STEP = 0.05
 
 _logger = logging.getLogger(__name__)
 
@@ -25,6 +28,9 @@ class ProgramKeeper:
     """The table changes at once, so the next decision sees it. A shard learns of a change only after it commits.
 
     `needs_dispatch` is set whenever a waiting program may have become able to start.
+
+    A placement version is at least the log time in microseconds, so two admissions of one ID never share a version.
+    A shard that reports a record's version therefore has that record's demand and placement.
     """
 
     def __init__(
@@ -39,7 +45,11 @@ class ProgramKeeper:
     ) -> None:
         self.table = ProgramTable(network, state.users)
         self.dispatcher = Dispatcher(network, policy, self.table, self._handle_placement_change)
-        self.shards = [ShardFollower(environment, layout, client, index, self) for index in range(layout.shard_count)]
+        reported_workers: set[int] = set()
+        self.shards = [
+            ShardFollower(environment, layout, client, index, self, reported_workers)
+            for index in range(layout.shard_count)
+        ]
         self.needs_dispatch = True
         self._layout = layout
         self._replica = replica
@@ -78,13 +88,21 @@ class ProgramKeeper:
         if program.id not in self._versions:
             self._commit_program(program, 0)
 
+    def find_first_placement(self, request: AdmitProgram) -> PlaceProgram | None:
+        """Return the committed placement, for the gateway to deliver together with the program."""
+        record = self.get_committed_record(request.program_id)
+        if record is None or record.placement is None or (record.user, record.demand) != (request.user, request.demand):
+            return None
+        return record.build_request()
+
     def fail_unavailable_programs(self, elapsed_s: float) -> None:
         """Add `elapsed_s` to the wait of each program that lacks a device, while its shard is reachable."""
         timeout_s = self._layout.settings.unavailable_timeout_s * self._layout.testbed.time_scale
         previous_s, self._unavailable_s = self._unavailable_s, {}
         for program in self.table.list_waiting():
-            shard = self._get_shard(program.id)
-            if program.blocker is None or program.blocker.resource != "devices" or not shard.is_reachable:
+            if program.blocker is None or program.blocker.resource != "devices":
+                continue
+            if not (shard := self._get_shard(program.id)).is_reachable:
                 continue
             self._unavailable_s[program.id] = previous_s.get(program.id, 0.0) + elapsed_s
             if self._unavailable_s[program.id] >= timeout_s:
@@ -96,11 +114,13 @@ class ProgramKeeper:
 
     def handle_status(self, shard: ShardFollower) -> None:
         lapsed_before_s = self.read_time_s() - self._lapse_s
+        # A gateway may still be retrying the creation of a program that it could not store during an outage.
+        can_lapse = not shard.has_returned_within(self._lapse_s)
         released = []
         for program_id in sorted(self._shard_ids[shard.index]):
             program, progress = self.table.programs[program_id], shard.programs.get(program_id)
             if progress is None:
-                if program_id in shard.departed_ids or program.admitted_at_s < lapsed_before_s:
+                if program_id in shard.departed_ids or (can_lapse and program.admitted_at_s < lapsed_before_s):
                     released.append(program)
             elif progress.is_sampling:
                 self._sampling_costs_s[program_id] = (program.user, program.demand.sampling_cost_s)
@@ -124,16 +144,15 @@ class ProgramKeeper:
         program = ScheduledProgram(progress.program_id, demand.user, demand.demand, self.read_time_s())
         program.has_started = progress.placement_version > 0
         self.table.add_program(program)
-        self._commit_program(program, version + 1 if version else 0)
+        self._commit_program(program, self._choose_version(version) if version else 0)
         self.needs_dispatch = True
 
     def _update_progress(self, program: ScheduledProgram, progress: ProgramProgress) -> None:
         fraction = 1 - progress.acknowledged_operation_count / max(program.demand.operation_count, 1)
-        # Backlogs need no finer resolution, and a status lists hundreds of programs many times a second.
-        if abs(fraction - program.remaining_fraction) >= 0.02:
+        if abs(fraction - program.remaining_fraction) >= _PROGRESS_STEP:
             self.table.set_remaining_fraction(program, max(fraction, 0.0))
         if progress.placement_version > self._versions[program.id]:
-            self._commit_program(program, progress.placement_version + 1)
+            self._commit_program(program, self._choose_version(progress.placement_version))
 
     def _release_programs(self, programs: list[ScheduledProgram]) -> None:
         for program in programs:
@@ -146,7 +165,10 @@ class ProgramKeeper:
         self.needs_dispatch = True
 
     def _handle_placement_change(self, program: ScheduledProgram) -> None:
-        self._commit_program(program, self._versions.get(program.id, 0) + 1)
+        self._commit_program(program, self._choose_version(self._versions.get(program.id, 0)))
+
+    def _choose_version(self, previous_version: int) -> int:
+        return max(previous_version + 1, self._replica.read_log_time() // MICROSECOND)
 
     def _commit_program(self, program: ScheduledProgram, version: int) -> None:
         self._track_program(program.id, version)

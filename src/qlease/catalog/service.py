@@ -4,24 +4,24 @@ import functools
 
 from qlease.catalog.leader import CatalogLeader
 from qlease.catalog.state import ADMIN_NAME, BootstrapAdmin, CatalogState, encode_command
-from qlease.catalog.summary import build_cluster_status
+from qlease.catalog.summary import StatusBuilder
 from qlease.consensus.service import GetReplicaStatus, ReplicatedService
 from qlease.consensus.storage import Storage
 from qlease.model.catalog_api import (
     AdmitProgram,
-    Authenticate,
     CheckAdmission,
     CreateUser,
+    Credentials,
     Estimate,
     EstimateProgram,
     GetClusterStatus,
+    GetCredentials,
     ListUsers,
     SetDrained,
     SetToken,
     UpdateUser,
-    User,
 )
-from qlease.model.errors import AuthenticationError, InvalidInputError, ProgramRefusedError
+from qlease.model.errors import InvalidInputError, ProgramRefusedError
 from qlease.model.layout import Layout
 from qlease.model.ledger_api import GetWorkerStatus
 from qlease.model.node import MILLISECOND, Environment
@@ -35,7 +35,7 @@ _Request = (
     CreateUser
     | UpdateUser
     | SetToken
-    | Authenticate
+    | GetCredentials
     | ListUsers
     | CheckAdmission
     | AdmitProgram
@@ -56,6 +56,7 @@ class CatalogService(ReplicatedService):
         self._model = RouteModel(Testbed(layout.testbed), layout.settings)
         self._policy = load_policy(layout.settings.placement)
         self._leader: CatalogLeader | None = None
+        self._status_builder = StatusBuilder()
         replicas = layout.list_catalog_replicas()
         super().__init__(
             environment,
@@ -106,8 +107,8 @@ class CatalogService(ReplicatedService):
             case SetDrained():
                 self._validate_drain(request)
                 self.commit(encode_command(request), reply)
-            case Authenticate(token_hash):
-                self.read(reply, lambda: self._authenticate_user(token_hash))
+            case GetCredentials(known_digest):
+                self.read(reply, lambda: self._get_changed_credentials(known_digest))
             case GetChangeCount():
                 self.read(reply, lambda: self.state.changes.count)
             case ListUsers():
@@ -116,23 +117,23 @@ class CatalogService(ReplicatedService):
                 leader.check_admission(user)
                 reply.send(None)
             case AdmitProgram():
-                leader.admit_program(request, functools.partial(self._finish_admission, reply))
+                leader.admit_program(request, functools.partial(self._finish_admission, leader, request, reply))
             case EstimateProgram(demand):
                 leader.estimate_program(demand, functools.partial(_send_estimate, reply))
             case GetClusterStatus() if leader.is_awaiting_shards:
                 self.redirect(reply)
             case GetClusterStatus():
-                reply.send(build_cluster_status(leader))
+                reply.send(self._status_builder.build_status(leader))
 
-    def _authenticate_user(self, token_hash: bytes) -> User:
-        user = self.state.find_user(token_hash)
-        if user is None:
-            raise AuthenticationError("the token is unknown or revoked")
-        return user
+    def _get_changed_credentials(self, known_digest: bytes) -> Credentials | None:
+        credentials = self.state.get_credentials()
+        return None if credentials.digest == known_digest else credentials
 
-    def _finish_admission(self, reply: Reply, error: ProgramRefusedError | None) -> None:
+    def _finish_admission(
+        self, leader: CatalogLeader, request: AdmitProgram, reply: Reply, error: ProgramRefusedError | None
+    ) -> None:
         if error is None:
-            self.read(reply, lambda: None)
+            self.read(reply, lambda: leader.keeper.find_first_placement(request))
         else:
             reply.fail(error)
 

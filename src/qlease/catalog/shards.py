@@ -23,6 +23,8 @@ from qlease.transport.client import RequestClient
 POLL_WAIT_MS = 250
 # A shard that has not answered for this long is unreachable, and what it last said about workers is ignored.
 REACHABLE_NS = 1500 * MILLISECOND
+# After this long without a status, other shards report the workers that this one did.
+_REPORTING_TIMEOUT_NS = 600 * MILLISECOND
 _CALL_TIMEOUT_NS = 3 * SECOND
 _RATE_WINDOW_NS = SECOND
 
@@ -41,6 +43,7 @@ class ShardFollower:
     """Long-polls a shard. Reconciliation is level-triggered: whatever fails is repeated after the next status.
 
     `programs` holds the last status's programs, and `departed_ids` those that the status before it had besides.
+    Each worker's status comes from one shard: all followers share `reported_workers`, the workers that have one.
     """
 
     def __init__(
@@ -50,6 +53,7 @@ class ShardFollower:
         client: RequestClient,
         index: int,
         listener: ShardListener,
+        reported_workers: set[int],
     ) -> None:
         self.index = index
         self.status: ShardStatus | None = None
@@ -59,6 +63,9 @@ class ShardFollower:
         self._environment = environment
         self._client = client
         self._listener = listener
+        self._reported_workers = reported_workers
+        self._own_workers: set[int] = set()
+        self._returned_at_ns: int | None = None
         self._replicas = layout.list_ledger_replicas(index)
         self._time_scale = max(layout.testbed.time_scale, 1.0)
         self._is_polling = False
@@ -73,6 +80,11 @@ class ShardFollower:
         age_ns = self._environment.read_clock() - self.received_at_ns
         return self.status is not None and age_ns < REACHABLE_NS * self._time_scale
 
+    def has_returned_within(self, duration_s: float) -> bool:
+        """Return whether the shard's last outage ended less than `duration_s` ago."""
+        now_ns = self._environment.read_clock()
+        return self._returned_at_ns is not None and now_ns - self._returned_at_ns < duration_s * SECOND
+
     def compute_rates(self) -> dict[str, float]:
         """Return each counter's increase per second over about the last second."""
         if self.status is None or not self.is_reachable or self.status.time_ns <= self._history[0][0]:
@@ -82,9 +94,12 @@ class ShardFollower:
         return {name: max(count - counters.get(name, 0), 0) / elapsed_s for name, count in self.status.counters.items()}
 
     def poll_status(self) -> None:
+        if self._environment.read_clock() - self.received_at_ns > _REPORTING_TIMEOUT_NS * self._time_scale:
+            self._claim_workers(set())
         if not self._is_polling:
             self._is_polling = True
-            request = GetShardStatus(-1 if self.status is None else self.status.revision, self._wait_ms)
+            revision = -1 if self.status is None else self.status.revision
+            request = GetShardStatus(revision, self._wait_ms, frozenset(self._reported_workers - self._own_workers))
             self._call(request, ShardStatus, self._handle_status)
 
     def reconcile_program(self, program_id: str) -> None:
@@ -93,12 +108,13 @@ class ShardFollower:
         if progress is None or progress.is_sampling or program_id in self._pending_ids:
             return
         record = self._listener.get_committed_record(program_id)
-        if program_id not in self._confirmed_ids:
+        if record is not None and record.version and record.version == progress.placement_version:
+            self._confirmed_ids.add(program_id)
+        elif program_id not in self._confirmed_ids:
             # Two submissions with one idempotency key can race, and the shard may have kept the other one.
             self._call_for_program(program_id, GetDemand(program_id), ProgramDemand, self._handle_demand)
         elif record and record.version > max(progress.placement_version, self._delivered_versions.get(program_id, 0)):
-            request = PlaceProgram(program_id, record.version, record.placement, record.delay_allowance_ns)
-            self._call_for_program(program_id, request, None, self._handle_placed)
+            self._call_for_program(program_id, record.build_request(), None, self._handle_placed)
 
     def fail_program(self, program_id: str, reason: str) -> None:
         if program_id in self.programs and program_id not in self._pending_ids:
@@ -107,6 +123,12 @@ class ShardFollower:
     def forget_program(self, program_id: str) -> None:
         self._confirmed_ids.discard(program_id)
         self._delivered_versions.pop(program_id, None)
+
+    def _claim_workers(self, workers: set[int]) -> None:
+        """Make this shard the source of the statuses of those `workers` that have no other."""
+        self._reported_workers -= self._own_workers
+        self._own_workers = workers - self._reported_workers
+        self._reported_workers |= self._own_workers
 
     def _handle_status(self, result: ShardStatus | QleaseError) -> None:
         self._is_polling = False
@@ -121,6 +143,9 @@ class ShardFollower:
                 or self.programs[program_id].placement_version < progress.placement_version
             ):
                 self.forget_program(program_id)
+        if self.status is not None and not self.is_reachable:
+            self._returned_at_ns = self._environment.read_clock()
+        self._claim_workers(result.workers.keys() - result.silent_workers)
         self.status, self.received_at_ns = result, self._environment.read_clock()
         self._history.append((result.time_ns, result.counters))
         while len(self._history) > 2 and self._history[1][0] <= result.time_ns - _RATE_WINDOW_NS:

@@ -1,12 +1,14 @@
 """The catalog's replicated state: users, drains and the unfinished programs. The leader decides; this only records."""
 
+import hashlib
 import math
 from collections.abc import Callable
 
 import msgspec
 
-from qlease.model.catalog_api import CreateUser, SetDrained, SetToken, UpdateUser, User
+from qlease.model.catalog_api import CreateUser, Credentials, SetDrained, SetToken, UpdateUser, User
 from qlease.model.errors import ConflictError, InvalidInputError, NotFoundError, QleaseError
+from qlease.model.ledger_api import PlaceProgram
 from qlease.model.ordering import ChangeOrder
 from qlease.model.program import Demand, Placement
 
@@ -24,6 +26,9 @@ class ProgramRecord(msgspec.Struct, frozen=True):
     version: int = 0
     placement: Placement | None = None
     delay_allowance_ns: int = 0
+
+    def build_request(self) -> PlaceProgram:
+        return PlaceProgram(self.program_id, self.version, self.placement, self.delay_allowance_ns)
 
 
 class Command(msgspec.Struct, frozen=True, tag=True):
@@ -78,10 +83,13 @@ class CatalogState:
         self.changes = ChangeOrder()
         self._token_hashes: dict[str, bytes] = {}
         self._names_by_token_hash: dict[bytes, str] = {}
+        self._credentials: Credentials | None = None
 
-    def find_user(self, token_hash: bytes) -> User | None:
-        name = self._names_by_token_hash.get(token_hash)
-        return None if name is None else self.users[name]
+    def get_credentials(self) -> Credentials:
+        if self._credentials is None:
+            users = {token_hash: self.users[name] for name, token_hash in sorted(self._token_hashes.items())}
+            self._credentials = Credentials(hashlib.sha256(msgspec.msgpack.encode(users)).digest(), users)
+        return self._credentials
 
     def apply(self, command: bytes, time_ns: int) -> object:
         try:
@@ -116,6 +124,7 @@ class CatalogState:
         self.changes = snapshot.changes
         self._token_hashes = snapshot.token_hashes
         self._names_by_token_hash = {token_hash: name for name, token_hash in snapshot.token_hashes.items()}
+        self._credentials = None
 
     def _apply_command(self, command: object) -> User | None:
         match command:
@@ -160,6 +169,7 @@ class CatalogState:
         if user.role != "admin":
             self._check_not_last_admin(user.name)
         self.users[user.name] = user
+        self._credentials = None
         return user
 
     def _set_token(self, name: str, token_hash: bytes | None) -> User:
@@ -173,6 +183,7 @@ class CatalogState:
         if token_hash is not None:
             self._token_hashes[name] = token_hash
             self._names_by_token_hash[token_hash] = name
+        self._credentials = None
         return user
 
     def _set_drained(self, command: SetDrained) -> None:

@@ -1,21 +1,54 @@
 """Builds a `ClusterStatus` from the leader's state."""
 
 from collections import Counter
+from typing import NamedTuple
 
 from qlease.catalog.leader import CatalogLeader
 from qlease.catalog.shards import ShardFollower
 from qlease.catalog.status import ClusterStatus, LinkSummary, ProcessorSummary, ShardSummary, UserSummary, WorkerSummary
 from qlease.model.node import MILLISECOND, SECOND
+from qlease.scheduler.network import Network
+
+# Summaries of devices are reused for this long per device, so that their share of the leader's CPU time is constant.
+_MAX_AGE_PER_DEVICE_NS = MILLISECOND
+_MIN_CACHED_DEVICE_COUNT = 100
 
 
-def build_cluster_status(leader: CatalogLeader) -> ClusterStatus:
+class _DeviceSummaries(NamedTuple):
+    network: Network
+    built_at_ns: int
+    links: list[LinkSummary]
+    processors: list[ProcessorSummary]
+    workers: list[WorkerSummary]
+
+
+class StatusBuilder:
+    """Counts and counters are always current. A change of the devices in service renews their summaries at once."""
+
+    def __init__(self) -> None:
+        self._devices: _DeviceSummaries | None = None
+
+    def build_status(self, leader: CatalogLeader) -> ClusterStatus:
+        network, now_ns, devices = leader.keeper.dispatcher.network, leader.environment.read_clock(), self._devices
+        if (
+            devices is None
+            or devices.network is not network
+            or network.resource_count < _MIN_CACHED_DEVICE_COUNT
+            or now_ns - devices.built_at_ns > _MAX_AGE_PER_DEVICE_NS * network.resource_count
+        ):
+            links = _summarize_links(leader)
+            processors = _summarize_processors(leader, links)
+            devices = self._devices = _DeviceSummaries(network, now_ns, links, processors, _summarize_workers(leader))
+        return _build_status(leader, devices)
+
+
+def _build_status(leader: CatalogLeader, devices: _DeviceSummaries) -> ClusterStatus:
     keeper, workers, table = leader.keeper, leader.workers, leader.keeper.table
     shards = [_summarize_shard(shard) for shard in keeper.shards]
     counters: Counter[str] = Counter()
     for shard in shards:
         counters.update(shard.counters)
     rates = leader.sum_rates()
-    links = _summarize_links(leader)
     suspended_count = sum(p.blocker is not None and p.blocker.resource == "devices" for p in table.list_waiting())
     return ClusterStatus(
         leader=leader.environment.name,
@@ -31,14 +64,14 @@ def build_cluster_status(leader: CatalogLeader) -> ClusterStatus:
         running_limit=keeper.dispatcher.running_limit,
         sampler_backlog_s=sum(leader.admission.conditions.sampler_backlogs_s.values()),
         retention_s=next((shard.status.retention_s for shard in keeper.shards if shard.status), None),
-        links=links,
-        processors=_summarize_processors(leader),
-        workers=_summarize_workers(leader),
+        links=devices.links,
+        processors=devices.processors,
+        workers=devices.workers,
         on_time_count=workers.on_time_count,
         late_count=workers.late_count,
-        added_latency_counts=workers.added_latency_counts,
+        added_latency_counts=workers.sum_added_latency_counts(),
         down_processors=sorted(workers.down_processors),
-        down_links=[link.ends for link in links if link.is_down],
+        down_links=[link.ends for link in devices.links if link.is_down],
         drained_processors=sorted(leader.state.drained_processors),
         drained_links=sorted(leader.state.drained_links),
         users=[
@@ -67,14 +100,15 @@ def _summarize_shard(shard: ShardFollower) -> ShardSummary:
 
 def _summarize_links(leader: CatalogLeader) -> list[LinkSummary]:
     load = leader.keeper.table.running_load
+    loads, backlogs_s = load.utilization.clip(min=0).tolist(), load.backlog_s.clip(min=0).tolist()
     herald_rates = leader.workers.compute_herald_rates()
     return [
         LinkSummary(
             ends=link.ends,
             capacity=SECOND * link.success_probability / link.attempt_period_ns,
             herald_rate=herald_rates[index],
-            planned_load=max(float(load.utilization[index]), 0.0),
-            backlog_s=max(float(load.backlog_s[index]), 0.0),
+            planned_load=loads[index],
+            backlog_s=backlogs_s[index],
             is_down=index in leader.workers.down_links,
             is_drained=link.ends in leader.state.drained_links,
         )
@@ -82,20 +116,20 @@ def _summarize_links(leader: CatalogLeader) -> list[LinkSummary]:
     ]
 
 
-def _count_occupied_slots(leader: CatalogLeader) -> dict[int, float]:
+def _count_occupied_slots(leader: CatalogLeader, links: list[LinkSummary]) -> dict[int, float]:
     """Return each processor's stored halves, plus one slot for the share of time that each link generates."""
     statuses = leader.workers.list_statuses(only_fresh=True).values()
     counts = {index: float(count) for status in statuses for index, count in status.occupied_slots.items()}
-    for link in _summarize_links(leader):
+    for link in links:
         for end in link.ends:
             counts[end] = counts.get(end, 0.0) + min(link.herald_rate / link.capacity, 1.0)
     return counts
 
 
-def _summarize_processors(leader: CatalogLeader) -> list[ProcessorSummary]:
+def _summarize_processors(leader: CatalogLeader, links: list[LinkSummary]) -> list[ProcessorSummary]:
     table = leader.keeper.table
     program_counts = Counter(index for p in table.list_running() if p.plan for index in p.plan.placement.processors)
-    occupied_counts = _count_occupied_slots(leader)
+    occupied_counts = _count_occupied_slots(leader, links)
     return [
         ProcessorSummary(
             index=index,

@@ -39,7 +39,6 @@ class WorkerMonitor:
         self.down_processors: set[int] = set()
         self.down_links: set[int] = set()
         self.on_time_count = self.late_count = 0
-        self.added_latency_counts = [0] * len(LATENCY_BUCKETS_MS)
         self.runtime_latency_ns = 0
         self._environment = environment
         self._layout = layout
@@ -48,6 +47,8 @@ class WorkerMonitor:
         self._worker_count = layout.worker_count
         self._time_scale = max(testbed.spec.time_scale, 1.0)
         self._observations: dict[int, _Observation] = {}
+        # The sum over the workers' earlier incarnations.
+        self._retired_latency_counts = [0] * len(LATENCY_BUCKETS_MS)
         self._answered_at_ns: dict[int, int] = {}
         self._probed_workers: set[int] = set()
         # A key is one worker, or the two workers of a connection. A worker that reaches no relay names itself.
@@ -58,21 +59,27 @@ class WorkerMonitor:
     @property
     def is_isolated(self) -> bool:
         """Whether no worker is known to be up, which points to the coordinators or to a restart of the cluster."""
+        if not self.down_workers:
+            return False
         heard_workers = self.list_statuses(only_fresh=True).keys()
         has_lost_only_worker = self._worker_count == 1 and self._observations and not heard_workers
-        return bool(self.down_workers) and not has_lost_only_worker and heard_workers <= self.down_workers
+        return not has_lost_only_worker and heard_workers <= self.down_workers
 
     def list_statuses(self, *, only_fresh: bool) -> dict[int, WorkerStatus]:
-        observations = self._observations.items()
-        return {w: o.status for w, o in observations if not only_fresh or self._is_fresh(o.updated_at_ns)}
+        observations, oldest_ns = self._observations.items(), self._get_oldest_fresh_ns()
+        return {w: o.status for w, o in observations if not only_fresh or o.updated_at_ns >= oldest_ns}
+
+    def sum_added_latency_counts(self) -> list[int]:
+        histograms = (observation.status.added_latency_counts for observation in self._observations.values())
+        return list(map(sum, zip(self._retired_latency_counts, *histograms, strict=True)))
 
     def compute_herald_rates(self) -> list[float]:
         """Return each link's heralds per second over about the last second."""
-        rates = [0.0] * len(self._testbed.links)
+        rates, oldest_ns = [0.0] * len(self._testbed.links), self._get_oldest_fresh_ns()
         for observation in self._observations.values():
             start_ns, start_counts = observation.herald_history[0]
             end_ns, end_counts = observation.herald_history[-1]
-            if end_ns > start_ns and self._is_fresh(end_ns):
+            if end_ns > start_ns and end_ns >= oldest_ns:
                 for link, count in end_counts.items():
                     rates[link] = (count - start_counts.get(link, 0)) * SECOND / (end_ns - start_ns)
         return rates
@@ -138,6 +145,8 @@ class WorkerMonitor:
         if previous is not None and status.incarnation != previous.incarnation:
             if status.incarnation == previous_incarnation:
                 return
+            counts = zip(self._retired_latency_counts, previous.added_latency_counts, strict=True)
+            self._retired_latency_counts = list(map(sum, counts))
             previous_incarnation, previous = previous.incarnation, None
         elif previous is not None and (status == previous or _get_progress(status) < _get_progress(previous)):
             return
@@ -148,8 +157,6 @@ class WorkerMonitor:
         self._observations[worker] = _Observation(status, received_at_ns, previous_incarnation, history)
         self.on_time_count += status.on_time_count - (previous.on_time_count if previous else 0)
         self.late_count += status.late_count - (previous.late_count if previous else 0)
-        for bucket, count in enumerate(status.added_latency_counts):
-            self.added_latency_counts[bucket] += count - (previous.added_latency_counts[bucket] if previous else 0)
 
     def _record_latency(self, statuses: dict[int, WorkerStatus]) -> None:
         now_ns = self._environment.read_clock()
@@ -162,7 +169,10 @@ class WorkerMonitor:
         self.runtime_latency_ns = min(latency_ns for _, latency_ns in history) if history[0][0] <= start_ns else 0
 
     def _is_fresh(self, time_ns: int) -> bool:
-        return self._environment.read_clock() - time_ns <= FRESH_NS * self._time_scale
+        return time_ns >= self._get_oldest_fresh_ns()
+
+    def _get_oldest_fresh_ns(self) -> float:
+        return self._environment.read_clock() - FRESH_NS * self._time_scale
 
 
 def _get_progress(status: WorkerStatus) -> tuple[int, int]:

@@ -22,8 +22,8 @@ from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.probe import ProbeService
 from qlease.cluster.trace_file import TraceWriter
 from qlease.model.layout import get_role
-from qlease.model.node import MICROSECOND, MILLISECOND, Node
-from qlease.transport.client import LEADER_PROBE_INTERVAL_NS, AsyncRequestClient
+from qlease.model.node import MICROSECOND, Node
+from qlease.transport.client import AsyncRequestClient, compute_probe_interval_ns
 from qlease.transport.logs import configure_logging
 from qlease.transport.process import release_free_memory, request_real_time_priority
 from qlease.transport.runner import SocketRunner
@@ -143,9 +143,8 @@ async def serve_node(name: str, directory: ClusterDirectory, cleanup: contextlib
     runner.handle_probe = ProbeService(runner, credentials, addresses.resolve_address, data_directory).handle_message
     coroutines = [runner.wait_for_failure()]
     if get_role(name) in ("gateway", "sampler"):
-        # Probes for a new leader need not be much more frequent than elections.
-        probe_interval_ns = round(config.layout.settings.election_timeout_ms * MILLISECOND * 2 / 3)
-        client = AsyncRequestClient(runner, runner.wake, max(probe_interval_ns, LEADER_PROBE_INTERVAL_NS))
+        probe_interval_ns = compute_probe_interval_ns(config.layout.settings.election_timeout_ms)
+        client = AsyncRequestClient(runner, runner.wake, probe_interval_ns)
         runner.start(client)
         coroutines.append(build_service(client, config, directory))
     else:

@@ -1,4 +1,4 @@
-"""Maps bearer tokens to users, with a cache that stays usable while the catalog elects a leader."""
+"""Maps bearer tokens to users, with a copy of the catalog's credentials that stays usable during an election."""
 
 import asyncio
 import time
@@ -7,37 +7,29 @@ from typing import NamedTuple
 
 from qlease.gateway.backend import Backend, mark_exception_retrieved
 from qlease.gateway.options import GatewayLimits
-from qlease.model.catalog_api import Authenticate, User
+from qlease.model.catalog_api import Credentials, GetCredentials, User
 from qlease.model.errors import AuthenticationError, UnavailableError
 from qlease.model.tokens import hash_token
 
-# Tokens that this gateway has never verified share these lookups, so invalid ones cannot saturate the catalog.
-MAX_CONCURRENT_FIRST_LOOKUPS = 32
-MAX_PENDING_FIRST_LOOKUPS = 4096
 
-
-class _Entry(NamedTuple):
-    user: User
-    verified_at: float
-
-
-class _Lookup(NamedTuple):
-    task: asyncio.Task[User]
+class _Refresh(NamedTuple):
+    task: asyncio.Task[Credentials]
     started_at: float
 
 
 class Authenticator:
-    """Trusts a verified token for `token_refresh_s`, or for `token_grace_s` while the catalog does not answer."""
+    """Trusts its copy for `token_refresh_s`, or for `token_grace_s` while the catalog does not answer.
+
+    All requests share one refresh at a time, so neither users nor invalid tokens add to the catalog's load.
+    """
 
     def __init__(self, backend: Backend, limits: GatewayLimits, read_clock: Callable[[], float] = time.monotonic):
         self._backend = backend
         self._limits = limits
         self._read_clock = read_clock
-        self._entries: dict[bytes, _Entry] = {}
-        self._hashes_by_user: dict[str, bytes] = {}
-        self._lookups: dict[bytes, _Lookup] = {}
-        self._first_lookups = asyncio.Semaphore(MAX_CONCURRENT_FIRST_LOOKUPS)
-        self._invalidated_at = float("-inf")
+        self._credentials = Credentials(b"", {})
+        self._verified_at = float("-inf")
+        self._refresh: _Refresh | None = None
 
     async def authenticate(self, authorization: str | None) -> User:
         """Return the user of an `Authorization` header, or raise `AuthenticationError`."""
@@ -46,63 +38,57 @@ class Authenticator:
             raise AuthenticationError("the request needs an `Authorization: Bearer TOKEN` header")
         token_hash = hash_token(token.strip())
         now = self._read_clock()
-        entry = self._entries.get(token_hash)
-        if entry is None or now - entry.verified_at >= self._limits.token_grace_s:
-            return await asyncio.shield(self._start_lookup(token_hash).task)
-        if now - entry.verified_at < self._limits.token_refresh_s / 2:
-            return entry.user
-        lookup = self._start_lookup(token_hash)
-        if now - entry.verified_at < self._limits.token_refresh_s:
-            return entry.user
-        remaining_s = lookup.started_at + self._limits.token_refresh_timeout_s - now
+        user, age_s = self._credentials.users.get(token_hash), now - self._verified_at
+        if user is None or age_s >= self._limits.token_grace_s:
+            return await self._verify_token(token_hash)
+        if age_s < self._limits.token_refresh_s / 2:
+            return user
+        refresh = self._start_refresh()
+        if age_s < self._limits.token_refresh_s:
+            return user
+        remaining_s = refresh.started_at + self._limits.token_refresh_timeout_s - now
         if remaining_s > 0:
-            await asyncio.wait([lookup.task], timeout=remaining_s)
-        if lookup.task.done() and not isinstance(lookup.task.exception(), UnavailableError):
-            return lookup.task.result()
-        return entry.user
+            await asyncio.wait([refresh.task], timeout=remaining_s)
+        if refresh.task.done() and not isinstance(refresh.task.exception(), UnavailableError):
+            return _get_user(refresh.task.result(), token_hash)
+        return user
 
     def invalidate_user(self, name: str) -> None:
         """Apply a change of `name`'s token or role on this gateway at once."""
-        self._entries.pop(self._hashes_by_user.pop(name, b""), None)
-        self._invalidated_at = self._read_clock()
-        self._lookups.clear()
-
-    def _start_lookup(self, token_hash: bytes) -> _Lookup:
-        if token_hash not in self._lookups:
-            if token_hash not in self._entries and len(self._lookups) >= MAX_PENDING_FIRST_LOOKUPS:
-                raise UnavailableError(f"{MAX_PENDING_FIRST_LOOKUPS} token lookups are pending", 1.0)
-            task = asyncio.create_task(self._run_lookup(token_hash))
-            task.add_done_callback(mark_exception_retrieved)
-            self._lookups[token_hash] = _Lookup(task, self._read_clock())
-        return self._lookups[token_hash]
-
-    async def _run_lookup(self, token_hash: bytes) -> User:
-        try:
-            if token_hash in self._entries:
-                return await self._verify_token(token_hash)
-            async with asyncio.timeout(self._limits.backend_timeout_s):
-                await self._first_lookups.acquire()
-            try:
-                return await self._verify_token(token_hash)
-            finally:
-                self._first_lookups.release()
-        except TimeoutError:
-            raise UnavailableError("the catalog did not verify the token in time", 1.0) from None
-        finally:
-            lookup = self._lookups.get(token_hash)
-            if lookup is not None and lookup.task is asyncio.current_task():
-                del self._lookups[token_hash]
+        users = {token_hash: user for token_hash, user in self._credentials.users.items() if user.name != name}
+        self._credentials, self._refresh = Credentials(b"", users), None
 
     async def _verify_token(self, token_hash: bytes) -> User:
-        started_at = self._read_clock()
+        if self._refresh is not None:
+            # This refresh may predate the token, so it can only accept.
+            credentials = await asyncio.shield(self._refresh.task)
+            if token_hash in credentials.users:
+                return credentials.users[token_hash]
+        return _get_user(await asyncio.shield(self._start_refresh().task), token_hash)
+
+    def _start_refresh(self) -> _Refresh:
+        if self._refresh is None:
+            task = asyncio.create_task(self._fetch_credentials())
+            task.add_done_callback(mark_exception_retrieved)
+            self._refresh = _Refresh(task, self._read_clock())
+        return self._refresh
+
+    async def _fetch_credentials(self) -> Credentials:
+        known, started_at = self._credentials, self._read_clock()
         try:
-            user = await self._backend.call_catalog(Authenticate(token_hash), User)
-        except AuthenticationError:
-            self._entries.pop(token_hash, None)
-            raise
-        # A response that raced with an invalidation may predate it.
-        if started_at >= self._invalidated_at:
-            self._entries.pop(self._hashes_by_user.get(user.name, b""), None)
-            self._entries[token_hash] = _Entry(user, started_at)
-            self._hashes_by_user[user.name] = token_hash
-        return user
+            changed = await self._backend.call_catalog(GetCredentials(known.digest), Credentials | None)
+        finally:
+            # A response that raced with an invalidation may predate it, and is not kept.
+            is_current = self._refresh is not None and self._refresh.task is asyncio.current_task()
+            if is_current:
+                self._refresh = None
+        credentials: Credentials = changed or known
+        if is_current:
+            self._credentials, self._verified_at = credentials, started_at
+        return credentials
+
+
+def _get_user(credentials: Credentials, token_hash: bytes) -> User:
+    if token_hash not in credentials.users:
+        raise AuthenticationError("the token is unknown or revoked")
+    return credentials.users[token_hash]

@@ -1,7 +1,8 @@
 """Requests from a gateway to the catalog and the ledger shards."""
 
 import asyncio
-from typing import Any, TypeVar
+from types import UnionType
+from typing import Any, TypeVar, overload
 
 import msgspec
 
@@ -24,7 +25,13 @@ class Backend:
         self.catalog_replicas = layout.list_catalog_replicas()
         self.shard_replicas = [layout.list_ledger_replicas(shard) for shard in range(layout.shard_count)]
 
-    async def call_catalog(self, request: CatalogRequest, response_type: type[T]) -> T:
+    @overload
+    async def call_catalog(self, request: CatalogRequest, response_type: type[T]) -> T: ...
+
+    @overload
+    async def call_catalog(self, request: CatalogRequest, response_type: UnionType) -> Any: ...
+
+    async def call_catalog(self, request: CatalogRequest, response_type: Any) -> Any:
         return await self._call_group(self.catalog_replicas, request, response_type)
 
     async def call_shard(self, program_id: str, request: LedgerRequest, response_type: type[T]) -> T:

@@ -17,6 +17,8 @@ from qlease.model.layout import get_coordinator, get_node_index, get_role
 T = TypeVar("T")
 
 MAX_STATUS_AGE_S = 0.1
+# Probing takes a request to every replica, so a large cluster's outcome is kept longer.
+MAX_AGE_PER_REPLICA_S = 0.004
 PROBE_TIMEOUT_S = 0.5
 
 
@@ -36,15 +38,16 @@ class ReplicaHealth(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class SharedFetch(Generic[T]):
-    """Shares one call of `fetch` between concurrent callers, and its outcome for `MAX_STATUS_AGE_S` after that."""
+    """Shares one call of `fetch` between concurrent callers, and its outcome for `max_age_s` after that."""
 
-    def __init__(self, fetch: Callable[[], Coroutine[Any, Any, T]]) -> None:
+    def __init__(self, fetch: Callable[[], Coroutine[Any, Any, T]], max_age_s: float = MAX_STATUS_AGE_S) -> None:
         self._fetch = fetch
+        self._max_age_s = max_age_s
         self._task: asyncio.Task[T] | None = None
         self._finished_at = 0.0
 
     async def get_value(self) -> T:
-        if self._task is None or (self._task.done() and time.monotonic() - self._finished_at > MAX_STATUS_AGE_S):
+        if self._task is None or (self._task.done() and time.monotonic() - self._finished_at > self._max_age_s):
             self._task = asyncio.create_task(self._run_fetch())
             self._task.add_done_callback(mark_exception_retrieved)
         return await asyncio.shield(self._task)
@@ -65,7 +68,8 @@ class HealthMonitor:
     def __init__(self, backend: Backend) -> None:
         self._backend = backend
         self.cluster_status = SharedFetch(lambda: backend.call_catalog(GetClusterStatus(), ClusterStatus))
-        self.replicas = SharedFetch(self._probe_replicas)
+        replica_count = sum(map(len, backend.shard_replicas))
+        self.replicas = SharedFetch(self._probe_replicas, max(MAX_AGE_PER_REPLICA_S * replica_count, MAX_STATUS_AGE_S))
 
     async def list_leaderless_groups(self) -> list[str]:
         """Return the names of the replica groups in which no reachable replica leads."""

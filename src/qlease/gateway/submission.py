@@ -16,14 +16,17 @@ from qlease.gateway.backend import Backend, mark_exception_retrieved
 from qlease.gateway.compile_queue import CompileQueue
 from qlease.gateway.options import MIB
 from qlease.model.catalog_api import AdmitProgram, CheckAdmission, Estimate, EstimateProgram
-from qlease.model.errors import ConflictError, NotFoundError, ProgramRefusedError, UnavailableError
-from qlease.model.ledger_api import CreateProgram, GetProgram
+from qlease.model.errors import ConflictError, NotFoundError, OverloadedError, ProgramRefusedError, UnavailableError
+from qlease.model.ledger_api import CreateProgram, GetProgram, PlaceProgram
 from qlease.model.program import ProgramStatus, derive_program_id
 from qlease.model.program_codec import decode_program
 
 # A larger body is not decoded on the event loop. Its compiler process validates it.
 MAX_INLINE_DECODE_BYTES = 4 * MIB
 
+# For this long after a refusal for overload, admission is checked before each compilation. At other times the check
+# would only load the catalog.
+PRECHECK_DURATION_S = 5.0
 # During a longer wait for a compiler the cluster may have filled up, or the client may have succeeded on another
 # gateway. Both are checked again, because needless compilation would lengthen the queue further.
 RECHECK_AFTER_S = 0.5
@@ -52,6 +55,7 @@ class Submitter:
         self._queue = queue
         self._run_compiler = run_compiler
         self._pending: dict[str, _PendingSubmission] = {}
+        self._refused_at = float("-inf")
 
     async def submit_program(self, user: str, body: bytes, idempotency_key: str | None) -> ProgramStatus:
         """Return the program once it is replicated. Concurrent requests with one key share one compilation."""
@@ -87,7 +91,9 @@ class Submitter:
     async def _run_submission(self, attempt: _Attempt) -> ProgramStatus:
         try:
             return await self._find_program(attempt) or await self._accept_program(attempt)
-        except ProgramRefusedError:
+        except ProgramRefusedError as error:
+            if isinstance(error, OverloadedError):
+                self._refused_at = time.monotonic()
             # Another gateway may have accepted the same key meanwhile, and with it the last of the capacity.
             if status := await self._find_program(attempt):
                 return status
@@ -106,8 +112,10 @@ class Submitter:
 
     async def _accept_program(self, attempt: _Attempt) -> ProgramStatus:
         program_id, user = attempt.program_id, attempt.user
-        await self._backend.call_catalog(CheckAdmission(user), NoneType)
-        queued_at, is_large = time.monotonic(), len(attempt.body) > LARGE_BODY_BYTES
+        is_large = len(attempt.body) > LARGE_BODY_BYTES
+        if is_large or time.monotonic() - self._refused_at < PRECHECK_DURATION_S:
+            await self._backend.call_catalog(CheckAdmission(user), NoneType)
+        queued_at = time.monotonic()
         async with self._queue.hold_slot(user):
             has_waited = time.monotonic() - queued_at > RECHECK_AFTER_S
             if has_waited:
@@ -117,8 +125,9 @@ class Submitter:
             compiled = await self._compile_body(attempt.body)
         if has_waited and not is_large and (status := await self._find_program(attempt)):
             return status
-        await self._backend.call_catalog(AdmitProgram(program_id, user, compiled.demand), NoneType)
-        return await self._create_program(CreateProgram(program_id, user, attempt.digest, compiled.program))
+        admission = AdmitProgram(program_id, user, compiled.demand)
+        placement = await self._backend.call_catalog(admission, PlaceProgram | None)
+        return await self._create_program(CreateProgram(program_id, user, attempt.digest, compiled.program, placement))
 
     async def _create_program(self, request: CreateProgram) -> ProgramStatus:
         try:

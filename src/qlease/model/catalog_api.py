@@ -42,10 +42,17 @@ class SetToken(CatalogRequest, frozen=True):
     seen_change_count: int | None = None
 
 
-class Authenticate(CatalogRequest, frozen=True):
-    """-> User."""
+class GetCredentials(CatalogRequest, frozen=True):
+    """-> Credentials, or None if their digest is still `known_digest`."""
 
-    token_hash: bytes
+    known_digest: bytes = b""
+
+
+class Credentials(msgspec.Struct, frozen=True):
+    """The user of every valid token, by the token's hash."""
+
+    digest: bytes
+    users: dict[bytes, User]
 
 
 class ListUsers(CatalogRequest, frozen=True):
@@ -59,7 +66,10 @@ class CheckAdmission(CatalogRequest, frozen=True):
 
 
 class AdmitProgram(CatalogRequest, frozen=True):
-    """Reserve capacity, or refuse -> None. The reservation lapses unless the program then appears in its shard."""
+    """Reserve capacity, or refuse -> `ledger_api.PlaceProgram` if the program can start now, and otherwise None.
+
+    The reservation lapses unless the program then appears in its shard.
+    """
 
     program_id: str
     user: str

@@ -2,6 +2,7 @@
 
 import copy
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from qlease.model.errors import OverloadedError, ProgramRefusedError
 from qlease.model.node import MILLISECOND
@@ -24,6 +25,8 @@ _MAX_BACKLOG_SHARE = 0.05
 # The usage that the queue's reserve admits falls with this power of its free share. A linear fall lets a flood hold
 # the queue so near its limit that light users find it full.
 _RESERVE_EXPONENT = 3
+# Sums over all programs are reused until this share of the programs has been added or removed.
+_MAX_STALE_SHARE = 1 / 64
 _MIN_RETRY_AFTER_S = 1.0
 _MAX_RETRY_AFTER_S = 60.0
 _MIB = 1 << 20
@@ -53,6 +56,12 @@ class Conditions:
     commit_latency_ns: int = 0
 
 
+class _WorkSummary(NamedTuple):
+    change_count: int
+    backlog_s: float
+    mean_remaining_s: float
+
+
 def _is_among_heaviest(usage: float, heaviest_usage: float, overload: float) -> bool:
     """At an `overload` of 0 this selects users with half of `heaviest_usage`; at 1, every user with any usage."""
     return usage > 0 and usage >= heaviest_usage / 2 * (1 - overload)
@@ -68,6 +77,11 @@ class Admission:
         self._complete_network = Network(dispatcher.network.model)
         self._settings = dispatcher.network.model.settings
         self._max_backlog_s = self._settings.max_backlog_s * dispatcher.network.testbed.spec.time_scale
+        self._work_summary: _WorkSummary | None = None
+
+    def invalidate_work_summary(self) -> None:
+        """Take account of the programs' progress and of a new `conditions.capacity`."""
+        self._work_summary = None
 
     def check_user(self, user: str) -> None:
         """Raise `ResourceExhaustedError` if no program of `user` would be admitted now."""
@@ -115,6 +129,24 @@ class Admission:
 
     def estimate_backlog_s(self) -> float:
         """Return the time that the admitted work takes, at the measured capacity if there is one."""
+        return self._get_work_summary().backlog_s
+
+    def estimate_queue_wait_s(self) -> float:
+        """Return the wait at the end of the queue, while running programs finish at an even rate."""
+        summary = self._get_work_summary()
+        queued_share = (self._table.waiting_count + 1) / (len(self._table.programs) + 1)
+        return queued_share * max(summary.backlog_s, summary.mean_remaining_s)
+
+    def _get_work_summary(self) -> _WorkSummary:
+        table, summary = self._table, self._work_summary
+        if summary is None or table.change_count - summary.change_count > _MAX_STALE_SHARE * len(table.programs):
+            mean_remaining_s = sum(program.remaining_s for program in table.list_running()) / max(
+                table.running_count, 1
+            )
+            summary = self._work_summary = _WorkSummary(table.change_count, self._sum_backlog_s(), mean_remaining_s)
+        return summary
+
+    def _sum_backlog_s(self) -> float:
         capacity, link_count = self.conditions.capacity, max(self._complete_network.link_count, 1)
         limit_s = _MAX_BACKLOG_SHARE * self._max_backlog_s
         backlog_s = 0.0
@@ -125,13 +157,6 @@ class Admission:
                 work_s = program.plan.footprint.link_work_s / link_count if program.plan else 0.0
             backlog_s += min(program.remaining_fraction * work_s, limit_s)
         return backlog_s
-
-    def estimate_queue_wait_s(self) -> float:
-        """Return the wait at the end of the queue, while running programs finish at an even rate."""
-        running = self._table.list_running()
-        mean_remaining_s = sum(program.remaining_s for program in running) / max(len(running), 1)
-        queued_share = (self._table.waiting_count + 1) / (len(self._table.programs) + 1)
-        return queued_share * max(self.estimate_backlog_s(), mean_remaining_s)
 
     def _check_disk(self) -> None:
         free_bytes, minimum_mib = self.conditions.free_disk_bytes, self._settings.min_free_disk_mib
@@ -178,6 +203,8 @@ class Admission:
             return
         links = footprint.resources[footprint.resources < network.link_count]
         excess_counts = load.program_counts[links] - HOT_FACTOR * load.program_counts[: network.link_count].mean()
+        if excess_counts.max(initial=0) < MIN_RESOURCE_PROGRAM_COUNT:
+            return
         max_backlog_s = self._max_backlog_s + HOT_FACTOR * float(load.backlog_s[: network.link_count].mean())
         for link, excess_count in zip(links.tolist(), excess_counts.tolist(), strict=True):
             if excess_count < MIN_RESOURCE_PROGRAM_COUNT:
@@ -249,7 +276,7 @@ class Admission:
         if needed_s > deadline_s:
             detail = f"under the present load the program needs {needed_s:.3g} s, but deadline_s = {deadline_s:g}"
             raise ResourceExhaustedError("link", detail, needed_s - deadline_s)
-        others = [p for p in self._table.list_running() if p.demand.deadline_s is not None and p.plan is not None]
+        others = self._table.list_running_with_deadline()
         load = Load(self._complete_network)
         load.add_footprint(footprint, 1.0)
         for other in others:

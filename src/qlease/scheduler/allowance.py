@@ -1,7 +1,5 @@
 """The delay allowance: how long a program's operations yield to others on a contended link."""
 
-import numpy as np
-
 from qlease.model.node import MILLISECOND
 from qlease.scheduler.footprint import Footprint
 from qlease.scheduler.network import FloatArray, Network
@@ -22,39 +20,23 @@ def compute_allowance_ns(table: ProgramTable, network: Network, program: Schedul
     """Return the allowance of a program that is about to start with `footprint`."""
     if program.demand.deadline_s is not None:
         return 0
-    running = table.list_running()
-    utilization = _sum_utilization(network, [other for other in running if other.user == program.user])
-    allowance_ns = _compute_share_allowance_ns(table, program.user, utilization[footprint.resources])
-    deadline_plans = (other.plan for other in running if other.demand.deadline_s is not None)
+    allowance_ns = 0.0
+    if (utilization := table.user_utilizations.get(program.user)) is not None:
+        allowance_ns = _compute_share_allowance_ns(table, program.user, utilization[footprint.resources])
+    deadline_plans = (other.plan for other in table.list_running_with_deadline())
     should_yield = any(plan and plan.footprint.shares_resource(footprint) for plan in deadline_plans)
     return network.testbed.scale(allowance_ns + should_yield * DEADLINE_ALLOWANCE_NS)
 
 
-def list_stale_allowances(table: ProgramTable, network: Network) -> list[tuple[ScheduledProgram, int]]:
-    """Return the running programs whose user's load has changed much, each with its new allowance."""
-    scale = network.testbed.scale
-    low_ns, high_ns = scale(-_MIN_CHANGE_NS), scale(DEADLINE_ALLOWANCE_NS + _MIN_CHANGE_NS)
-    programs_by_user: dict[str, list[ScheduledProgram]] = {}
-    for program in table.list_running():
-        programs_by_user.setdefault(program.user, []).append(program)
-    stale = []
-    for user, programs in programs_by_user.items():
-        utilization = _sum_utilization(network, programs)
-        for program in programs:
-            if program.plan is not None and program.demand.deadline_s is None:
-                others = utilization[program.plan.footprint.resources] - program.plan.footprint.utilization
-                allowance_ns = scale(_compute_share_allowance_ns(table, user, others))
-                if not low_ns < program.delay_allowance_ns - allowance_ns < high_ns:
-                    stale.append((program, allowance_ns))
-    return stale
-
-
-def _sum_utilization(network: Network, programs: list[ScheduledProgram]) -> FloatArray:
-    utilization = np.zeros(network.resource_count)
-    for program in programs:
-        if program.plan is not None:
-            utilization[program.plan.footprint.resources] += program.plan.footprint.utilization
-    return utilization
+def find_changed_allowance_ns(table: ProgramTable, network: Network, program: ScheduledProgram) -> int | None:
+    """Return the new allowance of a running program if its user's load has changed much."""
+    if program.plan is None or program.demand.deadline_s is not None:
+        return None
+    scale, footprint = network.testbed.scale, program.plan.footprint
+    others = table.user_utilizations[program.user][footprint.resources] - footprint.utilization
+    allowance_ns = scale(_compute_share_allowance_ns(table, program.user, others))
+    excess_ns = program.delay_allowance_ns - allowance_ns
+    return None if scale(-_MIN_CHANGE_NS) < excess_ns < scale(DEADLINE_ALLOWANCE_NS + _MIN_CHANGE_NS) else allowance_ns
 
 
 def _compute_share_allowance_ns(table: ProgramTable, user: str, utilization: FloatArray) -> float:

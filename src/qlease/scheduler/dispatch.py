@@ -6,7 +6,7 @@ from collections.abc import Callable
 import numpy as np
 
 from qlease.model.errors import ProgramRefusedError
-from qlease.scheduler.allowance import compute_allowance_ns, list_stale_allowances
+from qlease.scheduler.allowance import compute_allowance_ns, find_changed_allowance_ns
 from qlease.scheduler.footprint import Footprint, estimate_nominal_times
 from qlease.scheduler.network import IntArray, Network
 from qlease.scheduler.planner import Plan, Steps, describe_qubit_shortage, plan_program
@@ -32,6 +32,8 @@ RESERVATION_WAIT_S = 5.0
 # A program may use reserved data qubits if it is this many times shorter than the wait for the reservation.
 _BACKFILL_FACTOR = 4.0
 _REPLAN_INTERVAL_S = 1.0
+# One call of `update_allowances` reviews, and changes, the allowances of at most this many programs.
+_MAX_ALLOWANCE_REVIEW_COUNT = 100
 _MAX_ALLOWANCE_UPDATE_COUNT = 16
 
 
@@ -54,13 +56,21 @@ class Dispatcher:
         self._time_scale = network.testbed.spec.time_scale
         self._reserving: ScheduledProgram | None = None
         self._reservation_wait_s = 0.0
+        self._unreviewed: list[ScheduledProgram] = []
+
+    @property
+    def is_full(self) -> bool:
+        """Whether the running limit or saturated links hold back even a user who has no running program."""
+        return self.check_running_limit("") is not None
 
     def set_network(self, network: Network) -> None:
         """Switch to `network`, and suspend the programs that use a device which it excludes."""
         self.network = network
         for program in self.table.list_waiting():
-            self.table.set_plan(program, None, is_running=False)
-            program.blocker, program.next_attempt_at_s = None, 0.0
+            program.next_attempt_at_s = 0.0
+            if program.plan is None or not self._is_in_service(program.plan.footprint):
+                self.table.set_plan(program, None, is_running=False)
+                program.blocker = None
         for program in self.table.list_running():
             if program.plan is not None and not self._is_in_service(program.plan.footprint):
                 self._suspend_program(program)
@@ -75,17 +85,29 @@ class Dispatcher:
 
     def update_allowances(self) -> None:
         """Follow the users' load, since a flood's first programs start while their user still looks light."""
-        stale = list_stale_allowances(self.table, self.network)
-        for program, allowance_ns in stale[:_MAX_ALLOWANCE_UPDATE_COUNT]:
-            program.delay_allowance_ns = allowance_ns
-            self._on_change(program)
+        self._unreviewed = self._unreviewed or self.table.list_running()
+        update_count = 0
+        for _ in range(min(len(self._unreviewed), _MAX_ALLOWANCE_REVIEW_COUNT)):
+            if update_count == _MAX_ALLOWANCE_UPDATE_COUNT:
+                return
+            if not self.table.is_running(program := self._unreviewed.pop()):
+                continue
+            if (allowance_ns := find_changed_allowance_ns(self.table, self.network, program)) is not None:
+                program.delay_allowance_ns = allowance_ns
+                self._on_change(program)
+                update_count += 1
 
     def dispatch_programs(self, now_s: float) -> Steps[None]:
         """Start every waiting program that can run. One that cannot never holds back those behind it."""
         table = self.table
-        ranks = self._rank_programs(table.list_waiting(), table.running_counts)
+        is_full = self.is_full
+        # While no program can start, only those without a plan have something to learn: whether they lack a device.
+        candidates = [program for program in table.list_waiting() if not is_full or program.plan is None]
+        ranks = self._rank_programs(candidates, table.running_counts)
         self._update_reservation(now_s)
         for program in sorted(ranks, key=lambda p: (p is not self._reserving, not p.has_started, ranks[p])):
+            if is_full and program.plan is not None:
+                continue
             if not table.is_waiting(program) or now_s < program.next_attempt_at_s or self._is_still_blocked(program):
                 continue
             plan, blocker = yield from self.plan_start(program)
@@ -93,6 +115,7 @@ class Dispatcher:
                 continue
             if plan is not None and blocker is None:
                 self.start_program(program, plan)
+                is_full = self.is_full
             else:
                 table.set_plan(program, plan, is_running=False)
                 program.blocker = blocker

@@ -5,10 +5,12 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
+import numpy as np
+
 from qlease.model.catalog_api import User
 from qlease.model.program import Demand
-from qlease.scheduler.footprint import Load
-from qlease.scheduler.network import Network
+from qlease.scheduler.footprint import Footprint, Load
+from qlease.scheduler.network import FloatArray, Network
 from qlease.scheduler.planner import Plan
 
 Resource = Literal[
@@ -58,6 +60,7 @@ class ScheduledProgram:
 class ProgramTable:
     """`running_load` sums the running programs. `committed_load` adds the waiting ones whose processors are pinned.
 
+    `user_utilizations` sums the running programs of each user. `change_count` counts additions and removals.
     Change a program's `plan`, `is_running` and `remaining_fraction` only through this class.
     """
 
@@ -65,14 +68,22 @@ class ProgramTable:
         self.programs: dict[str, ScheduledProgram] = {}
         self.running_load = Load(network)
         self.committed_load = Load(network)
-        self.running_count = 0
+        self.user_utilizations: dict[str, FloatArray] = {}
+        self.change_count = 0
         self.active_counts: Counter[str] = Counter()
         self.running_counts: Counter[str] = Counter()
         self._users = users
+        self._running: dict[str, ScheduledProgram] = {}
+        self._running_with_deadline: dict[str, ScheduledProgram] = {}
+        self._waiting: dict[str, ScheduledProgram] = {}
+
+    @property
+    def running_count(self) -> int:
+        return len(self._running)
 
     @property
     def waiting_count(self) -> int:
-        return len(self.programs) - self.running_count
+        return len(self._waiting)
 
     def get_user(self, name: str) -> User:
         return self._users.get(name) or User(name)
@@ -82,20 +93,28 @@ class ProgramTable:
         return self.active_counts[user] / self.get_user(user).weight
 
     def list_running(self) -> list[ScheduledProgram]:
-        return [program for program in self.programs.values() if program.is_running]
+        return list(self._running.values())
+
+    def list_running_with_deadline(self) -> list[ScheduledProgram]:
+        return list(self._running_with_deadline.values())
 
     def list_waiting(self) -> list[ScheduledProgram]:
-        return [program for program in self.programs.values() if not program.is_running]
+        return list(self._waiting.values())
+
+    def is_running(self, program: ScheduledProgram) -> bool:
+        return self._running.get(program.id) is program
 
     def is_waiting(self, program: ScheduledProgram) -> bool:
-        return self.programs.get(program.id) is program and not program.is_running
+        return self._waiting.get(program.id) is program
 
     def add_program(self, program: ScheduledProgram) -> None:
         self.programs[program.id] = program
+        self.change_count += 1
         self._count_program(program, 1)
 
     def remove_program(self, program: ScheduledProgram) -> None:
         del self.programs[program.id]
+        self.change_count += 1
         self._count_program(program, -1)
 
     def set_plan(self, program: ScheduledProgram, plan: Plan | None, *, is_running: bool) -> None:
@@ -115,8 +134,17 @@ class ProgramTable:
             return self.running_load, self.committed_load
         return () if program.demand.pinned_processors is None else (self.committed_load,)
 
+    def _list_indexes(self, program: ScheduledProgram) -> tuple[dict[str, ScheduledProgram], ...]:
+        if not program.is_running:
+            return (self._waiting,)
+        return (self._running,) if program.demand.deadline_s is None else (self._running, self._running_with_deadline)
+
     def _count_program(self, program: ScheduledProgram, sign: int) -> None:
-        self.running_count += sign * program.is_running
+        for index in self._list_indexes(program):
+            if sign > 0:
+                index[program.id] = program
+            else:
+                del index[program.id]
         for counts, change in ((self.active_counts, sign), (self.running_counts, sign * program.is_running)):
             counts[program.user] += change
             if not counts[program.user]:
@@ -124,3 +152,13 @@ class ProgramTable:
         if program.plan is not None:
             for load in self._list_loads(program):
                 load.add_footprint(program.plan.footprint, program.remaining_fraction, sign)
+            if program.is_running:
+                self._add_user_utilization(program.user, program.plan.footprint, sign)
+
+    def _add_user_utilization(self, user: str, footprint: Footprint, sign: int) -> None:
+        if user not in self.running_counts:
+            del self.user_utilizations[user]
+            return
+        if user not in self.user_utilizations:
+            self.user_utilizations[user] = np.zeros(len(self.running_load.utilization))
+        self.user_utilizations[user][footprint.resources] += sign * footprint.utilization

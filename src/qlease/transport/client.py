@@ -61,6 +61,11 @@ class _Call:
     is_redirected: bool = False
 
 
+def compute_probe_interval_ns(election_timeout_ms: float) -> int:
+    """Return an interval for probes of a leader, which need not be much more frequent than elections."""
+    return max(round(election_timeout_ms * MILLISECOND * 2 / 3), LEADER_PROBE_INTERVAL_NS)
+
+
 @functools.cache
 def _get_decoder(response_type: Any) -> msgspec.msgpack.Decoder[Any]:
     return msgspec.msgpack.Decoder(response_type)
@@ -94,7 +99,7 @@ class RequestClient:
         now_ns = self._environment.read_clock()
         group = self._get_group(tuple(replicas))
         if not group.calls:
-            group.probe_at_ns = now_ns + (LEADER_PROBE_INTERVAL_NS if group.term is not None else 0)
+            group.probe_at_ns = now_ns + (self._probe_interval_ns if group.term is not None else 0)
         call = _Call(self._allocate_id(), group, request, response_type, callback, now_ns, timeout_ns)
         self._send_call(call, now_ns)
         self._calls[call.id] = group.calls[call.id] = call

@@ -1,14 +1,13 @@
 """One submission to a simulated cluster, and what its user observes."""
 
 import hashlib
-from types import NoneType
 from typing import Final
 
 from qlease.ledger.pages import PairPage, ResultPage, format_pairs, format_results
 from qlease.model.catalog_api import AdmitProgram
 from qlease.model.errors import OverloadedError, ProgramRefusedError
 from qlease.model.layout import Layout
-from qlease.model.ledger_api import CancelProgram, CreateProgram, GetProgram, ReadPairs, ReadResults
+from qlease.model.ledger_api import CancelProgram, CreateProgram, GetProgram, PlaceProgram, ReadPairs, ReadResults
 from qlease.model.node import SECOND
 from qlease.model.program import FINAL_STATES, CompiledProgram, ProgramStatus
 from qlease.model.program_codec import encode_program
@@ -98,9 +97,10 @@ class SimulatedJob:
                 return pairs
 
     async def _submit_program(self, retry_overload: bool) -> bool:
+        admission = AdmitProgram(self.id, self.user, self.program.demand)
         while True:
             try:
-                await self._client.call(self._catalog, AdmitProgram(self.id, self.user, self.program.demand), NoneType)
+                placement = await self._client.call(self._catalog, admission, PlaceProgram | None)
                 break
             except ProgramRefusedError as error:
                 if not (retry_overload and isinstance(error, OverloadedError)):
@@ -109,9 +109,10 @@ class SimulatedJob:
                     return False
                 await self._client.sleep(round(min(error.retry_after_s or 0.1, MAX_RETRY_AFTER_S) * SECOND))
         encoded = encode_program(self.program)
+        creation = CreateProgram(self.id, self.user, hashlib.sha256(encoded).digest(), encoded, placement)
         while self.status is None:
             try:
-                await self._request_status(CreateProgram(self.id, self.user, hashlib.sha256(encoded).digest(), encoded))
+                await self._request_status(creation)
             except ProgramRefusedError:
                 # As in the gateway, the outcome is unknown: an earlier copy of the request may have committed.
                 await self._client.sleep(5 * RETRY_DELAY_NS)

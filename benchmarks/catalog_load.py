@@ -1,0 +1,377 @@
+"""Measures the catalog leader's CPU time and frames per program, with real replicas and modelled shards and gateways.
+
+It runs in the simulator with the settings for one-core hosts. CPU time is the thread's, and excludes sockets and disks.
+
+Usage: python benchmarks/catalog_load.py [--rate 95] [--shards 72] [--fail] [--profile] [--set NAME=JSON ...]
+"""
+
+import argparse
+import cProfile
+import gc
+import json
+import pstats
+import statistics
+import time
+from collections import Counter
+from random import Random
+from types import NoneType
+
+import msgspec
+
+from qlease.benchmark.generation import WorkloadOptions, generate_workload
+from qlease.catalog.service import CatalogService
+from qlease.cluster.node import GC_THRESHOLDS
+from qlease.compiler.pipeline import compile_submission
+from qlease.consensus.memory_storage import MemoryDisk, MemoryStorage
+from qlease.consensus.service import GetReplicaStatus, ReplicaStatus
+from qlease.gateway.submission import PRECHECK_DURATION_S
+from qlease.model import catalog_api, ledger_api
+from qlease.model.errors import ProgramRefusedError
+from qlease.model.layout import get_node_index, get_role
+from qlease.model.node import MILLISECOND, SECOND
+from qlease.model.settings import Settings
+from qlease.model.testbed import BUILT_IN_TESTBEDS, Testbed
+from qlease.model.tokens import hash_token
+from qlease.transport.requests import decode_request
+from qlease.verify.simulated_client import SimulatedClient
+from qlease.verify.simulated_cluster import build_layout
+from qlease.verify.simulator import Simulator
+
+SETTINGS = {
+    "election_timeout_ms": 400,
+    "catalog_batch_ms": 100,
+    "long_poll_shards": False,
+    "max_running_programs": 1333,
+    "max_queued_programs": 667,
+}
+RUNNING_COUNT = 667
+USER_COUNT = 300
+DEMAND_COUNT = 200
+WARM_UP_S, WINDOW_S = 12, 8
+SHARD_COMMIT_NS = 25 * MILLISECOND
+SAMPLING_NS = 100 * MILLISECOND
+STATUS_INTERVAL_NS = 250 * MILLISECOND
+
+totals = Counter()
+_decoder = msgspec.msgpack.Decoder(
+    ledger_api.GetShardStatus
+    | ledger_api.PlaceProgram
+    | ledger_api.GetDemand
+    | ledger_api.GetWorkerStatus
+    | GetReplicaStatus
+)
+
+
+class MeasuredCatalog(CatalogService):
+    """Adds up the CPU time of its turns as the leader."""
+
+    profile = None
+
+    def handle_message(self, sender, payload):
+        self._measure_call(super().handle_message, sender, payload)
+
+    def advance(self):
+        totals["turns"] += self.replica.is_leader
+        return self._measure_call(super().advance)
+
+    def _measure_call(self, function, *arguments):
+        if not self.replica.is_leader:
+            return function(*arguments)
+        start_ns = time.thread_time_ns()
+        result = self.profile.runcall(function, *arguments) if self.profile else function(*arguments)
+        totals["cpu_ns"] += time.thread_time_ns() - start_ns
+        return result
+
+
+class ModelProgram:
+    """Runs for `duration_ns` in all while it is placed, then samples."""
+
+    def __init__(self, program_id, user, demand, duration_ns):
+        self.id, self.user, self.demand, self.duration_ns = program_id, user, demand, duration_ns
+        self.version = self.elapsed_ns = 0
+        self.placement = self.resumed_ns = None
+        self.workers = set()
+        self.is_sampling = False
+
+    def get_elapsed_ns(self, now_ns):
+        return self.elapsed_ns + (0 if self.resumed_ns is None else now_ns - self.resumed_ns)
+
+
+class ModelShard:
+    """The programs of one shard. The first of its replicas that is running answers as the leader."""
+
+    def __init__(self, cluster, index):
+        self.programs = {}
+        self._cluster = cluster
+        self._simulator = cluster.simulator
+        self._replicas = cluster.layout.list_ledger_replicas(index)
+        self._replicas = self._replicas[index % 5 :] + self._replicas[: index % 5]
+        self._revision = 0
+        self._polls = {}
+
+    def get_leader(self):
+        return next(name for name in self._replicas if self._simulator.hosts[name].process)
+
+    def create_program(self, program, placement):
+        self.programs[program.id] = program
+        if placement is not None:
+            self.place_program(placement)
+        self._increment_revision()
+
+    def handle_request(self, request, reply):
+        if isinstance(request, ledger_api.GetShardStatus):
+            self._polls[reply] = request
+            wait_ns = request.wait_ms * MILLISECOND * (request.revision == self._revision)
+            self._call_later(max(wait_ns, SHARD_COMMIT_NS), self._answer_poll, reply)
+        elif isinstance(request, ledger_api.GetDemand):
+            program = self.programs[request.program_id]
+            self._send(reply, ledger_api.ProgramDemand(program.user, program.demand))
+        else:
+            self._call_later(SHARD_COMMIT_NS, self.place_program, request)
+            self._call_later(SHARD_COMMIT_NS, self._send, reply, None)
+
+    def place_program(self, request):
+        program = self.programs.get(request.program_id)
+        if program is None or program.is_sampling or request.version <= program.version:
+            return
+        program.version, program.placement = request.version, request.placement
+        routes = request.placement.routes if request.placement else ()
+        program.workers = {processor for edge in routes for route in edge for processor in route}
+        self.update_run(program)
+
+    def update_run(self, program):
+        now_ns = self._simulator.time_ns
+        program.elapsed_ns = program.get_elapsed_ns(now_ns)
+        is_running = program.workers and program.workers.isdisjoint(self._cluster.dead_workers)
+        program.resumed_ns = now_ns if is_running else None
+        if is_running:
+            self._call_later(program.duration_ns - program.elapsed_ns, self._finish_operations, program)
+
+    def _finish_operations(self, program):
+        if not program.is_sampling and program.get_elapsed_ns(self._simulator.time_ns) >= program.duration_ns:
+            program.is_sampling, program.workers, program.resumed_ns = True, set(), None
+            self._cluster.counts["completed"] += 1
+            self._increment_revision()
+            self._call_later(SAMPLING_NS, self._finish_sampling, program)
+
+    def _finish_sampling(self, program):
+        del self.programs[program.id]
+        self._increment_revision()
+
+    def _increment_revision(self):
+        self._revision += 1
+        for reply in list(self._polls):
+            self._answer_poll(reply)
+
+    def _answer_poll(self, reply):
+        if (request := self._polls.pop(reply, None)) is not None:
+            self._send(reply, self._build_status(request))
+
+    def _build_status(self, request):
+        cluster, now_ns = self._cluster, self._simulator.time_ns
+        workers = set().union(*(program.workers for program in self.programs.values()))
+        return ledger_api.ShardStatus(
+            leader=self.get_leader(),
+            revision=self._revision,
+            time_ns=now_ns,
+            programs=[
+                ledger_api.ProgramProgress(
+                    program.id,
+                    program.version,
+                    program.demand.operation_count * program.get_elapsed_ns(now_ns) // program.duration_ns,
+                    0,
+                    0,
+                    program.is_sampling,
+                )
+                for program in self.programs.values()
+            ],
+            workers={worker: cluster.build_worker_status(worker) for worker in workers - request.omitted_workers},
+            silent_workers=sorted(workers & cluster.dead_workers),
+            counters={f"counter_{index}": now_ns for index in range(12)} | {"remote_operations": now_ns // 500_000},
+            commit_latency_ns=SHARD_COMMIT_NS,
+            free_disk_bytes=1 << 40,
+            retention_s=None,
+        )
+
+    def _send(self, reply, value):
+        self._simulator.hosts[self.get_leader()].process.local_time_ns = self._simulator.time_ns
+        reply.send(value)
+
+    def _call_later(self, delay_ns, callback, *arguments):
+        self._simulator.schedule(self._simulator.time_ns + delay_ns, callback, *arguments)
+
+
+class ModelNode:
+    """A worker or a ledger replica."""
+
+    def __init__(self, environment, cluster):
+        self._environment, self._cluster = environment, cluster
+
+    def handle_message(self, sender, payload):
+        request, reply = decode_request(self._environment, sender, payload, _decoder)
+        name = self._environment.name
+        if isinstance(request, ledger_api.GetWorkerStatus):
+            reply.send(self._cluster.build_worker_status(get_node_index(name)))
+            return
+        shard = self._cluster.shards[get_node_index(name)]
+        leader = shard.get_leader()
+        if isinstance(request, GetReplicaStatus):
+            reply.send(ReplicaStatus(leader, 1, leader == name, True, 0, 1 << 40))
+        elif leader == name:
+            shard.handle_request(request, reply)
+        else:
+            reply.redirect(leader)
+
+    def advance(self):
+        return self._environment.read_clock() + 60 * SECOND
+
+
+class ModelCluster:
+    """The `large` testbed with a worker per processor, whose index is that processor's."""
+
+    def __init__(self, shard_count, settings):
+        spec = BUILT_IN_TESTBEDS["large"]
+        layout = build_layout(spec, None, shard_count=shard_count, gateway_count=5, settings=settings)
+        self.layout = msgspec.structs.replace(layout, link_workers=tuple(first for first, _ in spec.links))
+        self.simulator = simulator = Simulator(1, 1300_000)
+        self.counts = Counter()
+        self.dead_workers = set()
+        self.catalog = self.layout.list_catalog_replicas()
+        self.shards = [ModelShard(self, index) for index in range(shard_count)]
+        for name in self.catalog:
+            simulator.add_node(name, self._create_catalog)
+        replicas = [name for index in range(shard_count) for name in self.layout.list_ledger_replicas(index)]
+        for name in replicas + self.layout.list_workers():
+            simulator.add_node(name, lambda process: ModelNode(process, self))
+        self.client = SimulatedClient(simulator, self.layout.list_gateways())
+        self._refused_ns = 0
+        simulator.interceptor = self._count_frame
+
+    def list_programs(self):
+        return [program for shard in self.shards for program in shard.programs.values()]
+
+    def build_worker_status(self, worker):
+        count = self.simulator.time_ns // (100 * MILLISECOND) * 40
+        links = dict.fromkeys([2 * worker % 600, (2 * worker + 1) % 600], count)
+        histogram = [count] * len(ledger_api.LATENCY_BUCKETS_MS)
+        return ledger_api.WorkerStatus(1, 300_000, 0.5, 4_000_000, [], count, 0, histogram, links, {worker: 2}, count)
+
+    def kill_hosts(self):
+        """Kill the coordinator of the catalog's leader, and 2% of the workers."""
+        self.dead_workers = set(Random(3).sample(range(self.layout.worker_count), 7))
+        for name in self.simulator.hosts:
+            if name.endswith("-c4") or (get_role(name) == "worker" and get_node_index(name) in self.dead_workers):
+                self.simulator.crash_node(name)
+        for shard in self.shards:
+            for program in shard.programs.values():
+                shard.update_run(program)
+
+    async def refresh_credentials(self):
+        """Play one gateway's authenticator."""
+        credentials = catalog_api.Credentials(b"", {})
+        while True:
+            request = catalog_api.GetCredentials(credentials.digest)
+            credentials = await self.client.call(self.catalog, request, catalog_api.Credentials | None) or credentials
+            await self.client.sleep(SECOND // 2)
+
+    async def submit_program(self, program):
+        try:
+            if self.simulator.time_ns - self._refused_ns < PRECHECK_DURATION_S * SECOND:
+                await self.client.call(self.catalog, catalog_api.CheckAdmission(program.user), NoneType)
+            request = catalog_api.AdmitProgram(program.id, program.user, program.demand)
+            placement = await self.client.call(self.catalog, request, ledger_api.PlaceProgram | None)
+        except ProgramRefusedError as error:
+            self._refused_ns = self.simulator.time_ns
+            self.counts["refused: " + error.message.partition(":")[0]] += 1
+            return
+        await self.client.sleep(SHARD_COMMIT_NS)
+        self.shards[self.layout.get_shard(program.id)].create_program(program, placement)
+
+    async def poll_status(self):
+        while True:
+            await self.client.call(self.catalog, catalog_api.GetClusterStatus(), msgspec.Raw)
+            await self.client.sleep(STATUS_INTERVAL_NS)
+
+    def _count_frame(self, source, destination, payload):
+        for name, peer in ((source, destination), (destination, source)):
+            node = self.simulator.get_node(name) if name in self.catalog else None
+            if node and node.replica.is_leader:
+                totals[f"frames with {get_role(peer)}"] += 1
+                totals["bytes"] += len(payload)
+        return payload
+
+    def _create_catalog(self, process):
+        storage = MemoryStorage(lambda callback: process.call_later(2 * MILLISECOND, callback), MemoryDisk())
+        return MeasuredCatalog(process, self.layout, storage, b"admin")
+
+
+def compile_demands():
+    spec = BUILT_IN_TESTBEDS["large"]
+    jobs = generate_workload("adjacent", WorkloadOptions(testbed=spec, burst=DEMAND_COUNT, duration_s=0)).jobs
+    testbed = Testbed(spec)
+    return [compile_submission(job.submission, testbed).demand for job in jobs]
+
+
+async def generate_load(cluster, demands, rate, running_count):
+    """Submit at `rate` per second, with durations that keep `running_count` programs running."""
+    random, users = Random(1), [f"user-{rank}" for rank in range(USER_COUNT)]
+    weights = [1 / rank for rank in range(1, USER_COUNT + 1)]
+    operation_ns = running_count * SECOND / rate / statistics.mean(demand.remote_operation_count for demand in demands)
+    while True:
+        demand, user = random.choice(demands), random.choices(users, weights)[0]
+        duration_ns = round(demand.remote_operation_count * operation_ns)
+        cluster.client.start_task(
+            cluster.submit_program(ModelProgram(random.randbytes(12).hex(), user, demand, duration_ns))
+        )
+        await cluster.client.sleep(round(random.expovariate(rate) * SECOND))
+
+
+def measure_window(cluster, duration_s):
+    counts = cluster.counts
+    totals.clear()
+    counts.clear()
+    cluster.simulator.run_for(round(duration_s * SECOND))
+    cpu_ms, programs = totals.pop("cpu_ns") / MILLISECOND, cluster.list_programs()
+    running_count = sum(program.resumed_ns is not None for program in programs)
+    stalled_count = sum(not program.workers.isdisjoint(cluster.dead_workers) for program in programs)
+    print(
+        f"CPU {cpu_ms / duration_s:.0f} ms/s, {cpu_ms / max(counts['completed'], 1):.2f} ms per program; "
+        f"{running_count} of {len(programs)} running, {stalled_count} on dead workers"
+    )
+    print("  per second:", {name: round(count / duration_s) for name, count in sorted((totals | counts).items())})
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--rate", type=float, default=95, help="programs per second")
+    parser.add_argument("--running", type=int, default=RUNNING_COUNT, help="programs that would run without a limit")
+    parser.add_argument("--shards", type=int, default=72)
+    parser.add_argument("--fail", action="store_true", help="then kill a coordinator and 2%% of the workers")
+    parser.add_argument("--profile", action="store_true")
+    parser.add_argument("--set", action="append", default=[], metavar="NAME=JSON")
+    options = parser.parse_args()
+    overrides = {name: json.loads(value) for name, value in (item.split("=") for item in options.set)}
+    cluster = ModelCluster(options.shards, Settings(**SETTINGS | overrides))
+    for rank in range(USER_COUNT):
+        request = catalog_api.CreateUser(catalog_api.User(f"user-{rank}"), hash_token(f"user-{rank}"))
+        cluster.client.start_task(cluster.client.call(cluster.catalog, request, catalog_api.User))
+    cluster.simulator.run_for(12 * SECOND)
+    cluster.client.start_task(generate_load(cluster, compile_demands(), options.rate, options.running))
+    cluster.client.start_task(cluster.poll_status())
+    for _ in cluster.layout.list_gateways():
+        cluster.client.start_task(cluster.refresh_credentials())
+    gc.freeze()
+    gc.set_threshold(*GC_THRESHOLDS)
+    cluster.simulator.run_for(WARM_UP_S * SECOND)
+    MeasuredCatalog.profile = cProfile.Profile() if options.profile else None
+    measure_window(cluster, WINDOW_S)
+    if options.fail:
+        cluster.kill_hosts()
+        for _ in range(8):
+            measure_window(cluster, 1)
+    if options.profile:
+        pstats.Stats(MeasuredCatalog.profile).sort_stats("cumulative").print_stats(70)
+
+
+if __name__ == "__main__":
+    main()
