@@ -18,6 +18,8 @@ from qlease.transport.runner import PROBE_PREFIX
 PING_TIMEOUT_S: Final = 5.0
 MEASUREMENT_TIMEOUT_S: Final = 60.0
 PEER_COUNT: Final = 2
+# More concurrent probes would queue at a relay and inflate the round trips.
+PROBES_PER_RELAY: Final = 4
 
 
 class DoctorReport(msgspec.Struct, frozen=True):
@@ -37,17 +39,13 @@ class DoctorReport(msgspec.Struct, frozen=True):
 def examine_cluster(cluster: ClusterHandle) -> DoctorReport:
     names = list_node_names(cluster.layout)
     reachable = cluster.query_statistics(names, PING_TIMEOUT_S)
-    requests = [
-        (name, MeasureHost(_choose_peers(cluster.layout, name))) for name in _choose_nodes(cluster.config, reachable)
-    ]
-    # More concurrent probes would queue at the relays and inflate the round trips.
-    batch_size = len(cluster.layout.list_relays())
-    measurements: dict[str, HostMeasurement] = {}
-    for start in range(0, len(requests), batch_size):
-        batch = dict(requests[start : start + batch_size])
-        measurements |= query_nodes(cluster.directory, batch, HostMeasurement, MEASUREMENT_TIMEOUT_S, PROBE_PREFIX)
+    chosen_names = _choose_nodes(cluster.config, reachable)
+    workers = [name for name in chosen_names if get_role(name) == "worker"]
+    other_names = [name for name in chosen_names if get_role(name) != "worker"]
+    measurements = _measure_hosts(cluster, other_names, len(other_names))
+    measurements |= _measure_hosts(cluster, workers, PROBES_PER_RELAY * len(cluster.layout.list_relays()))
     silent_names = [name for name in names if name not in reachable]
-    silent_names += [name for name, _ in requests if name not in measurements]
+    silent_names += [name for name in chosen_names if name not in measurements]
     return judge_measurements(cluster.layout, measurements, silent_names)
 
 
@@ -80,6 +78,11 @@ def judge_measurements(
             warnings.append(f"{cause}, which is more than the setting latency_margin_ms")
     can_meet_lifetime = added_ms is not None and not late_link_count
     return DoctorReport(can_meet_lifetime, added_ms, min(windows_ms, default=None), problems, warnings, measurements)
+
+
+def _measure_hosts(cluster: ClusterHandle, names: list[str], concurrency: int) -> dict[str, HostMeasurement]:
+    requests = {name: MeasureHost(_choose_peers(cluster.layout, name)) for name in names}
+    return query_nodes(cluster.directory, requests, HostMeasurement, MEASUREMENT_TIMEOUT_S, PROBE_PREFIX, concurrency)
 
 
 def _choose_nodes(config: ClusterConfig, reachable: Iterable[str]) -> list[str]:

@@ -1,6 +1,7 @@
 """Blocking requests to a cluster's nodes, for commands and tests."""
 
 import asyncio
+import contextlib
 import http.client
 import threading
 from collections.abc import Mapping
@@ -17,6 +18,7 @@ from qlease.transport.runner import open_client
 
 Value = TypeVar("Value")
 
+# Each query holds two file descriptors, and a process usually may have 1,024.
 MAX_CONCURRENT_QUERIES: Final = 256
 
 
@@ -26,26 +28,27 @@ def query_nodes(
     response_type: type[Value],
     timeout_s: float,
     name_prefix: str = "client-",
+    concurrency: int = MAX_CONCURRENT_QUERIES,
 ) -> dict[str, Value]:
-    """Send each node its request, concurrently. Nodes that fail or do not answer in `timeout_s` are omitted."""
+    """Send each node its request, `concurrency` at a time. Nodes that fail or exceed `timeout_s` are omitted."""
     addresses = AddressBook(directory.cluster_file)
     credentials = load_credentials(directory, addresses.config.use_tls)
     responses: dict[str, Value] = {}
+    pending_names = iter(requests)
 
-    async def query_batch(names: list[str]) -> None:
-        async with open_client(credentials, addresses.resolve_address, name_prefix) as client:
-            calls = (client.call([name], requests[name], response_type, timeout_s) for name in names)
-            for name, result in zip(names, await asyncio.gather(*calls, return_exceptions=True), strict=True):
-                if not isinstance(result, BaseException):
-                    responses[name] = result
-                elif not isinstance(result, QleaseError):
-                    raise result
+    async def query_pending_nodes() -> None:
+        for name in pending_names:
+            async with open_client(credentials, addresses.resolve_address, name_prefix) as client:
+                with contextlib.suppress(QleaseError):
+                    responses[name] = await client.call([name], requests[name], response_type, timeout_s)
 
-    def query_batches() -> None:
-        names = list(requests)
+    async def query_all_nodes() -> None:
+        task_count = min(concurrency, MAX_CONCURRENT_QUERIES, len(requests))
+        await asyncio.gather(*(query_pending_nodes() for _ in range(task_count)))
+
+    def run_queries() -> None:
         try:
-            for start in range(0, len(names), MAX_CONCURRENT_QUERIES):
-                uvloop.run(query_batch(names[start : start + MAX_CONCURRENT_QUERIES]))
+            uvloop.run(query_all_nodes())
         except BaseException as error:
             finished.set_exception(error)
         else:
@@ -53,9 +56,9 @@ def query_nodes(
 
     # The caller's thread may already run an event loop, as in a notebook. A daemon thread does not delay Ctrl-C.
     finished: Future[Any] = Future()
-    threading.Thread(target=query_batches, daemon=True).start()
+    threading.Thread(target=run_queries, daemon=True).start()
     finished.result()
-    return responses
+    return {name: responses[name] for name in requests if name in responses}
 
 
 def is_gateway_ready(directory: ClusterDirectory, config: ClusterConfig, name: str, timeout_s: float = 2.0) -> bool:
