@@ -9,6 +9,7 @@ import stim
 from qiskit import qasm2
 from qiskit_aer import AerSimulator
 
+from qlease.benchmark import programs
 from qlease.benchmark.bounds import TestbedCapacity, compute_bound
 from qlease.benchmark.circuits import PartLayout, build_mirror_circuit
 from qlease.benchmark.generation import FLOODING_USER, RECIPES, WorkloadOptions, generate_workload
@@ -147,3 +148,11 @@ def test_invalid_job_line_is_located(tmp_path, line, message):
     (tmp_path / "jobs.jsonl").write_text(f"\n{line}\n")
     with pytest.raises(InvalidInputError, match=message):
         read_workload(tmp_path)
+
+
+def test_programs_from_child_processes_equal_those_built_here(monkeypatch):
+    series = programs.ProgramSeries(TestbedSpec(), {"adjacent": 1, "pinned": 1}, (100, 300), seed=3)
+    expected = programs.build_programs(series, range(2, 11))
+    monkeypatch.setattr(programs, "_BATCH_PROGRAM_COUNT", 4)
+    assert programs.build_programs(series, range(2, 11)) == expected
+    assert len({job.submission.source for job in expected}) == 9

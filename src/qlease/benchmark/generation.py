@@ -9,7 +9,7 @@ import numpy as np
 
 from qlease.benchmark.bounds import DEFAULT_CONCURRENCY, TestbedCapacity, compute_bound
 from qlease.benchmark.profiles import attach_profiles, list_profiles
-from qlease.benchmark.programs import ProgramFactory
+from qlease.benchmark.programs import ProgramSeries, build_programs
 from qlease.benchmark.topologies import apply_topology
 from qlease.benchmark.workload import Workload, WorkloadJob
 from qlease.model.errors import InvalidInputError, LimitExceededError
@@ -103,14 +103,14 @@ class _ProgramSequence:
 
     def __init__(self, capacity: TestbedCapacity, recipe: Recipe, options: WorkloadOptions) -> None:
         size_range = (options.min_operations, options.max_operations)
-        self._factory = ProgramFactory(capacity, recipe.kind_weights, size_range, options.seed)
+        self._series = ProgramSeries(capacity.testbed.spec, dict(recipe.kind_weights), size_range, options.seed)
         self._capacity = capacity
         self._options = options
         self._programs: list[WorkloadJob] = []
 
     def list_first(self, count: int) -> list[WorkloadJob]:
         _check_program_count(count)
-        self._programs += map(self._factory.build_program, range(len(self._programs), count))
+        self._programs += build_programs(self._series, range(len(self._programs), count))
         return self._programs[:count]
 
     def calibrate_rate(self) -> float:

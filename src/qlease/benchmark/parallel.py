@@ -12,10 +12,16 @@ _JOB_TIMEOUT_S = 900.0
 _BYTES_PER_PROCESS = 1_000_000
 
 
-def map_payloads(function: Callable[[bytes], bytes], payloads: Sequence[bytes]) -> list[bytes]:
-    """Return the result of the module-level `function` for each payload. Little input is handled in this process."""
-    useful_count = min(sum(map(len, payloads)) // _BYTES_PER_PROCESS, len(payloads))
-    process_count = min(useful_count, count_usable_cores(), _MAX_PROCESS_COUNT)
+def map_payloads(
+    function: Callable[[bytes], bytes], payloads: Sequence[bytes], useful_process_count: int | None = None
+) -> list[bytes]:
+    """Return the result of the module-level `function` for each payload. Little work is done in this process.
+
+    `useful_process_count` defaults to an estimate from the size of the payloads.
+    """
+    if useful_process_count is None:
+        useful_process_count = sum(map(len, payloads)) // _BYTES_PER_PROCESS
+    process_count = min(useful_process_count, len(payloads), count_usable_cores(), _MAX_PROCESS_COUNT)
     if process_count < 2:
         return [function(payload) for payload in payloads]
     return asyncio.run(_map_in_pool(f"{function.__module__}:{function.__name__}", payloads, process_count))

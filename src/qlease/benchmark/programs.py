@@ -8,13 +8,17 @@ import numpy as np
 
 from qlease.benchmark.bounds import TestbedCapacity
 from qlease.benchmark.circuits import PartLayout, build_mirror_circuit
+from qlease.benchmark.parallel import map_payloads
 from qlease.benchmark.profiles import profile_mirror_circuit
 from qlease.benchmark.workload import WorkloadJob
 from qlease.model.errors import InvalidInputError
 from qlease.model.program import Submission
+from qlease.model.testbed import Testbed, TestbedSpec
 
 SHOT_COUNT = 128
 
+# About a second of work, which is what starting a child process takes.
+_BATCH_PROGRAM_COUNT = 500
 _SIZE_TAIL_INDEX = 1.2
 _HOT_PAIR_COUNT = 4
 _HOT_PROGRAM_SHARE = 0.2
@@ -29,6 +33,33 @@ _GRID_SHAPES = (
     ((0, 1), (0, 2), (1, 3), (2, 3), (2, 4), (3, 5), (4, 5)),  # ladder
     ((0, 1), (0, 2), (0, 3), (1, 4), (1, 5)),  # tree
 )
+
+
+class ProgramSeries(msgspec.Struct, frozen=True):
+    """The arguments of a `ProgramFactory`, in a form that a child process can receive."""
+
+    testbed: TestbedSpec
+    kind_weights: dict[str, float]
+    size_range: tuple[int, int]
+    seed: int
+
+
+def build_programs(series: ProgramSeries, indices: range) -> list[WorkloadJob]:
+    """Return the programs with these consecutive `indices`. Thousands are built on several cores."""
+    payloads = [
+        msgspec.msgpack.encode((series, start, min(start + _BATCH_PROGRAM_COUNT, indices.stop)))
+        for start in indices[::_BATCH_PROGRAM_COUNT]
+    ]
+    batches = map_payloads(build_program_batch, payloads, len(indices) // _BATCH_PROGRAM_COUNT)
+    return [job for batch in batches for job in msgspec.msgpack.decode(batch, type=list[WorkloadJob])]
+
+
+def build_program_batch(payload: bytes) -> bytes:
+    """The process pool's target."""
+    series, start, stop = msgspec.msgpack.decode(payload, type=tuple[ProgramSeries, int, int])
+    capacity = TestbedCapacity(Testbed(series.testbed))
+    factory = ProgramFactory(capacity, series.kind_weights, series.size_range, series.seed)
+    return msgspec.msgpack.encode([factory.build_program(index) for index in range(start, stop)])
 
 
 class ProgramFactory:
