@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import shutil
 import socket
 import subprocess
 
@@ -11,6 +12,7 @@ from qlease.cluster.config import list_replicas
 from qlease.cluster.doctor import examine_cluster
 from qlease.cluster.launcher import open_cluster
 from qlease.model.testbed_file import write_testbed
+from qlease.verify.audit import audit_cluster
 from tests.cluster.harness import QLEASE_COMMAND, SLOW_TESTBED, read_counts, run_circuit, run_qlease, wait_until
 
 pytestmark = pytest.mark.cluster
@@ -38,12 +40,12 @@ def run_host(tmp_path, host):
             process.terminate()
 
 
-def write_plan(tmp_path):
+def write_plan(tmp_path, *options):
     (tmp_path / "hosts.toml").write_text('hosts = ["127.0.0.[11-14]"]\ncores = 2\nmemory_gib = 8\n')
     write_testbed(SLOW_TESTBED, tmp_path / "testbed.toml")
     arguments = ["--inventory", tmp_path / "hosts.toml", "--testbed", tmp_path / "testbed.toml", "--compilers", 1]
     arguments += ["--output", tmp_path / "plan", "--base-port", find_free_base_port(), "--json"]
-    return json.loads(run_qlease("cluster", "plan", *arguments).stdout)
+    return json.loads(run_qlease("cluster", "plan", *arguments, *options).stdout)
 
 
 def test_init_elects_leaders_without_a_missing_host_only_once(tmp_path):
@@ -85,3 +87,19 @@ def test_deployment_serves_over_tls_and_a_dead_host_is_replaced(tmp_path):
         processes[HOSTS[1]].kill()
         assert read_counts(cluster, program_id) == {"11": 10}
         run_circuit(cluster)
+
+
+def test_each_shard_is_audited_from_copies_of_its_own_replicas(tmp_path):
+    hosts = write_plan(tmp_path, "--shards", 2)["hosts"]
+    with contextlib.ExitStack() as stack:
+        for host in hosts:
+            stack.enter_context(run_host(tmp_path, host))
+        cluster = open_cluster(tmp_path / "plan")
+        cluster.wait_until_ready()
+        shard = cluster.layout.get_shard(run_circuit(cluster))
+    for replica in tmp_path.glob(f"127.*/nodes/ledger-{shard}-*"):
+        shutil.copytree(replica, cluster.directory.nodes / replica.name)
+    report = audit_cluster(tmp_path / "plan", shards=[shard])
+    assert report.is_clean and (report.counts["programs"], report.counts["replicas"]) == (1, 3)
+    assert not audit_cluster(tmp_path / "plan").is_clean
+    assert "shard 2" in run_qlease("audit", "--data-dir", tmp_path / "plan", "--shard", 2, expected_status=2).stderr

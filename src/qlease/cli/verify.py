@@ -27,6 +27,9 @@ OutagesOption = Annotated[
 CompleteTracesOption = Annotated[
     bool, typer.Option("--complete-traces", help="No worker's machine lost power: excuse no missing trace record.")
 ]
+AuditedShardsOption = Annotated[
+    list[int] | None, typer.Option("--shard", metavar="N", help="Check only this shard; repeatable [all].")
+]
 FaultsOption = Annotated[
     list[str] | None, typer.Option("--fault", metavar="KIND", help="Inject only this kind; repeatable [all].")
 ]
@@ -56,6 +59,7 @@ def audit_data_directory(
     as_json: JsonOption = False,
     outages: OutagesOption = None,
     has_complete_traces: CompleteTracesOption = False,
+    shards: AuditedShardsOption = None,
     process_count: ProcessesOption = None,
 ) -> None:
     """Check promises P1 to P6 on the data of a running or stopped cluster. Exits with status 1 on a violation.
@@ -66,7 +70,11 @@ def audit_data_directory(
 
     parsed_outages = [_parse_outage(text) for text in outages or ()]
     report = audit_cluster(
-        data_directory, outages=parsed_outages, process_count=process_count, has_complete_traces=has_complete_traces
+        data_directory,
+        outages=parsed_outages,
+        process_count=process_count,
+        has_complete_traces=has_complete_traces,
+        shards=shards or (),
     )
     _finish_audit(report, {}, as_json)
 

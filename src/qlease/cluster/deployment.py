@@ -18,7 +18,7 @@ from qlease.model.errors import InvalidInputError
 from qlease.model.layout import get_role
 from qlease.transport.process import build_child_environment
 
-TEMPLATE_NAMES: Final = ("qlease-node@.service", "deploy.yml", "restart.yml")
+TEMPLATE_NAMES: Final = ("qlease-node@.service", "deploy.yml", "restart.yml", "collect.yml")
 ANSIBLE_INVENTORY_NAME: Final = "inventory.ini"
 CLUSTER_ID_NAME: Final = "cluster.id"
 ANSIBLE_GROUPS: Final[dict[str, Callable[[str], bool]]] = {

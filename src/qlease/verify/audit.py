@@ -24,7 +24,7 @@ from qlease.cluster.launcher import open_cluster
 from qlease.cluster.options import count_usable_cores
 from qlease.cluster.trace_file import is_trace_closed, list_trace_files, read_trace_records
 from qlease.devices.trace import AnyTrace
-from qlease.model.errors import QleaseError
+from qlease.model.errors import InvalidInputError, QleaseError
 from qlease.model.layout import Layout, get_node_index
 from qlease.model.node import SECOND
 from qlease.model.testbed import Testbed
@@ -73,19 +73,25 @@ def audit_cluster(
     process_count: int | None = None,
     running_nodes: Collection[str] | None = None,
     has_complete_traces: bool = False,
+    shards: Sequence[int] = (),
 ) -> AuditReport:
     """Check every stored program. `outages` adds to the recorded ones; `running_nodes` overrides the supervisor.
 
-    `has_complete_traces` declares that no worker lost power, so that no missing trace record is excused.
+    `has_complete_traces` declares that no worker lost power, so that no missing trace record is excused. With
+    `shards`, only their programs are checked, and only their replicas are needed.
     """
     cluster = open_cluster(data_directory)
+    all_shards = range(cluster.layout.shard_count)
+    if unknown_shards := [shard for shard in shards if shard not in all_shards]:
+        raise InvalidInputError(f"shard {unknown_shards[0]} does not exist; the shards are 0 to {all_shards[-1]}")
     if running_nodes is None:
         running_nodes = _list_running_nodes(cluster)
     if process_count is None:
         size = sum(path.stat().st_size for path in cluster.directory.nodes.glob("*/*") if path.exists())
         process_count = min(count_usable_cores(), 1 + size // BYTES_PER_PROCESS)
     with tempfile.TemporaryDirectory(prefix="qlease-audit-") as path, open_executor(process_count) as executor:
-        return _Auditor(cluster, Path(path), executor, running_nodes, outages).run(has_complete_traces)
+        auditor = _Auditor(cluster, Path(path), executor, running_nodes, outages)
+        return auditor.run(shards or all_shards, has_complete_traces)
 
 
 def _list_running_nodes(cluster: ClusterHandle) -> list[str]:
@@ -115,22 +121,22 @@ class _Auditor:
         self._trace_sources: defaultdict[str, list[_TraceSource]] = defaultdict(list)
         self._trace_extents: list[TraceExtent] = []
 
-    def run(self, has_complete_traces: bool) -> AuditReport:
+    def run(self, shards: Sequence[int], has_complete_traces: bool) -> AuditReport:
         for record in read_client_records(self._cluster.directory):
             self._client_records[record.program_id].append(record)
         started_ns = time.monotonic_ns()
-        groups = list(map(self._layout.list_ledger_replicas, range(self._layout.shard_count)))
-        exports = self._export_replicas([name for group in groups for name in group], committed_only=False)
+        groups = {shard: self._layout.list_ledger_replicas(shard) for shard in shards}
+        exports = self._export_replicas([name for group in groups.values() for name in group], committed_only=False)
         self._split_traces(started_ns, has_complete_traces)
         tasks = [
             task
-            for shard, group in enumerate(groups)
+            for shard, group in groups.items()
             for task in self._list_tasks(shard, {name: exports[name] for name in group if name in exports})
         ]
         for report in self._executor.map(_audit_task, tasks):
             self._report.merge(report)
         self._report.add_count("replicas", len(exports))
-        self._report.add_count("unreadable_replicas", sum(map(len, groups)) - len(exports))
+        self._report.add_count("unreadable_replicas", sum(map(len, groups.values())) - len(exports))
         return self._report
 
     def _export_replicas(self, names: list[str], committed_only: bool) -> dict[str, ReplicaExport]:
