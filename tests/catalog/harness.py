@@ -10,9 +10,10 @@ from qlease.catalog.service import CatalogService
 from qlease.catalog.status import ClusterStatus
 from qlease.consensus.memory_storage import MemoryDisk, MemoryStorage
 from qlease.consensus.service import GetReplicaStatus, ReplicaStatus
+from qlease.model.assignment import assign_devices
 from qlease.model.catalog_api import AdmitProgram, GetClusterStatus
 from qlease.model.errors import NotFoundError, QleaseError
-from qlease.model.layout import Layout, assign_devices, get_node_index
+from qlease.model.layout import Layout, get_node_index
 from qlease.model.ledger_api import (
     LATENCY_BUCKETS_MS,
     FailProgram,

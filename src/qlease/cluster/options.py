@@ -11,8 +11,9 @@ from typing import Final, Literal
 import msgspec
 
 from qlease.cluster.config import ClusterConfig
+from qlease.model.assignment import assign_devices
 from qlease.model.errors import InvalidInputError
-from qlease.model.layout import Layout, assign_devices
+from qlease.model.layout import Layout
 from qlease.model.schema import convert_document
 from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed, TestbedSpec

@@ -3,7 +3,7 @@
 import msgspec
 
 from qlease.model.settings import Settings
-from qlease.model.testbed import Testbed, TestbedSpec
+from qlease.model.testbed import TestbedSpec
 
 
 class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -72,31 +72,3 @@ def get_node_index(node_name: str) -> int:
 def get_coordinator(node_name: str) -> int | None:
     """Return the coordinator that a node belongs to, or None for a worker."""
     return None if get_role(node_name) == "worker" else int(node_name.rpartition("-c")[2])
-
-
-def assign_devices(testbed: Testbed, worker_count: int | None) -> tuple[tuple[int, ...], tuple[int, ...]]:
-    """Return `processor_workers` and `link_workers`. A `worker_count` of None gives each device its own worker.
-
-    Workers get compact groups of processors, because a link inside one worker needs no socket.
-    """
-    processor_count = len(testbed.processors)
-    if worker_count is None:
-        return tuple(range(processor_count)), tuple(range(processor_count, processor_count + len(testbed.links)))
-    worker_count = min(worker_count, processor_count)
-    workers: dict[int, int] = {}
-    for worker in range(worker_count):
-        scores = {p: sum(n in workers for n in testbed.neighbors[p]) / 100 for p in range(processor_count)}
-        distances: dict[int, int] = {}
-        while len(workers) < (worker + 1) * processor_count // worker_count:
-            unassigned = (p for p in scores if p not in workers)
-            chosen = max(unassigned, key=lambda p: (int(scores[p]), -distances.get(p, 0), scores[p], -p))
-            workers[chosen] = worker
-            for neighbor in testbed.neighbors[chosen]:
-                scores[neighbor] += 1
-                distances.setdefault(neighbor, distances.get(chosen, 0) + 1)
-    link_counts = [0] * worker_count
-    link_workers = []
-    for link in testbed.links:
-        link_workers.append(min((workers[end] for end in link.ends), key=link_counts.__getitem__))
-        link_counts[link_workers[-1]] += 1
-    return tuple(workers[index] for index in range(processor_count)), tuple(link_workers)

@@ -16,8 +16,9 @@ from qlease.consensus.storage import DEFAULT_LIMITS, Limits
 from qlease.devices.relay import Relay
 from qlease.devices.worker import Worker
 from qlease.ledger.service import LedgerService
+from qlease.model.assignment import assign_devices
 from qlease.model.catalog_api import CreateUser, GetClusterStatus, User
-from qlease.model.layout import Layout, assign_devices, get_role
+from qlease.model.layout import Layout, get_role
 from qlease.model.ledger_api import ClaimSamplingJob, CommitCounts
 from qlease.model.node import MICROSECOND, MILLISECOND, SECOND, Node
 from qlease.model.program import CompiledProgram, ProgramStatus, Submission, derive_program_id

@@ -1,0 +1,110 @@
+"""Chooses the worker of each device, so that the workers' loads are equal and few links join different workers."""
+
+import math
+from random import Random
+from typing import Final
+
+from qlease.model.testbed import Testbed
+
+# The additional CPU time of a link's end whose other end is in another worker, as a fraction of that end's own.
+CUT_COST: Final = 0.3
+MOVES_PER_PROCESSOR: Final = 200
+MAX_MOVE_COUNT: Final = 100_000
+
+
+def assign_devices(testbed: Testbed, worker_count: int | None) -> tuple[tuple[int, ...], tuple[int, ...]]:
+    """Return `processor_workers` and `link_workers`. A `worker_count` of None gives each device its own worker."""
+    processor_count = len(testbed.processors)
+    if worker_count is None:
+        return tuple(range(processor_count)), tuple(range(processor_count, processor_count + len(testbed.links)))
+    workers = _grow_groups(testbed, min(worker_count, processor_count))
+    if 1 < worker_count < processor_count and testbed.links:
+        workers = _anneal_groups(_Grouping(testbed, workers))
+    return tuple(workers), _assign_links(testbed, workers)
+
+
+def _grow_groups(testbed: Testbed, worker_count: int) -> list[int]:
+    """Return each processor's worker, for compact groups of equal size."""
+    processor_count = len(testbed.processors)
+    workers: dict[int, int] = {}
+    for worker in range(worker_count):
+        scores = {p: sum(n in workers for n in testbed.neighbors[p]) / 100 for p in range(processor_count)}
+        distances: dict[int, int] = {}
+        while len(workers) < (worker + 1) * processor_count // worker_count:
+            unassigned = (p for p in scores if p not in workers)
+            chosen = max(unassigned, key=lambda p: (int(scores[p]), -distances.get(p, 0), scores[p], -p))
+            workers[chosen] = worker
+            for neighbor in testbed.neighbors[chosen]:
+                scores[neighbor] += 1
+                distances.setdefault(neighbor, distances.get(chosen, 0) + 1)
+    return [workers[index] for index in range(processor_count)]
+
+
+class _Grouping:
+    """Each processor's worker and each worker's load, in ends of fully used links."""
+
+    def __init__(self, testbed: Testbed, workers: list[int]) -> None:
+        # A processor with more links than slots cannot keep all of them busy.
+        shares = [
+            min(1.0, spec.communication_qubits / max(len(neighbors), 1))
+            for spec, neighbors in zip(testbed.processors, testbed.neighbors, strict=True)
+        ]
+        self.links = [
+            [(other, min(shares[processor], shares[other])) for other in neighbors]
+            for processor, neighbors in enumerate(testbed.neighbors)
+        ]
+        self.workers = workers
+        self.sizes = [workers.count(worker) for worker in range(1 + max(workers))]
+        self.loads = [0.0] * len(self.sizes)
+        for worker, links in zip(workers, self.links, strict=True):
+            self.loads[worker] += sum(rate * (1 + CUT_COST * (workers[other] != worker)) for other, rate in links)
+
+    def compute_loads(self, processor: int, target: int) -> tuple[float, float]:
+        """Return the loads of the processor's worker and of worker `target` after it has moved there."""
+        source = self.workers[processor]
+        source_load, target_load = self.loads[source], self.loads[target]
+        for other, rate in self.links[processor]:
+            source_load -= rate * (1 - CUT_COST if self.workers[other] == source else 1 + CUT_COST)
+            target_load += rate * (1 - CUT_COST if self.workers[other] == target else 1 + CUT_COST)
+        return source_load, target_load
+
+    def move_processor(self, processor: int, target: int) -> None:
+        source = self.workers[processor]
+        self.loads[source], self.loads[target] = self.compute_loads(processor, target)
+        self.sizes[source] -= 1
+        self.sizes[target] += 1
+        self.workers[processor] = target
+
+
+def _anneal_groups(grouping: _Grouping) -> list[int]:
+    """Return the assignment with the least sum of squared loads that a seeded simulated annealing finds."""
+    random, workers, loads = Random(0), grouping.workers, grouping.loads
+    move_count = min(MOVES_PER_PROCESSOR * len(workers), MAX_MOVE_COUNT)
+    # What cutting one more link adds to the sum.
+    link_cost = 4 * CUT_COST * sum(loads) / len(loads)
+    best_workers, cost, best_cost = workers.copy(), 0.0, 0.0
+    for remaining_count in range(move_count, 0, -1):
+        processor = random.randrange(len(workers))
+        source, links = workers[processor], grouping.links[processor]
+        target = workers[random.choice(links)[0]] if links and remaining_count % 8 else loads.index(min(loads))
+        if target == source or grouping.sizes[source] == 1:
+            continue
+        source_load, target_load = grouping.compute_loads(processor, target)
+        change = source_load**2 + target_load**2 - loads[source] ** 2 - loads[target] ** 2
+        temperature = link_cost * (0.05 + 0.5 * remaining_count / move_count)
+        if change <= 0 or random.random() < math.exp(-change / temperature):
+            grouping.move_processor(processor, target)
+            cost += change
+            if cost < best_cost - link_cost / 100:
+                best_workers, best_cost = workers.copy(), cost
+    return best_workers
+
+
+def _assign_links(testbed: Testbed, workers: list[int]) -> tuple[int, ...]:
+    """Put each generator in the worker of one of its ends, the one with fewer generators if they differ."""
+    link_counts = [0] * (1 + max(workers))
+    link_workers = []
+    for link in testbed.links:
+        link_workers.append(min((workers[end] for end in link.ends), key=link_counts.__getitem__))
+        link_counts[link_workers[-1]] += 1
+    return tuple(link_workers)
