@@ -7,15 +7,17 @@ overtake larger ones.
 import asyncio
 import logging
 import socket
+import ssl
 from collections.abc import Callable
 from typing import Final, Protocol, cast
 
 import msgspec
 
 from qlease.model.node import Kind, encode_payload
-from qlease.transport.framing import MAX_FRAME_BYTES, FrameDecoder, ProtocolError, encode_frame, encode_frames
+from qlease.transport.framing import MAX_FRAME_BYTES, FrameDecoder, ProtocolError, encode_frames
 from qlease.transport.handshake import MAX_HANDSHAKE_BYTES, Handshake
 from qlease.transport.inbox import Inbox, InboxAddress, InboxWriter, open_inbox
+from qlease.transport.tls import TlsSession
 
 HANDSHAKE_TIMEOUT_S: Final = 5.0
 # Unacknowledged data aborts the connection after this time. Otherwise TCP's exponential backoff would keep a
@@ -23,8 +25,8 @@ HANDSHAKE_TIMEOUT_S: Final = 5.0
 USER_TIMEOUT_MS: Final = 1200
 MAX_WRITE_BUFFER_BYTES: Final = 32 << 20
 
-# What msgspec raises for invalid, non-UTF-8 and too deeply nested input.
-MALFORMED_INPUT_ERRORS: Final = (ProtocolError, msgspec.DecodeError, UnicodeDecodeError, RecursionError)
+# The last three are what msgspec raises for invalid, non-UTF-8 and too deeply nested input.
+MALFORMED_INPUT_ERRORS: Final = (ProtocolError, ssl.SSLError, msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 
 logger = logging.getLogger(__name__)
 
@@ -52,7 +54,7 @@ class ConnectionOwner(Protocol):
 class Connection(asyncio.Protocol):
     """`is_active` is set by every payload in either direction."""
 
-    def __init__(self, owner: ConnectionOwner, handshake: Handshake) -> None:
+    def __init__(self, owner: ConnectionOwner, handshake: Handshake, tls_context: ssl.SSLContext | None) -> None:
         self.peer_name = handshake.peer_name
         self.is_dialer = handshake.is_dialer
         self.is_active = True
@@ -60,6 +62,7 @@ class Connection(asyncio.Protocol):
         self.handshake_finished = asyncio.Event()
         self._owner = owner
         self._handshake = handshake
+        self._tls = TlsSession(tls_context, self.is_dialer) if tls_context else None
         self._decoder = FrameDecoder(MAX_HANDSHAKE_BYTES)
         self._handle_message: MessageHandler | None = None
         self._handshake_timer: asyncio.TimerHandle | None = None
@@ -72,8 +75,10 @@ class Connection(asyncio.Protocol):
         self.transport.set_write_buffer_limits(MAX_WRITE_BUFFER_BYTES, MAX_WRITE_BUFFER_BYTES // 2)
         configure_socket(transport.get_extra_info("socket"))
         self._handshake_timer = asyncio.get_running_loop().call_later(HANDSHAKE_TIMEOUT_S, self.transport.abort)
-        if self.is_dialer:
-            self.transport.write(encode_frame(self._handshake.create_hello()))
+        if self.is_dialer and self._tls is not None:
+            self.transport.write(self._tls.continue_handshake(b""))
+        elif self.is_dialer:
+            self._write_frames([self._handshake.create_hello()])
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._finish_handshake()
@@ -98,11 +103,13 @@ class Connection(asyncio.Protocol):
             if not payloads:
                 return True
         if not self._is_congested:
-            self.transport.write(encode_frames(payloads))
+            self._write_frames(payloads)
         return not self._is_congested
 
     def data_received(self, data: bytes) -> None:
         try:
+            if self._tls is not None:
+                data = self._tls.decrypt(data) if self._tls.is_established else self._continue_tls(self._tls, data)
             if self._handle_message is None:
                 data = self._continue_handshake(data)
             handle_message, sender = self._handle_message, self.peer_name
@@ -117,9 +124,22 @@ class Connection(asyncio.Protocol):
             self._handle_error(error)
         self._owner.wake()
 
+    def _write_frames(self, payloads: list[bytes]) -> None:
+        data = encode_frames(payloads)
+        self.transport.write(data if self._tls is None else self._tls.encrypt(data))
+
+    def _continue_tls(self, tls: TlsSession, data: bytes) -> bytes:
+        """Consume TLS handshake records and return the plaintext that follows them."""
+        self.transport.write(tls.continue_handshake(data))
+        if tls.is_established and self.is_dialer:
+            self._write_frames([self._handshake.create_hello()])
+        return tls.decrypt(b"") if tls.is_established else b""
+
     def _handle_error(self, error: Exception) -> None:
         if isinstance(error, MALFORMED_INPUT_ERRORS):
-            logger.warning("closed a connection", extra={"peer": self.peer_name, "reason": str(error)[:200]})
+            is_tls_failure = self._tls is not None and not self._tls.is_established
+            message = "TLS handshake failed" if is_tls_failure else "closed a connection"
+            logger.warning(message, extra={"peer": self.peer_name, "reason": str(error)[:200]})
             self.transport.abort()
         else:
             self._owner.fail(error)
@@ -149,7 +169,7 @@ class Connection(asyncio.Protocol):
             size = self._decoder.missing_bytes
             for payload in self._decoder.decode(data[:size]):
                 if response := self._handshake.handle_payload(payload):
-                    self.transport.write(encode_frame(response))
+                    self._write_frames([response])
             data = data[size:]
         if self._handshake.is_complete:
             self.peer_name = self._handshake.peer_name

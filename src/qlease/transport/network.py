@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import logging
 import socket
 import ssl
 import time
@@ -10,12 +9,10 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Final
 
-from qlease.transport.connection import HANDSHAKE_TIMEOUT_S, Connection, MessageHandler, configure_socket
+from qlease.transport.connection import Connection, MessageHandler, configure_socket
 from qlease.transport.handshake import Handshake
 from qlease.transport.inbox import Inbox
 
-# The name in the certificate that all nodes share. The handshake then authenticates the individual node name.
-TLS_SERVER_NAME: Final = "node.qlease.invalid"
 # Below the kernel's first SYN retransmission at 1 s, so a healed partition is noticed sooner.
 CONNECT_TIMEOUT_S: Final = 0.7
 MIN_REDIAL_DELAY_S: Final = 0.01
@@ -24,8 +21,6 @@ MAX_PENDING_BYTES: Final = 4 << 20
 IDLE_TIMEOUT_S: Final = 120.0
 SIMULTANEOUS_DIAL_S: Final = 0.5
 LISTEN_BACKLOG: Final = 2048
-
-logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -80,13 +75,11 @@ class Network:
     async def listen(self, host: str | None, port: int) -> int:
         """Accept connections on `host`, or on every interface if it is None. Return the bound port."""
         self._server = await self._loop.create_server(
-            lambda: Connection(self, Handshake(self._credentials.secret, self._name)),
+            lambda: Connection(self, Handshake(self._credentials.secret, self._name), self._credentials.server_context),
             host,
             port,
             backlog=LISTEN_BACKLOG,
             reuse_address=True,
-            ssl=self._credentials.server_context,
-            ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S if self._credentials.server_context else None,
         )
         return int(self._server.sockets[0].getsockname()[1])
 
@@ -175,18 +168,11 @@ class Network:
 
     async def _dial(self, peer_name: str, host: str, port: int) -> None:
         """Return when the handshake has succeeded or failed. Every dial resolves `host` again."""
-        context = self._credentials.client_context
-        server_name = TLS_SERVER_NAME if context else None
-        connection = Connection(self, Handshake(self._credentials.secret, self._name, peer_name))
         tcp_socket = await self._connect_socket(host, port)
-        try:
-            async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
-                transport, _ = await self._loop.create_connection(
-                    lambda: connection, sock=tcp_socket, ssl=context, server_hostname=server_name
-                )
-        except ssl.SSLError as error:
-            logger.warning("TLS handshake failed", extra={"peer": peer_name, "reason": str(error)})
-            raise
+        handshake = Handshake(self._credentials.secret, self._name, peer_name)
+        transport, connection = await self._loop.create_connection(
+            lambda: Connection(self, handshake, self._credentials.client_context), sock=tcp_socket
+        )
         try:
             await connection.handshake_finished.wait()
         except asyncio.CancelledError:
