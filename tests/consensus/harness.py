@@ -66,12 +66,17 @@ class Process:
         self.clock_origin_ns = group.random.randrange(1000 * SECOND)
         self.is_running, self.is_paused, self.inbox, self.timer_ns = True, False, [], None
         self.storage = MemoryStorage(self.schedule_disk_job, disk, limits=group.limits, force_recovery=force_recovery)
-        self.machine = ListMachine(self.storage.records, group.check_entry)
+        self.busy_until_ns = 0
+        self.machine = ListMachine(self.storage.records, self.finish_entry)
         self.node = group.create_node(self)
         self.replica = getattr(self.node, "replica", self.node)
 
+    def finish_entry(self, index, digest):
+        self.group.check_entry(index, digest)
+        self.busy_until_ns = max(self.busy_until_ns, self.group.now_ns) + self.group.apply_times_ns.get(self.name, 0)
+
     def read_clock(self):
-        return self.clock_origin_ns + self.group.now_ns
+        return self.clock_origin_ns + max(self.group.now_ns, self.busy_until_ns)
 
     def read_wall_clock(self):
         return WALL_CLOCK_START_NS + self.group.now_ns + self.group.wall_offsets_ns.get(self.name, 0)
@@ -94,7 +99,9 @@ class Process:
         elif self.is_running:
             if callback:
                 callback()
-            self.set_timer(max(self.node.advance() - self.clock_origin_ns, self.group.now_ns + 1000))
+            is_busy = self.busy_until_ns > self.group.now_ns
+            due_ns = self.busy_until_ns if is_busy else self.node.advance() - self.clock_origin_ns
+            self.set_timer(max(due_ns, self.group.now_ns + 1000))
             self.group.check_leader(self)
 
     def set_timer(self, due_ns):
@@ -122,7 +129,7 @@ class Group:
         self.replica_class, self.replica_options = replica_class, replica_options
         self.names = list("abcde"[:size])
         self.now_ns, self.events, self.event_ids = 0, [], itertools.count()
-        self.processes, self.disks, self.wall_offsets_ns = {}, {}, {}
+        self.processes, self.disks, self.wall_offsets_ns, self.apply_times_ns = {}, {}, {}, {}
         self.network_latency_ns, self.disk_latency_ns = (100_000, 300_000), (500_000, 2 * MILLISECOND)
         self.loss_probability = self.duplication_probability = self.delay_probability = 0.0
         self.cut_links, self.stalled_disks, self.drop_filter = set(), set(), None

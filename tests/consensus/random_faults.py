@@ -1,8 +1,10 @@
 """One randomized run of a replica group under faults. `python -m tests.consensus.random_faults 0 1000` runs many."""
 
+import itertools
 import logging
 import sys
 import traceback
+from dataclasses import replace
 from functools import partial
 
 from qlease.consensus.memory_storage import MemoryDisk
@@ -179,14 +181,23 @@ class FaultRun:
             disk.is_full = False
 
 
+class SlowReplayRun(FaultRun):
+    """Applying takes time, and any follower that is a few entries behind receives a snapshot."""
+
+    def start_group(self):
+        self.group.limits = replace(self.group.limits, max_replay_ns=8 * MILLISECOND)
+        self.group.apply_times_ns = {name: self.random.choice([1, 1, 10]) * MILLISECOND for name in self.group.names}
+        super().start_group()
+
+
 if __name__ == "__main__":
     logging.disable()
     command_count = term_count = failure_count = 0
-    for seed in range(int(sys.argv[1]), int(sys.argv[2])):
+    for seed, run_class in itertools.product(range(int(sys.argv[1]), int(sys.argv[2])), (FaultRun, SlowReplayRun)):
         try:
-            group = FaultRun(seed).run()
+            group = run_class(seed).run()
             command_count, term_count = command_count + len(group.acknowledged), term_count + len(group.leaders)
         except Exception:
             failure_count += 1
-            print(f"seed {seed}: {traceback.format_exc(limit=-3)}")
+            print(f"{run_class.__name__}, seed {seed}: {traceback.format_exc(limit=-3)}")
     print(f"{failure_count} failures, {command_count} acknowledged commands, {term_count} leaders")

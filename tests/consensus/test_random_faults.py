@@ -4,7 +4,7 @@ import pytest
 
 from qlease.consensus.encoding import StorageError
 from qlease.consensus.replica import Replica
-from tests.consensus.random_faults import FaultRun
+from tests.consensus.random_faults import FaultRun, SlowReplayRun
 
 
 class CommitsWithoutQuorum(Replica):
@@ -26,6 +26,11 @@ class VotesAfterHearingALeader(Replica):
 def test_no_acknowledged_command_is_lost(first_seed):
     for seed in range(first_seed, first_seed + 10):
         assert FaultRun(seed).run().acknowledged
+
+
+def test_no_acknowledged_command_is_lost_when_snapshots_replace_replay():
+    for seed in range(15):
+        assert SlowReplayRun(seed).run().acknowledged
 
 
 @pytest.mark.parametrize("replica_class", [CommitsWithoutQuorum, VotesBeforeCatchUp, VotesAfterHearingALeader])

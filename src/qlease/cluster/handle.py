@@ -126,7 +126,7 @@ class ClusterHandle:
     def find_unready_nodes(self, names: Collection[str]) -> list[str]:
         """Return some nodes of `names` that do not serve yet, or an empty list if all do.
 
-        A replica serves once it is a voter and its group has a leader.
+        A replica serves once it is a voter, has applied its log, and its group has a leader.
         """
         for name in names:
             if get_role(name) == "gateway" and not is_gateway_ready(self.directory, self.config, name):
@@ -135,7 +135,8 @@ class ClusterHandle:
         statuses = self.query_replicas([name for group in groups for name in group]) if groups else {}
         leaders = self._find_leaders(statuses)
         led_replicas = [name for group in groups if not leaders.isdisjoint(group) for name in group]
-        ready = {name for name in led_replicas if name in statuses and statuses[name].is_voter}
+        ready = {name for name, status in statuses.items() if status.is_voter and not status.is_replaying}
+        ready.intersection_update(led_replicas)
         ready.update(name for name in names if get_role(name) == "gateway")
         workers = {name: GetWorkerStatus() for name in names if get_role(name) == "worker"}
         ready.update(query_nodes(self.directory, workers, WorkerStatus, QUERY_TIMEOUT_S))

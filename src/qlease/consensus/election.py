@@ -8,6 +8,8 @@ from qlease.consensus.member import Member
 from qlease.consensus.messages import VoteReply, VoteRequest
 
 _MAX_BACKOFF_EXPONENT: Final = 5
+# In election timeouts. Every other replica has had its turn by then.
+_MAX_DEFERRAL_FACTOR: Final = 3
 
 
 class Election:
@@ -20,7 +22,7 @@ class Election:
         self._undelivered_grant: tuple[str, VoteRequest] | None = None
         self._failure_count = 0
         self._disk_wait_start_ns = NEVER
-        self._may_drain_inbox = True
+        self._may_drain_inbox = self._may_defer = True
         self._leader_valid_ns = 0
         # Timeouts increase with rank, to avoid split votes. The preferred leader has rank 0.
         first = member.members.index(member.preferred_leader or member.members[0])
@@ -30,7 +32,8 @@ class Election:
 
     def record_leader_contact(self, leader: str, grace_ns: int = 0) -> None:
         now_ns = self._member.environment.read_clock()
-        self._request, self._failure_count, self._may_drain_inbox = None, 0, True
+        self._request, self._failure_count = None, 0
+        self._may_drain_inbox = self._may_defer = True
         self._disk_wait_start_ns = NEVER
         self._leader_valid_ns = now_ns + self._member.election_timeout_ns * 2 // 3
         self._deadline_ns = now_ns + grace_ns + self._draw_timeout(leader)
@@ -67,6 +70,10 @@ class Election:
         if (was_stalled and self._may_drain_inbox) or not member.log.jobs.is_idle:
             self._may_drain_inbox = False
             self._deadline_ns = now_ns + member.heartbeat_interval_ns
+        elif self._may_defer and (replay_ns := member.estimate_replay_ns(member.applied_index)):
+            # A leader serves only after it has applied its log, so a replica that has done so should win.
+            self._may_defer = False
+            self._deadline_ns = now_ns + min(replay_ns, _MAX_DEFERRAL_FACTOR * member.election_timeout_ns)
         else:
             self._start_pre_vote(now_ns)
         return self._deadline_ns

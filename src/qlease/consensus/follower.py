@@ -84,5 +84,6 @@ class Follower:
             self._acknowledged_index,
             member.applied_index,
             retry_index,
+            member.transferred_index,
         )
         member.send(self.leader, reply)

@@ -81,7 +81,7 @@ class Leader:
         grace_ns, is_transfer_active = self._compute_grace(), False
         for progress in self._progress.values():
             due_ns = min(due_ns, progress.advance(now_ns, grace_ns))
-            is_transfer_active |= progress.transfer is not None
+            is_transfer_active |= progress.transfer is not None and progress.transfer.source.snapshot is not None
         self._snapshotter.is_transfer_active = is_transfer_active
         return min(due_ns, self._snapshot_ns or NEVER, self._handover_deadline_ns)
 
@@ -170,7 +170,7 @@ class Leader:
             return True
         if self._successor is not None or not (self.proposals.waiting or log.last_index < self._required_index):
             return False
-        return log.count_bytes(min(log.commit_index, log.durable_index), log.last_index) < member.limits.window_bytes
+        return log.count_bytes(log.applicable_index, log.last_index) < member.limits.window_bytes
 
     def _append_batch(self, now_ns: int) -> None:
         member, log, proposals = self._member, self._member.log, self.proposals

@@ -34,6 +34,11 @@ class Log:
     def is_vote_durable(self) -> bool:
         return self._durable_vote is self.vote
 
+    @property
+    def applicable_index(self) -> int:
+        """The last entry that is both committed and on disk."""
+        return min(self.commit_index, self.durable_index)
+
     def save_vote(self, vote: Vote) -> None:
         """Store the term and the candidate in one atomic write, ahead of every later entry."""
 
@@ -60,7 +65,7 @@ class Log:
 
     def count_bytes(self, after_index: int, last_index: int) -> int:
         """Return the size of the entries in memory with `after_index` < index <= `last_index`."""
-        base_index = self.base.index
+        base_index, after_index = self.base.index, min(after_index, last_index)
         return self._offsets[max(last_index - base_index, 0)] - self._offsets[max(after_index - base_index, 0)]
 
     def list_entries(self, first_index: int, max_bytes: int) -> list[Entry]:

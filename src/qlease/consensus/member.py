@@ -2,6 +2,7 @@
 
 from collections.abc import Collection, Sequence
 
+from qlease.consensus.apply_cost import ApplyCost
 from qlease.consensus.log_clock import LogClock
 from qlease.consensus.messages import Message
 from qlease.consensus.state_machine import Applier, StateMachine
@@ -38,8 +39,11 @@ class Member:
         self.limits = storage.limits
         self.log = storage.log
         self.applier = Applier(state_machine, storage.records)
+        self.apply_cost = ApplyCost(self.limits.window_bytes)
         self.clock = LogClock(environment)
         self.incarnation = self.generate_id()
+        # Transfers have stored the rows up to this version.
+        self.transferred_index = 0
         self._has_recovered = storage.force_recovery
 
     @property
@@ -71,9 +75,13 @@ class Member:
         return self.log.get_term(index) == self.term
 
     def finish_recovery(self, recovery_index: int) -> None:
-        """Become a voter if `recovery_index`, proposed after this incarnation started, is applied."""
-        if 0 < recovery_index <= self.applied_index:
+        """Become a voter if `recovery_index`, proposed after this incarnation started, is committed and durable."""
+        if 0 < recovery_index <= self.log.applicable_index:
             self._has_recovered = True
+
+    def estimate_replay_ns(self, applied_index: int) -> int:
+        """Return how long this process would take to apply its committed entries after `applied_index`."""
+        return self.apply_cost.estimate_ns(self.log.count_bytes(applied_index, self.log.commit_index))
 
     def confirm_founder(self, incarnation: int) -> bool:
         """Become a voter if `choose_founders` chose this `incarnation`. Return whether it did."""

@@ -33,8 +33,8 @@ class VoteReply(Message, frozen=True, tag=1):
 class Append(Message, frozen=True, tag=2):
     """Entries or a heartbeat.
 
-    The follower with `incarnation` becomes a voter when it has applied a nonzero `recovery_index`. `generation` counts
-    the leader's retransmissions. `grace_ns` extends the election timeout, ahead of an expected stall.
+    The follower with `incarnation` becomes a voter when a nonzero `recovery_index` is committed and on its disk.
+    `generation` counts the leader's retransmissions. `grace_ns` extends the election timeout, ahead of a stall.
     """
 
     previous_index: int
@@ -49,7 +49,10 @@ class Append(Message, frozen=True, tag=2):
 
 
 class AppendReply(Message, frozen=True, tag=3):
-    """`match_index` is durable. After a rejection, `retry_index` is the index after which the leader should resend."""
+    """`match_index` is durable. After a rejection, `retry_index` is the index after which the leader should resend.
+
+    Transfers to this incarnation, from any leader, have stored the rows up to `transferred_index`.
+    """
 
     incarnation: int
     is_voter: bool
@@ -57,6 +60,7 @@ class AppendReply(Message, frozen=True, tag=3):
     match_index: int
     applied_index: int
     retry_index: int | None
+    transferred_index: int = 0
 
 
 class TimeoutNow(Message, frozen=True, tag=4):
@@ -64,21 +68,26 @@ class TimeoutNow(Message, frozen=True, tag=4):
 
 
 class TransferChunk(Message, frozen=True, tag=5):
-    """A piece of an encoded list of rows or, if `position` is set, of the snapshot's state."""
+    """A piece of an encoded list of rows or, if `position` is set, of the snapshot's state.
+
+    `received_count` repeats the highest value in the follower's replies.
+    """
 
     incarnation: int
     transfer_id: int
     sequence: int
+    received_count: int
     content: bytes
     is_last: bool
     position: Position | None
 
 
 class TransferReply(Message, frozen=True, tag=6):
-    """Acknowledges the chunk `sequence`. None tells the leader to start the transfer again."""
+    """Counts consecutive chunks. A `received_count` of None tells the leader to start another transfer."""
 
     transfer_id: int
-    sequence: int | None
+    received_count: int | None
+    stored_count: int
 
 
 class RowRequest(Message, frozen=True, tag=7):

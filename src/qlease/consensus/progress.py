@@ -5,6 +5,7 @@ from qlease.consensus.member import Member
 from qlease.consensus.messages import Append, AppendReply, TransferReply
 from qlease.consensus.snapshots import Snapshotter
 from qlease.consensus.transfer import TransferSender
+from qlease.consensus.transfer_source import TransferSource
 
 
 class Progress:
@@ -23,6 +24,7 @@ class Progress:
         self._member = member
         self._snapshotter = snapshotter
         self._sent_index = self._window_start_index = member.log.last_index
+        self._transferred_index = 0
         self._generation = 0
         self._grace_ns = 0
         self._heartbeat_ns = now_ns
@@ -31,7 +33,7 @@ class Progress:
         log = self._member.log
         if reply.incarnation != self.incarnation:
             self.incarnation, self.is_counted, self.transfer = reply.incarnation, False, None
-            self.match_index = self.applied_index = 0
+            self.match_index = self.applied_index = self._transferred_index = 0
             # The next entry is certainly proposed after this incarnation started.
             self.recovery_index = 0 if reply.is_voter else log.last_index + 1
         if not self.is_counted or now_ns - self.contact_ns > self._member.election_timeout_ns:
@@ -39,20 +41,24 @@ class Progress:
         self.contact_ns = now_ns
         self.is_counted |= reply.is_voter
         self.applied_index = max(self.applied_index, reply.applied_index)
+        self._transferred_index = max(self._transferred_index, reply.transferred_index)
         self.match_index = max(self.match_index, reply.match_index)
         self._sent_index = max(self._sent_index, self.match_index)
         self._window_start_index = max(self._window_start_index, self.match_index)
-        if self.match_index >= log.base.index:
+        if self.match_index >= log.base.index and not self._is_replay_too_slow():
             self.transfer = None
         # One lost append makes the follower reject all that follow it. Only the first rejection rewinds.
-        if reply.retry_index is not None and reply.generation == self._generation and self.transfer is None:
+        needs_snapshot = self.transfer is not None and self._sent_index < log.base.index
+        if reply.retry_index is not None and reply.generation == self._generation and not needs_snapshot:
             self._rewind(reply.retry_index, now_ns)
 
     def handle_transfer_reply(self, reply: TransferReply, now_ns: int) -> None:
         if self.transfer is not None:
-            self.transfer.handle_reply(reply)
-            if self.transfer.resume_index is not None:
-                self._rewind(self.transfer.resume_index, now_ns)
+            self.transfer.handle_reply(reply, now_ns)
+            if (resume_index := self.transfer.resume_index) is not None:
+                self.applied_index = max(self.applied_index, resume_index)
+                if self._window_start_index < max(resume_index, self._member.log.base.index):
+                    self._rewind(resume_index, now_ns)
                 self.transfer = None
 
     def advance(self, now_ns: int, grace_ns: int) -> int:
@@ -70,13 +76,17 @@ class Progress:
             self._send_append([], now_ns)
         silence_ns = now_ns - self.contact_ns
         if self.transfer is None:
-            if self._sent_index < log.base.index and silence_ns < member.election_timeout_ns:
-                self.transfer = TransferSender(
-                    member, self._snapshotter, self.peer, self.incarnation, self.applied_index
-                )
+            needs_transfer = self._sent_index < log.base.index or self._is_replay_too_slow()
+            if needs_transfer and silence_ns < member.election_timeout_ns:
+                source = TransferSource(member, self._snapshotter, max(self.applied_index, self._transferred_index))
+                self.transfer = TransferSender(member, source, self.peer, self.incarnation)
         elif silence_ns > 100 * member.election_timeout_ns:
             self.transfer = None
         return self._heartbeat_ns if self.transfer is None else min(self._heartbeat_ns, self.transfer.advance(now_ns))
+
+    def _is_replay_too_slow(self) -> bool:
+        # Before the first match, `applied_index` may be unknown.
+        return self.match_index > 0 and self._snapshotter.is_replay_too_slow(self.applied_index)
 
     def _rewind(self, index: int, now_ns: int) -> None:
         self._generation += 1

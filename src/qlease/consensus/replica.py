@@ -68,6 +68,11 @@ class Replica(Member):
         """The size of the commands that were proposed here and are not yet applied."""
         return self._leader.proposals.backlog_bytes if self._leader else 0
 
+    @property
+    def is_replaying(self) -> bool:
+        """Whether applying the entries that are known to be committed would take more than an election timeout."""
+        return self.estimate_replay_ns(self.applied_index) > self.election_timeout_ns
+
     def read_log_time(self) -> int:
         """Return the present log time. Elsewhere than on the leader, this is an estimate."""
         if self._leader is not None:
@@ -204,14 +209,18 @@ class Replica(Member):
     def _apply_entries(self, start_ns: int) -> bool:
         """Apply committed, durable entries for one time slice. Return whether more are ready."""
         log, applier, records = self.log, self.applier, self.storage.records
-        while applier.applied_index < min(log.commit_index, log.durable_index):
+        if self._snapshotter.is_installing or (self._follower and self._follower.receiver.is_active(start_ns)):
+            return False
+        while applier.applied_index < log.applicable_index:
             if records.unwritten_bytes > self.limits.unwritten_record_bytes:
                 return False
-            entry_start_ns = self.environment.read_clock()
-            results = applier.apply_entry(log.get_entry(applier.applied_index + 1))
-            self._snapshotter.apply_time_ns += self.environment.read_clock() - entry_start_ns
+            index, entry_start_ns = applier.applied_index + 1, self.environment.read_clock()
+            results = applier.apply_entry(log.get_entry(index))
+            duration_ns = self.environment.read_clock() - entry_start_ns
+            self._snapshotter.apply_time_ns += duration_ns
+            self.apply_cost.add_entry(log.count_bytes(index - 1, index), duration_ns)
             if self._leader is not None:
-                self._leader.proposals.complete(applier.applied_index, results)
+                self._leader.proposals.complete(index, results)
             if self.environment.read_clock() - start_ns > _APPLY_SLICE_NS:
                 return True
         return False

@@ -29,7 +29,10 @@ class ConfirmFounder(msgspec.Struct, frozen=True, tag=True):
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True):
-    """One replica's view of its group. `is_voter` is false from a restart until the replica has caught up."""
+    """One replica's view of its group. `is_voter` is false from a restart until the replica's log has caught up.
+
+    While `is_replaying`, its state machine has not, and it would be slow to take over as leader.
+    """
 
     leader: str | None
     term: int
@@ -38,6 +41,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     applied_index: int
     free_disk_bytes: int
     incarnation: int = 0
+    is_replaying: bool = False
 
 
 class ReplicatedService:
@@ -165,6 +169,7 @@ class ReplicatedService:
             replica.applied_index,
             self.storage.get_free_bytes(),
             replica.incarnation,
+            replica.is_replaying,
         )
 
     def _report_leadership(self) -> None:

@@ -6,10 +6,11 @@ from typing import Final
 from qlease.consensus.encoding import Snapshot
 from qlease.consensus.member import Member
 
-# While a follower receives a transfer, the leader keeps this many snapshot intervals of entries for it.
+# While a follower receives a snapshot, the leader keeps this many snapshot intervals of entries for it.
 _TRANSFER_RETENTION_FACTOR: Final = 8
 # Apply time makes a snapshot due only once it exceeds this multiple of the last snapshot's duration.
 _MIN_APPLY_TIME_FACTOR: Final = 10
+_STALE_SNAPSHOT_DIVISOR: Final = 4
 
 
 class Snapshotter:
@@ -17,37 +18,49 @@ class Snapshotter:
 
     def __init__(self, member: Member) -> None:
         self.is_transfer_active = False
+        self.is_requested = False
         self.last_duration_ns = 0
         # The time spent applying entries since the last snapshot.
         self.apply_time_ns = 0
         self._member = member
         self._index = member.storage.snapshot_position.index
         self._save_count = 0
-        self._is_requested = False
         # The first interval depends on the member's rank, so that replicas snapshot at different times.
         rank = member.members.index(member.name)
         self._interval_bytes = member.limits.snapshot_interval_bytes * (rank + 1) // len(member.members)
         self._interval_ns = member.limits.snapshot_interval_ns * (rank + 1) // len(member.members)
 
+    @property
+    def is_installing(self) -> bool:
+        return self._index > self._member.applied_index
+
+    def is_replay_too_slow(self, applied_index: int) -> bool:
+        """Return whether a follower at `applied_index` would catch up sooner from a new snapshot."""
+        return self._member.estimate_replay_ns(applied_index) > self._compute_replay_limit()
+
+    def is_stale(self) -> bool:
+        """Return whether the last snapshot would leave a follower much to replay."""
+        return self._member.estimate_replay_ns(self._index) > self._compute_replay_limit() // _STALE_SNAPSHOT_DIVISOR
+
     def request_snapshot(self) -> None:
-        """Replace the snapshot file soon, because it is corrupt."""
-        self._is_requested = True
+        """Replace the snapshot file soon, because it is corrupt or stale."""
+        self.is_requested = True
 
     def is_due(self) -> bool:
         member = self._member
         if self._save_count:
             return False
-        # A routine snapshot waits for the end of a long command. A repair cannot, because the quorum may need it.
+        # A routine snapshot waits for the end of a long command. A requested one cannot, since the quorum may need it.
         has_grown = member.log.count_bytes(self._index, member.applied_index) > self._interval_bytes
         is_replay_slow = self.apply_time_ns > self._interval_ns
-        return self._is_requested or ((has_grown or is_replay_slow) and not member.applier.fragment_count)
+        return self.is_requested or ((has_grown or is_replay_slow) and not member.applier.fragment_count)
 
     def create_snapshot(self) -> None:
         member = self._member
         start_ns = member.environment.read_clock()
         snapshot = member.applier.create_snapshot(member.log.get_position(member.applied_index))
         self.last_duration_ns = member.environment.read_clock() - start_ns
-        self._is_requested = False
+        self.is_requested = False
         self._save_snapshot(snapshot, None)
 
     def install_snapshot(self, snapshot: Snapshot, on_installed: Callable[[], None]) -> None:
@@ -56,6 +69,9 @@ class Snapshotter:
             self._save_snapshot(snapshot, on_installed)
         else:
             self._member.storage.bulk_jobs.submit(lambda: None, lambda _: on_installed())
+
+    def _compute_replay_limit(self) -> int:
+        return max(self._member.limits.max_replay_ns, _MIN_APPLY_TIME_FACTOR * self.last_duration_ns)
 
     def _save_snapshot(self, snapshot: Snapshot, on_saved: Callable[[], None] | None) -> None:
         member = self._member

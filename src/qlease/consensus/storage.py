@@ -30,7 +30,9 @@ class Limits:
     snapshot_interval_bytes: int = 32 << 20
     # Time spent applying entries between snapshots. A restart takes about as long to replay them.
     snapshot_interval_ns: int = 4 * SECOND
-    transfer_bytes_per_second: int = 64 << 20
+    # A follower that needs longer than this to apply the committed entries receives a snapshot instead.
+    max_replay_ns: int = SECOND
+    transfer_bytes_per_second: int = 128 << 20
     # Applying pauses while more record data than this awaits the disk.
     unwritten_record_bytes: int = 256 << 20
 

@@ -1,163 +1,152 @@
-"""Brings a follower up to date when the leader's log no longer reaches it: first its records, then a snapshot."""
+"""Delivers a `TransferSource` in order to a follower that cannot replay the log, or would take too long to."""
+
+from collections import deque
+from typing import Final
 
 import msgspec
 
-from qlease.consensus.encoding import Snapshot
+from qlease.consensus.encoding import Position, Snapshot
 from qlease.consensus.job_queue import NEVER
 from qlease.consensus.member import Member
 from qlease.consensus.messages import TransferChunk, TransferReply
-from qlease.consensus.record_table import Row, get_cursor_after
+from qlease.consensus.record_table import Row
 from qlease.consensus.snapshots import Snapshotter
+from qlease.consensus.transfer_source import TransferSource
 from qlease.model.node import SECOND
 
 # The first resend allows for a link of 80 Mbit/s.
-_RESEND_NS_PER_BYTE = 100
-# The receiver stores a batch of rows in one transaction. A larger one rewrites each index page less often, but the
-# sender verifies it on its event loop.
-_CHUNKS_PER_BATCH = 3
+_RESEND_NS_PER_BYTE: Final = 100
+# Chunks that are sent and not yet stored. Two batches of rows fit, so reading overlaps with storing.
+_WINDOW_CHUNK_COUNT: Final = 8
 
 
 class TransferSender:
-    """Sends one throttled chunk at a time to one incarnation.
+    """Sends a throttled window of chunks to one incarnation, and resends from the first one that was not received."""
 
-    Only rows up to the snapshot's index are sent, because replaying the log rewrites every later one.
-    """
-
-    def __init__(
-        self, member: Member, snapshotter: Snapshotter, peer: str, incarnation: int, applied_index: int
-    ) -> None:
+    def __init__(self, member: Member, source: TransferSource, peer: str, incarnation: int) -> None:
+        self.source = source
         # Set when the transfer ends: the index after which the leader should try to append.
         self.resume_index: int | None = None
         self._member = member
-        self._snapshotter = snapshotter
         self._peer = peer
         self._incarnation = incarnation
         self._transfer_id = member.generate_id()
-        self._cursor = get_cursor_after(applied_index)
-        self._snapshot: Snapshot | None = None
-        self._is_reading = False
-        self._is_sending_snapshot = False
-        self._unsent: memoryview | None = None
-        self._chunk: TransferChunk | None = None
-        self._sequence = 0
+        self._window: deque[tuple[bytes, bool, Position | None]] = deque()
+        self._stored_count = self._received_count = self._sent_count = 0
         self._send_ns = 0
-        self._resend_ns = self._resend_interval_ns = 0
+        self._resend_ns = NEVER
+        self._resend_count = 0
 
-    def handle_reply(self, reply: TransferReply) -> None:
-        chunk = self._chunk
-        if chunk is None or reply.transfer_id != self._transfer_id:
+    def handle_reply(self, reply: TransferReply, now_ns: int) -> None:
+        if reply.transfer_id != self._transfer_id:
             return
-        if reply.sequence is None:
+        if reply.received_count is None:
             self.resume_index = 0
-        elif reply.sequence == self._sequence:
-            self._chunk, self._sequence = None, self._sequence + 1
-            if chunk.is_last and chunk.position is not None:
-                self.resume_index = chunk.position.index
+            return
+        if reply.received_count > self._received_count or reply.stored_count > self._stored_count:
+            self._received_count = max(self._received_count, reply.received_count)
+            self._sent_count = max(self._sent_count, self._received_count)
+            self._resend_count = 0
+            self._restart_resend_timer(now_ns)
+        while self._stored_count < reply.stored_count:
+            _, is_last, position = self._window.popleft()
+            self._stored_count += 1
+            if is_last and position is not None:
+                self.resume_index = position.index
 
     def advance(self, now_ns: int) -> int:
-        if self._chunk is None:
-            if self._is_reading:
-                return NEVER
-            if now_ns < self._send_ns:
-                return self._send_ns
-            if self._unsent is None:
-                self._read_rows()
-                return NEVER
-            self._chunk, self._resend_ns = self._take_chunk(self._unsent), now_ns
-            self._resend_interval_ns = (
-                self._member.heartbeat_interval_ns + len(self._chunk.content) * _RESEND_NS_PER_BYTE
-            )
-            self._send_ns = now_ns + len(self._chunk.content) * SECOND // self._member.limits.transfer_bytes_per_second
-        if now_ns >= self._resend_ns:
-            self._member.send(self._peer, self._chunk)
-            self._resend_ns = now_ns + self._resend_interval_ns
-            self._resend_interval_ns = min(2 * self._resend_interval_ns, 3 * self._member.election_timeout_ns)
-        return self._resend_ns
+        if not self._window:
+            self._resend_ns = NEVER
+        elif now_ns >= self._resend_ns:
+            # If every chunk was received, repeating the last one asks for the reply that may have been lost.
+            self._sent_count = min(self._received_count, self._stored_count + len(self._window) - 1)
+            self._resend_count += 1
+            self._resend_ns = NEVER
+        while len(self._window) < _WINDOW_CHUNK_COUNT and (piece := self.source.take_piece(now_ns)):
+            self._window.append(piece)
+        if self._has_unsent_chunk() and now_ns >= self._send_ns:
+            self._send_chunk(now_ns)
+        retry_ns = self.source.retry_ns if self.source.retry_ns > now_ns else NEVER
+        return min(self._resend_ns, retry_ns, self._send_ns if self._has_unsent_chunk() else NEVER)
 
-    def _take_chunk(self, unsent: memoryview) -> TransferChunk:
-        size = self._member.limits.message_bytes
-        is_last = len(unsent) <= size
-        self._unsent = None if is_last else unsent[size:]
-        position = self._snapshot.position if self._snapshot and self._is_sending_snapshot else None
-        content = bytes(unsent[:size])
-        return TransferChunk(
-            self._member.term, self._incarnation, self._transfer_id, self._sequence, content, is_last, position
+    def _has_unsent_chunk(self) -> bool:
+        # After a timeout only one chunk is sent until a reply arrives, so that a slow link is not flooded.
+        if self._resend_count and self._resend_ns != NEVER:
+            return False
+        return self._sent_count < self._stored_count + len(self._window)
+
+    def _send_chunk(self, now_ns: int) -> None:
+        member, piece = self._member, self._window[self._sent_count - self._stored_count]
+        chunk = TransferChunk(
+            member.term, self._incarnation, self._transfer_id, self._sent_count, self._received_count, *piece
         )
+        member.send(self._peer, chunk)
+        self._sent_count += 1
+        self._send_ns = now_ns + len(chunk.content) * SECOND // member.limits.transfer_bytes_per_second
+        if self._resend_ns == NEVER:
+            self._restart_resend_timer(now_ns)
 
-    def _read_rows(self) -> None:
-        storage, cursor = self._member.storage, self._cursor
-        # The snapshot is loaded as late as possible, so that few entries separate it from the end of the log.
-        max_version = (self._snapshot.position if self._snapshot else storage.snapshot_position).index
-        batch_bytes = _CHUNKS_PER_BATCH * storage.limits.message_bytes
-        self._is_reading = True
-        storage.bulk_jobs.submit(
-            lambda: storage.records.writer.list_changes(cursor, max_version, batch_bytes), self._accept_rows
-        )
-
-    def _accept_rows(self, rows: list[Row]) -> None:
-        self._is_reading = False
-        storage = self._member.storage
-        intact_rows = [row for row in rows if storage.records.verify_row(row)]
-        if len(intact_rows) < len(rows):
-            self._postpone()
-        elif rows:
-            self._cursor = (rows[-1].version, rows[-1].key)
-            self._unsent = memoryview(msgspec.msgpack.encode(rows))
-        elif self._snapshot is None:
-            self._is_reading = True
-            storage.load_snapshot(self._accept_snapshot)
-        else:
-            self._is_sending_snapshot, self._unsent = True, memoryview(self._snapshot.state)
-
-    def _accept_snapshot(self, snapshot: Snapshot | None) -> None:
-        self._is_reading, self._snapshot = False, snapshot
-        if snapshot is None:
-            self._snapshotter.request_snapshot()
-            self._postpone()
-
-    def _postpone(self) -> None:
-        """Wait for the repair of a corrupt row or snapshot."""
-        self._send_ns = self._member.environment.read_clock() + self._member.election_timeout_ns
+    def _restart_resend_timer(self, now_ns: int) -> None:
+        member = self._member
+        interval_ns = member.heartbeat_interval_ns + member.limits.message_bytes * _RESEND_NS_PER_BYTE
+        self._resend_ns = now_ns + min(interval_ns * (1 + self._resend_count), 3 * member.election_timeout_ns)
 
 
 class TransferReceiver:
-    """Acknowledges the last chunk of a list of rows, or of the snapshot, only when it is durable."""
+    """Counts the last chunk of a list of rows, or of the snapshot, as stored only when that content is durable."""
 
     def __init__(self, member: Member, leader: str, snapshotter: Snapshotter) -> None:
         self._member = member
         self._leader = leader
         self._snapshotter = snapshotter
+        self._chunk_ns: int | None = None
         self._transfer_id = 0
-        self._sequence = 0
+        self._received_count = 0
         self._contents: list[bytes] = []
-        self._is_storing = False
+        # The sequence of each last chunk whose content awaits the disk.
+        self._storing_sequences: deque[int] = deque()
+
+    def is_active(self, now_ns: int) -> bool:
+        """Return whether a snapshot is on its way, which will replace whatever is applied meanwhile."""
+        return self._chunk_ns is not None and now_ns - self._chunk_ns < 3 * self._member.election_timeout_ns
 
     def handle_chunk(self, chunk: TransferChunk) -> None:
-        if chunk.incarnation != self._member.incarnation or self._is_storing:
+        if chunk.incarnation != self._member.incarnation:
             return
-        if chunk.transfer_id != self._transfer_id and chunk.sequence == 0:
-            self._transfer_id, self._sequence, self._contents = chunk.transfer_id, 0, []
-        if chunk.transfer_id != self._transfer_id or chunk.sequence > self._sequence:
+        if chunk.transfer_id != self._transfer_id and not chunk.received_count:
+            if self._storing_sequences:
+                return
+            self._transfer_id, self._received_count, self._contents = chunk.transfer_id, 0, []
+        if chunk.transfer_id != self._transfer_id or chunk.received_count > self._received_count:
             # A delayed chunk of an earlier transfer has displaced this one.
-            self._member.send(self._leader, TransferReply(chunk.term, chunk.transfer_id, None))
-        elif chunk.sequence < self._sequence:
-            self._acknowledge(chunk)
-        else:
-            self._sequence += 1
+            self._member.send(self._leader, TransferReply(chunk.term, chunk.transfer_id, None, 0))
+            return
+        if chunk.sequence == self._received_count:
+            self._received_count += 1
+            self._chunk_ns = self._member.environment.read_clock()
             self._contents.append(chunk.content)
             if chunk.is_last:
                 self._store_content(chunk)
-            else:
-                self._acknowledge(chunk)
+        self._send_reply(chunk.term)
 
     def _store_content(self, chunk: TransferChunk) -> None:
-        content, self._contents, self._is_storing = b"".join(self._contents), [], True
+        member = self._member
+
+        def finish_storing(records_index: int) -> None:
+            member.transferred_index = max(member.transferred_index, records_index)
+            self._storing_sequences.popleft()
+            self._send_reply(chunk.term)
+
+        content, self._contents = b"".join(self._contents), []
+        self._storing_sequences.append(chunk.sequence)
         if chunk.position is None:
             rows = msgspec.msgpack.decode(content, type=list[Row])
-            self._member.storage.records.import_rows(rows, lambda _: self._acknowledge(chunk))
+            # The next batch may hold more rows of the last version.
+            member.storage.records.import_rows(rows, lambda _: finish_storing(rows[-1].version - 1))
         else:
-            self._snapshotter.install_snapshot(Snapshot(chunk.position, content), lambda: self._acknowledge(chunk))
+            self._chunk_ns = None
+            self._snapshotter.install_snapshot(Snapshot(chunk.position, content), lambda: finish_storing(0))
 
-    def _acknowledge(self, chunk: TransferChunk) -> None:
-        self._is_storing = False
-        self._member.send(self._leader, TransferReply(chunk.term, chunk.transfer_id, chunk.sequence))
+    def _send_reply(self, term: int) -> None:
+        stored_count = self._storing_sequences[0] if self._storing_sequences else self._received_count
+        self._member.send(self._leader, TransferReply(term, self._transfer_id, self._received_count, stored_count))

@@ -1,0 +1,80 @@
+"""What a transfer sends: the records that a follower lacks, and then a snapshot."""
+
+from typing import Final
+
+import msgspec
+
+from qlease.consensus.encoding import Position, Snapshot
+from qlease.consensus.member import Member
+from qlease.consensus.record_table import Row, get_cursor_after
+from qlease.consensus.snapshots import Snapshotter
+
+# The receiver stores a batch of rows in one transaction. A larger one rewrites each index page less often, but the
+# sender verifies it on its event loop.
+_CHUNKS_PER_BATCH: Final = 3
+
+
+class TransferSource:
+    """Reads the rows above `records_index` in batches, and then a recent snapshot, and cuts them into pieces.
+
+    Only rows up to the snapshot's index are read, because replaying the log rewrites every later one.
+    """
+
+    def __init__(self, member: Member, snapshotter: Snapshotter, records_index: int) -> None:
+        self.snapshot: Snapshot | None = None
+        self.retry_ns = 0
+        self._member = member
+        self._snapshotter = snapshotter
+        self._cursor = get_cursor_after(records_index)
+        self._unsent: memoryview | None = None
+        self._position: Position | None = None
+        self._is_reading = False
+        self._has_refreshed_snapshot = False
+
+    def take_piece(self, now_ns: int) -> tuple[bytes, bool, Position | None] | None:
+        """Return the `content`, `is_last` and `position` of the next chunk, or None if it has to be read first."""
+        if (unsent := self._unsent) is None:
+            if not (self._is_reading or self._position or self._snapshotter.is_requested or now_ns < self.retry_ns):
+                self._read_rows()
+            return None
+        size = self._member.limits.message_bytes
+        self._unsent = unsent[size:] or None
+        return bytes(unsent[:size]), self._unsent is None, self._position
+
+    def _read_rows(self) -> None:
+        storage, cursor = self._member.storage, self._cursor
+        # The snapshot is chosen as late as possible, so that few entries separate it from the end of the log.
+        max_version = (self.snapshot.position if self.snapshot else storage.snapshot_position).index
+        batch_bytes = _CHUNKS_PER_BATCH * storage.limits.message_bytes
+        self._is_reading = True
+        storage.bulk_jobs.submit(
+            lambda: storage.records.writer.list_changes(cursor, max_version, batch_bytes), self._accept_rows
+        )
+
+    def _accept_rows(self, rows: list[Row]) -> None:
+        self._is_reading = False
+        storage = self._member.storage
+        intact_rows = [row for row in rows if storage.records.verify_row(row)]
+        if len(intact_rows) < len(rows):
+            self._postpone()
+        elif rows:
+            self._cursor = (rows[-1].version, rows[-1].key)
+            self._unsent = memoryview(msgspec.msgpack.encode(rows))
+        elif self.snapshot is not None:
+            self._position, self._unsent = self.snapshot.position, memoryview(self.snapshot.state)
+        elif self._snapshotter.is_stale() and not self._has_refreshed_snapshot:
+            self._has_refreshed_snapshot = True
+            self._snapshotter.request_snapshot()
+        else:
+            self._is_reading = True
+            storage.load_snapshot(self._accept_snapshot)
+
+    def _accept_snapshot(self, snapshot: Snapshot | None) -> None:
+        self._is_reading, self.snapshot = False, snapshot
+        if snapshot is None:
+            self._snapshotter.request_snapshot()
+            self._postpone()
+
+    def _postpone(self) -> None:
+        """Wait for the repair of a corrupt row or snapshot."""
+        self.retry_ns = self._member.environment.read_clock() + self._member.election_timeout_ns
