@@ -45,6 +45,19 @@ def test_hub_books_no_more_links_than_its_slots_serve():
     for link in range(3):
         calendar.set_booked(link, 2, True)
     assert (calendar.get_busy_mask(5, 0, 1), calendar.get_busy_mask(5, 0, 2)) == (0, 1 << 2)
+    calendar.set_booked(3, 2, True)
+    assert calendar.get_busy_mask(5, 0, 1) == 1 << 2
+    for link in (0, 3, 3):
+        calendar.set_booked(link, 2, False)
+    assert calendar.get_busy_mask(5, 0, 2) == 0
+
+
+def test_calendar_forgets_only_past_periods():
+    calendar = create_calendar(build_line_testbed(3), 1)
+    for period in (5, 1000):
+        calendar.set_booked(0, period, True)
+    calendar.advance_to(999)
+    assert calendar.get_busy_mask(0, 0, 2) == 1 << 1000
 
 
 def test_slow_swapping_processor_shortens_only_its_own_cutoff():
@@ -57,7 +70,7 @@ def test_slow_swapping_processor_shortens_only_its_own_cutoff():
 
 
 def test_throttle_rises_with_lag_and_recovers():
-    throttle = Throttle(MILLISECOND)
+    throttle = Throttle(MILLISECOND, 0.33, 1 / 12)
     for _ in range(100):
         throttle.add_sample(2 * MILLISECOND)
     assert throttle.level == MAX_LEVEL

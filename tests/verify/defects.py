@@ -46,7 +46,7 @@ def drop_corrections(monkeypatch):
     send_bit = Processor._send_bit
 
     def send_zero(self, attempt, processor, bit):
-        send_bit(self, attempt, processor, bit if processor == attempt.route[0] else 0)
+        send_bit(self, attempt, processor, bit if processor == attempt.stop.route[0] else 0)
 
     monkeypatch.setattr(Processor, "_send_bit", send_zero)
 
@@ -56,8 +56,8 @@ def swap_corrections(monkeypatch):
     send_bit = Processor._send_bit
 
     def send_to_other_end(self, attempt, processor, bit):
-        if 0 < attempt.position < len(attempt.route) - 1:
-            processor = attempt.route[-1] if processor == attempt.route[0] else attempt.route[0]
+        if 0 < attempt.stop.position < len(attempt.stop.route) - 1:
+            processor = attempt.stop.route[-1] if processor == attempt.stop.route[0] else attempt.stop.route[0]
         send_bit(self, attempt, processor, bit)
 
     monkeypatch.setattr(Processor, "_send_bit", send_to_other_end)

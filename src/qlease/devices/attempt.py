@@ -1,49 +1,52 @@
 """One processor's share of one attempt at a remote operation."""
 
+from collections.abc import Sequence
+
 from qlease.devices.execution import PartExecution
 from qlease.devices.host import KEY_BITS, Run
 from qlease.devices.messages import Herald
-from qlease.devices.slots import Port
+from qlease.devices.route_stop import RouteStop
 
-Route = tuple[int, ...]
+_NO_BIRTH_NS = 1 << 62
+_NOT_DUE_NS = -(1 << 62)
 
 
 class Attempt:
-    """State at `position` of `route`. `ports` lists the hop before the processor and the hop after it, if any.
+    """State at one `stop` of a route.
 
     `halves` are the heralds whose slots it holds, by link. `birth_ns` is a lower bound on the birth of the oldest pair
-    that it knows of.
+    that it knows of. A booked attempt starts at network time `start_ns`, in calendar `period`; its booking travelled
+    in the direction `booking_step`. It has a `priority` once it has started.
     """
 
     __slots__ = (
         "attempt_id",
         "birth_ns",
+        "booking_step",
         "halves",
         "is_measured",
+        "is_open",
         "key",
         "period",
-        "ports",
-        "position",
         "priority",
-        "route",
         "run",
+        "start_ns",
+        "stop",
     )
+    booking_step: int
+    start_ns: int
 
-    def __init__(self, run: Run, key: int, route: Route, position: int, ports: tuple[Port, ...]) -> None:
+    def __init__(self, run: Run, key: int, stop: RouteStop) -> None:
         self.run = run
         self.key = key
         self.attempt_id = run.number << KEY_BITS | key
-        self.route = route
-        self.position = position
-        self.ports = ports
+        self.stop = stop
         self.halves: dict[int, Herald] = {}
-        self.birth_ns = 1 << 62
+        self.birth_ns = _NO_BIRTH_NS
         self.is_measured = False
+        self.is_open = True
         self.period: int | None = None
         self.priority: int | None = None
-
-    def get_hop(self, port: Port) -> int:
-        return self.position - 1 if self.position and port is self.ports[0] else self.position
 
 
 class SwapAttempt(Attempt):
@@ -51,8 +54,8 @@ class SwapAttempt(Attempt):
 
     __slots__ = ("forwarded_count", "joined_births")
 
-    def __init__(self, run: Run, key: int, route: Route, position: int, ports: tuple[Port, ...]) -> None:
-        super().__init__(run, key, route, position, ports)
+    def __init__(self, run: Run, key: int, stop: RouteStop) -> None:
+        Attempt.__init__(self, run, key, stop)
         self.joined_births: dict[int, int] = {}
         self.forwarded_count = 0
 
@@ -60,10 +63,11 @@ class SwapAttempt(Attempt):
 class EndAttempt(Attempt):
     """State at an end. `sender_mask` has a bit for each position whose measurement bit has arrived.
 
-    Only a multi-hop attempt has `routes`, the routes that it may take.
+    `alternatives` are the multi-hop routes that it may take.
     """
 
     __slots__ = (
+        "alternatives",
         "correction",
         "correction_due_ns",
         "execution",
@@ -74,10 +78,8 @@ class EndAttempt(Attempt):
         "measured_ns",
         "nominal_due_ns",
         "ready_ns",
-        "routes",
         "sender_mask",
     )
-    routes: list[Route]
 
     def __init__(
         self,
@@ -85,15 +87,15 @@ class EndAttempt(Attempt):
         index: int,
         ready_ns: int,
         key: int,
-        route: Route,
-        position: int,
-        ports: tuple[Port, ...],
+        stop: RouteStop,
+        alternatives: Sequence[RouteStop],
     ) -> None:
-        Attempt.__init__(self, execution.run, key, route, position, ports)
+        Attempt.__init__(self, execution.run, key, stop)
         self.execution = execution
         self.index = index
         self.ready_ns = ready_ns
-        self.is_joined = len(route) == 2
+        self.alternatives = alternatives
+        self.is_joined = stop.is_one_hop
         self.is_corrected = False
         self.measured_bit = self.measured_ns = self.sender_mask = self.correction = 0
-        self.correction_due_ns = self.nominal_due_ns = -(1 << 62)
+        self.correction_due_ns = self.nominal_due_ns = _NOT_DUE_NS

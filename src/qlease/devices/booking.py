@@ -1,74 +1,58 @@
 """The steps of a multi-hop attempt that every claim protocol shares.
 
-Each end sends a `Probe` when it is ready. The end that learns that both are ready claims the route, in the way that a
-subclass defines, and a `Booking` tells every processor when to request its pairs. Until then the attempt holds no slot.
+The first end sends a `Probe` when it is ready. If the last end is not ready by then, it later answers with its own. The
+end that learns that both are ready claims the route, in the way that a subclass defines, and a `Booking` tells every
+processor when the pairs are to be generated. Until then the attempt holds no slot.
 """
 
 from abc import ABC, abstractmethod
 from functools import partial
 
-from qlease.devices.attempt import Attempt, EndAttempt, Route, SwapAttempt
+from qlease.devices.attempt import Attempt, EndAttempt, SwapAttempt
 from qlease.devices.attempt_table import AttemptTable
 from qlease.devices.host import KEY_BITS, DeviceHost, Run
 from qlease.devices.messages import Booking, Probe, RouteMessage
-from qlease.model.node import MILLISECOND
-from qlease.model.reports import ATTEMPT_COUNT, Outcome
-from qlease.model.timing import RouteTiming, compute_route_timing
+from qlease.devices.route_stop import RouteStop
+from qlease.model.reports import Outcome
 
-# Subtracted from the priority of a booked request, which goes before every one-hop request.
-BOOKED_PRIORITY_OFFSET = 1 << 60
-# A request's priority is its start plus this share of its route's window. Urgent routes go first, but with the whole
-# window later bookings would fill the slots that an earlier one needs.
-PRIORITY_WINDOW_SHARE = 0.5
-MAX_CACHED_ROUTES = 4096
+_NEVER_NS = 1 << 62
 
 
 class BookingAgent(ABC):
     """The claim protocol at one processor."""
 
     def __init__(self, host: DeviceHost, table: AttemptTable) -> None:
-        settings = host.layout.settings
         self._host = host
         self._timeline = host.timeline
         self._table = table
-        self._margin_ns = host.testbed.scale(settings.latency_margin_ms * MILLISECOND)
-        self._is_sequential = settings.swapping == "sequential"
+        self._is_sequential = host.layout.settings.swapping == "sequential"
+        # Whether `handle_half` has anything to do.
+        self.follows_halves = self._is_sequential
         self._ready_peers: set[int] = set()
-        self._timings: dict[Route, RouteTiming] = {}
+        # Most attempts finish long before their cutoffs, so one timer serves them all.
+        self._cutoffs: list[tuple[int, Attempt]] = []
+        self._next_cutoff_ns = _NEVER_NS
 
     def start_attempt(self, attempt: EndAttempt) -> None:
-        """Announce that this end is ready.
-
-        On a retry both ends are known to be, and the first end probes. The last end answers only a probe that
-        overtook the abort on another route.
-        """
-        is_retry = attempt.key % ATTEMPT_COUNT > 0
-        has_probe = attempt.attempt_id in self._ready_peers
-        if has_probe or not (is_retry and attempt.position):
-            self._ready_peers.discard(attempt.attempt_id)
-            self._table.set_route(attempt, self._choose_route(attempt))
-            step = -1 if attempt.position else 1
-            self._pass_probe(
-                Probe(
-                    0, 0, attempt.run.number, attempt.key, attempt.route, attempt.position, step, is_retry or has_probe
-                )
-            )
+        """Probe a route, unless this is the last end and the first has not."""
+        if attempt.stop.position:
+            if attempt.attempt_id not in self._ready_peers:
+                return
+            self._ready_peers.remove(attempt.attempt_id)
+        attempt.stop = stop = self._choose_route(attempt)
+        step = -1 if stop.position else 1
+        self._start_probe(Probe(0, 0, attempt.run.number, attempt.key, stop.route, stop.position, step))
 
     def handle_probe(self, probe: Probe) -> None:
-        if probe.is_at_swap:
+        if 0 < probe.position < len(probe.route) - 1:
             self._pass_probe(probe)
-            return
-        if probe.run not in self._host.runs:
-            self._host.defer(probe.run, partial(self.handle_probe, probe))
-            return
-        attempt_id = probe.run << KEY_BITS | probe.key
-        attempt = self._table.attempts.get(attempt_id)
-        if not isinstance(attempt, EndAttempt):
-            self._ready_peers.add(attempt_id)
-        # When two probes cross, only the first end claims.
-        elif probe.is_receiver_ready or probe.position == 0:
-            self._table.set_route(attempt, probe.route)
+        elif isinstance(attempt := self._table.get_attempt(probe), EndAttempt):
+            attempt.stop = self._table.stops[probe.route]
             self._claim_route(attempt, probe)
+        elif probe.run not in self._host.runs:
+            self._host.defer(probe.run, partial(self.handle_probe, probe))
+        elif probe.position:
+            self._ready_peers.add(probe.run << KEY_BITS | probe.key)
 
     def handle_booking(self, booking: Booking) -> None:
         run = self._host.runs.get(booking.run)
@@ -79,8 +63,9 @@ class BookingAgent(ABC):
 
     def handle_half(self, attempt: Attempt, link: int) -> None:
         """Take the steps that wait for the pair of `link`."""
-        if self._is_sequential and len(attempt.halves) < len(attempt.ports):
-            self._table.request_booked_pair(attempt, attempt.ports[1])
+        if self._is_sequential and len(attempt.halves) < len(attempt.stop.ports):
+            self._start_attempt_clock(attempt)
+            self._table.expect_booked_pair(attempt, attempt.stop.ports[1], True)
 
     @abstractmethod
     def release_booking(self, attempt: Attempt) -> None:
@@ -93,79 +78,88 @@ class BookingAgent(ABC):
     def _claim_route(self, attempt: EndAttempt, probe: Probe) -> None:
         """Start the claim, at the end that `probe` has told that both ends are ready."""
 
-    def _choose_route(self, attempt: EndAttempt) -> Route:
-        return attempt.route
+    def _choose_route(self, attempt: EndAttempt) -> RouteStop:
+        return attempt.stop
+
+    def _start_probe(self, probe: Probe) -> None:
+        self._table.pass_message(probe)
 
     def _pass_probe(self, probe: Probe) -> None:
-        self._pass_message(probe)
-
-    def _pass_message(self, message: RouteMessage) -> None:
-        """Send `message` to the next processor of its route, if there is one."""
-        message.position += message.step
-        if 0 <= message.position < len(message.route):
-            port = self._table.neighbor_ports[message.route[message.position]]
-            message.link, message.side = port.link, 1 - port.side
-            port.send_to_neighbor(port.delay_ns, message)
+        self._table.pass_message(probe)
 
     def _join_route(self, run: Run, message: RouteMessage) -> Attempt | None:
         """Return this processor's attempt on the route of `message`, or None if an end has closed it."""
-        table, route, position = self._table, message.route, message.position
-        attempt_id = run.number << KEY_BITS | message.key
-        if message.is_at_swap:
-            ports = (table.neighbor_ports[route[position - 1]], table.neighbor_ports[route[position + 1]])
-            table.attempts[attempt_id] = SwapAttempt(run, message.key, route, position, ports)
-        attempt = table.attempts.get(attempt_id)
-        if isinstance(attempt, EndAttempt):
-            table.set_route(attempt, route)
-        return attempt
-
-    def _get_timing(self, route: Route) -> RouteTiming:
-        timing = self._timings.get(route)
-        if timing is None:
-            if len(self._timings) >= MAX_CACHED_ROUTES:
-                self._timings.clear()
-            timing = self._timings[route] = compute_route_timing(self._host.testbed, route, self._margin_ns)
-        return timing
+        table = self._table
+        stop = table.stops[message.route]
+        if len(stop.ports) == 2:
+            swap = SwapAttempt(run, message.key, stop)
+            table.attempts[swap.attempt_id] = swap
+            return swap
+        if (end := table.get_attempt(message)) is not None:
+            end.stop = stop
+        return end
 
     def _read_network_time_ns(self) -> int:
         return self._timeline.now_ns + self._timeline.network_offset_ns
 
     def _start_booking(self, attempt: Attempt, start_ns: int, period: int = 0, is_refusable: bool = False) -> None:
-        step = -1 if attempt.position else 1
-        run, route = attempt.run.number, attempt.route
-        booking = Booking(0, 0, run, attempt.key, route, attempt.position, step, period, start_ns, is_refusable)
+        run, stop = attempt.run.number, attempt.stop
+        step = -1 if stop.position else 1
+        booking = Booking(0, 0, run, attempt.key, stop.route, stop.position, step, period, start_ns, is_refusable)
         self._accept_booking(attempt, booking)
 
     def _accept_booking(self, attempt: Attempt, booking: Booking) -> None:
-        self._schedule_requests((attempt, booking.start_ns))
-        self._pass_message(booking)
+        attempt.start_ns = booking.start_ns
+        attempt.booking_step = booking.step
+        self._schedule_start(attempt)
+        self._table.pass_message(booking)
 
-    def _schedule_requests(self, item: tuple[Attempt, int]) -> None:
-        """Have the requests of an attempt reach the generators at its start, in network time."""
-        attempt, start_ns = item
-        due_ns = start_ns - self._timeline.network_offset_ns - attempt.ports[0].delay_ns
-        self._timeline.schedule(due_ns, self._start_generation, item)
+    def _schedule_start(self, attempt: Attempt) -> None:
+        """Have the requests of an attempt reach the generators at its start."""
+        timeline = self._timeline
+        due_ns = attempt.start_ns - timeline.network_offset_ns - attempt.stop.ports[0].delay_ns
+        timeline.schedule(due_ns, self._start_generation, attempt)
 
-    def _start_generation(self, item: tuple[Attempt, int]) -> None:
-        attempt, start_ns = item
-        if self._table.is_open(attempt):
-            timing = self._get_timing(attempt.route)
-            due_ns = start_ns + int(PRIORITY_WINDOW_SHARE * timing.generation_window_ns)
-            self._request_pairs(attempt, due_ns - BOOKED_PRIORITY_OFFSET)
-            cutoff_ns = start_ns - self._timeline.network_offset_ns + timing.cutoffs_ns[attempt.position]
-            self._timeline.schedule(cutoff_ns, self._check_cutoff, attempt)
-
-    def _request_pairs(self, attempt: Attempt, priority: int) -> None:
-        attempt.priority = priority
-        for port in attempt.ports[: 1 if self._is_sequential else 2]:
-            self._table.request_booked_pair(attempt, port)
-
-    def _check_cutoff(self, attempt: Attempt) -> None:
-        """Abort if a pair is missing. An end that has its pair has told the others, so it must wait for them."""
-        if attempt.is_measured or not self._table.is_open(attempt):
+    def _start_generation(self, attempt: Attempt) -> None:
+        """Request each pair from the end of its link that the booking reached last, so that both ends expect it."""
+        if not attempt.is_open:
             return
-        expiry_ns = attempt.birth_ns + self._host.testbed.lifetime_ns
-        if len(attempt.halves) < len(attempt.ports) or self._timeline.now_ns >= expiry_ns:
-            self._table.abort(attempt, Outcome.ROUTE_TIMEOUT)
-        else:
-            self._timeline.schedule(expiry_ns, self._check_cutoff, attempt)
+        stop = attempt.stop
+        self._start_attempt_clock(attempt)
+        for port in stop.ports[:1] if self._is_sequential else stop.ports:
+            # A neighbor whose network time is ahead may have had the pair generated already.
+            if port.link not in attempt.halves:
+                is_after_hop = stop.position > 0 and port is stop.ports[0]
+                is_requester = not is_after_hop if self._is_sequential else is_after_hop == (attempt.booking_step > 0)
+                self._table.expect_booked_pair(attempt, port, is_requester)
+
+    def _start_attempt_clock(self, attempt: Attempt) -> None:
+        """Set the priority and the cutoff, once."""
+        if attempt.priority is None:
+            attempt.priority = attempt.start_ns + attempt.stop.priority_offset_ns
+            self._add_cutoff(attempt.start_ns - self._timeline.network_offset_ns + attempt.stop.cutoff_ns, attempt)
+
+    def _add_cutoff(self, cutoff_ns: int, attempt: Attempt) -> None:
+        self._cutoffs.append((cutoff_ns, attempt))
+        if cutoff_ns < self._next_cutoff_ns:
+            self._next_cutoff_ns = cutoff_ns
+            self._timeline.schedule(cutoff_ns, self._check_cutoffs, cutoff_ns)
+
+    def _check_cutoffs(self, due_ns: int) -> None:
+        """Abort where a pair is missing. An end that has its pair has told the others, so it waits until expiry."""
+        if due_ns != self._next_cutoff_ns:
+            return
+        pending = [item for item in self._cutoffs if item[1].is_open and not item[1].is_measured]
+        pending.sort(key=_get_cutoff_ns)
+        self._cutoffs, self._next_cutoff_ns = [], _NEVER_NS
+        for cutoff_ns, attempt in pending:
+            if cutoff_ns <= due_ns and len(attempt.halves) == len(attempt.stop.ports):
+                cutoff_ns = attempt.birth_ns + self._host.testbed.lifetime_ns
+            if cutoff_ns <= due_ns:
+                self._table.abort(attempt, Outcome.ROUTE_TIMEOUT)
+            else:
+                self._add_cutoff(cutoff_ns, attempt)
+
+
+def _get_cutoff_ns(item: tuple[int, Attempt]) -> int:
+    return item[0]

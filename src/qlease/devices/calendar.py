@@ -9,6 +9,9 @@ from statistics import median
 
 from qlease.model.testbed import Testbed
 
+# Past periods are forgotten this many at a time.
+_TRIM_PERIOD_COUNT = 32
+
 
 def compute_period_ns(testbed: Testbed, slack: float) -> int:
     return max(1, round(slack * median([link.mean_generation_ns for link in testbed.links] or [0])))
@@ -32,35 +35,45 @@ class Calendar:
         self._masks = dict.fromkeys(links, 0)
         # A generating link needs one slot, and about one more for the half that waits for its swap.
         self._max_link_count = max(2, testbed.processors[processor].communication_qubits // 2)
+        # Item n marks the periods with more than n booked links. Only a processor with too many links needs them.
+        self._count_masks = [0] * len(links) if len(links) > self._max_link_count else []
         self._first_period = 0
 
     def advance_to(self, period: int) -> None:
-        """Forget the bookings before `period`."""
-        if period > self._first_period:
-            for link in self._masks:
-                self._masks[link] >>= period - self._first_period
+        """Allow the bookings before `period` to be forgotten."""
+        if (shift := period - self._first_period) >= _TRIM_PERIOD_COUNT:
+            self._masks = {link: mask >> shift for link, mask in self._masks.items()}
+            self._count_masks = [mask >> shift for mask in self._count_masks]
             self._first_period = period
 
     def get_busy_mask(self, link: int, first_period: int, link_count: int) -> int:
         """Return the periods in which a booking of `link` cannot start, as one of `link_count` at this processor."""
-        mask = busy_mask = self._masks[link] | self._get_crowded_mask(link_count)
-        for offset in range(1, self._widths[link]):
-            busy_mask |= mask >> offset
+        mask = self._masks[link]
+        if self._count_masks:
+            mask |= self._count_masks[self._max_link_count - link_count]
+        if (width := self._widths[link]) > 1:
+            for _ in range(1, width):
+                mask |= mask >> 1
         shift = first_period - self._first_period
-        return busy_mask >> shift if shift >= 0 else busy_mask << -shift
+        return mask >> shift if shift >= 0 else mask << -shift
 
     def set_booked(self, link: int, period: int, is_booked: bool) -> None:
-        if period >= self._first_period:
-            bits = ((1 << self._widths[link]) - 1) << (period - self._first_period)
-            self._masks[link] = self._masks[link] | bits if is_booked else self._masks[link] & ~bits
+        if period < self._first_period:
+            return
+        mask = self._masks[link]
+        changed = ((1 << self._widths[link]) - 1) << (period - self._first_period) & (~mask if is_booked else mask)
+        self._masks[link] = mask ^ changed
+        if self._count_masks:
+            self._count_links(changed, is_booked)
 
-    def _get_crowded_mask(self, link_count: int) -> int:
-        """Return the periods in which the slots do not suffice for `link_count` more links."""
-        if len(self._masks) <= self._max_link_count:
-            return 0
-        # at_least[n] marks the periods with n or more booked links.
-        at_least = [-1] + [0] * (self._max_link_count - link_count + 1)
-        for mask in self._masks.values():
-            for count in range(len(at_least) - 1, 0, -1):
-                at_least[count] |= at_least[count - 1] & mask
-        return at_least[-1]
+    def _count_links(self, periods: int, is_booked: bool) -> None:
+        """Add or subtract one link in each of `periods`."""
+        masks = self._count_masks
+        for count in range(len(masks)):
+            if not periods:
+                return
+            if is_booked:
+                masks[count], periods = masks[count] | periods, masks[count] & periods
+            else:
+                higher = masks[count + 1] & periods if count + 1 < len(masks) else 0
+                masks[count], periods = masks[count] & ~periods | higher, higher

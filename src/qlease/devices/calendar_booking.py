@@ -1,25 +1,36 @@
 """The `calendar-release` and `calendar` claim protocols.
 
 A `Probe` collects the calendars of the route's links, and the end that receives it books the first period that is free
-on all of them. With `calendar-release`, a processor releases a booking just before its start if a link is behind.
+on all of them. With `calendar-release`, a processor releases a booking just before its start if it is behind, and
+closes periods of its calendars if that happens often.
 """
 
-from qlease.devices.attempt import Attempt, EndAttempt, Route
+from operator import attrgetter
+
+from qlease.devices.attempt import Attempt, EndAttempt
 from qlease.devices.attempt_table import AttemptTable
-from qlease.devices.booking import MAX_CACHED_ROUTES, BookingAgent
+from qlease.devices.booking import BookingAgent
 from qlease.devices.calendar import Calendar, compute_period_ns, find_free_period
 from qlease.devices.host import DeviceHost
 from qlease.devices.messages import Booking, Probe
-from qlease.devices.throttle import CYCLE_LENGTH, compute_closed_mask
+from qlease.devices.route_stop import RouteStop
+from qlease.devices.throttle import CYCLE_LENGTH, Throttle, compute_closed_mask
 from qlease.model.reports import ATTEMPT_COUNT, Outcome
 
 # A link is behind when its unserved bookings need this share of the pair lifetime, and number at least the minimum.
 BACKLOG_LIFETIME_SHARE = 0.2
 MIN_BACKLOG_LIMIT = 2
+# A processor with too many links is behind when it has this many unserved bookings per slot.
+BACKLOG_PER_SLOT = 1.25
+# A processor closes periods until it is behind at this share of its bookings.
+BEHIND_SHARE = 0.08
+BEHIND_THROTTLE_STEP = 0.04
 # Later attempts of an operation are never released, so a long route cannot starve.
 RELEASABLE_ATTEMPT_COUNT = 4
 # After a conflict, a booking skips up to this many free periods.
 MAX_SKIPPED_PERIODS = 3
+
+_get_last_start_ns = attrgetter("last_start_ns")
 
 
 class CalendarAgent(BookingAgent):
@@ -37,100 +48,89 @@ class CalendarAgent(BookingAgent):
             link: max(MIN_BACKLOG_LIMIT, round(backlog_ns / testbed.links[link].mean_generation_ns))
             for link in table.ports
         }
-        self._last_starts_ns: dict[Route, int] = {}
+        self._backlogs = [port.booked_priorities for port in table.ports.values()]
+        self._total_backlog_limit = BACKLOG_PER_SLOT * testbed.processors[processor].communication_qubits
+        self._throttle = Throttle(0, BEHIND_THROTTLE_STEP, BEHIND_SHARE)
 
     def release_booking(self, attempt: Attempt) -> None:
         self._set_booked(attempt, False)
 
-    def _choose_route(self, attempt: EndAttempt) -> Route:
+    def _choose_route(self, attempt: EndAttempt) -> RouteStop:
         """Return the route whose latest booking is earliest. Its calendars are probably the shortest."""
-        if len(attempt.routes) == 1:
-            return attempt.route
-        starts_ns = self._last_starts_ns
-        route = min(attempt.routes, key=lambda route: starts_ns.get(route, 0))
-        self._record_start(route, max(starts_ns.get(route, 0), self._read_network_time_ns()) + self._period_ns)
-        return route
+        stop = min(attempt.alternatives, key=_get_last_start_ns)
+        stop.last_start_ns = max(stop.last_start_ns, self._read_network_time_ns()) + self._period_ns
+        return stop
 
-    def _record_start(self, route: Route, start_ns: int) -> None:
-        if len(self._last_starts_ns) >= MAX_CACHED_ROUTES:
-            self._last_starts_ns.clear()
-        self._last_starts_ns[route] = start_ns
+    def _start_probe(self, probe: Probe) -> None:
+        probe.first_period = self._read_network_time_ns() // self._period_ns
+        self._pass_probe(probe, 1)
 
-    def _advance_calendar(self) -> int:
-        period = self._read_network_time_ns() // self._period_ns
-        self._calendar.advance_to(period)
-        return period
-
-    def _add_busy_periods(self, probe: Probe, link: int, hop: int) -> int:
-        first_period = probe.first_period + self._stride * hop
-        busy_mask = self._calendar.get_busy_mask(link, first_period, 2 if probe.is_at_swap else 1)
-        return busy_mask | int.from_bytes(probe.busy_mask, "little")
-
-    def _pass_probe(self, probe: Probe) -> None:
-        # Any other probe only announces that the first end is ready.
-        if probe.is_receiver_ready or probe.step < 0:
-            period = self._advance_calendar()
-            if not probe.is_at_swap:
-                probe.first_period = period
-            position = probe.position + probe.step
-            link = self._table.neighbor_ports[probe.route[position]].link
-            busy_mask = self._add_busy_periods(probe, link, min(position, probe.position))
-            probe.busy_mask = busy_mask.to_bytes((busy_mask.bit_length() + 7) // 8, "little")
-            probe.throttle_level = max(probe.throttle_level, self._host.throttle.level)
-        self._pass_message(probe)
+    def _pass_probe(self, probe: Probe, link_count: int = 2) -> None:
+        position = probe.position + probe.step
+        link = self._table.neighbor_ports[probe.route[position]].link
+        first_period = probe.first_period
+        if self._stride:
+            first_period += min(position, probe.position)
+        if busy_mask := self._calendar.get_busy_mask(link, first_period, link_count):
+            busy_mask |= int.from_bytes(probe.busy_mask)
+            probe.busy_mask = busy_mask.to_bytes(busy_mask.bit_length() + 7 >> 3)
+        if self._throttle.level or self._host.throttle.level:
+            probe.throttle_level = max(probe.throttle_level, self._throttle.level, self._host.throttle.level)
+        self._table.pass_message(probe)
 
     def _claim_route(self, attempt: EndAttempt, probe: Probe) -> None:
-        now_ns, port = self._read_network_time_ns(), attempt.ports[0]
-        period = max(self._advance_calendar(), probe.first_period)
-        busy_mask = self._add_busy_periods(probe, port.link, attempt.get_hop(port)) >> (period - probe.first_period)
-        if level := max(probe.throttle_level, self._host.throttle.level):
+        now_ns, stop = self._read_network_time_ns(), attempt.stop
+        period, port = max(now_ns // self._period_ns, probe.first_period), stop.ports[0]
+        busy_mask = self._calendar.get_busy_mask(port.link, period + self._stride * stop.get_hop(port), 1)
+        busy_mask |= int.from_bytes(probe.busy_mask) >> (period - probe.first_period)
+        if level := max(probe.throttle_level, self._throttle.level, self._host.throttle.level):
             busy_mask |= compute_closed_mask(level, period, busy_mask.bit_length() + 2 * CYCLE_LENGTH)
         # Two bookings that refused each other must not pick the same period again.
-        skipped_count = self._host.random.randrange(min(attempt.key % ATTEMPT_COUNT, MAX_SKIPPED_PERIODS) + 1)
+        retry_count = attempt.key % ATTEMPT_COUNT
+        skipped_count = retry_count and self._host.random.randrange(min(retry_count, MAX_SKIPPED_PERIODS) + 1)
         period += find_free_period(busy_mask, skipped_count)
         start_ns = max(period * self._period_ns, now_ns)
         # A refusal must reach every processor before any of them requests a pair.
-        is_refusable = start_ns - now_ns > 3 * self._get_timing(attempt.route).propagation_ns + self._margin_ns
+        is_refusable = start_ns - now_ns > 3 * stop.propagation_ns + self._host.margin_ns
         self._start_booking(attempt, start_ns, period, is_refusable)
 
     def _accept_booking(self, attempt: Attempt, booking: Booking) -> None:
-        self._advance_calendar()
-        if isinstance(attempt, EndAttempt):
-            self._record_start(attempt.route, booking.start_ns)
-        elif booking.is_refusable and self._is_period_taken(attempt, booking):
-            self._table.abort(attempt, Outcome.BOOKING_CONFLICT)
-            return
-        attempt.period = booking.period
-        self._set_booked(attempt, True)
-        super()._accept_booking(attempt, booking)
-
-    def _schedule_requests(self, item: tuple[Attempt, int]) -> None:
-        attempt, start_ns = item
-        if self._should_release and attempt.key % ATTEMPT_COUNT < RELEASABLE_ATTEMPT_COUNT:
-            # The abort must reach the farther end before the requests leave there.
-            lead_ns = self._get_timing(attempt.route).reaches_ns[attempt.position] + attempt.ports[0].delay_ns
-            check_ns = start_ns - self._timeline.network_offset_ns - lead_ns
-            if check_ns > self._timeline.now_ns:
-                self._timeline.schedule(check_ns, self._check_backlog, item)
-                return
-        super()._schedule_requests(item)
-
-    def _is_period_taken(self, attempt: Attempt, booking: Booking) -> bool:
-        onward = attempt.ports[booking.step > 0]
-        period = booking.period + self._stride * attempt.get_hop(onward)
-        return bool(self._calendar.get_busy_mask(onward.link, period, 2) & 1)
-
-    def _check_backlog(self, item: tuple[Attempt, int]) -> None:
-        attempt = item[0]
-        if not self._table.is_open(attempt):
-            return
-        for port in attempt.ports:
-            if len(port.booked_priorities) >= self._backlog_limits[port.link]:
+        stop = attempt.stop
+        self._calendar.advance_to(self._read_network_time_ns() // self._period_ns)
+        if len(stop.ports) == 1:
+            stop.last_start_ns = booking.start_ns
+        elif booking.is_refusable:
+            onward = stop.ports[booking.step > 0]
+            period = booking.period + (self._stride and stop.get_hop(onward))
+            if self._calendar.get_busy_mask(onward.link, period, 2) & 1:
                 self._table.abort(attempt, Outcome.BOOKING_CONFLICT)
                 return
-        super()._schedule_requests(item)
+        attempt.period = booking.period
+        self._set_booked(attempt, True)
+        BookingAgent._accept_booking(self, attempt, booking)
+
+    def _schedule_start(self, attempt: Attempt) -> None:
+        timeline = self._timeline
+        check_ns = attempt.start_ns - timeline.network_offset_ns - attempt.stop.release_lead_ns
+        if self._should_release and check_ns > timeline.now_ns:
+            timeline.schedule(check_ns, self._check_backlog, attempt)
+        else:
+            BookingAgent._schedule_start(self, attempt)
+
+    def _check_backlog(self, attempt: Attempt) -> None:
+        if not attempt.is_open:
+            return
+        is_behind = sum(map(len, self._backlogs)) >= self._total_backlog_limit
+        for port in attempt.stop.ports:
+            if len(port.booked_priorities) >= self._backlog_limits[port.link]:
+                is_behind = True
+        self._throttle.add_sample(is_behind)
+        if is_behind and attempt.key % ATTEMPT_COUNT < RELEASABLE_ATTEMPT_COUNT and not attempt.halves:
+            self._table.abort(attempt, Outcome.BOOKING_CONFLICT)
+        else:
+            BookingAgent._schedule_start(self, attempt)
 
     def _set_booked(self, attempt: Attempt, is_booked: bool) -> None:
-        if attempt.period is not None:
-            for port in attempt.ports:
-                self._calendar.set_booked(port.link, attempt.period + self._stride * attempt.get_hop(port), is_booked)
+        if (period := attempt.period) is not None:
+            for port in attempt.stop.ports:
+                self._calendar.set_booked(port.link, period + (self._stride and attempt.stop.get_hop(port)), is_booked)

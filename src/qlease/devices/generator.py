@@ -8,14 +8,19 @@ from qlease.devices.host import KEY_BITS, DeviceHost, Run, Sender
 from qlease.devices.messages import Cancel, Credit, Herald, Request, SlotDemand, SlotReturn
 from qlease.devices.slots import CREDIT_TARGET, count_dedicated_slots, count_shared_slots
 from qlease.devices.trace import HeraldTrace
+from qlease.model.node import MILLISECOND
 from qlease.model.reports import SEQUENCE_COUNT, HeraldReport, RunPlan
+
+# A generator repeats its demand for a slot when its most urgent request becomes this much more urgent.
+DEMAND_UPDATE_NS = 10 * MILLISECOND
+_NO_DEMAND = 1 << 63
 
 # (priority, attempt ID, hop, next sequence, run)
 _Entry = tuple[int, int, int, int, Run]
 
 
 class LinkGenerator:
-    """Makes one pair at a time, while both ends have requested one and have each set a slot aside.
+    """Makes one pair at a time, while it has a request and both ends have set a slot aside.
 
     Attempts are independent trials, so a pair goes to whichever request is most urgent when it appears.
     """
@@ -33,8 +38,10 @@ class LinkGenerator:
             for side, end in enumerate(spec.ends)
             if self._dedicated_counts[side] < CREDIT_TARGET and count_shared_slots(host.testbed, end)
         ]
+        # Shared slots are acquired in one order of all processors, so waits form no cycle. The scarcest come last.
+        self._last_side = max((0, 1), key=lambda side: (len(host.testbed.neighbors[spec.ends[side]]), spec.ends[side]))
         self._credit_counts = [0, 0]
-        self._is_demanding = [False, False]
+        self._demand_priorities = [_NO_DEMAND, _NO_DEMAND]
         self._requests: dict[int, Request] = {}
         self._queue: list[_Entry] = []
         self._unleased: list[_Entry] = []
@@ -50,9 +57,10 @@ class LinkGenerator:
             return
         attempt_id = request.run << KEY_BITS | request.key
         first = self._requests.setdefault(attempt_id, request)
-        if first.side != request.side:
-            heappush(self._queue, (max(first.priority, request.priority), attempt_id, request.hop, 0, run))
-            self._generate_next(self._timeline.now_ns)
+        if first.side != request.side or not request.is_one_hop:
+            priority = first.priority if first.priority > request.priority else request.priority
+            heappush(self._queue, (priority, attempt_id, request.hop, 0, run))
+            self._generate_next(self._timeline.due_ns)
 
     def handle_cancel(self, cancel: Cancel) -> None:
         if cancel.run not in self._host.runs:
@@ -61,13 +69,13 @@ class LinkGenerator:
 
     def handle_credit(self, credit: Credit) -> None:
         self._credit_counts[credit.side] += 1
-        self._is_demanding[credit.side] = False
-        self._generate_since(self._timeline.due_ns)
+        self._demand_priorities[credit.side] = _NO_DEMAND
+        self._generate_next(self._timeline.due_ns)
 
     def reset_side(self, side: int) -> None:
         """Forget the credits of a processor that restarted."""
         self._credit_counts[side] = 0
-        self._is_demanding[side] = False
+        self._demand_priorities[side] = _NO_DEMAND
         self._generate_next(self._timeline.now_ns)
 
     def start_run(self, run: Run, plan: RunPlan) -> None:
@@ -84,16 +92,14 @@ class LinkGenerator:
                 heappush(self._queue, self._unleased.pop())
             self._generate_next(self._timeline.now_ns)
 
-    def _generate_since(self, due_ns: int) -> None:
-        # The link does not wait for this process, but after a long stall it must not make pairs that are already old.
-        self._generate_next(max(due_ns, self._timeline.now_ns - self._max_lateness_ns))
-
-    def _generate_next(self, start_ns: int) -> None:
-        credit_counts = self._credit_counts
+    def _generate_next(self, input_ns: int) -> None:
         # Events can run out of order, and generation starts only after the last of its inputs.
-        self._input_ns = start_ns = max(start_ns, self._input_ns)
-        if not self._is_generating and self._queue and credit_counts[0] and credit_counts[1]:
+        if input_ns > self._input_ns:
+            self._input_ns = input_ns
+        if not self._is_generating and self._queue and self._credit_counts[0] and self._credit_counts[1]:
             self._is_generating = True
+            # The link does not wait for this process, but after a long stall it must not make pairs that are old.
+            start_ns = max(self._input_ns, self._timeline.now_ns - self._max_lateness_ns)
             attempt_count = int(log(1 - self._host.random.random()) / self._log_failure) + 1
             birth_ns = start_ns + attempt_count * self._spec.attempt_period_ns
             self._timeline.schedule(birth_ns, self._herald_pair, birth_ns)
@@ -108,12 +114,13 @@ class LinkGenerator:
             if self._credit_counts[side] > max(dedicated_count, needed_count):
                 self._credit_counts[side] -= 1
                 self._senders[side](self._spec.delay_ns, SlotReturn(self._link, side))
-            elif self._credit_counts[side] < needed_count and not self._is_demanding[side]:
-                # Shared slots are acquired in processor order, so waits form no cycle.
-                if side == 1 and not self._credit_counts[0]:
-                    return
-                self._is_demanding[side] = True
-                self._senders[side](self._spec.delay_ns, SlotDemand(self._link, side, self._queue[0][0]))
+            elif self._credit_counts[side] < needed_count and (
+                side != self._last_side or self._credit_counts[1 - side]
+            ):
+                priority = self._queue[0][0]
+                if priority < self._demand_priorities[side] - DEMAND_UPDATE_NS:
+                    self._demand_priorities[side] = priority
+                    self._senders[side](self._spec.delay_ns, SlotDemand(self._link, side, priority))
 
     def _pop_leased_entry(self) -> _Entry | None:
         while self._queue:
@@ -154,4 +161,4 @@ class LinkGenerator:
                 heappush(self._queue, (priority, attempt_id, hop, sequence + 1, run))
             else:
                 host.fault_run(run)
-        self._generate_since(birth_ns)
+        self._generate_next(birth_ns)

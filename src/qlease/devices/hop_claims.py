@@ -18,11 +18,14 @@ MAX_BACKOFF_FACTOR = 16
 class GreedyAgent(BookingAgent):
     """Claims nothing. Each link serves requests in order of arrival, and its pairs wait for the other links."""
 
+    def __init__(self, host: DeviceHost, table: AttemptTable) -> None:
+        super().__init__(host, table)
+        self.follows_halves = True
+
     def handle_half(self, attempt: Attempt, link: int) -> None:
         super().handle_half(attempt, link)
         if len(attempt.halves) == 1:
-            cutoff_ns = attempt.birth_ns + self._get_timing(attempt.route).cutoffs_ns[attempt.position]
-            self._timeline.schedule(cutoff_ns, self._check_cutoff, attempt)
+            self._add_cutoff(attempt.birth_ns + attempt.stop.cutoff_ns, attempt)
 
     def release_booking(self, attempt: Attempt) -> None:
         """An attempt has no claim to free."""
@@ -30,9 +33,9 @@ class GreedyAgent(BookingAgent):
     def _claim_route(self, attempt: EndAttempt, probe: Probe) -> None:
         self._start_booking(attempt, self._read_network_time_ns())
 
-    def _accept_booking(self, attempt: Attempt, booking: Booking) -> None:
-        self._request_pairs(attempt, self._read_network_time_ns())
-        self._pass_message(booking)
+    def _schedule_start(self, attempt: Attempt) -> None:
+        attempt.priority = self._read_network_time_ns()
+        self._start_generation(attempt)
 
 
 class HopClaimAgent(BookingAgent):
@@ -44,6 +47,7 @@ class HopClaimAgent(BookingAgent):
 
     def __init__(self, host: DeviceHost, table: AttemptTable) -> None:
         super().__init__(host, table)
+        self.follows_halves = True
         self._should_wait = host.layout.settings.claim_protocol == "wound-wait"
         # By link: each holder with the time since which its operation has been ready, and each waiter with its claim.
         self._holders: dict[int, dict[Attempt, int]] = {link: {} for link in table.ports}
@@ -65,7 +69,7 @@ class HopClaimAgent(BookingAgent):
         self._release_link(attempt, link)
 
     def release_booking(self, attempt: Attempt) -> None:
-        for port in attempt.ports:
+        for port in attempt.stop.ports:
             self._waiters[port.link].pop(attempt, None)
             self._release_link(attempt, port.link)
 
@@ -74,19 +78,19 @@ class HopClaimAgent(BookingAgent):
         ready_ns = attempt.ready_ns + timeline.network_offset_ns
         claim = Claim(0, 0, probe.run, probe.key, probe.route, probe.position, -probe.step, ready_ns)
         factor = 0 if self._should_wait else min(attempt.key % ATTEMPT_COUNT, MAX_BACKOFF_FACTOR)
-        generation_ns = self._host.testbed.links[attempt.ports[0].link].mean_generation_ns
+        generation_ns = self._host.testbed.links[attempt.stop.ports[0].link].mean_generation_ns
         backoff_ns = round(self._host.random.random() * factor * generation_ns)
         timeline.schedule(timeline.now_ns + backoff_ns, self._advance_claim, (attempt, claim))
 
     def _advance_claim(self, item: tuple[Attempt, Claim]) -> None:
         attempt, claim = item
-        if not self._table.is_open(attempt):
+        if not attempt.is_open:
             return
-        for port in attempt.ports[:: claim.step]:
+        for port in attempt.stop.ports[:: claim.step]:
             if port.side == 0 and not self._acquire_link(attempt, claim, port.link):
                 return
         if 0 <= claim.position + claim.step < len(claim.route):
-            self._pass_message(claim)
+            self._table.pass_message(claim)
         else:
             self._start_booking(attempt, self._read_network_time_ns())
 

@@ -21,6 +21,10 @@ from qlease.model.testbed import Testbed
 # An attempt's ID within a worker is `run << KEY_BITS | key`.
 KEY_BITS: Final = 40
 
+# A worker closes calendar periods until its timers run late at this share of the samples.
+LATE_SAMPLE_SHARE = 1 / 12
+LAG_THROTTLE_STEP = 0.33
+
 # Sends a message to one device, to arrive after the given nanoseconds.
 Sender = Callable[[int, LinkMessage], None]
 
@@ -60,9 +64,10 @@ class DeviceHost:
         self.timeline = timeline
         self.random = random
         self.relay = relay
+        self.margin_ns = self.testbed.scale(layout.settings.latency_margin_ms * MILLISECOND)
         # An idle worker's events are up to one tick late.
         max_lag_ns = layout.settings.worker_tick_us * MICROSECOND + layout.settings.latency_margin_ms * MILLISECOND / 8
-        self.throttle = Throttle(self.testbed.scale(max_lag_ns))
+        self.throttle = Throttle(self.testbed.scale(max_lag_ns), LAG_THROTTLE_STEP, LATE_SAMPLE_SHARE)
         self.is_tracing = trace is not None
         self._trace = trace
         self._stop_run = stop_run

@@ -11,7 +11,10 @@ class LinkMessage(msgspec.Struct, array_like=True, gc=False):
 
 
 class Request(LinkMessage, tag=0):
-    """To the generator: this end wants a pair. Requests are served in ascending `priority`."""
+    """To the generator: this end needs a pair. Requests are served in ascending `priority`.
+
+    A one-hop request waits for that of the other end. Any other speaks for both ends.
+    """
 
     run: int
     key: int
@@ -46,7 +49,7 @@ class Herald(LinkMessage, tag=3):
 
 
 class SlotDemand(LinkMessage, tag=4):
-    """To a processor: the generator has work and needs a shared slot."""
+    """To a processor: the generator has work and needs a shared slot. It replaces the link's earlier demand."""
 
     priority: int
 
@@ -64,18 +67,13 @@ class RouteMessage(LinkMessage):
     position: int
     step: int
 
-    @property
-    def is_at_swap(self) -> bool:
-        return 0 < self.position < len(self.route) - 1
-
 
 class Probe(RouteMessage, tag=6):
     """The sending end is ready. Bit i of `busy_mask` is set if a link so far is booked at `first_period + i`.
 
-    `throttle_level` is the highest of the workers so far.
+    `throttle_level` is the highest of the processors and workers so far.
     """
 
-    is_receiver_ready: bool
     first_period: int = 0
     busy_mask: bytes = b""
     throttle_level: int = 0

@@ -11,6 +11,7 @@ from qlease.devices.execution import PartExecution
 from qlease.devices.hop_claims import GreedyAgent, HopClaimAgent
 from qlease.devices.host import KEY_BITS, DeviceHost, Run
 from qlease.devices.messages import Correction, Herald, Joined
+from qlease.devices.route_stop import RouteStop
 from qlease.devices.slots import Port
 from qlease.devices.trace import CorrectionTrace, MeasurementTrace
 from qlease.model.graph import REMOTE
@@ -18,8 +19,8 @@ from qlease.model.ledger_api import LATENCY_BUCKETS_MS
 from qlease.model.node import CLOCK_DRIFT_DIVISOR, MILLISECOND
 from qlease.model.reports import ATTEMPT_BITS, EndReport, Outcome, PartPlan, RunPlan, SwapReport
 
-# A route, this processor's position in it, and its ports there.
-_RouteEnd = tuple[tuple[int, ...], int, tuple[Port, ...]]
+# The routes of one direction of an edge, and those of them that have several hops.
+_RouteChoice = tuple[list[RouteStop], list[RouteStop]]
 
 
 class Processor:
@@ -41,23 +42,22 @@ class Processor:
         self.booking: BookingAgent = _create_agent(host, index, self.table)
         self.executions: dict[int, PartExecution] = {}
         self._attempts = self.table.attempts
-        self._route_ends: dict[int, dict[int, list[_RouteEnd]]] = {}
+        self._route_choices: dict[int, dict[int, _RouteChoice]] = {}
         self._measured: deque[EndAttempt] = deque()
 
     def start_part(self, run: Run, plan: RunPlan, part: PartPlan) -> None:
-        route_ends = self._route_ends[run.number] = {}
+        choices = self._route_choices[run.number] = {}
         for edge, (parts, routes) in enumerate(zip(plan.edges, plan.placement.routes, strict=True)):
             if part.part in parts:
                 outward = [route if route[0] == self._index else route[::-1] for route in routes]
-                ports = [(self.table.neighbor_ports[route[1]],) for route in outward]
-                pairs = list(zip(outward, ports, strict=True))
-                route_ends[REMOTE + 2 * edge] = [(route, 0, port) for route, port in pairs]
-                route_ends[REMOTE + 2 * edge + 1] = [(route[::-1], len(route) - 1, port) for route, port in pairs]
+                for is_last_end in (False, True):
+                    stops = [self.table.stops[route[::-1] if is_last_end else route] for route in outward]
+                    choices[REMOTE + 2 * edge + is_last_end] = (stops, [stop for stop in stops if not stop.is_one_hop])
         self.executions[run.number] = PartExecution(self._host, run, plan, part, self._start_operation)
 
     def stop_run(self, run: int) -> None:
         self.executions.pop(run, None)
-        self._route_ends.pop(run, None)
+        self._route_choices.pop(run, None)
         self.table.stop_run(run)
         self.booking.stop_run(run)
 
@@ -71,41 +71,47 @@ class Processor:
                 self._host.fault_run(attempt.run)
 
     def handle_herald(self, herald: Herald) -> None:
-        port = self.table.ports[herald.link]
+        link = herald.link
+        port = self.table.ports[link]
         port.held_count += 1
         attempt = self._attempts.get(herald.run << KEY_BITS | herald.key)
         if attempt is None:
             self.table.slots.release(port, 0)
             return
-        attempt.halves[herald.link] = herald
-        port.request_count -= 1
+        attempt.halves[link] = herald
         if herald.birth_ns < attempt.birth_ns:
             attempt.birth_ns = herald.birth_ns
-        if len(attempt.route) > 2:
-            port.booked_priorities.pop(attempt.attempt_id, None)
-            if port.request_count:
-                self.table.slots.lend_free_slots()
-            self.booking.handle_half(attempt, herald.link)
-        if isinstance(attempt, SwapAttempt):
+        if attempt.stop.is_one_hop:
+            port.request_count -= 1
+        else:
+            if port.booked_priorities.pop(attempt.attempt_id, None) is not None:
+                port.request_count -= 1
+            if self.booking.follows_halves:
+                self.booking.handle_half(attempt, link)
+        if type(attempt) is SwapAttempt:
             if len(attempt.halves) == 2:
                 self._swap(attempt)
         elif isinstance(attempt, EndAttempt):
-            if len(attempt.route) > 2:
-                self._send_joined(attempt, -1 if attempt.position else 1, attempt.birth_ns, 0)
+            if not attempt.stop.is_one_hop:
+                self._send_joined(attempt, -1 if attempt.stop.position else 1, attempt.birth_ns, 0)
             if attempt.is_joined:
-                self._measure_end(attempt, herald)
+                self._measure_end(attempt)
+        if port.booked_priorities:
+            self.table.slots.top_up(port)
 
     def handle_joined(self, joined: Joined) -> None:
         attempt = self._attempts.get(joined.run << KEY_BITS | joined.key)
-        if isinstance(attempt, SwapAttempt):
-            attempt.joined_births[joined.step] = joined.birth_ns
+        if type(attempt) is SwapAttempt:
             if attempt.is_measured:
-                self._pass_joined(attempt, 0)
+                self._pass_joined(attempt, joined.step, joined.birth_ns, 0)
+            else:
+                attempt.joined_births[joined.step] = joined.birth_ns
         elif isinstance(attempt, EndAttempt):
             attempt.is_joined = True
-            attempt.birth_ns = min(attempt.birth_ns, joined.birth_ns)
+            if joined.birth_ns < attempt.birth_ns:
+                attempt.birth_ns = joined.birth_ns
             if attempt.halves:
-                self._measure_end(attempt, attempt.halves[joined.link])
+                self._measure_end(attempt)
 
     def handle_correction(self, correction: Correction) -> None:
         """Accept a bit as it leaves the relay. It takes effect after its declared delay, and only once."""
@@ -122,20 +128,19 @@ class Processor:
     def _start_operation(
         self, execution: PartExecution, index: int, number: int, kind: int, ready_ns: int, priority: int
     ) -> None:
-        route_ends = self._route_ends[execution.run.number][kind]
+        stops, alternatives = self._route_choices[execution.run.number][kind]
         # Both ends must choose alike. The multiplier spreads any regular pattern of numbers over the routes.
-        route, position, ports = route_ends[(number * 0x9E3779B1 >> 16) % len(route_ends)]
-        attempt = EndAttempt(execution, index, ready_ns, number << ATTEMPT_BITS, route, position, ports)
-        if len(route) == 2:
+        stop = stops[(number * 0x9E3779B1 >> 16) % len(stops)] if alternatives else stops[0]
+        attempt = EndAttempt(execution, index, ready_ns, number << ATTEMPT_BITS, stop, alternatives)
+        if stop.is_one_hop:
             attempt.priority = priority
-        else:
-            attempt.routes = [other for other, _, _ in route_ends if len(other) > 2]
         self._start_attempt(attempt)
 
     def _start_attempt(self, attempt: EndAttempt) -> None:
         self._attempts[attempt.attempt_id] = attempt
-        if len(attempt.route) == 2:
-            self.table.request_pair(attempt, attempt.ports[0], max(attempt.ready_ns - self._timeline.now_ns, 0))
+        if attempt.stop.is_one_hop:
+            wait_ns = attempt.ready_ns - self._timeline.now_ns
+            self.table.request_one_hop_pair(attempt, wait_ns if wait_ns > 0 else 0)
         else:
             self.booking.start_attempt(attempt)
 
@@ -143,38 +148,41 @@ class Processor:
         return time_ns - attempt.birth_ns >= self._max_age_ns
 
     def _swap(self, attempt: SwapAttempt) -> None:
-        host, run = self._host, attempt.run
+        run, stop = attempt.run, attempt.stop
         measured_ns = self._timeline.now_ns + self._measurement_ns
         if self._is_expired(attempt, measured_ns):
             self.table.abort(attempt, Outcome.TOO_OLD)
             return
-        if host.random.random() >= self._spec.swap_success_probability:
+        if self._host.random.random() >= self._spec.swap_success_probability:
             self.table.abort(attempt, Outcome.SWAP_FAILURE)
             return
-        x_basis_bit, z_basis_bit = (self._measure_half(attempt, port) for port in attempt.ports)
-        self._send_bit(attempt, attempt.route[0], x_basis_bit)
-        self._send_bit(attempt, attempt.route[-1], z_basis_bit)
-        storage_ns = sum(measured_ns - half.birth_ns for half in attempt.halves.values())
+        x_basis_bit = self._measure_half(attempt, stop.ports[0])
+        z_basis_bit = self._measure_half(attempt, stop.ports[1])
+        self._send_bit(attempt, stop.route[0], x_basis_bit)
+        self._send_bit(attempt, stop.route[-1], z_basis_bit)
+        first, second = attempt.halves.values()
+        storage_us = (2 * measured_ns - first.birth_ns - second.birth_ns) // 1000
         run.session.report.swaps.append(
-            SwapReport(run.number, attempt.key, attempt.position, x_basis_bit, z_basis_bit, storage_ns // 1000)
+            SwapReport(run.number, attempt.key, stop.position, x_basis_bit, z_basis_bit, storage_us)
         )
-        self._pass_joined(attempt, self._measurement_ns)
+        for step, birth_ns in attempt.joined_births.items():
+            self._pass_joined(attempt, step, birth_ns, self._measurement_ns)
 
-    def _pass_joined(self, attempt: SwapAttempt, wait_ns: int) -> None:
-        while attempt.joined_births:
-            step, birth_ns = attempt.joined_births.popitem()
-            self._send_joined(attempt, step, min(birth_ns, attempt.birth_ns), wait_ns)
-            attempt.forwarded_count += 1
+    def _pass_joined(self, attempt: SwapAttempt, step: int, birth_ns: int, wait_ns: int) -> None:
+        self._send_joined(attempt, step, birth_ns if birth_ns < attempt.birth_ns else attempt.birth_ns, wait_ns)
+        attempt.forwarded_count += 1
         if attempt.forwarded_count == 2:
             del self._attempts[attempt.attempt_id]
+            attempt.is_open = False
 
     def _send_joined(self, attempt: Attempt, step: int, birth_ns: int, wait_ns: int) -> None:
-        port, position = attempt.ports[-1 if step > 0 else 0], attempt.position + step
-        joined = Joined(port.link, 1 - port.side, attempt.run.number, attempt.key, (), position, step, birth_ns)
+        port = attempt.stop.ports[-1 if step > 0 else 0]
+        joined = Joined(port.link, 1 - port.side, attempt.run.number, attempt.key, (), 0, step, birth_ns)
         port.send_to_neighbor(wait_ns + port.delay_ns, joined)
 
-    def _measure_end(self, attempt: EndAttempt, half: Herald) -> None:
-        peer = attempt.route[0 if attempt.position else -1]
+    def _measure_end(self, attempt: EndAttempt) -> None:
+        stop = attempt.stop
+        peer = stop.route[0 if stop.position else -1]
         measured_ns = self._timeline.now_ns + self._measurement_ns
         if self._is_expired(attempt, measured_ns + self._relay_delays_ns[peer]):
             self.table.abort(attempt, Outcome.TOO_OLD)
@@ -182,7 +190,7 @@ class Processor:
         attempt.measured_ns = measured_ns
         if measured_ns > attempt.correction_due_ns:
             attempt.correction_due_ns = measured_ns
-        attempt.measured_bit = self._measure_half(attempt, self.table.ports[half.link])
+        attempt.measured_bit = self._measure_half(attempt, stop.ports[0])
         self._send_bit(attempt, peer, attempt.measured_bit)
         self._measured.append(attempt)
         if attempt.sender_mask:
@@ -192,7 +200,7 @@ class Processor:
         host = self._host
         bit = host.random.getrandbits(1)
         attempt.is_measured = True
-        if len(attempt.route) == 2:
+        if attempt.stop.is_one_hop:
             self.table.slots.release(port, self._measurement_ns)
         else:
             self.table.slots.release_booked(port, self._measurement_ns)
@@ -209,17 +217,18 @@ class Processor:
         due_ns = timeline.now_ns + timeline.network_offset_ns + delay_ns
         host.relay.send_message(
             host.layout.processor_workers[processor],
-            Correction(processor, attempt.run.number, attempt.key, attempt.position, bit, delay_ns, due_ns),
+            Correction(processor, attempt.run.number, attempt.key, attempt.stop.position, bit, delay_ns, due_ns),
         )
 
     def _schedule_correction(self, attempt: EndAttempt) -> None:
-        if attempt.is_measured and attempt.sender_mask.bit_count() == len(attempt.route) - 1:
+        if attempt.is_measured and attempt.sender_mask.bit_count() == len(attempt.stop.route) - 1:
             self._timeline.schedule(attempt.correction_due_ns, self._correct, attempt)
 
     def _correct(self, attempt: EndAttempt) -> None:
         host, timeline, run = self._host, self._timeline, attempt.run
         if self._attempts.pop(attempt.attempt_id, None) is None:
             return
+        attempt.is_open = False
         added_ns = timeline.now_ns + timeline.network_offset_ns - attempt.nominal_due_ns
         host.added_latency_counts[bisect_left(self._latency_buckets_ns, added_ns)] += 1
         attempt.is_corrected = not self._is_expired(attempt, timeline.now_ns)
@@ -230,13 +239,14 @@ class Processor:
             host.fault_run(run)
             return
         host.on_time_count += 1
-        age_ns, port = _bound_age_ns(attempt, finished_ns), attempt.ports[0]
+        age_ns, stop = _bound_age_ns(attempt, finished_ns), attempt.stop
+        port = stop.ports[0]
         run.session.report.ends.append(
             EndReport(
                 run.number,
                 attempt.key,
-                1 if attempt.position else 0,
-                len(attempt.route) - 1,
+                1 if stop.position else 0,
+                len(stop.route) - 1,
                 attempt.measured_bit,
                 attempt.correction,
                 (attempt.measured_ns - attempt.halves[port.link].birth_ns) // 1000,
@@ -267,4 +277,4 @@ def _bound_age_ns(attempt: Attempt, time_ns: int) -> int:
 
 
 def _format_pair_id(attempt: Attempt, port: Port) -> str:
-    return attempt.run.format_pair_id(attempt.key, attempt.get_hop(port), attempt.halves[port.link].sequence)
+    return attempt.run.format_pair_id(attempt.key, attempt.stop.get_hop(port), attempt.halves[port.link].sequence)

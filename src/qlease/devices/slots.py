@@ -32,8 +32,12 @@ class Port:
 
     __slots__ = (
         "booked_priorities",
+        "credit",
+        "credit_target",
+        "dedicated_count",
         "delay_ns",
         "held_count",
+        "kept_count",
         "lent_count",
         "link",
         "request_count",
@@ -48,25 +52,38 @@ class Port:
         self.delay_ns = delay_ns
         self.send_to_generator = to_generator
         self.send_to_neighbor = to_neighbor
+        self.credit = Credit(link, side)
+        self.dedicated_count = self.kept_count = self.credit_target = 0
         self.lent_count = self.held_count = self.request_count = 0
         self.booked_priorities: dict[int, int] = {}
 
+    def needs_credit(self) -> bool:
+        """Return whether the processor should lend a free slot without waiting for the generator's demand."""
+        credit_count = self.lent_count - self.held_count
+        if credit_count >= self.credit_target or credit_count >= self.request_count:
+            return False
+        return self.lent_count < self.dedicated_count or bool(self.booked_priorities)
+
 
 class SlotPool:
-    """The slots of one processor. `ports` is keyed by link."""
+    """The slots of one processor. `ports` is keyed by link.
+
+    While a slot is free, no port needs a credit and no generator demands one.
+    """
 
     def __init__(self, testbed: Testbed, timeline: Timeline, processor: int, ports: dict[int, Port]) -> None:
         self._timeline = timeline
         self._ports = ports
-        self.dedicated_count = count_dedicated_slots(testbed, processor)
-        self._credit_target = min(CREDIT_TARGET, self.dedicated_count)
-        self._kept_count = min(1, self.dedicated_count)
         self._free_count = count_shared_slots(testbed, processor)
         # When the last measurement in a free slot ends.
         self._available_ns = timeline.now_ns
         self._demands: dict[int, int] = {}
+        # By link, the ports that needed a credit when no slot was free.
+        self._waiting_ports: dict[int, Port] = {}
         for port in ports.values():
-            port.lent_count = self.dedicated_count
+            port.lent_count = port.dedicated_count = count_dedicated_slots(testbed, processor)
+            port.kept_count = min(1, port.dedicated_count)
+            port.credit_target = min(CREDIT_TARGET, port.dedicated_count)
 
     def count_occupied(self) -> int:
         return sum(port.held_count for port in self._ports.values())
@@ -75,59 +92,75 @@ class SlotPool:
         """Give a generator that has just started the credits of its link's dedicated slots."""
         port = self._ports[link]
         self._demands.pop(link, None)
-        kept_count = max(port.held_count, min(port.lent_count, self.dedicated_count))
+        kept_count = max(port.held_count, min(port.lent_count, port.dedicated_count))
         self._free_count += port.lent_count - kept_count
         port.lent_count = kept_count
         for _ in range(kept_count - port.held_count):
-            port.send_to_generator(port.delay_ns, Credit(link, port.side))
-        self.lend_free_slots()
+            port.send_to_generator(port.delay_ns, port.credit)
+        self._waiting_ports[link] = port
+        self._lend_free_slots()
+
+    def top_up(self, port: Port) -> None:
+        """Lend `port` the credits that it needs, now or when slots become free."""
+        while port.needs_credit():
+            if not self._free_count:
+                self._waiting_ports[port.link] = port
+                return
+            self._lend_slot(port)
 
     def release(self, port: Port, wait_ns: int) -> None:
         """Free a slot that holds a half, once `wait_ns` has passed."""
         port.held_count -= 1
-        self._reclaim(port, wait_ns, self.dedicated_count)
+        self._reclaim(port, wait_ns, port.dedicated_count)
 
     def release_booked(self, port: Port, wait_ns: int) -> None:
         """Like `release`, for the half of a multi-hop attempt. The slot goes to the link that needs it most."""
         port.held_count -= 1
-        self._reclaim(port, wait_ns, self._kept_count)
+        self._reclaim(port, wait_ns, port.kept_count)
 
     def handle_demand(self, demand: SlotDemand) -> None:
         self._demands[demand.link] = demand.priority
-        self.lend_free_slots()
+        self._lend_free_slots()
 
     def handle_return(self, message: SlotReturn) -> None:
-        self._reclaim(self._ports[message.link], 0, self.dedicated_count)
-
-    def lend_free_slots(self) -> None:
-        while self._free_count and (port := self._choose_borrower()) is not None:
-            self._demands.pop(port.link, None)
-            self._free_count -= 1
-            port.lent_count += 1
-            wait_ns = max(self._available_ns - self._timeline.now_ns, 0)
-            port.send_to_generator(wait_ns + port.delay_ns, Credit(port.link, port.side))
+        port = self._ports[message.link]
+        self._reclaim(port, 0, port.dedicated_count)
 
     def _reclaim(self, port: Port, wait_ns: int, kept_count: int) -> None:
-        if port.lent_count > kept_count:
-            port.lent_count -= 1
-            self._free_count += 1
-            self._available_ns = max(self._available_ns, self._timeline.now_ns + wait_ns)
-            self.lend_free_slots()
-        else:
+        if port.lent_count <= kept_count:
             if self._demands:
                 self._demands.pop(port.link, None)
-            port.send_to_generator(wait_ns + port.delay_ns, Credit(port.link, port.side))
+            port.send_to_generator(wait_ns + port.delay_ns, port.credit)
+            return
+        port.lent_count -= 1
+        self._free_count += 1
+        if (available_ns := self._timeline.now_ns + wait_ns) > self._available_ns:
+            self._available_ns = available_ns
+        if port.request_count:
+            self._waiting_ports[port.link] = port
+        if self._waiting_ports or self._demands:
+            self._lend_free_slots()
+
+    def _lend_free_slots(self) -> None:
+        while self._free_count and (port := self._choose_borrower()) is not None:
+            self._lend_slot(port)
+
+    def _lend_slot(self, port: Port) -> None:
+        if self._demands:
+            self._demands.pop(port.link, None)
+        self._free_count -= 1
+        port.lent_count += 1
+        wait_ns = self._available_ns - self._timeline.now_ns
+        port.send_to_generator(port.delay_ns + wait_ns if wait_ns > 0 else port.delay_ns, port.credit)
 
     def _choose_borrower(self) -> Port | None:
         """Return the port with the fewest credits and then the most urgent booking, or else the most urgent demand."""
-        best = None
-        for port in self._ports.values() if self._credit_target else ():
-            credit_count = port.lent_count - port.held_count
-            is_short = credit_count < port.request_count and credit_count < self._credit_target
-            if is_short and (port.booked_priorities or port.lent_count < self.dedicated_count):
-                rank = (credit_count, min(port.booked_priorities.values(), default=0), port.link)
-                if best is None or rank < best:
-                    best = rank
-        if best is not None:
-            return self._ports[best[2]]
+        ports = [port for port in self._waiting_ports.values() if port.needs_credit()]
+        if ports:
+            return ports[0] if len(ports) == 1 else min(ports, key=_rank_borrower)
+        self._waiting_ports.clear()
         return self._ports[min(self._demands, key=self._demands.__getitem__)] if self._demands else None
+
+
+def _rank_borrower(port: Port) -> tuple[int, int]:
+    return port.lent_count - port.held_count, min(port.booked_priorities.values(), default=0)

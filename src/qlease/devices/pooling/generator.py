@@ -36,8 +36,7 @@ class PoolGenerator(LinkGenerator):
 
     def __init__(self, host: DeviceHost, link: int, senders: tuple[Sender, Sender]) -> None:
         super().__init__(host, link, senders)
-        margin_ns = host.testbed.scale(host.layout.settings.latency_margin_ms * MILLISECOND)
-        self._holding_ns = compute_holding_ns(host.testbed, link, margin_ns)
+        self._holding_ns = compute_holding_ns(host.testbed, link, host.margin_ns)
         self._herald_delay_ns = get_herald_delay_ns(host.testbed, link)
         self._max_backlog_ns = host.testbed.lifetime_ns + ACKNOWLEDGEMENT_TIMEOUT_NS
         self._pools: dict[int, _Pool] = {}
@@ -75,9 +74,9 @@ class PoolGenerator(LinkGenerator):
         pool.sequences.discard(sequence)
         self._generate_next(self._timeline.now_ns)
 
-    def _generate_next(self, start_ns: int) -> None:
+    def _generate_next(self, input_ns: int) -> None:
         self._rebuild_queue()
-        super()._generate_next(start_ns)
+        super()._generate_next(input_ns)
 
     def _rebuild_queue(self) -> None:
         """Queue the waiting attempts that their pools do not cover, or else one spare pair."""
@@ -107,7 +106,7 @@ class PoolGenerator(LinkGenerator):
         self._rebuild_queue()
         if self._queue and all(self._credit_counts):
             self._add_pair(self._pools[self._queue[0][4].number], birth_ns)
-        self._generate_since(birth_ns)
+        self._generate_next(birth_ns)
 
     def _add_pair(self, pool: _Pool, birth_ns: int) -> None:
         host, link, run = self._host, self._link, pool.run

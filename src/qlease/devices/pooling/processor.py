@@ -5,8 +5,7 @@ its attempt. From there on, swapping, measurement and the expiry checks are thos
 """
 
 import functools
-
-import msgspec
+from copy import copy
 
 from qlease.devices.attempt import Attempt, EndAttempt, SwapAttempt
 from qlease.devices.host import KEY_BITS, DeviceHost
@@ -14,7 +13,6 @@ from qlease.devices.messages import Abort, Assignment, Herald, PairDemand, Reque
 from qlease.devices.pooling.session import get_pool_session
 from qlease.devices.processor import Processor
 from qlease.devices.slots import Port, SlotPool
-from qlease.model.node import MILLISECOND
 from qlease.model.pooling import Reservation, compute_holding_ns, compute_pool_timing
 from qlease.model.reports import Outcome, ReadyReport
 
@@ -36,8 +34,7 @@ class PoolProcessor(Processor):
     def __init__(self, host: DeviceHost, index: int, ports: dict[int, Port]) -> None:
         super().__init__(host, index, ports)
         self.table.slots = _DedicatedSlotPool(host.testbed, host.timeline, index, ports)
-        self._margin_ns = host.testbed.scale(host.layout.settings.latency_margin_ms * MILLISECOND)
-        self._holding_ns = {link: compute_holding_ns(host.testbed, link, self._margin_ns) for link in ports}
+        self._holding_ns = {link: compute_holding_ns(host.testbed, link, host.margin_ns) for link in ports}
         self._halves: dict[tuple[int, int], Herald] = {}
 
     def stop_run(self, run: int) -> None:
@@ -68,11 +65,10 @@ class PoolProcessor(Processor):
             sequence = assignment.sequences[min(position, position + assignment.step)]
             withdrawal = Withdrawal(onward.link, onward.side, number, key, sequence)
             onward.send_to_generator(onward.delay_ns, withdrawal)
-            self._pass_message(assignment, onward, 0)
+            table.pass_message(copy(assignment))
         attempt_id = number << KEY_BITS | key
-        if assignment.is_at_swap and (run := self._host.runs.get(number)) is not None:
-            ports = (table.neighbor_ports[route[position - 1]], table.neighbor_ports[route[position + 1]])
-            table.attempts[attempt_id] = SwapAttempt(run, key, route, position, ports)
+        if 0 < position < len(route) - 1 and (run := self._host.runs.get(number)) is not None:
+            table.attempts[attempt_id] = SwapAttempt(run, key, table.stops[route])
         if (attempt := table.attempts.get(attempt_id)) is not None:
             self._use_halves(attempt, assignment)
         else:
@@ -87,12 +83,14 @@ class PoolProcessor(Processor):
         self.table.attempts[attempt.attempt_id] = attempt
         # Even on one hop, the other end may have dropped its half.
         attempt.is_joined = False
-        run, route, wait_ns = attempt.run, attempt.route, attempt.ready_ns - self._timeline.now_ns
+        run, route, wait_ns = attempt.run, attempt.stop.route, attempt.ready_ns - self._timeline.now_ns
         deadline_ns = attempt.execution.compute_deadline(attempt.index) + wait_ns
         wait_ns = max(wait_ns, 0)
         ready = ReadyReport(run.number, attempt.key, route, deadline_ns)
         get_pool_session(run).report_promptly(ready, wait_ns + self._spec.one_way_delay_ns)
-        demand = PairDemand(0, 0, run.number, attempt.key, route, attempt.position, _get_step(attempt), deadline_ns)
+        demand = PairDemand(
+            0, 0, run.number, attempt.key, route, attempt.stop.position, _get_step(attempt), deadline_ns
+        )
         self._pass_demand(demand, wait_ns)
 
     def _pass_demand(self, demand: PairDemand, wait_ns: int) -> None:
@@ -100,24 +98,26 @@ class PoolProcessor(Processor):
             request = Request(port.link, port.side, demand.run, demand.key, 0, demand.priority)
             port.send_to_generator(wait_ns + port.delay_ns, request)
             if 0 < demand.position + demand.step < len(demand.route) - 1:
-                self._pass_message(demand, port, wait_ns)
+                self.table.pass_message(demand, wait_ns)
 
     def _start_assignment(self, reservation: Reservation) -> None:
         run, key = reservation.run, reservation.key
         attempt = self.table.attempts.get(run << KEY_BITS | key)
         # A repeated reservation finds its attempt closed, or holding its half.
         if attempt is not None and not attempt.halves:
-            route, position, step = attempt.route, attempt.position, _get_step(attempt)
+            route, position, step = attempt.stop.route, attempt.stop.position, _get_step(attempt)
             self.handle_assignment(Assignment(0, 0, run, key, route, position, step, reservation.sequences))
 
     def _use_halves(self, attempt: Attempt, assignment: Assignment) -> None:
-        for port in attempt.ports:
-            half = self._halves.pop((assignment.run, assignment.sequences[attempt.get_hop(port)]), None)
+        for port in attempt.stop.ports:
+            half = self._halves.pop((assignment.run, assignment.sequences[attempt.stop.get_hop(port)]), None)
             if half is not None:
                 attempt.halves[port.link] = half
                 attempt.birth_ns = min(attempt.birth_ns, half.birth_ns)
-        max_age_ns = _get_pool_timing(self._host.testbed, attempt.route, self._margin_ns).max_assignment_age_ns
-        if len(attempt.halves) < len(attempt.ports) or self._timeline.now_ns - attempt.birth_ns > max_age_ns:
+        max_age_ns = _get_pool_timing(
+            self._host.testbed, attempt.stop.route, self._host.margin_ns
+        ).max_assignment_age_ns
+        if len(attempt.halves) < len(attempt.stop.ports) or self._timeline.now_ns - attempt.birth_ns > max_age_ns:
             self.table.abort(attempt, Outcome.TOO_OLD)
         elif isinstance(attempt, SwapAttempt):
             self._swap(attempt)
@@ -128,12 +128,7 @@ class PoolProcessor(Processor):
         position = message.position + message.step
         return self.table.neighbor_ports[message.route[position]] if 0 <= position < len(message.route) else None
 
-    def _pass_message(self, message: RouteMessage, port: Port, wait_ns: int) -> None:
-        position = message.position + message.step
-        onward = msgspec.structs.replace(message, link=port.link, side=1 - port.side, position=position)
-        port.send_to_neighbor(wait_ns + port.delay_ns, onward)
-
 
 def _get_step(end: Attempt) -> int:
     """Return the direction from `end` to the other end of its route."""
-    return -1 if end.position else 1
+    return -1 if end.stop.position else 1
