@@ -3,14 +3,13 @@
 import msgspec
 import pytest
 
-from qlease.compiler.pipeline import compile_submission
-from qlease.ledger.pooling import PoolLedger
-from qlease.ledger.progress import Progress, create_progress_record
-from qlease.ledger.records import HistoryRecord, ProgramRecord
+from qlease.ledger.attempts import AttemptTable
+from qlease.ledger.pooling import PoolLedger, fill_pools
+from qlease.ledger.records import JoinRecord, PoolRecord
 from qlease.model.node import MILLISECOND
 from qlease.model.pooling import compute_pool_timing
-from qlease.model.program import Submission
-from qlease.model.reports import ATTEMPT_BITS, HeraldReport, Outcome, ReadyReport, compute_pool_sequence
+from qlease.model.report_codec import pack_heralds
+from qlease.model.reports import ATTEMPT_BITS, HeraldReport, ReadyReport, compute_pool_sequence
 from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed
 from qlease.verify.simulated_cluster import build_layout
@@ -18,27 +17,26 @@ from tests.verify.harness import build_line_testbed
 
 TESTBED = Testbed(build_line_testbed(3, coordinator_round_trip_ms=(4, 4)))
 LAYOUT = build_layout(TESTBED.spec, settings=Settings(policy="reserve-after-herald"))
-SOURCE = 'OPENQASM 2.0; include "qelib1.inc"; qreg q[2];' + "cx q[0],q[1];" * 4
-PROGRAM = compile_submission(Submission(SOURCE, partition=(0, 1), shots=0), TESTBED)
 
 
 @pytest.fixture
 def record():
-    return ProgramRecord("id", "user", b"", b"", 0, create_progress_record(PROGRAM), HistoryRecord())
+    return PoolRecord()
 
 
 @pytest.fixture
-def ledger(record):
-    return create_ledger(record)
+def attempts():
+    return AttemptTable(JoinRecord(), TESTBED)
 
 
-def create_ledger(record):
-    return PoolLedger(record, Progress(record.progress, PROGRAM), TESTBED, LAYOUT)
+@pytest.fixture
+def ledger(record, attempts):
+    return PoolLedger(record, attempts, TESTBED, LAYOUT)
 
 
-def add_pair(ledger, link, birth_us, is_lost=False):
+def add_pair(ledger, link, birth_us):
     sequence = compute_pool_sequence(link, birth_us)
-    ledger.add_herald(HeraldReport(0, 0, 0, sequence, link, birth_us, is_lost), birth_us)
+    ledger.add_herald(HeraldReport(0, 0, 0, sequence, link, birth_us, False))
     return sequence
 
 
@@ -95,27 +93,28 @@ def test_first_attempt_takes_the_oldest_pair_and_a_retry_the_newest(ledger, atte
     assert reserve_sequences(ledger, 1) == {key: [sequences[expected_index]]}
 
 
-def test_every_pair_gets_one_final_state(record, ledger):
-    add_pair(ledger, 0, 0, is_lost=True)
-    add_pair(ledger, 0, 1)
-    add_pair(ledger, 0, 2)
+def test_every_pair_leaves_the_pool_once(ledger, attempts):
+    lost = HeraldReport(0, 0, 0, compute_pool_sequence(0, 0), 0, 0, True)
+    (lost_row,) = pack_heralds([lost])
+    assert fill_pools(lost_row, lambda run: ledger) == (lost_row, {0})
+    reserved, expired = add_pair(ledger, 0, 1), add_pair(ledger, 0, 2)
     key = add_ready_ends(ledger, 0)
     ledger.reserve_pairs(2)
-    ledger.add_abort(key, Outcome.TOO_OLD, 3)
-    ledger.expire_attempts(40_001)
-    assert record.outcome_counts[Outcome.TIMEOUT] == 0
-    ledger.expire_attempts(40_002)
-    add_pair(ledger, 0, 40_003)
-    ledger.revoke_attempts(40_004)
-    counts = {Outcome(outcome): count for outcome, count in enumerate(record.outcome_counts) if count}
-    assert counts == dict.fromkeys((Outcome.MEMORY_LOSS, Outcome.TOO_OLD, Outcome.TIMEOUT, Outcome.LEASE_REVOKED), 1)
+    assert [(pair.key, pair.sequence) for pair in attempts.list_live_pairs(0)] == [(key, reserved)]
+    assert ledger.remove_expired_pairs(40_001) == []
+    assert [pair.herald.sequence for pair in ledger.remove_expired_pairs(40_002)] == [expired]
+    revoked = add_pair(ledger, 0, 40_003)
+    assert [pair.herald.sequence for pair in ledger.remove_all_pairs()] == [revoked]
+    assert ledger.remove_all_pairs() == []
 
 
-def test_snapshot_keeps_the_pool_and_its_reservations(record, ledger):
+def test_snapshot_keeps_the_pool_and_its_reservations(record, attempts, ledger):
     _, spare = add_pair(ledger, 0, 0), add_pair(ledger, 0, 1)
     add_ready_ends(ledger, 0)
     ledger.reserve_pairs(1)
     key = add_ready_ends(ledger, 1, end_count=1)
-    restored = create_ledger(msgspec.msgpack.decode(msgspec.msgpack.encode(record), type=ProgramRecord))
+    restored = PoolLedger(
+        msgspec.msgpack.decode(msgspec.msgpack.encode(record), type=PoolRecord), attempts, TESTBED, LAYOUT
+    )
     add_ready_ends(restored, 1, end_count=1)
     assert reserve_sequences(restored, 2) == {key: [spare]}

@@ -1,10 +1,12 @@
 """Defects that tests plant in the production classes, with the promises whose checks must catch them."""
 
+import numpy as np
+
 from qlease.consensus.replica import Replica
 from qlease.devices.processor import Processor
 from qlease.experiments.duplicate_consumption import list_deduplication_patches
-from qlease.ledger.pairs import PairLedger
-from qlease.ledger.progress import Progress
+from qlease.ledger.attempts import AttemptTable
+from qlease.ledger.frontier import Frontier
 
 
 def acknowledge_before_quorum(monkeypatch):
@@ -17,7 +19,7 @@ def vote_before_catch_up(monkeypatch):
 
 def skip_expiry_check(monkeypatch):
     monkeypatch.setattr(Processor, "_is_expired", lambda *arguments: False)
-    monkeypatch.setattr(PairLedger, "_is_on_time", lambda *arguments: True)
+    monkeypatch.setattr(AttemptTable, "_is_on_time", lambda *arguments: True)
 
 
 def skip_retry_deduplication(monkeypatch):
@@ -26,19 +28,12 @@ def skip_retry_deduplication(monkeypatch):
 
 
 def commit_before_predecessors(monkeypatch):
-    def commit_at_once(self, number, finished_us):
-        is_new = self._pending_counts[number] > 0
-        if is_new:
-            self._pending_counts[number], self._finish_times[number] = 0, finished_us
-            self.newly_committed.append(number)
-        return is_new
+    def commit_at_once(self):
+        committed_ids, self._waiting_ids = np.sort(self._waiting_ids), self._waiting_ids[:0]
+        self._arena.pending_counts[self._list_edges(committed_ids)[0]] = 0
+        return committed_ids
 
-    def take_without_successors(self):
-        committed, self.newly_committed = self.newly_committed, []
-        return committed
-
-    monkeypatch.setattr(Progress, "take_committed", take_without_successors)
-    monkeypatch.setattr(Progress, "report", commit_at_once)
+    monkeypatch.setattr(Frontier, "commit_operations", commit_at_once)
 
 
 def drop_corrections(monkeypatch):

@@ -7,6 +7,7 @@ from itertools import islice
 from qlease.devices.timeline import Timeline
 from qlease.model.ledger_api import WorkerStatus
 from qlease.model.node import CLOCK_DRIFT_DIVISOR, MILLISECOND, Environment, Kind, encode_payload
+from qlease.model.report_codec import encode_report
 from qlease.model.reports import Grant, Heartbeat, Report, RunPlan
 
 HEARTBEAT_INTERVAL_NS = 100 * MILLISECOND
@@ -132,7 +133,7 @@ class ShardSession:
         self.next_sequence += 1
         report.acknowledged_sequence = self._acknowledged_sequence
         report.offset_us = self.log_offset_ns // 1000
-        return report.sequence, encode_payload(Kind.REPORT, report)
+        return report.sequence, encode_report(report)
 
     def _send_report(self, sealed: tuple[int, bytes]) -> None:
         """Send a report, and a heartbeat that is due in the same write."""

@@ -12,7 +12,7 @@ from qlease.experiments.simulation import start_simulated_batch
 from qlease.ledger.leasing import LeaseService
 from qlease.ledger.state import LedgerState
 from qlease.model.node import MILLISECOND, SECOND, Kind
-from qlease.model.reports import Report
+from qlease.model.report_codec import PackedReport
 from qlease.model.settings import Settings
 from qlease.model.testbed import BUILT_IN_TESTBEDS
 from qlease.verify.audit import REPORT_DELAY_NS, audit_cluster
@@ -35,7 +35,7 @@ def list_deduplication_patches() -> list[tuple[type, str, object]]:
     """Return the (class, name, method) replacements with which a ledger logs and applies every copy of a report."""
     accept_sequence, handle_report = LedgerState._accept_sequence, LeaseService.handle_report
 
-    def accept_repeated_sequence(self: LedgerState, report: Report) -> bool:
+    def accept_repeated_sequence(self: LedgerState, report: PackedReport) -> bool:
         worker = self.record.workers.get(report.worker)
         is_retry = worker is not None and report.sequence <= worker.sequences.get(report.incarnation, 0)
         return is_retry or accept_sequence(self, report)

@@ -8,10 +8,12 @@ from qlease.ledger.records import ProgramRecord
 from qlease.ledger.tables import HOP_ROW, PAIR_ROW, REMOTE_ROW, Table, pack_columns, read_columns
 from qlease.model.circuit import view_int32
 from qlease.model.program import CompiledProgram
-from qlease.model.reports import Outcome
+from qlease.model.reports import HeraldReport, Outcome
 from qlease.model.testbed import Testbed
 
 PAGE_ROW_COUNT = 4096
+
+_CONSUMED = int(Outcome.CONSUMED)
 
 
 class History:
@@ -31,6 +33,22 @@ class History:
         # Rounding keeps replicas equal whose mathematical libraries differ in the last digit.
         return round(self._tail.stored_log_fidelity + float(np.log(fidelities).sum()), 9)
 
+    def add_results(self, numbers: bytes, remotes: bytes, hops: bytes, pairs: bytes) -> None:
+        """Append results, and the pairs that they consume."""
+        record, tail = self._record, self._tail
+        tail.numbers += numbers
+        record.progress.committed_count += len(numbers) // 4
+        if remotes:
+            tail.remotes += remotes
+            tail.hops += hops
+            tail.pairs += pairs
+            record.remote_count += len(remotes) // REMOTE_ROW.size
+            record.outcome_counts[_CONSUMED] += len(pairs) // PAIR_ROW.size
+
+    def add_final_pair(self, pair: HeraldReport, epoch: int, outcome: int, time_us: int) -> None:
+        self._tail.pairs += _pack_pair(pair, epoch, outcome, time_us)
+        self._record.outcome_counts[outcome] += 1
+
     def store_full_pages(self) -> None:
         if len(self._tail.numbers) >= 4 * PAGE_ROW_COUNT:
             self.store_results()
@@ -49,7 +67,7 @@ class History:
     def store_pairs(self) -> None:
         tail = self._tail
         if tail.pairs:
-            page = self.build_pair_page(tail.pair_starts[-1], include_live=False)
+            page = self.build_pair_page(tail.pair_starts[-1], [])
             self._archive.put_page("pairs", page)
             tail.pair_starts.append(page.next_start)
             tail.pairs = bytearray()
@@ -86,16 +104,12 @@ class History:
             hops=pack_columns(hops),
         )
 
-    def build_pair_page(self, start: int, include_live: bool) -> PairPage:
+    def build_pair_page(self, start: int, live_pairs: list[HeraldReport]) -> PairPage:
         """Return the pairs from `start`, which must not be in a stored page."""
         record = self._record
         rows = self._tail.pairs[(start - self._tail.pair_starts[-1]) * PAIR_ROW.size :]
         next_start = start + len(rows) // PAIR_ROW.size
-        for attempt in record.attempts.values() if include_live else ():
-            for pair in attempt.heralds:
-                rows += PAIR_ROW.pack(
-                    pair.key, record.epoch, pair.hop, pair.sequence, pair.link, pair.birth_us, 0, Outcome.LIVE
-                )
+        rows += b"".join(_pack_pair(pair, record.epoch, Outcome.LIVE, 0) for pair in live_pairs)
         pairs = read_columns(rows, PAIR_ROW)
         return PairPage(
             program_id=record.program_id,
@@ -114,3 +128,7 @@ class History:
             link: (*specs[link].ends, specs[link].initial_fidelity)
             for link in np.flatnonzero(np.bincount(links)).tolist()
         }
+
+
+def _pack_pair(pair: HeraldReport, epoch: int, outcome: int, time_us: int) -> bytes:
+    return PAIR_ROW.pack(pair.key, epoch, pair.hop, pair.sequence, pair.link, pair.birth_us, time_us, outcome)

@@ -6,15 +6,16 @@ therefore also commits the reservation, and every replica makes the same one.
 
 import functools
 from collections import defaultdict, deque
+from collections.abc import Callable
 from operator import attrgetter
 
-from qlease.ledger.pairs import PairLedger
-from qlease.ledger.progress import Progress
-from qlease.ledger.records import OpenAttempt, ProgramRecord
+from qlease.ledger.attempts import AttemptTable
+from qlease.ledger.records import OpenPair, PoolRecord, ProgramRecord
 from qlease.model.layout import Layout, get_worker_name
 from qlease.model.node import MILLISECOND, Environment, Kind, encode_payload
 from qlease.model.pooling import Reservation, choose_receiving_end, compute_pool_timing
-from qlease.model.reports import ATTEMPT_BITS, ATTEMPT_COUNT, EndReport, HeraldReport, ReadyReport
+from qlease.model.report_codec import ROW, RowKind, pack_heralds, read_herald
+from qlease.model.reports import ATTEMPT_BITS, ATTEMPT_COUNT, HeraldReport, ReadyReport
 from qlease.model.testbed import Testbed
 
 RESEND_INTERVAL_NS = 100 * MILLISECOND
@@ -30,25 +31,23 @@ def _get_route_limits(testbed: Testbed, route: tuple[int, ...], margin_ns: int) 
     return testbed.list_route_links(route), max_age_ns // 1000
 
 
-class PoolLedger(PairLedger):
-    """An unreserved pair is an open attempt under the key `-sequence`, which times out at the pair's expiry.
+class PoolLedger:
+    """An unreserved pair times out at its expiry.
 
     A reservation moves it to its operation's attempt and never back, so it has at most one consumer.
     """
 
-    def __init__(self, record: ProgramRecord, progress: Progress, testbed: Testbed, layout: Layout) -> None:
-        super().__init__(record, progress, testbed)
+    def __init__(self, record: PoolRecord, attempts: AttemptTable, testbed: Testbed, layout: Layout) -> None:
+        self._pool = record
+        self._attempts = attempts
         self._testbed = testbed
-        self._pool = record.pool
         self._margin_ns = testbed.scale(layout.settings.latency_margin_ms * MILLISECOND)
 
-    def add_herald(self, herald: HeraldReport, now_us: int) -> None:
-        if herald.is_lost:
-            super().add_herald(herald, now_us)
-            return
-        self._attempts[-herald.sequence] = OpenAttempt(herald.birth_us + self._lifetime_us, [herald], [], [])
-        live = [sequence for sequence in self._pool.sequences.get(herald.link, ()) if -sequence in self._attempts]
-        self._pool.sequences[herald.link] = [*live, herald.sequence]
+    def add_herald(self, herald: HeraldReport) -> None:
+        pool, ordinal = self._pool, self._attempts.take_ordinals(1)
+        pool.pairs[herald.sequence] = OpenPair(ordinal, ordinal, herald)
+        live = [sequence for sequence in pool.sequences.get(herald.link, ()) if sequence in pool.pairs]
+        pool.sequences[herald.link] = [*live, herald.sequence]
 
     def add_ready(self, ready: ReadyReport) -> None:
         """Record that one end is ready. A retry also shows that the reservation before it has arrived."""
@@ -61,21 +60,26 @@ class PoolLedger(PairLedger):
             pool.waiting.append(max(first, ready, key=_get_urgency))
             pool.waiting.sort(key=_get_urgency)
 
-    def add_end(self, end: EndReport, now_us: int) -> None:
-        self._pool.reservations.pop(end.key >> ATTEMPT_BITS, None)
-        super().add_end(end, now_us)
+    def confirm_reservation(self, key: int) -> None:
+        """Stop repeating the reservation of an attempt that an end has finished."""
+        self._pool.reservations.pop(key >> ATTEMPT_BITS, None)
 
-    def revoke_attempts(self, now_us: int) -> None:
-        super().revoke_attempts(now_us)
-        pool = self._pool
-        pool.sequences, pool.first_ends, pool.waiting, pool.reservations = {}, {}, [], {}
+    def remove_expired_pairs(self, now_us: int) -> list[OpenPair]:
+        pairs, oldest_us = self._pool.pairs, now_us - self._testbed.lifetime_ns // 1000
+        expired = [sequence for sequence, pair in pairs.items() if pair.herald.birth_us <= oldest_us]
+        return [pairs.pop(sequence) for sequence in expired]
+
+    def remove_all_pairs(self) -> list[OpenPair]:
+        pool, pairs = self._pool, list(self._pool.pairs.values())
+        pool.pairs, pool.sequences, pool.first_ends, pool.waiting, pool.reservations = {}, {}, {}, [], {}
+        return pairs
 
     def reserve_pairs(self, now_us: int) -> list[Reservation]:
         """Give each waiting operation, earliest deadline first, either a usable pair on every hop or none."""
         reservations, waiting = [], []
         for ready in self._pool.waiting:
             if pairs := self._choose_pairs(ready, now_us):
-                reservations.append(self._reserve_route(ready, pairs, now_us))
+                reservations.append(self._reserve_route(ready, pairs))
             else:
                 waiting.append(ready)
         self._pool.waiting = waiting
@@ -86,23 +90,40 @@ class PoolLedger(PairLedger):
         links, max_age_us = _get_route_limits(self._testbed, ready.route, self._margin_ns)
         pairs = []
         for link in links:
-            entries = (self._attempts.get(-sequence) for sequence in self._pool.sequences.get(link, ()))
-            live_pairs = (entry.heralds[0] for entry in entries if entry is not None)
+            entries = (self._pool.pairs.get(sequence) for sequence in self._pool.sequences.get(link, ()))
+            live_pairs = (entry.herald for entry in entries if entry is not None)
             usable_pairs = [pair for pair in live_pairs if now_us - pair.birth_us <= max_age_us]
             if not usable_pairs:
                 return []
             pairs.append(usable_pairs[-1 if ready.key % ATTEMPT_COUNT else 0])
         return pairs
 
-    def _reserve_route(self, ready: ReadyReport, pairs: list[HeraldReport], now_us: int) -> Reservation:
+    def _reserve_route(self, ready: ReadyReport, pairs: list[HeraldReport]) -> Reservation:
         for hop, pair in enumerate(pairs):
-            del self._attempts[-pair.sequence]
+            del self._pool.pairs[pair.sequence]
             pair.key, pair.hop = ready.key, hop
-            super().add_herald(pair, now_us)
+        self._attempts.add_rows(b"".join(pack_heralds(pairs)))
         processor = choose_receiving_end(self._testbed, ready.route)
         reservation = Reservation(processor, ready.run, ready.key, [pair.sequence for pair in pairs])
         self._pool.reservations[ready.key >> ATTEMPT_BITS] = reservation
         return reservation
+
+
+def fill_pools(rows: bytes, find_pool: Callable[[int], PoolLedger | None]) -> tuple[bytes, set[int]]:
+    """Move the usable heralds among `rows` to their runs' pools. Return the other rows, and the heralds' runs."""
+    other_rows, runs = [], set()
+    for row in ROW.iter_unpack(rows):
+        run, key, kind = row[:3]
+        pool = find_pool(run)
+        if kind <= RowKind.LOST_HERALD:
+            runs.add(run)
+        if pool is not None and kind == RowKind.HERALD:
+            pool.add_herald(read_herald(row))
+            continue
+        if pool is not None and kind == RowKind.END:
+            pool.confirm_reservation(key)
+        other_rows.append(ROW.pack(*row))
+    return b"".join(other_rows), runs
 
 
 class ReservationSender:

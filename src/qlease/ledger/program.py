@@ -4,11 +4,11 @@ import math
 from collections import Counter
 
 from qlease.ledger.archive import Archive
+from qlease.ledger.attempts import AttemptTable
 from qlease.ledger.history import History
-from qlease.ledger.pairs import PairLedger
 from qlease.ledger.pooling import PoolLedger
 from qlease.ledger.progress import Progress
-from qlease.ledger.records import ProgramRecord, RunRecord
+from qlease.ledger.records import OpenPair, ProgramRecord, RunRecord
 from qlease.model.layout import Layout
 from qlease.model.program import CompiledProgram, Placement, ProgramState, ProgramStatus
 from qlease.model.reports import HeraldReport, Outcome, format_pair_id
@@ -22,15 +22,21 @@ class Program:
     """A `ProgramRecord` with the views that are derived from it. `workers` hosts the devices of its placement."""
 
     def __init__(
-        self, record: ProgramRecord, compiled: CompiledProgram, layout: Layout, testbed: Testbed, archive: Archive
+        self,
+        record: ProgramRecord,
+        compiled: CompiledProgram,
+        layout: Layout,
+        testbed: Testbed,
+        archive: Archive,
+        attempts: AttemptTable,
     ) -> None:
         self.record = record
         self.compiled = compiled
         self._layout = layout
         self._testbed = testbed
+        self._attempts = attempts
         self.progress = Progress(record.progress, compiled)
-        self.pool = PoolLedger(record, self.progress, testbed, layout) if layout.settings.is_pooling else None
-        self.pairs = self.pool or PairLedger(record, self.progress, testbed)
+        self.pool = PoolLedger(record.pool, attempts, testbed, layout) if layout.settings.is_pooling else None
         self.history = History(record, compiled, testbed, archive)
         self.workers = self._list_workers()
 
@@ -77,19 +83,34 @@ class Program:
         record = self.record
         assert record.run is not None
         record.runs[record.run].revoked_us = now_us
+        pairs = self._attempts.remove_run(record.run) + (self.pool.remove_all_pairs() if self.pool else [])
+        self._finalize_pairs(pairs, Outcome.LEASE_REVOKED, now_us)
         record.run, record.arrivals = None, []
-        self.pairs.revoke_attempts(now_us)
         self.progress.discard_reports()
         self.history.store_results()
         record.epoch += 1
 
+    def expire_pairs(self, overdue_pairs: list[OpenPair], now_us: int) -> None:
+        """Finalize the pairs of overdue attempts, and the unreserved pairs that have expired."""
+        expired_pairs = self.pool.remove_expired_pairs(now_us) if self.pool else []
+        self._finalize_pairs(overdue_pairs + expired_pairs, Outcome.TIMEOUT, now_us)
+
+    def list_live_pairs(self) -> list[HeraldReport]:
+        run, unreserved = self.record.run, self.record.pool.pairs.values()
+        return [] if run is None else self._attempts.list_live_pairs(run) + [pair.herald for pair in unreserved]
+
     def add_revoked_herald(self, herald: HeraldReport, now_us: int, witness: int | None = None) -> None:
-        """List a pair of a revoked run once, whether its generator or the worker `witness` reports it first."""
+        """List a pair of a revoked run once, whether its generator or the worker `witness` reports it first.
+
+        If the report is overdue, the pair's entry closed with the run.
+        """
         record = self.record
         run, operation_count = record.runs[herald.run], self.compiled.circuit.operation_count
         pair_id = format_pair_id(record.program_id, run.epoch, operation_count, herald.key, herald.hop, herald.sequence)
         if run.witnesses.pop(pair_id, None) is None:
-            self.pairs.add_revoked_herald(herald, run.epoch, run.revoked_us or now_us, now_us)
+            is_overdue = now_us > herald.birth_us + self._attempts.timeout_us
+            outcome = Outcome.MEMORY_LOSS if herald.is_lost else Outcome.LEASE_REVOKED
+            self.history.add_final_pair(herald, run.epoch, outcome, (is_overdue and run.revoked_us) or now_us)
         if witness is not None:
             run.witnesses[pair_id] = witness
 
@@ -146,8 +167,14 @@ class Program:
             counts=record.counts if include_counts else None,
         )
 
+    def _finalize_pairs(self, pairs: list[OpenPair], outcome: int, now_us: int) -> None:
+        for pair in sorted(pairs):
+            self.history.add_final_pair(pair.herald, self.record.epoch, outcome, now_us)
+
     def _count_heralded_pairs(self) -> int:
-        return sum(self.record.outcome_counts) + sum(len(attempt.heralds) for attempt in self.record.attempts.values())
+        record = self.record
+        live_count = 0 if record.run is None else self._attempts.count_live_pairs(record.run)
+        return sum(record.outcome_counts) + live_count + len(record.pool.pairs)
 
     def _list_workers(self) -> list[int]:
         placement, layout = self.record.placement, self._layout

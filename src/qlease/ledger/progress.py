@@ -1,4 +1,4 @@
-"""Commits a program's operations in dependency order."""
+"""Which operations of one program are reported and committed."""
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,68 +20,42 @@ def create_progress_record(program: CompiledProgram) -> ProgressRecord:
     in_execution, from_previous = np.bincount(_list_edges(program.graph)[1], minlength=2 * count).reshape(2, count)
     pending_counts = np.tile((1 + 2 * (in_execution + from_previous)).astype(np.int32), program.executions)
     pending_counts[:count] = 1 + 2 * in_execution
-    return ProgressRecord(bytearray(pending_counts), bytearray(8 * len(pending_counts)))
+    return ProgressRecord(pending_counts.data.cast("B"), memoryview(bytes(8 * len(pending_counts))))
 
 
 class Progress:
-    """The committed frontier. `newly_committed` lists the reported operations whose predecessors are committed."""
+    """A view of a `ProgressRecord`. While the program has a run, the shard's `Frontier` advances it."""
 
     def __init__(self, record: ProgressRecord, program: CompiledProgram) -> None:
         self._record = record
         self._program = program
-        self._operation_count = program.circuit.operation_count
-        self._pending_counts = memoryview(record.pending_counts).cast("i")
-        self._finish_times = memoryview(record.finish_times).cast("q")
-        self._successor_starts = memoryview(program.graph.successor_starts).cast("i")
-        self._successor_steps = memoryview(program.graph.successor_steps).cast("i")
-        self.total_count = len(self._pending_counts)
-        self.newly_committed: list[int] = []
+        self.operation_count = program.circuit.operation_count
+        self.successor_starts = view_int32(program.graph.successor_starts)
+        self.successor_steps = view_int32(program.graph.successor_steps)
+        self.total_count = len(record.pending_counts) // 4
+        # A decoded record points into its snapshot.
+        self.move_state(np.empty(self.total_count, np.int32), np.empty(self.total_count, np.int64))
 
-    def report(self, number: int, finished_us: int) -> bool:
-        """Record that an operation finished, and return whether that is new. It commits once its predecessors have."""
-        pending_count = self._pending_counts[number]
-        if not pending_count & 1:
-            return False
-        self._pending_counts[number] = pending_count - 1
-        if self._finish_times[number] < finished_us:
-            self._finish_times[number] = finished_us
-        if pending_count == 1:
-            self.newly_committed.append(number)
-        return True
+    def move_state(self, pending_counts: NDArray[np.int32], finish_times: NDArray[np.int64]) -> None:
+        """Copy the record's columns into these arrays, and make it refer to them."""
+        record = self._record
+        pending_counts[:] = np.frombuffer(record.pending_counts, np.int32)
+        finish_times[:] = np.frombuffer(record.finish_times, np.int64)
+        record.pending_counts, record.finish_times = pending_counts.data.cast("B"), finish_times.data.cast("B")
+        self._pending_counts = pending_counts
 
-    def take_committed(self) -> list[int]:
-        """Return `newly_committed` followed by the successors that it completes, in dependency order.
-
-        A finish time is raised to those of the predecessors, because they come from different clocks.
-        """
-        committed, self.newly_committed = self.newly_committed, []
-        pending_counts, finish_times = self._pending_counts, self._finish_times
-        starts, steps = self._successor_starts, self._successor_steps
-        operation_count, total_count = self._operation_count, self.total_count
-        for number in committed:
-            finished_us = finish_times[number]
-            operation = number % operation_count
-            edge, end = starts[operation], starts[operation + 1]
-            while edge < end:
-                successor = number + steps[edge]
-                edge += 1
-                if successor < total_count:
-                    if finish_times[successor] < finished_us:
-                        finish_times[successor] = finished_us
-                    pending_counts[successor] = remaining_count = pending_counts[successor] - 2
-                    if not remaining_count:
-                        committed.append(successor)
-        return committed
+    def list_waiting_numbers(self) -> NDArray[np.int64]:
+        """Return the operations that are reported and not committed."""
+        return np.flatnonzero((self._pending_counts > 0) & (self._pending_counts & 1 == 0))
 
     def discard_reports(self) -> None:
         """Forget the reports of operations that are not committed."""
-        pending_counts = np.asarray(self._pending_counts)
-        pending_counts |= pending_counts > 0
+        self._pending_counts |= self._pending_counts > 0
 
     def list_arrivals(self) -> list[list[int]]:
         """Return, for each part, the target of every edge from a committed operation to one that is not."""
-        count, graph = self._operation_count, self._program.graph
-        is_open = np.asarray(self._pending_counts) > 0
+        count, graph = self.operation_count, self._program.graph
+        is_open = self._pending_counts > 0
         first_execution = int(is_open.argmax()) // count - 1
         last_execution = (self.total_count - 1 - int(is_open[::-1].argmin())) // count
         if not self._record.committed_count:
@@ -98,11 +72,11 @@ class Progress:
     def count_remote_ranks(self, rank_limit: int) -> int:
         """Return the number of remote operations whose rank is below `rank_limit`."""
         remote_counts = memoryview(self._program.graph.rank_remote_counts).cast("i")
-        executions, rank = divmod(rank_limit, self._operation_count)
+        executions, rank = divmod(rank_limit, self.operation_count)
         return executions * remote_counts[-1] + remote_counts[rank]
 
     def get_path_ns(self, rank: int) -> int:
         """Return the remaining path at `rank`, less one execution's critical path for each earlier execution."""
         paths_ns = memoryview(self._program.graph.rank_path_ns).cast("q")
-        executions, rank = divmod(rank, self._operation_count)
+        executions, rank = divmod(rank, self.operation_count)
         return paths_ns[rank] - executions * paths_ns[0]

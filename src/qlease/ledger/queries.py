@@ -83,7 +83,7 @@ class LedgerQueries:
             page.is_last = page.next_start == starts[-1] and not isinstance(program, Program)
             return page
         if isinstance(program, Program):
-            page = program.history.build_pair_page(start, include_live=True)
+            page = program.history.build_pair_page(start, program.list_live_pairs())
         else:
             page = PairPage(
                 program_id=program_id,

@@ -5,19 +5,31 @@ import msgspec
 from qlease.model.ordering import ChangeOrder
 from qlease.model.pooling import Reservation
 from qlease.model.program import Placement, ProgramState
-from qlease.model.reports import EndReport, HeraldReport, Outcome, ReadyReport, SwapReport
+from qlease.model.reports import HeraldReport, Outcome, ReadyReport
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 
 
-class OpenAttempt(msgspec.Struct, array_like=True, gc=False):
-    """The reports of one attempt so far. `heralds` are its live pairs. After an abort, `outcome` gives the cause."""
+class OpenPair(msgspec.Struct, array_like=True, gc=False, order=True):
+    """A live pair. Pairs that end together are listed by the arrival of their attempt, and then by their own."""
 
-    deadline_us: int
-    heralds: list[HeraldReport]
-    swaps: list[SwapReport]
-    ends: list[EndReport]
-    outcome: int = 0
+    attempt_ordinal: int
+    ordinal: int
+    herald: HeraldReport
+
+
+class JoinRecord(msgspec.Struct):
+    """The rows of open attempts as of `joined_us`, and the parts of the reports that were applied since.
+
+    `open_rows` is current only in a snapshot.
+    """
+
+    open_rows: bytes = b""
+    new_rows: list[bytes] = []
+    local_groups: list[bytes] = []
+    local_operations: list[bytes] = []
+    ordinal_count: int = 0
+    joined_us: int = 0
 
 
 class RunRecord(msgspec.Struct, array_like=True):
@@ -54,18 +66,19 @@ class ProgressRecord(msgspec.Struct):
     A missing report counts 1 and each uncommitted predecessor 2, so an operation is committed when its count is 0.
     """
 
-    pending_counts: bytearray
-    finish_times: bytearray
+    pending_counts: memoryview
+    finish_times: memoryview
     committed_count: int = 0
 
 
 class PoolRecord(msgspec.Struct, omit_defaults=True):
-    """The present run's state under `reserve-after-herald`. `sequences` lists each link's pool pairs, oldest first.
+    """The present run's state under `reserve-after-herald`. `pairs` has the unreserved pairs by sequence.
 
-    An attempt is in `first_ends` by key while one end is ready, in `waiting` by deadline once both are, and then in
-    `reservations` by operation number until an end answers.
+    `sequences` lists each link's pool pairs, oldest first. An attempt is in `first_ends` by key while one end is ready,
+    in `waiting` by deadline once both are, and then in `reservations` by operation number until an end answers.
     """
 
+    pairs: dict[int, OpenPair] = {}
     sequences: dict[int, list[int]] = {}
     first_ends: dict[int, ReadyReport] = {}
     waiting: list[ReadyReport] = []
@@ -97,9 +110,6 @@ class ProgramRecord(msgspec.Struct):
     runs: dict[int, RunRecord] = {}
     arrivals: list[list[int]] = []
     rank_limit: int = 0
-    attempts: dict[int, OpenAttempt] = {}
-    # The key of each remote operation whose reports are complete and whose predecessors are not.
-    joined_keys: dict[int, int] = {}
     pool: PoolRecord = msgspec.field(default_factory=PoolRecord)
     progress_us: int = 0
     stall_count: int = 0
@@ -127,6 +137,7 @@ class ShardRecord(msgspec.Struct):
     format_version: int = FORMAT_VERSION
     programs: dict[str, ProgramRecord] = {}
     workers: dict[int, WorkerRecord] = {}
+    joining: JoinRecord = msgspec.field(default_factory=JoinRecord)
     counters: dict[str, int] = {}
     run_count: int = 0
     revision: int = 0

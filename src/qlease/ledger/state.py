@@ -1,12 +1,15 @@
 """The state machine of a ledger shard. It reads no clock and never reads the archive."""
 
 from collections import Counter, deque
+from functools import partial
 
 import msgspec
 
 from qlease.consensus.records import RecordStore
-from qlease.ledger import commands
+from qlease.ledger import commands, format1
 from qlease.ledger.archive import Archive, ArchivedProgram, StoredCircuit
+from qlease.ledger.joining import CommitOrder, ReportJoiner
+from qlease.ledger.pooling import PoolLedger, fill_pools
 from qlease.ledger.program import Program
 from qlease.ledger.progress import create_progress_record
 from qlease.ledger.records import FORMAT_VERSION, HistoryRecord, ProgramRecord, ShardRecord, WorkerRecord
@@ -17,10 +20,12 @@ from qlease.model.node import MILLISECOND, SECOND, Kind
 from qlease.model.pooling import Reservation
 from qlease.model.program import CompiledProgram, ProgramState
 from qlease.model.program_codec import decode_program
-from qlease.model.reports import Report, WitnessReport
+from qlease.model.report_codec import PackedReport, decode_report, pack_report
+from qlease.model.reports import ReadyReport, Report, WitnessReport
 from qlease.model.testbed import Testbed
 
 SWEEP_INTERVAL_NS = 25 * MILLISECOND
+POOL_JOIN_INTERVAL_NS = 10 * MILLISECOND
 # A run is revoked when a worker's reports are this far behind, so that even its unreported heralds are final in time.
 REPORT_TIMEOUT_NS = 600 * MILLISECOND
 # A run without progress has lost a message. The timeout doubles each time, in case the run is only slow.
@@ -32,8 +37,6 @@ REMEMBERED_INCARNATION_COUNT = 8
 REMEMBERED_ARCHIVE_COUNT = 1024
 # A follower never takes its new reservations, and a leader resends any that it missed.
 MAX_NEW_RESERVATIONS = 4096
-
-_report_decoder = msgspec.msgpack.Decoder(Report)
 
 
 class LedgerState:
@@ -47,6 +50,12 @@ class LedgerState:
         self.changed_workers: set[int] = set()
         self.new_reservations: deque[Reservation] = deque(maxlen=MAX_NEW_RESERVATIONS)
         self._is_pooling = layout.settings.is_pooling
+        # Under `reserve-after-herald` an entry has too few rows to pay for a join.
+        self._join_interval_us = self._scale_to_us(POOL_JOIN_INTERVAL_NS) if self._is_pooling else 0
+        self._sweep_interval_us = self._scale_to_us(SWEEP_INTERVAL_NS)
+        self._report_timeout_us = self._scale_to_us(REPORT_TIMEOUT_NS)
+        self._stall_timeout_us = self._scale_to_us(STALL_TIMEOUT_NS)
+        self._linger_us = self._scale_to_us(LINGER_NS)
         self._load(ShardRecord())
 
     @property
@@ -63,42 +72,52 @@ class LedgerState:
         return dict(counters)
 
     def create_snapshot(self) -> bytes:
+        self._joiner.attempts.update_record()
         return msgspec.msgpack.encode(self.record)
 
     def restore_snapshot(self, data: bytes) -> None:
         record = msgspec.msgpack.decode(data, type=ShardRecord)
+        if record.format_version == 1:
+            format1.migrate_snapshot(record, data)
         if record.format_version != FORMAT_VERSION:
             raise QleaseError(f"ledger snapshot has format version {record.format_version}, expected {FORMAT_VERSION}")
         self._load(record)
 
     def apply(self, command: bytes, time_ns: int) -> object:
+        """Execute `command`. A report's rows wait for `finish_entry`, or for the next command that may end a run."""
         self.record.time_us = time_ns // 1000
         if command[0] == Kind.REPORT:
-            self._apply_report(_report_decoder.decode(memoryview(command)[1:]))
-            return None
-        return self._apply_command(commands.decode_command(command))
+            self._apply_report(decode_report(command))
+        elif command[0] == format1.REPORT_KIND:
+            self._apply_format1_report(format1.decode_report(command))
+        else:
+            return self._apply_command(commands.decode_command(command))
+        return None
 
     def finish_entry(self, index: int, time_ns: int) -> None:
         record = self.record
         record.time_us = now_us = time_ns // 1000
-        if now_us - record.swept_us >= self._scale_to_us(SWEEP_INTERVAL_NS):
-            record.swept_us = now_us
-            oldest_us = now_us - self._scale_to_us(REPORT_TIMEOUT_NS)
-            late_workers = {index for index, worker in record.workers.items() if worker.complete_us < oldest_us}
-            for program in list(self.programs.values()):
-                self._sweep(program, now_us, late_workers)
+        is_sweep_due = now_us - record.swept_us >= self._sweep_interval_us
+        if is_sweep_due or now_us - record.joining.joined_us >= self._join_interval_us:
+            self._join_reports()
+        if is_sweep_due:
+            self._sweep_programs(now_us)
 
     def _load(self, record: ShardRecord) -> None:
         self.record = record
+        self._joiner = ReportJoiner(record.joining, self.testbed)
+        self._runs, self._live_runs = self._joiner.runs, self._joiner.live_runs
         self.programs = {
             key: self._wrap(program, decode_program(program.encoded_program))
             for key, program in record.programs.items()
         }
-        self._runs = {run: program for program in self.programs.values() for run in program.record.runs}
-        self._live_runs = {run: program for run, program in self._runs.items() if program.record.run == run}
+        self._runs.update((run, program) for program in self.programs.values() for run in program.record.runs)
+        for run, program in sorted(self._runs.items()):
+            if program.record.run == run:
+                self._joiner.add_run(run, program)
 
     def _wrap(self, record: ProgramRecord, compiled: CompiledProgram) -> Program:
-        return Program(record, compiled, self.layout, self.testbed, self.archive)
+        return Program(record, compiled, self.layout, self.testbed, self.archive, self._joiner.attempts)
 
     def _scale_to_us(self, duration_ns: int) -> int:
         return self.testbed.scale(duration_ns) // 1000
@@ -110,12 +129,15 @@ class LedgerState:
             case commands.Delete():
                 self.archive.delete(command.program_id, command.result_starts, command.pair_starts)
             case commands.SetIncarnation():
+                self._join_reports()
                 self._set_incarnation(command.worker, command.incarnation)
             case ledger_api.SetRetention():
                 if not self.record.changes.is_superseded("retention", command.seen_change_count):
                     self.record.changes.record_change("retention")
                     self.record.retention_s = command.retention_s
             case _ if command.program_id in self.programs:
+                if self.programs[command.program_id].record.run is not None:
+                    self._join_reports()
                 self._change_program(self.programs[command.program_id], command)
         return None
 
@@ -196,12 +218,12 @@ class LedgerState:
             if all(map(self.get_incarnation, program.workers)):
                 run = self.next_run
                 self.record.run_count += 1
-                self._runs[run] = self._live_runs[run] = program
+                self._joiner.add_run(run, program)
                 program.start_run(run, self.record.time_us)
 
     def _end_run(self, program: Program) -> None:
         if program.record.run is not None:
-            del self._live_runs[program.record.run]
+            self._joiner.remove_run(program.record.run)
             self.changed_workers.update(program.workers)
             program.end_run(self.record.time_us)
 
@@ -210,7 +232,7 @@ class LedgerState:
         self._end_run(program)
         self._start_run(program)
 
-    def _accept_sequence(self, report: Report) -> bool:
+    def _accept_sequence(self, report: PackedReport) -> bool:
         """Return whether `report` is the next of its worker, which makes a retry harmless."""
         worker = self.record.workers.get(report.worker)
         if worker is None or report.incarnation not in worker.sequences:
@@ -221,50 +243,47 @@ class LedgerState:
         worker.sequences[report.incarnation] = last_sequence + is_next
         return is_next
 
-    def _apply_report(self, report: Report) -> None:
-        if not self._accept_sequence(report):
-            return
-        live_runs, now_us, offset_us = self._live_runs, self.record.time_us, report.offset_us
-        touched: dict[int, Program] = {}
-        for herald in report.heralds:
-            herald.birth_us += offset_us
-            if (program := live_runs.get(herald.run)) is not None:
-                touched[herald.run] = program
-                program.pairs.add_herald(herald, now_us)
-            elif (program := self._runs.get(herald.run)) is not None:
-                program.add_revoked_herald(herald, now_us)
+    def _apply_report(self, report: PackedReport) -> None:
+        if self._accept_sequence(report):
+            self._finish_report(report, self._queue_report(report))
+
+    def _apply_format1_report(self, report: Report) -> None:
+        """Join one report by itself, and its aborts afterwards, as version 1 did."""
+        packed = pack_report(msgspec.structs.replace(report, aborts=[]))
+        if self._accept_sequence(packed):
+            pool_runs = self._queue_report(packed)
+            self._join_reports(partial(format1.order_commits, report, self._live_runs))
+            self._joiner.add_report(pack_report(Report(report.worker, report.incarnation, aborts=report.aborts)))
+            self._join_reports()
+            self._finish_report(packed, pool_runs)
+            self._join_reports()
+
+    def _queue_report(self, report: PackedReport) -> set[int]:
+        """Return the runs whose pools have a new herald."""
+        pool_runs: set[int] = set()
+        if self._is_pooling:
+            report.rows, pool_runs = fill_pools(report.rows, self._find_pool)
+        self._joiner.add_report(report)
+        return pool_runs
+
+    def _finish_report(self, report: PackedReport, pool_runs: set[int]) -> None:
         for witnessed in report.witnessed:
-            witnessed.herald.birth_us += offset_us
+            witnessed.herald.birth_us += report.offset_us
             self._add_witnessed_herald(witnessed, report.worker)
-        for run, operations in report.local_operations:
-            if (program := live_runs.get(run)) is not None:
-                touched[run] = program
-                values, report_operation = iter(operations), program.progress.report
-                for number in values:
-                    report_operation(number, next(values) + offset_us)
-        for swap in report.swaps:
-            if (program := live_runs.get(swap.run)) is not None:
-                touched[swap.run] = program
-                program.pairs.add_swap(swap, now_us)
-        for end in report.ends:
-            if (program := live_runs.get(end.run)) is not None:
-                touched[end.run] = program
-                end.ready_us += offset_us
-                end.measured_us += offset_us
-                end.finished_us += offset_us
-                program.pairs.add_end(end, now_us)
-        for program in touched.values():
-            if program.progress.newly_committed:
-                self._record_commits(program, now_us)
-        for run, key, outcome in report.aborts:
-            if (program := live_runs.get(run)) is not None:
-                program.pairs.add_abort(key, outcome, now_us)
         for run in report.faulted_runs:
-            if (program := live_runs.get(run)) is not None:
+            if run in self._live_runs:
+                self._join_reports()
+            # That may have completed the run.
+            if (program := self._live_runs.get(run)) is not None:
                 self._roll_back(program)
         self._record_completeness(report)
         if self._is_pooling:
-            self._reserve_pairs(report)
+            self._reserve_pairs(report.ready_ends, pool_runs)
+
+    def _join_reports(self, reorder: CommitOrder | None = None) -> None:
+        if self._joiner.has_reports:
+            for program in self._joiner.join_reports(self.record.time_us, reorder):
+                self._record_commits(program, self.record.time_us)
 
     def _add_witnessed_herald(self, witnessed: WitnessReport, witness: int) -> None:
         """List the pair unless its generator's report is applied, which an incarnation that is forgotten may be."""
@@ -273,16 +292,18 @@ class LedgerState:
         if not is_reported and herald.run in self._runs and herald.run not in self._live_runs:
             self._runs[herald.run].add_revoked_herald(herald, self.record.time_us, witness)
 
-    def _reserve_pairs(self, report: Report) -> None:
-        runs = {herald.run for herald in report.heralds} | {ready.run for ready in report.ready_ends}
-        pools = {run: pool for run in sorted(runs) if run in self._live_runs and (pool := self._live_runs[run].pool)}
-        for ready in report.ready_ends:
-            if ready.run in pools:
-                pools[ready.run].add_ready(ready)
-        for pool in pools.values():
-            self.new_reservations += pool.reserve_pairs(self.record.time_us)
+    def _find_pool(self, run: int) -> PoolLedger | None:
+        return self._live_runs[run].pool if run in self._live_runs else None
 
-    def _record_completeness(self, report: Report) -> None:
+    def _reserve_pairs(self, ready_ends: list[ReadyReport], pool_runs: set[int]) -> None:
+        for ready in ready_ends:
+            if (pool := self._find_pool(ready.run)) is not None:
+                pool.add_ready(ready)
+        for run in sorted(pool_runs.union(ready.run for ready in ready_ends)):
+            if (pool := self._find_pool(run)) is not None:
+                self.new_reservations += pool.reserve_pairs(self.record.time_us)
+
+    def _record_completeness(self, report: PackedReport) -> None:
         worker = self.record.workers[report.worker]
         if report.complete_us is not None and report.incarnation == worker.incarnation:
             worker.complete_us = min(report.complete_us + report.offset_us, self.record.time_us)
@@ -293,7 +314,6 @@ class LedgerState:
 
     def _record_commits(self, program: Program, now_us: int) -> None:
         record = program.record
-        program.pairs.record_commits(now_us)
         record.progress_us, record.stall_count = now_us, 0
         if record.progress.committed_count == program.progress.total_count:
             self._end_run(program)
@@ -302,23 +322,30 @@ class LedgerState:
             if not program.compiled.shots:
                 self._finish_program(program, "completed")
 
-    def _sweep(self, program: Program, now_us: int, late_workers: set[int]) -> None:
-        record = program.record
-        if record.run is not None:
-            is_new = now_us - record.runs[record.run].started_us <= self._scale_to_us(REPORT_TIMEOUT_NS)
-            has_late_worker = not (is_new or late_workers.isdisjoint(program.workers))
-            is_stalled = now_us - record.progress_us > self._scale_to_us(STALL_TIMEOUT_NS) << record.stall_count
-            record.stall_count += is_stalled
-            if program.pairs.expire_attempts(now_us) or is_stalled or has_late_worker:
-                self._roll_back(program)
-            elif program.extend_lease():
-                self.changed_workers.update(program.workers)
-        program.history.store_full_pages()
-        if record.finished_us is not None:
-            has_open_worker = any(run.open_workers for run in record.runs.values())
-            linger_ns = OPEN_WORKER_LINGER_NS if has_open_worker else LINGER_NS
-            if now_us - record.finished_us > self._scale_to_us(linger_ns):
-                self._archive_program(program)
+    def _sweep_programs(self, now_us: int) -> None:
+        self.record.swept_us, oldest_us = now_us, now_us - self._report_timeout_us
+        late_workers = {index for index, worker in self.record.workers.items() if worker.complete_us < oldest_us}
+        overdue_pairs, used_runs = self._joiner.remove_overdue_attempts(now_us)
+        for program in list(self.programs.values()):
+            record = program.record
+            if (run := record.run) is not None:
+                if run in overdue_pairs or self._is_pooling:
+                    program.expire_pairs(overdue_pairs.get(run, []), now_us)
+                is_late = not late_workers.isdisjoint(program.workers) and record.runs[run].started_us < oldest_us
+                is_stalled = now_us - record.progress_us > self._stall_timeout_us << record.stall_count
+                record.stall_count += is_stalled
+                if run in used_runs or is_stalled or is_late:
+                    self._roll_back(program)
+                elif program.extend_lease():
+                    self.changed_workers.update(program.workers)
+            program.history.store_full_pages()
+            if record.finished_us is not None and now_us - record.finished_us > self._linger_us:
+                self._archive_unless_open(program, now_us - record.finished_us)
+
+    def _archive_unless_open(self, program: Program, linger_us: int) -> None:
+        has_open_worker = any(run.open_workers for run in program.record.runs.values())
+        if not has_open_worker or linger_us > self._scale_to_us(OPEN_WORKER_LINGER_NS):
+            self._archive_program(program)
 
     def _archive_program(self, program: Program) -> None:
         record = program.record

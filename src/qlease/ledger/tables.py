@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 Table = NDArray[np.int64]
+Mask = NDArray[np.bool_]
 
 # Hop count, attempt, pair age, storage time, corrections (first end + 2 * second end), ready time, measurement time.
 REMOTE_ROW = Struct("<7q")
@@ -18,6 +19,20 @@ PAIR_ROW = Struct("<8q")
 def read_columns(rows: bytes | bytearray, row_format: Struct) -> Table:
     """Return a copy of `rows` with one array row per column."""
     return np.frombuffer(rows, dtype="<i8").reshape(-1, row_format.size // 8).T.copy()
+
+
+def find_values(ascending: Table, values: Table) -> tuple[Table, Mask]:
+    """Return the first index of each of `values` in `ascending`, and whether it is there."""
+    indices = ascending.searchsorted(values)
+    if not len(ascending):
+        return indices, np.zeros(len(values), np.bool_)
+    return indices, ascending.take(indices, mode="clip") == values
+
+
+def expand_ranges(starts: Table, lengths: Table, step: int = 1) -> Table:
+    """Return `lengths[i]` integers from each `starts[i]` on, end to end."""
+    offsets: Table = (starts + step * (lengths - lengths.cumsum())).repeat(lengths)
+    return offsets + np.arange(0, step * len(offsets), step)
 
 
 def pack_columns(columns: Table) -> bytes:

@@ -22,11 +22,12 @@ class Kind:
     LINK_FRAME: Final = 3
     RELAY_INPUT: Final = 4
     RELAY_OUTPUT: Final = 5
-    REPORT: Final = 6
+    # 6 marks the reports in logs of format version 1.
     GRANT: Final = 7
     HEARTBEAT: Final = 8
     RESERVATION: Final = 9
     INBOX_ADDRESS: Final = 10
+    REPORT: Final = 16
 
 
 _encoder = msgspec.msgpack.Encoder()

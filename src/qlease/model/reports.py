@@ -15,6 +15,7 @@ from qlease.model.node import MILLISECOND
 from qlease.model.program import Placement
 from qlease.model.settings import Settings
 
+NUMBER_BITS: Final = 24
 ATTEMPT_BITS: Final = 16
 ATTEMPT_COUNT: Final = 1 << ATTEMPT_BITS
 SEQUENCE_COUNT: Final = 1 << 16

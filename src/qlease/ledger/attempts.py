@@ -1,0 +1,249 @@
+"""The open attempts of all programs of a shard, as one table of report rows.
+
+A pair is live exactly while its herald is a row here. Each way to remove the row also returns the pair, so it gets
+one final state.
+"""
+
+from collections import Counter
+from typing import Final, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from qlease.ledger.records import JoinRecord, OpenPair
+from qlease.ledger.tables import Mask, Table, expand_ranges, find_values
+from qlease.model.node import MILLISECOND
+from qlease.model.report_codec import ROW, ROW_FIELDS, RowKind, read_herald
+from qlease.model.reports import ATTEMPT_BITS, ATTEMPT_COUNT, NUMBER_BITS, HeraldReport, Outcome
+from qlease.model.testbed import Testbed
+
+# How long after its expiry a pair may wait for reports. It covers a leader election, and with the sweep interval and
+# one commit it stays below the promised second.
+FINALIZATION_TIMEOUT_NS = 600 * MILLISECOND
+
+# `ordinal` counts the rows in order of arrival. An attempt `is_joined` while its operation waits for predecessors.
+OPEN_ROW: Final = np.dtype(
+    [(name, f"<{code}") for name, code in (ROW_FIELDS | {"deadline_us": "q", "ordinal": "q", "is_joined": "q"}).items()]
+)
+_REPORT_ROW: Final = np.dtype(OPEN_ROW.descr[: len(ROW_FIELDS)])
+
+Rows = NDArray[np.void]
+
+
+class Discard(NamedTuple):
+    """A pair that the row with ordinal `cause_ordinal` has made unusable, or whose run is not live."""
+
+    cause_ordinal: int
+    ordinal: int
+    herald: HeraldReport
+    outcome: int
+
+
+class Attempts(NamedTuple):
+    """Complete attempts, by the indices of their first and last rows. Valid until the table changes."""
+
+    operation_ids: Table
+    firsts: Table
+    lasts: Table
+
+    def select(self, selection: Mask | Table) -> "Attempts":
+        return Attempts(self.operation_ids[selection], self.firsts[selection], self.lasts[selection])
+
+
+class Consumption(NamedTuple):
+    """The rows of consumed attempts, as `tables` describes them, with the run of each row."""
+
+    remote_runs: Table
+    remotes: bytes
+    pair_runs: Table
+    hops: bytes
+    pairs: bytes
+
+
+class AttemptTable:
+    """`live_runs` parameters are ascending and end with a number above every run."""
+
+    def __init__(self, record: JoinRecord, testbed: Testbed) -> None:
+        self._record = record
+        self._lifetime_us = testbed.lifetime_ns // 1000
+        self.timeout_us = self._lifetime_us + testbed.scale(FINALIZATION_TIMEOUT_NS) // 1000
+        self._rows: Rows = np.frombuffer(record.open_rows, OPEN_ROW)
+        self._sort_keys: Table = np.empty(0, np.int64)
+        self._pair_counts: Counter[int] | None = None
+
+    def update_record(self) -> None:
+        self._record.open_rows = self._rows.tobytes()
+
+    def add_rows(self, rows: bytes) -> None:
+        """Queue report rows for `merge_rows`."""
+        self._record.new_rows.append(rows)
+        self._pair_counts = None
+
+    def take_ordinals(self, count: int) -> int:
+        """Return the first of `count` new ordinals."""
+        self._record.ordinal_count += count
+        return self._record.ordinal_count - count
+
+    def merge_rows(self, live_runs: Table, now_us: int) -> list[Discard]:
+        """Sort the queued rows into the table, and remove the pairs that cannot be consumed."""
+        rows = self._append_new_rows(now_us)
+        slots, is_live = find_values(live_runs, rows["run"])
+        attempt_ids = (slots << NUMBER_BITS + ATTEMPT_BITS | rows["key"]) << 1 | rows["is_joined"]
+        # Only neighbors on the route of one attempt have consecutive keys.
+        sort_keys = attempt_ids * (int(rows["position"].max(initial=0)) + 3) + rows["position"]
+        order = sort_keys.argsort(kind="stable")
+        is_open, discards = is_live & (rows["kind"] != RowKind.LOST_HERALD), []
+        if not is_open.all():
+            order = order[is_open[order]]
+            closed = rows.compress(~is_open & (rows["kind"] <= RowKind.LOST_HERALD))
+            discards = [Discard(row[-2], row[-2], read_herald(row), Outcome.MEMORY_LOSS) for row in closed.tolist()]
+        self._set_rows(rows.take(order))
+        self._sort_keys = sort_keys[order]
+        return sorted(discards + self._remove_aborted_pairs(attempt_ids[order]))
+
+    def list_complete_attempts(self) -> Attempts:
+        """Return the attempts that every participant has reported as on time. It must follow `merge_rows`."""
+        rows, sort_keys = self._rows, self._sort_keys
+        is_boundary = np.ones(len(rows) + 1, np.bool_)
+        np.not_equal(sort_keys[1:], sort_keys[:-1] + 1, out=is_boundary[1:-1])
+        (boundaries,) = is_boundary.nonzero()
+        firsts, lasts = boundaries[:-1], boundaries[1:] - 1
+        is_valid_end = (rows["kind"] == RowKind.END) & self._is_on_time(rows["age_us"])
+        is_complete = is_valid_end[firsts] & is_valid_end[lasts] & (lasts > firsts)
+        firsts, lasts = firsts[is_complete], lasts[is_complete]
+        return Attempts(rows["run"][firsts] << NUMBER_BITS | rows["key"][firsts] >> ATTEMPT_BITS, firsts, lasts)
+
+    def compute_finish_times(self, attempts: Attempts) -> Table:
+        return self._take_later("time_us", attempts)
+
+    def join_attempts(self, attempts: Attempts, is_accepted: Mask) -> Attempts:
+        """Protect the accepted attempts from aborts, and return them with those that were accepted earlier."""
+        is_joined = self._rows["is_joined"]
+        joined = attempts.select(is_accepted | (is_joined[attempts.firsts] == 1))
+        is_joined[expand_ranges(joined.firsts, joined.lasts + 1 - joined.firsts)] = 1
+        return joined
+
+    def consume_attempts(self, attempts: Attempts, live_runs: Table, epochs: Table, now_us: int) -> Consumption:
+        """Remove `attempts`, and return their history rows in that order. `epochs` are those of `live_runs`."""
+        rows, (_, firsts, lasts) = self._rows, attempts
+        hop_counts, values = lasts - firsts >> 1, rows["value"]
+        indices = expand_ranges(firsts + 1, hop_counts, step=2)
+        pairs, storage_sums = rows.take(indices), rows["storage_us"].cumsum()
+        remotes = (
+            hop_counts,
+            rows["key"][firsts] % ATTEMPT_COUNT,
+            self._take_later("age_us", attempts),
+            storage_sums[lasts] - storage_sums[firsts] + rows["storage_us"][firsts],
+            (values[firsts] | values[lasts]) >> 2,
+            self._take_later("ready_us", attempts),
+            self._take_later("measured_us", attempts),
+        )
+        hops = (pairs["link"], pairs["sequence"], values[indices - 1] & 1 | values[indices + 1] & 2)
+        pair_epochs = epochs[live_runs.searchsorted(pairs["run"])]
+        identities = (pairs["key"], pair_epochs, pairs["position"] >> 1, pairs["sequence"], pairs["link"])
+        states = (pairs["time_us"], now_us, int(Outcome.CONSUMED))
+        is_kept = np.ones(len(rows), np.bool_)
+        is_kept[firsts] = is_kept[indices] = is_kept[indices + 1] = False
+        self._set_rows(rows.compress(is_kept))
+        return Consumption(
+            rows["run"][firsts], _pack_rows(remotes), pairs["run"], _pack_rows(hops), _pack_rows(identities + states)
+        )
+
+    def remove_overdue_attempts(self, now_us: int) -> tuple[list[OpenPair], set[int]]:
+        """Return the pairs of the overdue attempts, and the runs in which one of these has touched a data qubit."""
+        rows = self._rows
+        is_overdue = rows["deadline_us"] <= now_us
+        if not is_overdue.any():
+            return [], set()
+        is_start = np.ones(len(rows), np.bool_)
+        is_start[1:] = (rows["key"][1:] != rows["key"][:-1]) | (rows["run"][1:] != rows["run"][:-1])
+        is_overdue = np.logical_or.reduceat(is_overdue, is_start.nonzero()[0])[is_start.cumsum() - 1]
+        used_runs = set(rows["run"][is_overdue & (rows["kind"] == RowKind.END)].tolist())
+        return self._remove_rows(is_overdue), used_runs
+
+    def remove_run(self, run: int) -> list[OpenPair]:
+        """Return the live pairs of `run`, none of whose rows may be queued."""
+        return self._remove_rows(self._rows["run"] == run)
+
+    def list_live_pairs(self, run: int) -> list[HeraldReport]:
+        tables = (
+            rows.compress((rows["run"] == run) & (rows["kind"] == RowKind.HERALD)) for rows in self._list_tables()
+        )
+        return [read_herald(row) for rows in tables for row in rows.tolist()]
+
+    def count_live_pairs(self, run: int) -> int:
+        if self._pair_counts is None:
+            self._pair_counts = Counter()
+            for rows in self._list_tables():
+                self._pair_counts.update(rows["run"][rows["kind"] == RowKind.HERALD].tolist())
+        return self._pair_counts[run]
+
+    def _list_tables(self) -> tuple[Rows, Rows]:
+        return self._rows, np.frombuffer(b"".join(self._record.new_rows), _REPORT_ROW)
+
+    def _set_rows(self, rows: Rows) -> None:
+        self._rows, self._pair_counts = rows, None
+
+    def _is_on_time(self, ages_us: Table) -> Mask:
+        return ages_us <= self._lifetime_us
+
+    def _take_later(self, field: str, attempts: Attempts) -> Table:
+        column = self._rows[field]
+        later: Table = np.maximum(column[attempts.firsts], column[attempts.lasts])
+        return later
+
+    def _append_new_rows(self, now_us: int) -> Rows:
+        new_bytes = np.frombuffer(b"".join(self._record.new_rows), np.uint8).reshape(-1, ROW.size)
+        self._record.new_rows.clear()
+        old_count = len(self._rows)
+        rows = np.empty(old_count + len(new_bytes), OPEN_ROW)
+        row_bytes, new_rows = rows.view(np.uint8).reshape(-1, OPEN_ROW.itemsize), rows[old_count:]
+        row_bytes[:old_count] = self._rows.view(np.uint8).reshape(-1, OPEN_ROW.itemsize)
+        row_bytes[old_count:, : ROW.size] = new_bytes
+        is_herald = new_rows["kind"] == RowKind.HERALD
+        new_rows["deadline_us"] = np.where(is_herald, new_rows["time_us"], now_us) + self.timeout_us
+        new_rows["ordinal"] = np.arange(self.take_ordinals(len(new_rows)), self._record.ordinal_count)
+        new_rows["is_joined"] = 0
+        return rows
+
+    def _remove_aborted_pairs(self, attempt_ids: Table) -> list[Discard]:
+        """An abort stays until the deadline of its attempt, for the heralds that are reported later."""
+        rows = self._rows
+        (aborts,) = (rows["kind"] == RowKind.ABORT).nonzero()
+        if not len(aborts):
+            return []
+        (heralds,) = (rows["kind"] == RowKind.HERALD).nonzero()
+        causes, is_aborted = find_values(attempt_ids[aborts], attempt_ids[heralds])
+        heralds, aborts, discards = heralds[is_aborted], aborts[causes[is_aborted]], []
+        for abort, (*row, deadline_us, ordinal, _) in zip(aborts.tolist(), rows.take(heralds).tolist(), strict=True):
+            cause = rows[abort]
+            if ordinal < cause["ordinal"]:
+                cause["deadline_us"] = min(cause["deadline_us"], deadline_us)
+            discards.append(
+                Discard(max(ordinal, int(cause["ordinal"])), ordinal, read_herald(row), int(cause["value"]))
+            )
+        if discards:
+            is_kept = np.ones(len(rows), np.bool_)
+            is_kept[heralds] = False
+            self._set_rows(rows.compress(is_kept))
+            self._sort_keys = self._sort_keys[is_kept]
+        return discards
+
+    def _remove_rows(self, is_removed: Mask) -> list[OpenPair]:
+        removed = self._rows.compress(is_removed)
+        self._set_rows(self._rows.compress(~is_removed))
+        pairs = removed.compress(removed["kind"] == RowKind.HERALD).tolist()
+        if not pairs:
+            return []
+        first_ordinals: dict[tuple[int, int], int] = {}
+        for run, key, *_, ordinal, _ in removed.tolist():
+            first_ordinals[run, key] = min(ordinal, first_ordinals.get((run, key), ordinal))
+        return [OpenPair(first_ordinals[row[:2]], row[-2], read_herald(row)) for row in pairs]
+
+
+def _pack_rows(columns: tuple[Table | int, ...]) -> bytes:
+    """Return the int64 rows of `columns`. The first must be an array."""
+    rows = np.empty((np.size(columns[0]), len(columns)), "<i8")
+    for index, column in enumerate(columns):
+        rows[:, index] = column
+    return rows.tobytes()

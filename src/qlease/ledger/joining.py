@@ -1,0 +1,112 @@
+"""Joins the reports of one log entry, for all programs of a shard at once, and turns them into results."""
+
+from collections import defaultdict
+from collections.abc import Callable
+from itertools import pairwise
+
+import numpy as np
+
+from qlease.ledger.attempts import Attempts, AttemptTable, Consumption
+from qlease.ledger.frontier import NUMBER_MASK, Frontier
+from qlease.ledger.program import Program
+from qlease.ledger.records import JoinRecord, OpenPair
+from qlease.ledger.tables import HOP_ROW, PAIR_ROW, REMOTE_ROW, Table, find_values
+from qlease.model.report_codec import PackedReport
+from qlease.model.reports import NUMBER_BITS
+from qlease.model.testbed import Testbed
+
+# Takes the ascending IDs of newly committed operations, and returns them in another dependency order within each run.
+CommitOrder = Callable[[Table], Table]
+
+
+class ReportJoiner:
+    """`runs` maps every run of a program in memory to that program, and `live_runs` the unrevoked ones."""
+
+    def __init__(self, record: JoinRecord, testbed: Testbed) -> None:
+        self._record = record
+        self._frontier = Frontier()
+        self.attempts = AttemptTable(record, testbed)
+        self.runs: dict[int, Program] = {}
+        self.live_runs: dict[int, Program] = {}
+
+    @property
+    def has_reports(self) -> bool:
+        return bool(self._record.new_rows or self._record.local_groups)
+
+    def add_run(self, run: int, program: Program) -> None:
+        self.runs[run] = self.live_runs[run] = program
+        self._frontier.add_run(run, program.progress)
+
+    def remove_run(self, run: int) -> None:
+        del self.live_runs[run]
+        self._frontier.remove_run(run)
+
+    def add_report(self, report: PackedReport) -> None:
+        if report.rows:
+            self.attempts.add_rows(report.rows)
+        if report.local_groups:
+            self._record.local_groups.append(report.local_groups)
+            self._record.local_operations.append(report.local_operations)
+
+    def join_reports(self, now_us: int, reorder: CommitOrder | None = None) -> list[Program]:
+        """Append the results that the reports complete, and consume their pairs in the same step.
+
+        Return the programs that have new results.
+        """
+        self._record.joined_us, frontier, table = now_us, self._frontier, self.attempts
+        for _, _, herald, outcome in table.merge_rows(frontier.live_runs, now_us):
+            if (program := self.live_runs.get(herald.run)) is not None:
+                program.history.add_final_pair(herald, program.record.epoch, outcome, now_us)
+            elif (program := self.runs.get(herald.run)) is not None:
+                program.add_revoked_herald(herald, now_us)
+        complete = table.list_complete_attempts()
+        if not (len(complete.firsts) or self._record.local_groups):
+            return []
+        local_ids, local_times = self._take_local_operations()
+        is_first = frontier.report_operations(
+            np.concatenate((complete.operation_ids, local_ids)),
+            np.concatenate((table.compute_finish_times(complete), local_times)),
+        )
+        joined = table.join_attempts(complete, is_first[: len(complete.firsts)])
+        committed_ids = frontier.commit_operations()
+        if reorder is not None:
+            committed_ids = reorder(committed_ids)
+        return self._append_results(committed_ids, self._consume_attempts(joined, committed_ids, now_us))
+
+    def remove_overdue_attempts(self, now_us: int) -> tuple[dict[int, list[OpenPair]], set[int]]:
+        """Return the pairs of overdue attempts by run, and the runs in which such an attempt touched a data qubit."""
+        pairs, used_runs = self.attempts.remove_overdue_attempts(now_us)
+        pairs_by_run = defaultdict(list)
+        for pair in pairs:
+            pairs_by_run[pair.herald.run].append(pair)
+        return pairs_by_run, used_runs
+
+    def _take_local_operations(self) -> tuple[Table, Table]:
+        """Return the IDs and the finish times of the reported local operations."""
+        record = self._record
+        runs, counts, offsets_us = np.frombuffer(b"".join(record.local_groups), "<i8").reshape(-1, 3).T
+        numbers, times_us = np.frombuffer(b"".join(record.local_operations), "<i8").reshape(-1, 2).T
+        record.local_groups, record.local_operations = [], []
+        return (runs << NUMBER_BITS).repeat(counts) | numbers, times_us + offsets_us.repeat(counts)
+
+    def _consume_attempts(self, joined: Attempts, committed_ids: Table, now_us: int) -> Consumption:
+        indices, is_remote = find_values(joined.operation_ids, committed_ids)
+        epochs = np.array([program.record.epoch for program in self.live_runs.values()], np.int64)
+        return self.attempts.consume_attempts(
+            joined.select(indices[is_remote]), self._frontier.live_runs, epochs, now_us
+        )
+
+    def _append_results(self, committed_ids: Table, consumed: Consumption) -> list[Program]:
+        numbers, programs = (committed_ids & NUMBER_MASK).astype("<i4").tobytes(), []
+        run_columns = (committed_ids >> NUMBER_BITS, consumed.remote_runs, consumed.pair_runs)
+        ranges = (pairwise(runs.searchsorted(self._frontier.live_runs).tolist()) for runs in run_columns)
+        for program, (start, end), remotes, pairs in zip(self.live_runs.values(), *ranges, strict=True):
+            if start < end:
+                program.history.add_results(
+                    numbers[4 * start : 4 * end],
+                    consumed.remotes[REMOTE_ROW.size * remotes[0] : REMOTE_ROW.size * remotes[1]],
+                    consumed.hops[HOP_ROW.size * pairs[0] : HOP_ROW.size * pairs[1]],
+                    consumed.pairs[PAIR_ROW.size * pairs[0] : PAIR_ROW.size * pairs[1]],
+                )
+                programs.append(program)
+        return programs

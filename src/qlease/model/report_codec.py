@@ -1,0 +1,146 @@
+"""The form in which a report travels to its shard and stays in the log: fixed-width rows that need no decoding.
+
+The rows of one attempt over H hops have the *positions* 0 to 2H along its route: an end, then heralds and swaps in
+turn, then the other end. An abort has position -1.
+"""
+
+from array import array
+from struct import Struct
+from typing import Final
+
+import msgspec
+
+from qlease.model.node import Kind, encode_payload
+from qlease.model.reports import HeraldReport, ReadyReport, Report, WitnessReport
+
+
+class RowKind:
+    """The values are stored, so they are never reassigned."""
+
+    HERALD: Final = 0
+    LOST_HERALD: Final = 1
+    SWAP: Final = 2
+    END: Final = 3
+    ABORT: Final = 4
+
+
+# `time_us` is the birth of a pair or the finish of an end. `value` is an abort's `Outcome`. For a swap or an end, its
+# bit 0 is the Z-basis bit of the next hop and bit 1 the X-basis bit of the previous hop; bits 2 and 3 are the
+# corrections of the first and the second end.
+ROW_FIELDS: Final = {
+    "run": "q",
+    "key": "q",
+    "kind": "b",
+    "value": "b",
+    "position": "h",
+    "link": "i",
+    "sequence": "q",
+    "time_us": "q",
+    "storage_us": "q",
+    "age_us": "q",
+    "ready_us": "q",
+    "measured_us": "q",
+}
+ROW: Final = Struct("<" + "".join(ROW_FIELDS.values()))
+# Run, number of local operations, and the offset from their times to log time.
+LOCAL_GROUP: Final = Struct("<3q")
+
+
+class PackedReport(msgspec.Struct, array_like=True, gc=False):
+    """A `Report` whose `rows` are in log time. `local_operations` has the (number, finish time) of `local_groups`."""
+
+    worker: int
+    incarnation: int
+    sequence: int
+    acknowledged_sequence: int
+    offset_us: int
+    complete_us: int | None
+    rows: bytes
+    local_groups: bytes
+    local_operations: bytes
+    faulted_runs: list[int]
+    stopped_runs: list[int]
+    ready_ends: list[ReadyReport]
+    witnessed: list[WitnessReport]
+
+
+_decoder = msgspec.msgpack.Decoder(PackedReport)
+
+
+def encode_report(report: Report) -> bytes:
+    return encode_payload(Kind.REPORT, pack_report(report))
+
+
+def decode_report(payload: bytes) -> PackedReport:
+    return _decoder.decode(memoryview(payload)[1:])
+
+
+def pack_report(report: Report) -> PackedReport:
+    return PackedReport(
+        report.worker,
+        report.incarnation,
+        report.sequence,
+        report.acknowledged_sequence,
+        report.offset_us,
+        report.complete_us,
+        _pack_rows(report),
+        *_pack_local_operations(report),
+        report.faulted_runs,
+        report.stopped_runs,
+        report.ready_ends,
+        report.witnessed,
+    )
+
+
+def pack_heralds(heralds: list[HeraldReport], offset_us: int = 0) -> list[bytes]:
+    """Return one row for each herald. `is_lost` is also the `RowKind`."""
+    pack = ROW.pack
+    return [
+        pack(h.run, h.key, h.is_lost, 0, 2 * h.hop + 1, h.link, h.sequence, h.birth_us + offset_us, 0, 0, 0, 0)
+        for h in heralds
+    ]
+
+
+def read_herald(row: tuple[int, ...]) -> HeraldReport:
+    """Return the herald whose fields begin with `ROW_FIELDS`."""
+    run, key, kind, _, position, link, sequence, birth_us = row[:8]
+    return HeraldReport(run, key, position // 2, sequence, link, birth_us, kind == RowKind.LOST_HERALD)
+
+
+def _pack_rows(report: Report) -> bytes:
+    pack, offset_us = ROW.pack, report.offset_us
+    rows = pack_heralds(report.heralds, offset_us)
+    for swap in report.swaps:
+        bits = swap.z_basis_bit | swap.x_basis_bit << 1
+        rows.append(pack(swap.run, swap.key, RowKind.SWAP, bits, 2 * swap.position, 0, 0, 0, swap.storage_us, 0, 0, 0))
+    rows += [
+        pack(
+            end.run,
+            end.key,
+            RowKind.END,
+            (end.measured_bit | end.correction << 2) << end.side,
+            2 * end.hop_count * end.side,
+            0,
+            0,
+            end.finished_us + offset_us,
+            end.storage_us,
+            end.age_us,
+            end.ready_us + offset_us,
+            end.measured_us + offset_us,
+        )
+        for end in report.ends
+    ]
+    for run, key, outcome in report.aborts:
+        rows.append(pack(run, key, RowKind.ABORT, outcome, -1, 0, 0, 0, 0, 0, 0, 0))
+    return b"".join(rows)
+
+
+def _pack_local_operations(report: Report) -> tuple[bytes, bytes]:
+    values_by_run: dict[int, list[int]] = {}
+    for run, values in report.local_operations:
+        values_by_run.setdefault(run, []).extend(values)
+    groups, operations = [], array("q")
+    for run, values in values_by_run.items():
+        groups.append(LOCAL_GROUP.pack(run, len(values) // 2, report.offset_us))
+        operations.fromlist(values)
+    return b"".join(groups), operations.tobytes()
