@@ -10,6 +10,7 @@ from qlease.catalog.status import ClusterStatus, LinkSummary, ProcessorSummary, 
 from qlease.compiler.payload import CompileRequest, encode_compile_request
 from qlease.compiler.pipeline import compile_payload
 from qlease.compiler.submission import decode_submission
+from qlease.ledger.pages import PAGE_ROW_COUNT
 from qlease.model.catalog_api import Credentials, Estimate, User
 from qlease.model.errors import ConflictError, NotFoundError, UnavailableError
 from qlease.model.ledger_api import LATENCY_BUCKETS_MS
@@ -184,7 +185,7 @@ class FakeCluster:
         return FakePage(lines, end, end >= program.heralded_pair_count)
 
     def _format_lines(self, request, count):
-        end = max(request.start, min(count, request.start + request.limit))
+        end = max(request.start, min(count, request.start + PAGE_ROW_COUNT))
         padding = b" " * self.line_padding
         return b"".join(b'{"sequence":%d}%s\n' % (index, padding) for index in range(request.start, end)), end
 

@@ -3,12 +3,12 @@ import json
 import httpx
 import pytest
 
-from qlease.gateway.stream_routes import PAGE_LINE_COUNT
+from qlease.ledger.pages import PAGE_ROW_COUNT
 from qlease.model.errors import UnavailableError
 from qlease.model.ledger_api import GetProgram, ReadPairs, ReadResults
 from tests.gateway.harness import PROGRAM_ID, PROGRAM_PATH, assert_error, format_request, wait_until
 
-LINE_COUNT = 2 * PAGE_LINE_COUNT + 5
+LINE_COUNT = 2 * PAGE_ROW_COUNT + 5
 
 
 def list_sequences(lines):
@@ -49,7 +49,7 @@ def test_long_poll_returns_at_final_state_or_timeout(gateway, executor):
 
 
 @pytest.mark.parametrize("state", ["running", "completed"])
-@pytest.mark.parametrize("start", [0, PAGE_LINE_COUNT + 1, LINE_COUNT, LINE_COUNT + 10])
+@pytest.mark.parametrize("start", [0, PAGE_ROW_COUNT + 1, LINE_COUNT, LINE_COUNT + 10])
 def test_results_span_pages(gateway, state, start):
     gateway.cluster.add_program(PROGRAM_ID, state=state, acknowledged_operation_count=LINE_COUNT)
     response = gateway.alice.get(f"{PROGRAM_PATH}/results", params={"start": start})
@@ -119,7 +119,7 @@ def test_open_streams_are_limited_per_user_and_released(start_gateway):
 def test_client_that_never_reads_stops_its_stream_and_is_disconnected(start_gateway):
     gateway = start_gateway(write_timeout_s=0.3)
     gateway.cluster.line_padding = 1000
-    gateway.cluster.add_program(PROGRAM_ID, state="completed", acknowledged_operation_count=1000 * PAGE_LINE_COUNT)
+    gateway.cluster.add_program(PROGRAM_ID, state="completed", acknowledged_operation_count=1000 * PAGE_ROW_COUNT)
     gateway.send_raw(format_request("GET", f"{PROGRAM_PATH}/results"))
     wait_until(lambda: gateway.cluster.list_requests(ReadResults))
     assert gateway.bob.get("/v1/me").status_code == 200

@@ -1,6 +1,7 @@
 """The base class of nodes that serve requests from a replicated state machine."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from typing import Any
 
 import msgspec
@@ -107,15 +108,12 @@ class ReplicatedService:
 
     def read(self, reply: Reply, compute: Callable[[], object]) -> None:
         """Reply with `compute()` after a read barrier. A raised or returned `QleaseError` fails the reply."""
+        self.replica.read(lambda: self.answer(reply, compute), lambda: self.redirect(reply))
 
-        def send_value() -> None:
-            try:
-                result = compute()
-            except QleaseError as error:
-                result = error
-            _send_result(reply, result)
-
-        self.replica.read(send_value, lambda: self.redirect(reply))
+    def answer(self, reply: Reply, compute: Callable[[], object]) -> None:
+        """Reply with `compute()` now. A raised or returned `QleaseError` fails the reply."""
+        with fail_on_error(reply):
+            _send_result(reply, compute())
 
     def redirect(self, reply: Reply) -> None:
         """Tell the caller to retry, at the leader if another replica is known to lead."""
@@ -154,10 +152,8 @@ class ReplicatedService:
         elif not replica.is_leader:
             self.redirect(reply)
         else:
-            try:
+            with fail_on_error(reply):
                 self.handle_request(request, reply)
-            except QleaseError as error:
-                reply.fail(error)
 
     def _build_replica_status(self) -> ReplicaStatus:
         replica = self.replica
@@ -182,6 +178,15 @@ class ReplicatedService:
         if term is not None:
             self._leading_term = term
             self.handle_leadership_change(True)
+
+
+@contextmanager
+def fail_on_error(reply: Reply) -> Iterator[None]:
+    """Fail `reply` with a `QleaseError` that the block raises."""
+    try:
+        yield
+    except QleaseError as error:
+        reply.fail(error)
 
 
 def _send_result(reply: Reply, result: object) -> None:

@@ -14,14 +14,11 @@ from msgspec import Meta
 from qlease.gateway.bodies import decode_query
 from qlease.gateway.context import WAIT_SLICE_MS, Call, Route
 from qlease.gateway.program_routes import fetch_program
-from qlease.ledger.pages import PairPage, ResultPage, format_pairs, format_results
+from qlease.ledger.pages import PAGE_ROW_COUNT, PairPage, ResultPage, format_pairs, format_results
 from qlease.model.errors import InvalidInputError, QleaseError, UnavailableError
 from qlease.model.ledger_api import ReadPairs, ReadResults
 
 logger = logging.getLogger(__name__)
-
-# The size of the ledger's stored pages. It bounds the time for which formatting one page blocks the event loop.
-PAGE_LINE_COUNT = 4096
 
 # The write timeout applies to each slice, so a slow reader is kept as long as it makes progress.
 WRITE_SLICE_BYTES = 128 * 1024
@@ -57,7 +54,7 @@ async def _read_acknowledged_results(call: Call, start: int) -> AsyncGenerator[b
     end = 0 if page.is_last else (await fetch_program(call)).acknowledged_operation_count
     yield format_results(page)
     while not page.is_last and page.next_start < end:
-        page = await _fetch_results(call, page.next_start)
+        page = await _fetch_results(call, page.next_start, is_continuation=True)
         yield format_results(page)
 
 
@@ -69,7 +66,7 @@ async def _follow_results(call: Call, start: int) -> AsyncGenerator[bytes, None]
         start, requested_at = page.next_start, time.monotonic()
         page = await _wait_for_results(call, start)
         yield format_results(page)
-        if not page.is_last and page.next_start - start < PAGE_LINE_COUNT // 2:
+        if not page.is_last and page.next_start - start < PAGE_ROW_COUNT // 2:
             await asyncio.sleep(requested_at + FOLLOW_INTERVAL_S - time.monotonic())
 
 
@@ -77,7 +74,7 @@ async def _wait_for_results(call: Call, start: int) -> ResultPage:
     deadline = time.monotonic() + call.gateway.limits.follow_timeout_s
     while True:
         try:
-            return await _fetch_results(call, start, WAIT_SLICE_MS)
+            return await _fetch_results(call, start, WAIT_SLICE_MS, is_continuation=True)
         except UnavailableError:
             if time.monotonic() >= deadline:
                 raise
@@ -85,14 +82,14 @@ async def _wait_for_results(call: Call, start: int) -> ResultPage:
         await call.revalidate()
 
 
-async def _fetch_results(call: Call, start: int, wait_ms: int = 0) -> ResultPage:
-    request = ReadResults(call.get_program_id(), call.owner_filter, start, PAGE_LINE_COUNT, wait_ms)
+async def _fetch_results(call: Call, start: int, wait_ms: int = 0, is_continuation: bool = False) -> ResultPage:
+    request = ReadResults(call.get_program_id(), call.owner_filter, start, wait_ms, is_continuation)
     return await call.gateway.backend.call_shard(request.program_id, request, ResultPage)
 
 
 async def _read_pairs(call: Call, start: int) -> AsyncGenerator[bytes, None]:
     while True:
-        request = ReadPairs(call.get_program_id(), call.owner_filter, start, PAGE_LINE_COUNT)
+        request = ReadPairs(call.get_program_id(), call.owner_filter, start)
         page = await call.gateway.backend.call_shard(request.program_id, request, PairPage)
         yield format_pairs(page)
         if page.is_last:

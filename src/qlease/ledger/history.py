@@ -3,15 +3,13 @@
 import numpy as np
 
 from qlease.ledger.archive import Archive
-from qlease.ledger.pages import PairPage, ResultPage, compute_fidelities
+from qlease.ledger.pages import PAGE_ROW_COUNT, PairPage, ResultPage, compute_fidelities
 from qlease.ledger.records import ProgramRecord
 from qlease.ledger.tables import HOP_ROW, PAIR_ROW, REMOTE_ROW, Table, pack_columns, read_columns
 from qlease.model.circuit import view_int32
 from qlease.model.program import CompiledProgram
 from qlease.model.reports import HeraldReport, Outcome
 from qlease.model.testbed import Testbed
-
-PAGE_ROW_COUNT = 4096
 
 _CONSUMED = int(Outcome.CONSUMED)
 
@@ -28,6 +26,8 @@ class History:
 
     def compute_log_fidelity(self) -> float:
         """Return the logarithm of the product of all remote operations' fidelities."""
+        if not self._tail.remotes:
+            return self._tail.stored_log_fidelity
         remotes, hops = read_columns(self._tail.remotes, REMOTE_ROW), read_columns(self._tail.hops, HOP_ROW)
         fidelities = compute_fidelities(remotes, hops, self._describe_links(hops[0]), self._testbed.coherence_ns)
         # Rounding keeps replicas equal whose mathematical libraries differ in the last digit.

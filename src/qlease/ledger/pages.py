@@ -8,11 +8,14 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from qlease.ledger.tables import Table, unpack_columns
+from qlease.ledger.tables import Table, pack_empty_table, unpack_columns
 from qlease.model.circuit import GATE_NAMES
 from qlease.model.fidelity import compute_stored_fidelity, convert_to_werner
 from qlease.model.reports import ATTEMPT_BITS, Outcome, format_pair_id
 from qlease.model.results import OperationResult, PairRecord
+
+# A page is stored once it has this many rows. That bounds the time for which formatting one blocks a gateway.
+PAGE_ROW_COUNT = 4096
 
 _encoder = msgspec.json.Encoder()
 
@@ -28,12 +31,12 @@ _REASONS = {outcome.value: outcome.name.lower() for outcome in Outcome if outcom
 class Page(msgspec.Struct, kw_only=True):
     """Rows `first` to `next_start`, of which the reader wants those from `start`. Times are Unix microseconds.
 
-    `links` maps each link that the rows name to its ends and initial fidelity.
+    `links` maps each link that the rows name to its ends and initial fidelity. The defaults give an empty page.
     """
 
     program_id: str
-    operation_count: int
-    links: dict[int, tuple[int, int, float]]
+    operation_count: int = 1
+    links: dict[int, tuple[int, int, float]] = {}
     first: int
     start: int
     next_start: int
@@ -46,20 +49,20 @@ class ResultPage(Page, kw_only=True):
     The columns of `results` are number, finish time, gate, first and second qubit, classical bit and condition.
     """
 
-    epoch: int
-    coherence_ns: int
-    qubit_processors: list[int]
-    condition_clbits: dict[int, tuple[int, ...]]
-    results: bytes
-    remotes: bytes
-    hops: bytes
+    epoch: int = 0
+    coherence_ns: int = 1
+    qubit_processors: list[int] = []
+    condition_clbits: dict[int, tuple[int, ...]] = {}
+    results: bytes = pack_empty_table(7)
+    remotes: bytes = pack_empty_table(7)
+    hops: bytes = pack_empty_table(3)
 
 
 class PairPage(Page, kw_only=True):
     """`pairs` is a packed table. On the last page, the live pairs follow row `next_start`."""
 
-    lifetime_us: int
-    pairs: bytes
+    lifetime_us: int = 0
+    pairs: bytes = pack_empty_table(8)
 
 
 def compute_fidelities(

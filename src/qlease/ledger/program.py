@@ -1,7 +1,6 @@
 """The life cycle of one program in a shard: its runs, leases and final state."""
 
 import math
-from collections import Counter
 
 from qlease.ledger.archive import Archive
 from qlease.ledger.attempts import AttemptTable
@@ -117,20 +116,20 @@ class Program:
     def finish(self, state: ProgramState, now_us: int) -> None:
         self.record.state, self.record.finished_us = state, now_us
 
-    def count_events(self) -> Counter[str]:
+    def count_events(self) -> dict[str, int]:
         """Return this program's share of `ShardStatus.counters`."""
         record, outcomes = self.record, self.record.outcome_counts
         expired_count = outcomes[Outcome.TIMEOUT] + outcomes[Outcome.TOO_OLD]
-        counters = Counter(
-            operations=record.progress.committed_count,
-            remote_operations=record.remote_count,
-            reservations=record.reservation_count,
-            rollbacks=record.rollback_count,
-            pairs_heralded=self._count_heralded_pairs(),
-            pairs_consumed=outcomes[Outcome.CONSUMED],
-            pairs_expired=expired_count,
-            pairs_discarded=sum(outcomes) - outcomes[Outcome.CONSUMED] - expired_count,
-        )
+        counters = {
+            "operations": record.progress.committed_count,
+            "remote_operations": record.remote_count,
+            "reservations": record.reservation_count,
+            "rollbacks": record.rollback_count,
+            "pairs_heralded": self._count_heralded_pairs(),
+            "pairs_consumed": outcomes[Outcome.CONSUMED],
+            "pairs_expired": expired_count,
+            "pairs_discarded": sum(outcomes) - outcomes[Outcome.CONSUMED] - expired_count,
+        }
         deadline_s, finished_us = self.compiled.demand.deadline_s, record.operations_finished_us
         if record.finished_us is not None:
             counters[f"programs_{record.state}"] = 1

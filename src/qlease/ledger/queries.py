@@ -8,7 +8,6 @@ from qlease.ledger.archive import ArchivedProgram
 from qlease.ledger.pages import PairPage, ResultPage, summarize_remote_operations
 from qlease.ledger.program import Program
 from qlease.ledger.state import LedgerState
-from qlease.ledger.tables import pack_columns
 from qlease.model.errors import ConflictError, NotFoundError
 from qlease.model.program import ProgramStatus
 from qlease.model.results import SamplingJob
@@ -48,30 +47,21 @@ class LedgerQueries:
         statuses |= {program.record.program_id: program.build_status(include_counts=False) for program in live[:limit]}
         return sorted(statuses.values(), key=lambda status: -status.submitted_at)[:limit]
 
+    def is_result_stored(self, program_id: str, sequence: int) -> bool:
+        """Return whether a stored page, which never changes, holds the result `sequence`."""
+        program = self._state.programs.get(program_id) or self._archive.find_program(program_id)
+        return program is not None and sequence < _get_result_starts(program)[-1]
+
     def read_results(self, program_id: str, user: str | None, start: int) -> ResultPage:
         """Return a page that begins with sequence `start`. It is empty if that result does not exist yet."""
         program = self.find_program(program_id, user)
-        starts = program.record.history.result_starts if isinstance(program, Program) else program.result_starts
+        starts = _get_result_starts(program)
         if start < starts[-1]:
             page = self._archive.get_page("results", ResultPage, program_id, starts, start)
         elif isinstance(program, Program):
             page = program.history.build_result_page(start)
         else:
-            page = ResultPage(
-                program_id=program_id,
-                operation_count=1,
-                links={},
-                first=start,
-                start=start,
-                next_start=start,
-                epoch=0,
-                coherence_ns=1,
-                qubit_processors=[],
-                condition_clbits={},
-                results=_pack_empty_table(7),
-                remotes=_pack_empty_table(7),
-                hops=_pack_empty_table(3),
-            )
+            page = ResultPage(program_id=program_id, first=start, start=start, next_start=start)
         page.is_last = page.next_start >= starts[-1] and not (isinstance(program, Program) and program.is_executing)
         return page
 
@@ -85,16 +75,7 @@ class LedgerQueries:
         if isinstance(program, Program):
             page = program.history.build_pair_page(start, program.list_live_pairs())
         else:
-            page = PairPage(
-                program_id=program_id,
-                operation_count=1,
-                links={},
-                first=start,
-                start=start,
-                next_start=start,
-                lifetime_us=0,
-                pairs=_pack_empty_table(8),
-            )
+            page = PairPage(program_id=program_id, first=start, start=start, next_start=start)
         page.is_last = True
         return page
 
@@ -123,5 +104,5 @@ class LedgerQueries:
         )
 
 
-def _pack_empty_table(column_count: int) -> bytes:
-    return pack_columns(np.empty((column_count, 0), dtype=np.int64))
+def _get_result_starts(program: Program | ArchivedProgram) -> list[int]:
+    return program.record.history.result_starts if isinstance(program, Program) else program.result_starts

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from qlease.consensus.service import ReplicatedService
+from qlease.consensus.service import ReplicatedService, fail_on_error
 from qlease.consensus.storage import Storage
 from qlease.ledger import commands
 from qlease.ledger.commands import encode_command
@@ -132,7 +132,9 @@ class LedgerService(ReplicatedService):
                     lambda: self._holds_for(program_id, lambda program: program.record.finished_us is not None),
                     lambda: queries.get_status(program_id, user, digest),
                 )
-            case api.ReadResults(program_id, user, start, _, wait_ms):
+            case api.ReadResults(program_id, user, start, _, True) if queries.is_result_stored(program_id, start):
+                reply.send(queries.read_results(program_id, user, start))
+            case api.ReadResults(program_id, user, start, wait_ms):
                 self._poll(
                     reply,
                     wait_ms,
@@ -179,21 +181,13 @@ class LedgerService(ReplicatedService):
             batch_ms = max(batch_ms, settings.busy_log_batch_ms)
         return self.state.testbed.scale(batch_ms * MILLISECOND)
 
-    def _answer(self, reply: Reply, compute: Callable[[], object]) -> None:
-        try:
-            reply.send(compute())
-        except QleaseError as error:
-            reply.fail(error)
-
     def _after_barrier(self, reply: Reply, action: Callable[[], None]) -> None:
         started_ns = self.environment.read_clock()
 
         def run_action() -> None:
             self._commit_latency_ns += (self.environment.read_clock() - started_ns - self._commit_latency_ns) // 16
-            try:
+            with fail_on_error(reply):
                 action()
-            except QleaseError as error:
-                reply.fail(error)
 
         self.replica.read(run_action, lambda: self.redirect(reply))
 
@@ -212,7 +206,7 @@ class LedgerService(ReplicatedService):
         poll = self._long_polls.setdefault(key, poll)
         if self.environment.read_clock() >= poll.deadline_ns or poll.is_ready():
             del self._long_polls[key]
-            self._answer(poll.reply, poll.compute)
+            self.answer(poll.reply, poll.compute)
 
     def _holds_for(self, program_id: str, predicate: Callable[[Program], bool]) -> bool:
         """Return whether `predicate` holds, or the program is not in memory and so will not change."""
@@ -226,7 +220,7 @@ class LedgerService(ReplicatedService):
             if isinstance(result, QleaseError):
                 reply.fail(result)
             else:
-                self._answer(reply, lambda: self.queries.get_status(program_id, None, digest))
+                self.answer(reply, lambda: self.queries.get_status(program_id, None, digest))
 
         self.replica.propose(encode_command(command), send_status, lambda: self.redirect(reply))
 

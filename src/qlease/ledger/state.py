@@ -1,6 +1,7 @@
 """The state machine of a ledger shard. It reads no clock and never reads the archive."""
 
-from collections import Counter, deque
+from collections import deque
+from collections.abc import Iterable
 from functools import partial
 
 import msgspec
@@ -66,10 +67,7 @@ class LedgerState:
         return self.record.workers[worker].incarnation if worker in self.record.workers else 0
 
     def count_events(self) -> dict[str, int]:
-        counters = Counter(self.record.counters)
-        for program in self.programs.values():
-            counters.update(program.count_events())
-        return dict(counters)
+        return _add_events(self.record.counters, self.programs.values())
 
     def create_snapshot(self) -> bytes:
         self._joiner.attempts.update_record()
@@ -360,11 +358,17 @@ class LedgerState:
 
     def _remove_program(self, program: Program) -> None:
         record, program_id = self.record, program.record.program_id
-        counters = Counter(record.counters)
-        counters.update(program.count_events())
-        record.counters = dict(counters)
+        record.counters = _add_events(record.counters, [program])
         del self.programs[program_id], record.programs[program_id]
         for run in program.record.runs:
             del self._runs[run]
         record.archived_count += 1
         record.recently_archived = [*record.recently_archived[1 - REMEMBERED_ARCHIVE_COUNT :], program_id]
+
+
+def _add_events(counters: dict[str, int], programs: Iterable[Program]) -> dict[str, int]:
+    totals = counters.copy()
+    for program in programs:
+        for name, count in program.count_events().items():
+            totals[name] = totals.get(name, 0) + count
+    return totals

@@ -35,9 +35,14 @@ def expand_ranges(starts: Table, lengths: Table, step: int = 1) -> Table:
     return offsets + np.arange(0, step * len(offsets), step)
 
 
+def pack_empty_table(column_count: int) -> bytes:
+    return pack_columns(np.empty((column_count, 0), dtype=np.int64))
+
+
 def pack_columns(columns: Table) -> bytes:
     """Encode `columns` so that they compress well: zigzag differences, with bytes of equal weight together."""
-    differences = np.diff(columns, prepend=0)
+    differences = columns.copy()
+    differences[:, 1:] -= columns[:, :-1]
     unsigned = np.ascontiguousarray((differences << 1) ^ (differences >> 63), dtype="<i8")
     planes = unsigned.view(np.uint8).reshape(*columns.shape, 8)
     widths = [(value.bit_length() + 7) // 8 for value in unsigned.view(np.uint64).max(axis=1, initial=1).tolist()]

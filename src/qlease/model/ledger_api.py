@@ -57,13 +57,16 @@ class ListPrograms(LedgerRequest, frozen=True):
 
 
 class ReadResults(LedgerRequest, frozen=True):
-    """-> `ledger.pages.ResultPage`. Waits for sequence `start`, or for the last result."""
+    """-> `ledger.pages.ResultPage`. Waits for sequence `start`, or for the last result.
+
+    `is_continuation` follows an earlier read of the same stream, so a stored page is returned without a barrier.
+    """
 
     program_id: str
     user: str | None
     start: int
-    limit: int = 20_000
     wait_ms: int = 0
+    is_continuation: bool = False
 
 
 class ReadPairs(LedgerRequest, frozen=True):
@@ -72,7 +75,6 @@ class ReadPairs(LedgerRequest, frozen=True):
     program_id: str
     user: str | None
     start: int
-    limit: int = 20_000
 
 
 class CancelProgram(LedgerRequest, frozen=True):
