@@ -45,6 +45,7 @@ class Scheduler:
     def finish_programs(self, *programs, elapsed_s=1.0):
         for program in programs:
             self.table.remove_program(program)
+            self.dispatcher.record_finish(self.time_s)
         self.time_s += elapsed_s
         run_steps(self.dispatcher.dispatch_programs(self.time_s))
 
@@ -69,6 +70,34 @@ def test_flood_is_refused_while_a_light_user_starts_at_once_with_priority():
     assert light.is_running
     assert light.delay_allowance_ns == 0
     assert max(program.delay_allowance_ns for program in flood) > 40 * MILLISECOND
+
+
+def start_flood_with_turnover():
+    scheduler = Scheduler(max_running_programs=32)
+    for _ in range(80):
+        scheduler.admit_program("flooder")
+    assert scheduler.table.running_count == 28
+    scheduler.finish_programs(*scheduler.table.list_running()[:8], elapsed_s=0.1)
+    return scheduler
+
+
+def test_heavy_user_fills_the_limit_only_while_programs_end_frequently():
+    scheduler = start_flood_with_turnover()
+    assert scheduler.table.running_count == 32
+    light = scheduler.admit_program("light")
+    scheduler.finish_programs(scheduler.table.list_running()[0], elapsed_s=0.1)
+    assert light.is_running and scheduler.table.running_count == 32
+    for _ in range(6):
+        scheduler.finish_programs(scheduler.table.list_running()[0], elapsed_s=3)
+    assert scheduler.table.running_count == 28
+
+
+def test_program_with_a_deadline_restores_the_reserve():
+    scheduler, demand = start_flood_with_turnover(), build_demand(deadline_s=100.0)
+    with pytest.raises(OverloadedError, match="never queued"):
+        scheduler.admit_program("light", demand)
+    scheduler.finish_programs(scheduler.table.list_running()[0], elapsed_s=0.1)
+    assert scheduler.admit_program("light", demand).is_running
 
 
 def test_allowance_of_a_running_program_follows_its_users_load():

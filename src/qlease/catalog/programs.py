@@ -157,6 +157,8 @@ class ProgramKeeper:
     def _release_programs(self, programs: list[ScheduledProgram]) -> None:
         for program in programs:
             shard = self._get_shard(program.id)
+            if program.is_running:
+                self.dispatcher.record_finish(self.read_time_s())
             self.table.remove_program(program)
             del self._versions[program.id]
             self._shard_ids[shard.index].discard(program.id)

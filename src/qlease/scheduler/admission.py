@@ -60,6 +60,7 @@ class _WorkSummary(NamedTuple):
     change_count: int
     backlog_s: float
     mean_remaining_s: float
+    heaviest_usage: float
 
 
 def _is_among_heaviest(usage: float, heaviest_usage: float, overload: float) -> bool:
@@ -109,6 +110,7 @@ class Admission:
         self.check_user(program.user)
         if program.demand.deadline_s is not None:
             yield from self._check_idle_deadline(program.demand, program.demand.deadline_s)
+            self._dispatcher.keep_reserve(program.admitted_at_s)
         plan, blocker = yield from self.plan_admission(program)
         if program.id in self._table.programs:
             return
@@ -140,10 +142,12 @@ class Admission:
     def _get_work_summary(self) -> _WorkSummary:
         table, summary = self._table, self._work_summary
         if summary is None or table.change_count - summary.change_count > _MAX_STALE_SHARE * len(table.programs):
-            mean_remaining_s = sum(program.remaining_s for program in table.list_running()) / max(
-                table.running_count, 1
+            summary = self._work_summary = _WorkSummary(
+                table.change_count,
+                self._sum_backlog_s(),
+                sum(program.remaining_s for program in table.list_running()) / max(table.running_count, 1),
+                max(map(table.get_weighted_count, table.active_counts), default=0.0),
             )
-            summary = self._work_summary = _WorkSummary(table.change_count, self._sum_backlog_s(), mean_remaining_s)
         return summary
 
     def _sum_backlog_s(self) -> float:
@@ -218,7 +222,7 @@ class Admission:
     def _exceeds_fair_share(self, user: str, overload: float) -> bool:
         if overload < 0:
             return False
-        heaviest = max(map(self._table.get_weighted_count, self._table.active_counts), default=0.0)
+        heaviest = self._get_work_summary().heaviest_usage
         return _is_among_heaviest(self._table.get_weighted_count(user), heaviest, overload)
 
     def _build_share_error(self, resource: Resource, detail: str, user: str, retry_after_s: float) -> OverloadedError:

@@ -1,6 +1,8 @@
 """Decides which admitted programs run: fair queue order, backfilling, and reservations for wide programs."""
 
-from collections import Counter
+import functools
+import math
+from collections import Counter, deque
 from collections.abc import Callable
 
 import numpy as np
@@ -17,6 +19,11 @@ from qlease.scheduler.table import Blocker, ProgramTable, ScheduledProgram
 # of the running limit or of a processor's data qubits.
 HEAVY_PROGRAM_COUNT = 4
 RESERVE_DIVISOR = 8
+# While this many programs end within the window, the next free slot serves a light user as well as a reserve would,
+# so heavy users may fill the running limit. A program with a deadline cannot wait, so it restores the reserve.
+LENDING_FINISH_COUNT = 8
+LENDING_WINDOW_S = 2.0
+DEADLINE_RESERVE_S = 10.0
 # Fewer programs than this could not keep every link busy, so link load never limits the testbed to fewer.
 PROGRAMS_PER_LINK = 1.25
 MIN_PROGRAM_COUNT = 32
@@ -57,6 +64,9 @@ class Dispatcher:
         self._reserving: ScheduledProgram | None = None
         self._reservation_wait_s = 0.0
         self._unreviewed: list[ScheduledProgram] = []
+        self._finish_times_s = deque([-math.inf] * LENDING_FINISH_COUNT, LENDING_FINISH_COUNT)
+        self._reserve_kept_until_s = -math.inf
+        self._is_reserve_lent = False
 
     @property
     def is_full(self) -> bool:
@@ -74,6 +84,18 @@ class Dispatcher:
         for program in self.table.list_running():
             if program.plan is not None and not self._is_in_service(program.plan.footprint):
                 self._suspend_program(program)
+
+    def record_finish(self, now_s: float) -> None:
+        self._finish_times_s.append(now_s)
+
+    def keep_reserve(self, now_s: float) -> None:
+        """Stop lending the reserve of the running limit, because programs with deadlines are arriving."""
+        self._reserve_kept_until_s = now_s + DEADLINE_RESERVE_S * self._time_scale
+        self._is_reserve_lent = False
+
+    def update_reserve(self, now_s: float) -> None:
+        has_turnover = now_s - self._finish_times_s[0] <= LENDING_WINDOW_S * self._time_scale
+        self._is_reserve_lent = has_turnover and now_s >= self._reserve_kept_until_s
 
     def shed_programs(self) -> None:
         """Suspend the heaviest users' newest programs, down to `running_limit`."""
@@ -100,22 +122,21 @@ class Dispatcher:
     def dispatch_programs(self, now_s: float) -> Steps[None]:
         """Start every waiting program that can run. One that cannot never holds back those behind it."""
         table = self.table
-        is_full = self.is_full
-        # While no program can start, only those without a plan have something to learn: whether they lack a device.
-        candidates = [program for program in table.list_waiting() if not is_full or program.plan is None]
-        ranks = self._rank_programs(candidates, table.running_counts)
+        self.update_reserve(now_s)
         self._update_reservation(now_s)
+        is_held_back = self._build_limit_filter()
+        ranks = self._rank_programs([p for p in table.list_waiting() if not is_held_back(p)], table.running_counts)
         for program in sorted(ranks, key=lambda p: (p is not self._reserving, not p.has_started, ranks[p])):
-            if is_full and program.plan is not None:
+            if is_held_back(program) or not table.is_waiting(program):
                 continue
-            if not table.is_waiting(program) or now_s < program.next_attempt_at_s or self._is_still_blocked(program):
+            if now_s < program.next_attempt_at_s or self._is_still_blocked(program):
                 continue
             plan, blocker = yield from self.plan_start(program)
             if not table.is_waiting(program):
                 continue
             if plan is not None and blocker is None:
                 self.start_program(program, plan)
-                is_full = self.is_full
+                is_held_back = self._build_limit_filter()
             else:
                 table.set_plan(program, plan, is_running=False)
                 program.blocker = blocker
@@ -143,7 +164,8 @@ class Dispatcher:
         self._on_change(program)
 
     def check_running_limit(self, user: str) -> Blocker | None:
-        limit = self.running_limit - (self.running_limit // RESERVE_DIVISOR if self._is_heavy(user) else 0)
+        is_reserved = not self._is_reserve_lent and self._is_heavy(user)
+        limit = self.running_limit - (self.running_limit // RESERVE_DIVISOR if is_reserved else 0)
         if self.table.running_count < limit:
             return self._check_saturation(user)
         if self.running_limit < self.network.model.settings.max_running_programs:
@@ -151,6 +173,14 @@ class Dispatcher:
                 "worker CPU", f"saturated workers limit the cluster to {self.running_limit} running programs"
             )
         return Blocker("queue", f"{self.table.running_count} programs are running")
+
+    def _build_limit_filter(self) -> Callable[[ScheduledProgram], bool]:
+        """Return a test of whether the present running count holds back a program. One without a plan always passes,
+        because planning tells whether it lacks a device."""
+        if self.is_full:
+            return lambda program: program.plan is not None
+        check_user = functools.cache(self.check_running_limit)
+        return lambda program: program.plan is not None and check_user(program.user) is not None
 
     def _check_saturation(self, user: str) -> Blocker | None:
         factor = 1.0 if self._is_heavy(user) else LIGHT_LIMIT_FACTOR
