@@ -274,6 +274,11 @@ class ModelCluster:
             credentials = await self.client.call(self.catalog, request, catalog_api.Credentials | None) or credentials
             await self.client.sleep(SECOND // 2)
 
+    async def refresh_shard_list(self):
+        while True:
+            await self.client.call(self.catalog, catalog_api.ListUnreachableShards(), list[int])
+            await self.client.sleep(SECOND)
+
     async def submit_program(self, program):
         try:
             if self.simulator.time_ns - self._refused_ns < PRECHECK_DURATION_S * SECOND:
@@ -360,6 +365,7 @@ def main():
     cluster.client.start_task(cluster.poll_status())
     for _ in cluster.layout.list_gateways():
         cluster.client.start_task(cluster.refresh_credentials())
+        cluster.client.start_task(cluster.refresh_shard_list())
     gc.freeze()
     gc.set_threshold(*GC_THRESHOLDS)
     cluster.simulator.run_for(WARM_UP_S * SECOND)

@@ -1,6 +1,6 @@
 import pytest
 
-from qlease.model.catalog_api import SetDrained
+from qlease.model.catalog_api import ListUnreachableShards, SetDrained
 from qlease.model.errors import OverloadedError
 from qlease.model.node import MILLISECOND
 from qlease.model.testbed import Testbed
@@ -78,6 +78,7 @@ def test_shard_outage_neither_fails_nor_moves_nor_releases_programs():
     cluster.simulator.crash_node(cluster.shard_name)
     cluster.run_for(20)
     assert not cluster.get_status().shards[0].is_reachable
+    assert cluster.call(ListUnreachableShards(), list[int]) == [0]
     cluster.simulator.start_node(cluster.shard_name)
     cluster.run_for(10)
     assert (program.error, program.order_count, cluster.get_status().running_count) == (None, 1, 1)

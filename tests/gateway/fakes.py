@@ -75,6 +75,7 @@ class FakeCluster:
         self.requests = []
         self.interceptors = {}
         self.unreachable_replicas = set()
+        self.unreachable_shards = []
         self.status = build_cluster_status(layout)
         self.line_padding = 0
 
@@ -129,6 +130,9 @@ class FakeCluster:
     async def _set_token(self, request, replicas):
         self.token_hashes[request.name] = request.token_hash
         return self.users[request.name]
+
+    async def _list_unreachable_shards(self, request, replicas):
+        return self.unreachable_shards
 
     async def _list_users(self, request, replicas):
         return list(self.users.values())

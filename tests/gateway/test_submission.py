@@ -21,7 +21,22 @@ def test_submission_is_admitted_before_it_is_stored(gateway):
     assert response.status_code == 201
     assert gateway.alice.get(response.headers["Location"]).json() == response.json()
     request_types = [type(request) for _, request in gateway.cluster.requests]
-    assert request_types[1:3] == [AdmitProgram, CreateProgram]
+    assert request_types[-3:-1] == [AdmitProgram, CreateProgram]
+
+
+def test_submission_without_key_avoids_an_unreachable_shard(gateway):
+    gateway.cluster.unreachable_shards = [0]
+    program_ids = [submit_source(gateway.alice).json()["id"] for _ in range(12)]
+    assert 0 not in map(gateway.cluster.layout.get_shard, program_ids)
+
+
+def test_key_of_an_unreachable_shard_is_503_until_the_shard_returns(gateway):
+    shard = gateway.cluster.layout.get_shard(derive_program_id("alice", "key"))
+    gateway.cluster.unreachable_shards = [shard]
+    assert_error(submit_source(gateway.alice, key="key"), 503, "unavailable", f"ledger shard {shard}, which")
+    assert not gateway.pool.sources
+    gateway.cluster.unreachable_shards = []
+    assert submit_source(gateway.alice, key="key").status_code == 201
 
 
 def test_submissions_without_key_are_distinct(gateway):

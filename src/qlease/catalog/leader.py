@@ -99,13 +99,17 @@ class CatalogLeader:
         is_recent = self.environment.read_clock() < self._elected_at_ns + _FIRST_STATUS_TICK_COUNT * self._tick_ns
         return is_recent and any(shard.status is None for shard in self.keeper.shards)
 
+    def list_unreachable_shards(self) -> list[int]:
+        return (
+            [] if self.is_awaiting_shards else [shard.index for shard in self.keeper.shards if not shard.is_reachable]
+        )
+
     def list_suspect_nodes(self) -> list[str]:
         """Return the workers that are down, and the replicas of the shards that do not answer."""
-        nodes = list(map(get_worker_name, sorted(self.workers.down_workers)))
-        if not self.is_awaiting_shards:
-            shards = (shard.index for shard in self.keeper.shards if not shard.is_reachable)
-            nodes += [name for shard in shards for name in self._layout.list_ledger_replicas(shard)]
-        return nodes
+        replicas = (
+            name for shard in self.list_unreachable_shards() for name in self._layout.list_ledger_replicas(shard)
+        )
+        return [*map(get_worker_name, sorted(self.workers.down_workers)), *replicas]
 
     def check_admission(self, user: str) -> None:
         try:
@@ -173,6 +177,7 @@ class CatalogLeader:
         ]
         self.workers.update_workers(statuses)
         self._update_running_limit()
+        keeper.dispatcher.update_reserve(keeper.read_time_s())
         keeper.dispatcher.update_allowances()
         self.admission.invalidate_work_summary()
         conditions = self.admission.conditions

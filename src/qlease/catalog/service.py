@@ -16,6 +16,7 @@ from qlease.model.catalog_api import (
     EstimateProgram,
     GetClusterStatus,
     GetCredentials,
+    ListUnreachableShards,
     ListUsers,
     SetDrained,
     SetToken,
@@ -37,6 +38,7 @@ _Request = (
     | SetToken
     | GetCredentials
     | ListUsers
+    | ListUnreachableShards
     | CheckAdmission
     | AdmitProgram
     | EstimateProgram
@@ -113,6 +115,8 @@ class CatalogService(ReplicatedService):
                 self.read(reply, lambda: self.state.changes.count)
             case ListUsers():
                 self.read(reply, lambda: sorted(self.state.users.values(), key=lambda user: user.name))
+            case ListUnreachableShards():
+                reply.send(leader.list_unreachable_shards())
             case CheckAdmission(user):
                 leader.check_admission(user)
                 reply.send(None)

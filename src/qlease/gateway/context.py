@@ -43,7 +43,7 @@ class Gateway:
         self.buffers = Quota("buffered bytes", limits.max_buffered_bytes_per_user, limits.max_buffered_bytes)
         queue = CompileQueue(options.compiler_process_count, limits)
         self.metrics = GatewayMetrics([self.streams, self.buffers, queue.pending])
-        self.submitter = Submitter(self.backend, queue, self._run_compiler)
+        self.submitter = Submitter(self.backend, self.health, queue, self._run_compiler)
         self.has_compilers = False
         self._pool = pool
 

@@ -10,8 +10,8 @@ import msgspec
 from qlease.catalog.status import ClusterStatus
 from qlease.consensus.service import GetReplicaStatus, ReplicaStatus
 from qlease.gateway.backend import Backend, mark_exception_retrieved
-from qlease.model.catalog_api import GetClusterStatus
-from qlease.model.errors import QleaseError
+from qlease.model.catalog_api import GetClusterStatus, ListUnreachableShards
+from qlease.model.errors import QleaseError, UnavailableError
 from qlease.model.layout import get_coordinator, get_node_index, get_role
 
 T = TypeVar("T")
@@ -20,6 +20,8 @@ MAX_STATUS_AGE_S = 0.1
 # Probing takes a request to every replica, so a large cluster's outcome is kept longer.
 MAX_AGE_PER_REPLICA_S = 0.004
 PROBE_TIMEOUT_S = 0.5
+MAX_SHARD_LIST_AGE_S = 1.0
+SHARD_LIST_TIMEOUT_S = 0.25
 
 
 class ReplicaHealth(msgspec.Struct, frozen=True, kw_only=True):
@@ -70,6 +72,13 @@ class HealthMonitor:
         self.cluster_status = SharedFetch(lambda: backend.call_catalog(GetClusterStatus(), ClusterStatus))
         replica_count = sum(map(len, backend.shard_replicas))
         self.replicas = SharedFetch(self._probe_replicas, max(MAX_AGE_PER_REPLICA_S * replica_count, MAX_STATUS_AGE_S))
+        self._unreachable_shards = SharedFetch(self._fetch_unreachable_shards, MAX_SHARD_LIST_AGE_S)
+
+    async def is_shard_unreachable(self, shard: int) -> bool:
+        """Return whether the catalog says so now. Without its prompt answer, a shard counts as reachable."""
+        if shard not in await self._unreachable_shards.get_value():
+            return False
+        return shard in await self._fetch_unreachable_shards()
 
     async def list_leaderless_groups(self) -> list[str]:
         """Return the names of the replica groups in which no reachable replica leads."""
@@ -77,6 +86,13 @@ class HealthMonitor:
         groups = {"catalog": self._backend.catalog_replicas}
         groups |= {f"ledger-{shard}": names for shard, names in enumerate(self._backend.shard_replicas)}
         return [group for group, names in groups.items() if leaders.isdisjoint(names)]
+
+    async def _fetch_unreachable_shards(self) -> list[int]:
+        try:
+            async with asyncio.timeout(SHARD_LIST_TIMEOUT_S):
+                return await self._backend.call_catalog(ListUnreachableShards(), list[int])
+        except (TimeoutError, UnavailableError):
+            return []
 
     async def _probe_replicas(self) -> list[ReplicaHealth]:
         groups = [self._backend.catalog_replicas, *self._backend.shard_replicas]

@@ -14,6 +14,7 @@ from qlease.compiler.payload import CompileResponse, decode_compile_response, en
 from qlease.compiler.submission import decode_submission, validate_submission
 from qlease.gateway.backend import Backend, mark_exception_retrieved
 from qlease.gateway.compile_queue import CompileQueue
+from qlease.gateway.health import HealthMonitor
 from qlease.gateway.options import MIB
 from qlease.model.catalog_api import AdmitProgram, CheckAdmission, Estimate, EstimateProgram
 from qlease.model.errors import ConflictError, NotFoundError, OverloadedError, ProgramRefusedError, UnavailableError
@@ -32,6 +33,7 @@ PRECHECK_DURATION_S = 5.0
 RECHECK_AFTER_S = 0.5
 # A smaller body compiles faster than a shard answers a lookup, so no compiler is kept idle for that lookup.
 LARGE_BODY_BYTES = MIB // 2
+MAX_KEY_ATTEMPT_COUNT = 32
 
 
 class _Attempt(NamedTuple):
@@ -50,8 +52,15 @@ class _PendingSubmission(NamedTuple):
 class Submitter:
     """Submits and estimates programs. `run_compiler` runs `compile_payload` in another process."""
 
-    def __init__(self, backend: Backend, queue: CompileQueue, run_compiler: Callable[[bytes], Awaitable[bytes]]):
+    def __init__(
+        self,
+        backend: Backend,
+        health: HealthMonitor,
+        queue: CompileQueue,
+        run_compiler: Callable[[bytes], Awaitable[bytes]],
+    ):
         self._backend = backend
+        self._health = health
         self._queue = queue
         self._run_compiler = run_compiler
         self._pending: dict[str, _PendingSubmission] = {}
@@ -60,7 +69,7 @@ class Submitter:
     async def submit_program(self, user: str, body: bytes, idempotency_key: str | None) -> ProgramStatus:
         """Return the program once it is replicated. Concurrent requests with one key share one compilation."""
         digest = await compute_digest(body)
-        key = idempotency_key or secrets.token_hex(16)
+        key = await self._choose_key(user, idempotency_key)
         program_id = derive_program_id(user, key)
         if program_id not in self._pending:
             attempt = _Attempt(program_id, user, body, digest, may_be_retry=idempotency_key is not None)
@@ -87,6 +96,19 @@ class Submitter:
             "sampling_note": program.sampling_note,
             "partition": program.parts,
         }
+
+    async def _choose_key(self, user: str, idempotency_key: str | None) -> str:
+        """Return a key whose shard is reachable. A client's own key allows only one shard."""
+        for _ in range(1 if idempotency_key else MAX_KEY_ATTEMPT_COUNT):
+            key = idempotency_key or secrets.token_hex(16)
+            shard = self._backend.layout.get_shard(derive_program_id(user, key))
+            if not await self._health.is_shard_unreachable(shard):
+                return key
+        raise UnavailableError(
+            f"ledger shard {shard}, which stores the program of this Idempotency-Key, is unreachable; "
+            "this request stored nothing, and another key may select another shard",
+            1.0,
+        )
 
     async def _run_submission(self, attempt: _Attempt) -> ProgramStatus:
         try:

@@ -59,6 +59,10 @@ class ListUsers(CatalogRequest, frozen=True):
     """-> list[User]."""
 
 
+class ListUnreachableShards(CatalogRequest, frozen=True):
+    """-> list[int], the shards that have not answered the catalog for longer than an election takes."""
+
+
 class CheckAdmission(CatalogRequest, frozen=True):
     """Refuse before compilation if no program of `user` would be admitted now -> None."""
 
