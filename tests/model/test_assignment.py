@@ -36,3 +36,11 @@ def test_workers_of_a_random_topology_have_similar_link_counts_and_keep_many_lin
 def test_processors_without_links_get_workers(links):
     workers, _ = assign_devices(Testbed(TestbedSpec(processor_count=6, links=links)), 3)
     assert set(workers) == {0, 1, 2}
+
+
+def test_most_neighbors_of_one_processor_workers_are_in_the_same_run_of_eight():
+    testbed = Testbed(BUILT_IN_TESTBEDS["large"])
+    workers, link_workers = assign_devices(testbed, 320)
+    inner_count = sum(workers[link.ends[0]] // 8 == workers[link.ends[1]] // 8 for link in testbed.links)
+    assert inner_count > len(testbed.links) / 2
+    assert max(collections.Counter(link_workers).values()) == 2

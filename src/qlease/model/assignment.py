@@ -10,6 +10,9 @@ from qlease.model.testbed import Testbed
 CUT_COST: Final = 0.3
 MOVES_PER_PROCESSOR: Final = 200
 MAX_MOVE_COUNT: Final = 100_000
+LINK_PASS_COUNT: Final = 3
+# About this many consecutive one-processor workers share their relays.
+RELAY_GROUP_SIZE: Final = 8
 
 
 def assign_devices(testbed: Testbed, worker_count: int | None) -> tuple[tuple[int, ...], tuple[int, ...]]:
@@ -17,10 +20,22 @@ def assign_devices(testbed: Testbed, worker_count: int | None) -> tuple[tuple[in
     processor_count = len(testbed.processors)
     if worker_count is None:
         return tuple(range(processor_count)), tuple(range(processor_count, processor_count + len(testbed.links)))
-    workers = _grow_groups(testbed, min(worker_count, processor_count))
-    if 1 < worker_count < processor_count and testbed.links:
-        workers = _anneal_groups(_Grouping(testbed, workers))
+    workers = (
+        _number_processors(testbed) if worker_count >= processor_count else _group_processors(testbed, worker_count)
+    )
     return tuple(workers), _assign_links(testbed, workers)
+
+
+def _number_processors(testbed: Testbed) -> list[int]:
+    """Return a different worker for each processor, so that consecutive workers host a compact group."""
+    groups = _grow_groups(testbed, math.ceil(len(testbed.processors) / RELAY_GROUP_SIZE))
+    order = sorted(range(len(groups)), key=groups.__getitem__)
+    return sorted(range(len(groups)), key=order.__getitem__)
+
+
+def _group_processors(testbed: Testbed, worker_count: int) -> list[int]:
+    workers = _grow_groups(testbed, worker_count)
+    return _anneal_groups(_Grouping(testbed, workers)) if worker_count > 1 and testbed.links else workers
 
 
 def _grow_groups(testbed: Testbed, worker_count: int) -> list[int]:
@@ -103,8 +118,13 @@ def _anneal_groups(grouping: _Grouping) -> list[int]:
 def _assign_links(testbed: Testbed, workers: list[int]) -> tuple[int, ...]:
     """Put each generator in the worker of one of its ends, the one with fewer generators if they differ."""
     link_counts = [0] * (1 + max(workers))
-    link_workers = []
-    for link in testbed.links:
-        link_workers.append(min((workers[end] for end in link.ends), key=link_counts.__getitem__))
-        link_counts[link_workers[-1]] += 1
+    link_workers = [-1] * len(testbed.links)
+    for _ in range(LINK_PASS_COUNT):
+        for index, link in enumerate(testbed.links):
+            candidates = [workers[end] for end in link.ends]
+            if (previous := link_workers[index]) >= 0:
+                link_counts[previous] -= 1
+                candidates.insert(0, previous)
+            link_workers[index] = min(candidates, key=link_counts.__getitem__)
+            link_counts[link_workers[index]] += 1
     return tuple(link_workers)
