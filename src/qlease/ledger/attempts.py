@@ -5,6 +5,7 @@ one final state.
 """
 
 from collections import Counter
+from struct import calcsize
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -22,9 +23,8 @@ from qlease.model.testbed import Testbed
 FINALIZATION_TIMEOUT_NS = 600 * MILLISECOND
 
 # `ordinal` counts the rows in order of arrival. An attempt `is_joined` while its operation waits for predecessors.
-OPEN_ROW: Final = np.dtype(
-    [(name, f"<{code}") for name, code in (ROW_FIELDS | {"deadline_us": "q", "ordinal": "q", "is_joined": "q"}).items()]
-)
+_OPEN_FIELDS: Final = ROW_FIELDS | {"deadline_us": "q", "ordinal": "q", "is_joined": "q"}
+OPEN_ROW: Final = np.dtype([(name, f"<i{calcsize(code)}") for name, code in _OPEN_FIELDS.items()])
 _REPORT_ROW: Final = np.dtype(OPEN_ROW.descr[: len(ROW_FIELDS)])
 
 Rows = NDArray[np.void]

@@ -103,7 +103,7 @@ class Frontier:
         inner_targets = ids.searchsorted(ids[inner_sources] + steps[is_inner])
         is_blocked = arena.pending_counts[indices] != 2 * np.bincount(inner_targets, minlength=len(ids))
         times = np.where(is_blocked, _INFINITY, arena.finish_times[indices])
-        times = _propagate_maxima(times, inner_sources, inner_targets)
+        _propagate_maxima(times, inner_sources, inner_targets)
         is_committed: Mask = times != _INFINITY
         is_released = is_committed[sources]
         successors = successors[is_released]
@@ -134,13 +134,12 @@ class Frontier:
         return number_bases + numbers, sources[has_target], steps[has_target]
 
 
-def _propagate_maxima(values: Table, sources: Table, targets: Table) -> Table:
+def _propagate_maxima(values: Table, sources: Table, targets: Table) -> None:
     """Raise each value to those of its ancestors. `sources` must be ascending, and below their `targets`.
 
     One scalar pass costs the same at any depth, whereas a NumPy call per level would be slow on a long chain.
     """
-    maxima = values.tolist()
-    for source, target in zip(sources.tolist(), targets.tolist(), strict=True):
-        if maxima[source] > maxima[target]:
-            maxima[target] = maxima[source]
-    return np.array(maxima, np.int64)
+    maxima = values.data
+    for source, target in zip(sources.data, targets.data, strict=True):
+        if (value := maxima[source]) > maxima[target]:
+            maxima[target] = value
