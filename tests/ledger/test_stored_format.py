@@ -1,13 +1,18 @@
-"""Every release must open the replica directories that format version 1 wrote.
+"""Every release must open the replica directories that earlier format versions wrote.
 
-Never regenerate or edit `format_v1/`: it represents the data that users already have. If a change fails these tests,
-make the code read the old format. A new format version gets its own directory, and this one stays.
+Never regenerate or edit a `format_v*/` directory: it represents the data that users already have. If a change fails
+these tests, make the code read the old format. A new format version gets its own directory, and the others stay.
 
 Each replica has a snapshot and a log tail. The ledger holds an archived program, a running program in its snapshot
 and another that its log tail creates. `programs.jsonl` has what a client read from them just before the power loss.
+Version 2 changed only the ledger, so it has no catalog replica.
+
+`format_v1_faults/` has replicas from simulations with faults, under both reservation policies. `digests.json` has what
+version 1 itself replayed from them.
 """
 
 import contextlib
+import hashlib
 import shutil
 import sqlite3
 from functools import partial
@@ -24,28 +29,28 @@ from qlease.ledger.queries import LedgerQueries
 from qlease.ledger.state import LedgerState
 from qlease.model import ledger_api as api
 from qlease.model.catalog_api import User
+from qlease.model.errors import QleaseError
 from qlease.model.layout import Layout
 from qlease.model.node import SECOND
 from qlease.model.program import ProgramStatus
 from qlease.model.tokens import hash_token
+from qlease.verify.replica_reader import decode_program, export_replica
 from qlease.verify.simulated_cluster import SimulatedCluster
 
-FIXTURE_DIRECTORY = Path(__file__).with_name("format_v1")
+
+@pytest.fixture(params=["format_v1", "format_v2"])
+def directory(request, tmp_path):
+    return shutil.copytree(Path(__file__).parent / request.param, tmp_path / "data")
 
 
 @pytest.fixture
-def directory(tmp_path):
-    return shutil.copytree(FIXTURE_DIRECTORY, tmp_path / "data")
+def layout(directory):
+    return msgspec.json.decode((directory / "layout.json").read_bytes(), type=Layout)
 
 
 @pytest.fixture
-def layout():
-    return msgspec.json.decode((FIXTURE_DIRECTORY / "layout.json").read_bytes(), type=Layout)
-
-
-@pytest.fixture
-def programs():
-    return decode_lines((FIXTURE_DIRECTORY / "programs.jsonl").read_bytes())
+def programs(directory):
+    return decode_lines((directory / "programs.jsonl").read_bytes())
 
 
 def decode_lines(content):
@@ -67,6 +72,7 @@ def restore_disk(disk, replica_directory):
         connection.backup(disk.database)
 
 
+@pytest.mark.parametrize("directory", ["format_v1"], indirect=True)
 def test_catalog_keeps_its_users_and_programs(directory, programs):
     with contextlib.closing(load_replica(directory / "catalog-c0", lambda _: CatalogState())) as replica:
         state = replica.state_machine
@@ -91,11 +97,46 @@ def test_ledger_keeps_what_it_acknowledged(directory, layout, programs):
             assert_rows_start_with(format_pairs(queries.read_pairs(status.id, None, 0)), program["pairs"])
 
 
+def compute_digest(program):
+    results = [
+        (
+            row.execution,
+            row.operation,
+            row.epoch,
+            row.finished_at,
+            row.pairs,
+            row.measured_bits,
+            row.corrections,
+            row.storage_ms,
+        )
+        for row in program.results
+    ]
+    pairs = [(row.id, row.heralded_at, row.reason, row.finalized_at) for row in program.pairs if row.state != "live"]
+    return hashlib.sha256(msgspec.json.encode(results + pairs)).hexdigest()
+
+
+@pytest.mark.parametrize(
+    "directory", [f"format_v1_faults/{name}" for name in ("leases", "pools", "pool_snapshot")], indirect=True
+)
+def test_replay_of_version_1_gives_the_same_lines_in_the_same_order(directory, layout):
+    programs = export_replica(directory / "ledger-0-c0", layout, False, bytes).programs
+    digests = {program_id: compute_digest(decode_program(encoded)) for program_id, encoded in programs.items()}
+    assert digests == msgspec.json.decode((directory / "digests.json").read_bytes())
+
+
+def test_later_version_is_refused(directory, layout):
+    with contextlib.closing(load_replica(directory / "ledger-0-c0", partial(LedgerState, layout, 0))) as replica:
+        state = replica.state_machine
+    state.record.format_version += 1
+    with pytest.raises(QleaseError, match="format version 3"):
+        state.restore_snapshot(state.create_snapshot())
+
+
 def test_running_programs_resume_and_give_the_right_answer(directory, layout, programs):
     cluster = SimulatedCluster(layout)
-    for name, disk in cluster.disks.items():
+    for name in (path.name for path in sorted(directory.glob("*-c0"))):
         cluster.crash_node(name)
-        restore_disk(disk, directory / name)
+        restore_disk(cluster.disks[name], directory / name)
         cluster.start_node(name)
     cluster.simulator.run_for(20 * SECOND)
     call_shard = partial(cluster.call, cluster.groups[1])

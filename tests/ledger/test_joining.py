@@ -1,0 +1,171 @@
+"""The commit rule, on a shard's state machine without consensus or devices."""
+
+from random import Random
+from unittest.mock import Mock
+
+import pytest
+
+from qlease.compiler.pipeline import compile_submission
+from qlease.ledger import commands
+from qlease.ledger.pages import iterate_pairs, iterate_results
+from qlease.ledger.queries import LedgerQueries
+from qlease.ledger.state import LedgerState
+from qlease.model import ledger_api as api
+from qlease.model.node import MILLISECOND
+from qlease.model.program import Placement, Submission
+from qlease.model.program_codec import encode_program
+from qlease.model.report_codec import encode_report
+from qlease.model.reports import ATTEMPT_BITS, EndReport, HeraldReport, Outcome, Report, SwapReport
+from qlease.model.testbed import Testbed
+from qlease.verify.simulated_cluster import build_layout
+from tests.verify.harness import build_line_testbed
+
+LAYOUT = build_layout(build_line_testbed(3))
+LIFETIME_US = 40_000
+# Operations 0 and 2 are remote, over two hops.
+CHAIN = "cx q[0],q[1]; h q[0]; cx q[0],q[1]; h q[1];"
+
+
+class Shard:
+    def __init__(self):
+        records = {}
+        self.store = Mock(put=records.__setitem__, get=records.get)
+        self.state = LedgerState(LAYOUT, 0, self.store)
+        self.time_ns = self.sequence = 0
+        self.apply_entry(commands.encode_command(commands.SetIncarnation(0, 1)))
+
+    def apply_entry(self, *entry):
+        self.time_ns += 25 * MILLISECOND
+        for command in entry:
+            self.state.apply(command, self.time_ns)
+        self.state.finish_entry(0, self.time_ns)
+
+    def start_program(self, program_id, gates=CHAIN, executions=1):
+        source = f'OPENQASM 2.0; include "qelib1.inc"; qreg q[2]; {gates}'
+        submission = Submission(source, partition=(0, 1), shots=0, executions=executions)
+        program = encode_program(compile_submission(submission, Testbed(LAYOUT.testbed)))
+        create = commands.Create(api.CreateProgram(program_id, "user", b"", program), self.state.record.archived_count)
+        place = api.PlaceProgram(program_id, 1, Placement((0, 2), (((0, 1, 2),),)))
+        self.apply_entry(commands.encode_command(create), commands.encode_command(place))
+        return self.state.programs[program_id].record.run
+
+    def encode_items(self, *items, aborts=()):
+        """Return the next report. A local operation is (run, [number, finish time])."""
+        self.sequence += 1
+        report = Report(0, 1, self.sequence, aborts=list(aborts), complete_us=self.time_ns // 1000)
+        lists = {HeraldReport: report.heralds, SwapReport: report.swaps, EndReport: report.ends}
+        for item in items:
+            lists.get(type(item), report.local_operations).append(item)
+        return encode_report(report)
+
+    def send_items(self, *items, aborts=()):
+        self.apply_entry(self.encode_items(*items, aborts=aborts))
+
+    def restart(self):
+        snapshot, self.state = self.state.create_snapshot(), LedgerState(LAYOUT, 0, self.store)
+        self.state.restore_snapshot(snapshot)
+        assert self.state.create_snapshot() == snapshot
+
+    def list_results(self, program_id):
+        pages = LedgerQueries(self.state).iterate_result_pages(program_id)
+        return [result for page in pages for result in iterate_results(page)]
+
+    def list_pair_states(self, program_id):
+        page = LedgerQueries(self.state).read_pairs(program_id, None, 0)
+        return [pair.reason or pair.state for pair in iterate_pairs(page)]
+
+
+def list_attempt_items(run, number, attempt=0, age_us=LIFETIME_US, finished_us=900):
+    key = number << ATTEMPT_BITS | attempt
+    return [
+        EndReport(run, key, 0, 2, 1, 0, 100, 7, 10, 30, finished_us),
+        HeraldReport(run, key, 0, 0, 0, 20, False),
+        SwapReport(run, key, 1, 0, 1, 20),
+        HeraldReport(run, key, 1, 3, 1, 20, False),
+        EndReport(run, key, 1, 2, 1, 1, 3, age_us, 11, 25, finished_us - 1),
+    ]
+
+
+@pytest.fixture
+def shard():
+    return Shard()
+
+
+@pytest.mark.parametrize("last_index", range(5))
+def test_result_needs_every_participant_and_has_their_values(shard, last_index):
+    items = list_attempt_items(shard.start_program("a"), 0)
+    last_item = items.pop(last_index)
+    shard.send_items(*items)
+    assert shard.list_results("a") == []
+    assert set(shard.list_pair_states("a")) == {"live"}
+    shard.send_items(last_item)
+    (result,) = shard.list_results("a")
+    assert result.pairs == ("a-0-0-0-0-0-0", "a-0-0-0-0-1-3")
+    assert (result.measured_bits, result.corrections) == ((1, 0, 1, 1), (0, 1))
+    assert (result.pair_age_ms, result.storage_ms) == (40, 0.123)
+    assert (result.ready_at, result.measured_at, result.finished_at) == (11e-6, 30e-6, 900e-6)
+    assert shard.list_pair_states("a") == ["consumed"] * 2
+
+
+@pytest.mark.parametrize("defect", ["late", "mixed attempts", "repeated herald"])
+def test_invalid_attempt_commits_nothing_and_rolls_back_at_its_timeout(shard, defect):
+    run = shard.start_program("a")
+    items = list_attempt_items(run, 0, age_us=LIFETIME_US + (defect == "late"))
+    if defect == "mixed attempts":
+        items[4] = list_attempt_items(run, 0, attempt=1)[4]
+    elif defect == "repeated herald":
+        items[3] = items[1]
+    shard.send_items(*items)
+    for _ in range(26):
+        shard.send_items()
+    assert shard.list_results("a") == []
+    assert shard.list_pair_states("a") == ["timeout"] * 2
+    assert shard.state.programs["a"].record.rollback_count == 1
+
+
+@pytest.mark.parametrize("is_same_entry", [True, False])
+def test_second_attempt_of_an_operation_consumes_nothing(shard, is_same_entry):
+    run = shard.start_program("a")
+    first, second = list_attempt_items(run, 0), list_attempt_items(run, 0, attempt=1)
+    for items in [first + second] if is_same_entry else [first, second]:
+        shard.send_items(*items)
+    assert [result.pairs[0] for result in shard.list_results("a")] == ["a-0-0-0-0-0-0"]
+    assert shard.list_pair_states("a") == ["consumed"] * 2 + ["live"] * 2
+
+
+def test_abort_discards_earlier_and_later_heralds_but_no_joined_attempt(shard):
+    run = shard.start_program("a")
+    _, first_herald, _, second_herald, _ = list_attempt_items(run, 0)
+    shard.send_items(first_herald, *list_attempt_items(run, 2))
+    shard.send_items(aborts=[(run, number << ATTEMPT_BITS, Outcome.SWAP_FAILURE) for number in (0, 2)])
+    shard.send_items(second_herald)
+    assert shard.list_pair_states("a") == ["swap_failure"] * 2 + ["live"] * 2
+    shard.send_items(*list_attempt_items(run, 0, attempt=1), (run, [1, 0]))
+    assert [result.operation for result in shard.list_results("a")] == [0, 1, 2]
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_any_order_of_reports_commits_in_dependency_order(shard, seed):
+    """Programs start between the reports, which moves the arrays of the others, and the shard restarts."""
+    random, items, finish_times_us = Random(seed), [], {}
+    for program_id in "abcdef":
+        run = shard.start_program(program_id, "cx q[0],q[1]; h q[0];", executions=6)
+        finish_times_us[program_id] = [random.randrange(1, 1000) for _ in range(12)]
+        for number, time_us in enumerate(finish_times_us[program_id]):
+            items += [(run, [number, time_us])] if number % 2 else list_attempt_items(run, number, finished_us=time_us)
+        random.shuffle(items)
+        shard.send_items(*(items.pop() for _ in range(len(items) * 3 // 4)))
+        if random.random() < 0.3:
+            shard.restart()
+    shard.send_items(*items)
+    for program_id, times_us in finish_times_us.items():
+        results = shard.list_results(program_id)
+        assert [2 * result.execution + result.operation for result in results] == list(range(12))
+        assert [result.finished_at for result in results] == [max(times_us[: end + 1]) / 1e6 for end in range(12)]
+        assert shard.list_pair_states(program_id) == ["consumed"] * 12
+
+
+def test_report_before_a_cancellation_in_the_same_entry_commits(shard):
+    report = shard.encode_items(*list_attempt_items(shard.start_program("a"), 0))
+    shard.apply_entry(report, commands.encode_command(api.CancelProgram("a", None)))
+    assert len(shard.list_results("a")) == 1
