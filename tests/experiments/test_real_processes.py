@@ -47,7 +47,7 @@ def test_coordinator_returns_with_an_empty_disk():
 
 
 def test_paused_leaders_leave_a_clean_audit():
-    figures, trials = perform_run("duplicate-consumption", "pause")
+    figures, trials = perform_run("duplicate-consumption", "pause", replace(OPTIONS, trial_count=3))
     assert figures["audited_pairs"] > figures["pair_violations"] == 0
     assert len(trials) == 3
 

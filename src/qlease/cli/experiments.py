@@ -20,7 +20,7 @@ NameArgument = Annotated[
 ]
 RunsOption = Annotated[list[str] | None, typer.Option("--run", metavar="NAME", help="Only this run; repeatable [all].")]
 SeedOption = Annotated[int, typer.Option("--seed", min=0, metavar="N", help="Seed of the workload and the simulator.")]
-TrialsOption = Annotated[int, typer.Option("--trials", min=1, metavar="N", help="Faults in each run of failover.")]
+TrialsOption = Annotated[int, typer.Option("--trials", min=1, metavar="N", help="Faults in each kill or pause run.")]
 ProgramsOption = Annotated[int, typer.Option("--programs", min=1, metavar="N", help="Concurrent programs.")]
 LoadOption = Annotated[
     float, typer.Option("--load", min=0.001, metavar="SHARE", help="Peak load relative to the workload's bound.")

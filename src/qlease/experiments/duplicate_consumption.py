@@ -2,11 +2,21 @@
 
 import contextlib
 import time
-from typing import Final
+from statistics import fmean
+from typing import Final, NamedTuple
 from unittest.mock import patch
 
-from qlease.experiments.loaded_cluster import WARM_UP_S, Fault, generate_load, list_program_figures, open_loaded_cluster
-from qlease.experiments.probe import sample_shards
+from qlease.cluster.config import list_replicas
+from qlease.experiments.loaded_cluster import (
+    WARM_UP_S,
+    Fault,
+    LoadedCluster,
+    generate_load,
+    list_audit_figures,
+    list_program_figures,
+    open_loaded_cluster,
+)
+from qlease.experiments.probe import ShardSeries, read_workers, sample_shards, sum_timeliness
 from qlease.experiments.results import ExperimentOptions, Figure, Measurement
 from qlease.experiments.simulation import start_simulated_batch
 from qlease.ledger.leasing import LeaseService
@@ -15,20 +25,24 @@ from qlease.model.node import MILLISECOND, SECOND, Kind
 from qlease.model.report_codec import PackedReport
 from qlease.model.settings import Settings
 from qlease.model.testbed import BUILT_IN_TESTBEDS
-from qlease.verify.audit import REPORT_DELAY_NS, audit_cluster
-from qlease.verify.evidence import AuditReport
 from qlease.verify.simulated_audit import SimulatedAuditor
 from qlease.verify.simulated_cluster import SimulatedCluster
 
-FAULT_COUNT: Final = 3
 BASELINE_S: Final = 1.5
 OUTAGE_S: Final = 1.0
-MAX_TRIAL_S: Final = 16.0
+MAX_TRIAL_S: Final = 8.0
 MIN_RESERVATION_RATE: Final = 50_000
+SIMULATED_FAULT_COUNT: Final = 6
 SIMULATED_PROGRAM_COUNT: Final = 4
 SIMULATED_OPERATION_COUNT: Final = 3000
 SIMULATED_INTERVAL_NS: Final = 300 * MILLISECOND
 RETRIED_INTERVAL_NS: Final = 50 * MILLISECOND
+
+
+class _Trial(NamedTuple):
+    leader: str
+    successor: str
+    reservation_rate: float
 
 
 def list_deduplication_patches() -> list[tuple[type, str, object]]:
@@ -62,9 +76,9 @@ def simulate_leader_faults(options: ExperimentOptions, deduplicates: bool) -> Me
             "adjacent", options, testbed, settings, SIMULATED_PROGRAM_COUNT, SIMULATED_OPERATION_COUNT
         )
         auditor = SimulatedAuditor(cluster)
-        retry_count = sum(_fail_leader(cluster, is_paused=index % 2 == 1) for index in range(2 * FAULT_COUNT))
+        retry_count = sum(_fail_leader(cluster, is_paused=index % 2 == 1) for index in range(SIMULATED_FAULT_COUNT))
         audit = auditor.audit_after_recovery()
-    figures = [Figure("retried_reports", retry_count), *_list_audit_figures(audit)]
+    figures = [Figure("retried_reports", retry_count), *list_audit_figures(audit)]
     return Measurement(figures, messages=[str(violation) for violation in audit.violations])
 
 
@@ -100,41 +114,41 @@ def _fail_leader(cluster: SimulatedCluster, is_paused: bool) -> int:
 
 
 def audit_leader_faults(options: ExperimentOptions, fault: Fault) -> Measurement:
-    """Apply `fault` to the leaders of `FAULT_COUNT` shards in turn on a traced cluster at peak load, and audit it."""
-    duration_s = (WARM_UP_S + FAULT_COUNT * MAX_TRIAL_S) * options.duration_scale
+    """Apply `fault` to each shard's leader in turn, `options.trial_count` times in all, on a traced cluster."""
+    duration_s = (WARM_UP_S + options.trial_count * MAX_TRIAL_S) * options.duration_scale
     workload = generate_load("adjacent", options, duration_s, burst=options.program_count)
-    trials: list[dict[str, float | str | None]] = []
-    rates = []
     with open_loaded_cluster(options, {"max_running_programs": options.program_count, "trace": True}) as cluster:
+        layout = cluster.handle.layout
         with sample_shards(cluster.handle) as series:
             cluster.start_load(workload)
             cluster.sleep(WARM_UP_S)
-            for index in range(FAULT_COUNT):
-                shard, start = index % cluster.handle.layout.shard_count, time.monotonic()
-                cluster.sleep(BASELINE_S)
-                fault_at = time.monotonic()
-                leader = series.find_leader(shard, fault_at)
-                with cluster.inject_fault(fault, [leader]):
-                    cluster.sleep(OUTAGE_S)
-                cluster.wait_until_serving([leader])
-                rates.append(series.compute_rate("reservations", start, fault_at))
-                successor = series.find_leader(shard, time.monotonic())
-                trials.append({"leader": leader, "successor": successor, "reservation_rate": rates[-1]})
+            first_workers = read_workers(cluster.handle)
+            shards = (index % layout.shard_count for index in range(options.trial_count))
+            trials = [_run_trial(cluster, series, fault, shard) for shard in shards]
+            cluster.wait_until_serving(list_replicas(layout))
+            timeliness = sum_timeliness([(first_workers, read_workers(cluster.handle))])
         _, checks = cluster.finish_load()
-        time.sleep(REPORT_DELAY_NS / SECOND * options.testbed.time_scale)
-        options.report_progress("Auditing")
-        audit = audit_cluster(cluster.handle.data_directory)
-    rate = Figure("reservation_rate", sum(rates) / len(rates), minimum=MIN_RESERVATION_RATE)
-    figures = [rate, *_list_audit_figures(audit), *list_program_figures(checks)]
-    return Measurement(figures, trials, [*checks.messages, *map(str, audit.violations)])
-
-
-def _list_audit_figures(audit: AuditReport) -> list[Figure]:
-    """A pair that is used twice violates P1, and one that has two final states violates P5."""
-    counts = audit.violation_counts
-    pair_count = counts.get("P1", 0) + counts.get("P5", 0)
-    return [
-        Figure("audited_pairs", audit.counts.get("pairs", 0), minimum=1),
-        Figure("pair_violations", pair_count, maximum=0),
-        Figure("other_violations", sum(counts.values()) - pair_count, maximum=0),
+        audit = cluster.audit_programs()
+    rates = [trial.reservation_rate for trial in trials]
+    figures = [
+        Figure("reservation_rate", fmean(rates), minimum=MIN_RESERVATION_RATE),
+        Figure("lowest_reservation_rate", min(rates)),
+        Figure("on_time_share", timeliness.on_time_share),
+        Figure("added_latency_p99_ms", timeliness.get_added_latency_ms("p99")),
+        *list_audit_figures(audit),
+        *list_program_figures(checks),
     ]
+    return Measurement(figures, [trial._asdict() for trial in trials], [*checks.messages, *map(str, audit.violations)])
+
+
+def _run_trial(cluster: LoadedCluster, series: ShardSeries, fault: Fault, shard: int) -> _Trial:
+    """Fail the leader of `shard`, while the replicas that failed in other shards may still be catching up."""
+    cluster.wait_until_serving(cluster.handle.layout.list_ledger_replicas(shard))
+    start = time.monotonic()
+    cluster.sleep(BASELINE_S)
+    fault_at = time.monotonic()
+    leader = series.find_leader(shard, fault_at)
+    with cluster.inject_fault(fault, [leader]):
+        cluster.sleep(OUTAGE_S)
+    rate = series.compute_rate("reservations", start, fault_at)
+    return _Trial(leader, series.find_leader(shard, time.monotonic()), rate)

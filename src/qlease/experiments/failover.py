@@ -8,12 +8,14 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from qlease.cluster.config import list_replicas
 from qlease.experiments.loaded_cluster import (
     WARM_UP_S,
     Fault,
     LoadedCluster,
+    are_all_voters,
     generate_load,
+    is_caught_up,
+    list_audit_figures,
     list_program_figures,
     open_loaded_cluster,
 )
@@ -23,8 +25,9 @@ from qlease.model.ledger_api import WorkerStatus
 
 BASELINE_S: Final = 1.5
 OUTAGE_S: Final = 2.0
-# A returned coordinator takes its shards back 3 s after it has caught up. That handover belongs to the trial.
+# A returned coordinator takes its shards back 3 s after it votes. That handover belongs to the trial.
 HANDOVER_S: Final = 3.5
+SETTLING_S: Final = 0.5
 # The workload has arrivals for this long per trial. They stop after the last trial, and no trial starts near
 # their end.
 MAX_TRIAL_S: Final = 35.0
@@ -52,6 +55,7 @@ class _Trial(NamedTuple):
     fault: _Event
     returned: _Event
     voter_at: float
+    caught_up_at: float
     end: _Event
 
 
@@ -78,12 +82,14 @@ def measure_failovers(options: ExperimentOptions, fault: Fault, settings: Mappin
                 values = (f"{name} {value:.5g}" for name, value in rows[-1].items() if value is not None)
                 options.report_progress(f"Trial {len(trials)}: {', '.join(values)}")
         _, checks = cluster.finish_load()
+        audit = cluster.audit_programs()
     figures = [
         Figure("trials", len(trials), minimum=options.trial_count),
         *_list_figures(trials, rows, options.testbed.time_scale),
+        *list_audit_figures(audit),
         *list_program_figures(checks),
     ]
-    return Measurement(figures, [{**row} for row in rows], checks.messages)
+    return Measurement(figures, [{**row} for row in rows], [*checks.messages, *map(str, audit.violations)])
 
 
 def find_recovery_s(
@@ -108,18 +114,19 @@ def _run_trial(cluster: LoadedCluster, fault: Fault, coordinator: int) -> _Trial
         return _Event(time.monotonic(), workers)
 
     nodes = cluster.list_coordinator_nodes(coordinator)
-    replicas = [name for name in nodes if name in list_replicas(cluster.handle.layout)]
     baseline = record_event()
     cluster.sleep(BASELINE_S)
     fault_event = record_event()
     with cluster.inject_fault(fault, nodes):
         cluster.sleep(OUTAGE_S)
         returned = record_event()
-    cluster.wait_until_serving(replicas)
+    cluster.wait_for_replicas(nodes, are_all_voters)
     voter_at = time.monotonic()
-    cluster.sleep(HANDOVER_S)
+    cluster.wait_for_replicas(nodes, is_caught_up)
+    caught_up_at = time.monotonic()
+    cluster.sleep(max(HANDOVER_S - (caught_up_at - voter_at), SETTLING_S))
     cluster.wait_until_serving(nodes)
-    return _Trial(coordinator, nodes, baseline, fault_event, returned, voter_at, record_event())
+    return _Trial(coordinator, nodes, baseline, fault_event, returned, voter_at, caught_up_at, record_event())
 
 
 def _summarize_trial(trial: _Trial, series: ShardSeries, scale: float) -> dict[str, float | None]:
@@ -137,7 +144,8 @@ def _summarize_trial(trial: _Trial, series: ShardSeries, scale: float) -> dict[s
         "leader_changes": series.count_leader_changes(baseline.at, end.at),
         "outage_goodput": series.compute_rate(_GOODPUT, fault.at, returned.at),
         "outage_rollbacks": series.count_events("rollbacks", fault.at, returned.at),
-        "catch_up_s": trial.voter_at - returned.at,
+        "voter_s": trial.voter_at - returned.at,
+        "catch_up_s": trial.caught_up_at - returned.at,
         "catch_up_goodput": series.compute_rate(_GOODPUT, returned.at, end.at),
         "catch_up_gap_ms": 1e3 * series.find_longest_gap_s(returned.at, end.at),
         "catch_up_rollbacks": series.count_events("rollbacks", returned.at, end.at),
@@ -159,6 +167,7 @@ def _list_figures(trials: list[_Trial], rows: list[dict[str, float | None]], tim
         Figure("median_reservation_rate", summarize_column("reservation_rate", median)),
         Figure("median_recovery_ms", summarize_column("recovery_ms", median)),
         Figure("worst_recovery_ms", summarize_column("recovery_ms", max), maximum=MAX_RECOVERY_MS * time_scale),
+        Figure("worst_voter_s", summarize_column("voter_s", max)),
         Figure("worst_catch_up_s", summarize_column("catch_up_s", max)),
         Figure("outage_rollbacks", summarize_column("outage_rollbacks", sum)),
         Figure("catch_up_rollbacks", summarize_column("catch_up_rollbacks", sum)),

@@ -8,7 +8,7 @@ import signal
 import tempfile
 import threading
 import time
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from dataclasses import replace
 from pathlib import Path
@@ -28,13 +28,17 @@ from qlease.consensus.service import ReplicaStatus
 from qlease.experiments.results import ExperimentOptions, Figure
 from qlease.model.errors import QleaseError
 from qlease.model.layout import get_coordinator
+from qlease.model.node import SECOND
+from qlease.verify.audit import REPORT_DELAY_NS, audit_cluster
+from qlease.verify.evidence import AuditReport
 
 Fault = Literal["kill", "pause", "empty-disk"]
+Statuses = Sequence[ReplicaStatus]
 
 READY_TIMEOUT_S: Final = 180.0
 DRAIN_TIMEOUT_S: Final = 180.0
 WARM_UP_S: Final = 8.0
-POLL_INTERVAL_S: Final = 0.05
+POLL_INTERVAL_S: Final = 0.1
 MAX_ENTRY_LAG: Final = 16
 
 
@@ -90,6 +94,12 @@ class LoadedCluster:
         recording = self._recording.result()
         return recording, check_outcomes(recording.outcomes, self._allows_unfinished)
 
+    def audit_programs(self) -> AuditReport:
+        """Audit every stored program. Call it after `finish_load`."""
+        time.sleep(REPORT_DELAY_NS / SECOND * self._options.testbed.time_scale)
+        self._options.report_progress("Auditing")
+        return audit_cluster(self.handle.data_directory)
+
     def sleep(self, duration_s: float) -> None:
         """Sleep for `duration_s` times the `duration_scale`."""
         time.sleep(duration_s * self._options.duration_scale)
@@ -120,23 +130,33 @@ class LoadedCluster:
             else:
                 self.handle.start_node(name)
 
-    def wait_until_serving(self, names: Collection[str]) -> None:
-        """Return when the nodes in `names` serve, and the replicas among them are voters that have caught up."""
-        self.handle.wait_until_ready(names, READY_TIMEOUT_S)
+    def wait_for_replicas(self, names: Collection[str], condition: Callable[[Statuses], bool]) -> None:
+        """Return when each group with a member in `names` has answered in full and met `condition`."""
         groups = [group for group in list_replica_groups(self.handle.layout) if not set(group).isdisjoint(names)]
         deadline = time.monotonic() + READY_TIMEOUT_S
-        # A paused replica remains a voter, so its index is compared too.
-        while groups:
+        while True:
             statuses = self.handle.query_replicas([name for group in groups for name in group])
-            groups = [group for group in groups if not _is_caught_up([statuses.get(name) for name in group])]
-            if groups and time.monotonic() > deadline:
+            answered = ((group, [statuses[name] for name in group if name in statuses]) for group in groups)
+            groups = [group for group, items in answered if len(items) < len(group) or not condition(items)]
+            if not groups:
+                return
+            if time.monotonic() > deadline:
                 raise QleaseError(f"the replicas {', '.join(groups[0])} still differ after {READY_TIMEOUT_S:g} s")
             time.sleep(POLL_INTERVAL_S)
 
+    def wait_until_serving(self, names: Collection[str]) -> None:
+        """Return when the nodes in `names` serve, and the replicas among them have applied the log."""
+        self.wait_for_replicas(names, is_caught_up)
+        self.handle.wait_until_ready(names, READY_TIMEOUT_S)
 
-def _is_caught_up(statuses: Sequence[ReplicaStatus | None]) -> bool:
-    indices = [status.applied_index for status in statuses if status is not None]
-    return len(indices) == len(statuses) and max(indices) - min(indices) <= MAX_ENTRY_LAG
+
+def are_all_voters(statuses: Statuses) -> bool:
+    return all(status.is_voter for status in statuses)
+
+
+def is_caught_up(statuses: Statuses) -> bool:
+    indices = [status.applied_index for status in statuses]
+    return are_all_voters(statuses) and max(indices) - min(indices) <= MAX_ENTRY_LAG
 
 
 @contextlib.contextmanager
@@ -163,4 +183,15 @@ def list_program_figures(checks: CheckSummary) -> list[Figure]:
         Figure("checked_answers", checks.answer_count),
         Figure("wrong_answers", checks.wrong_count, maximum=0),
         Figure("failed_programs", checks.failed_count, maximum=0),
+    ]
+
+
+def list_audit_figures(audit: AuditReport) -> list[Figure]:
+    """A pair that is used twice violates P1, and one that has two final states violates P5."""
+    counts = audit.violation_counts
+    pair_count = counts.get("P1", 0) + counts.get("P5", 0)
+    return [
+        Figure("audited_pairs", audit.counts.get("pairs", 0), minimum=1),
+        Figure("pair_violations", pair_count, maximum=0),
+        Figure("other_violations", sum(counts.values()) - pair_count, maximum=0),
     ]
