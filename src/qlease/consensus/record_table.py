@@ -41,7 +41,7 @@ _MAX_CHARACTER: Final = "\U0010ffff"
 _COMPRESSION_LEVEL: Final = 1
 
 
-class Row(msgspec.Struct, frozen=True, array_like=True):
+class Row(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """A stored record. `version` is the log index that wrote it; `compressed_value` is None in a tombstone."""
 
     key: str

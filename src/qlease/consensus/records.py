@@ -1,6 +1,5 @@
 """Large, cold replicated data, kept outside memory and outside the snapshot."""
 
-from collections.abc import Callable
 from typing import NamedTuple
 
 import zstandard
@@ -99,9 +98,9 @@ class RecordStore:
         self._write_count += 1
         self._jobs.submit(write_rows, release_writes)
 
-    def import_rows(self, rows: list[Row], on_done: Callable[[None], None] | None = None) -> None:
+    def import_rows(self, rows: list[Row]) -> None:
         """Store committed rows from a peer."""
-        self._jobs.submit(lambda: self.writer.write_rows(rows), on_done)
+        self._jobs.submit(lambda: self.writer.write_rows(rows))
 
     def _replace_write(self, key: str, write: _Write | None) -> None:
         if (previous := self._unwritten.pop(key, None)) is not None:

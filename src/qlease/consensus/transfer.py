@@ -1,6 +1,7 @@
 """Delivers a `TransferSource` in order to a follower that cannot replay the log, or would take too long to."""
 
 from collections import deque
+from operator import attrgetter
 from typing import Final
 
 import msgspec
@@ -9,14 +10,14 @@ from qlease.consensus.encoding import Position, Snapshot
 from qlease.consensus.job_queue import NEVER
 from qlease.consensus.member import Member
 from qlease.consensus.messages import TransferChunk, TransferReply
-from qlease.consensus.record_table import Row
+from qlease.consensus.record_table import RecordTable, Row
 from qlease.consensus.snapshots import Snapshotter
 from qlease.consensus.transfer_source import TransferSource
 from qlease.model.node import SECOND
 
 # The first resend allows for a link of 80 Mbit/s.
 _RESEND_NS_PER_BYTE: Final = 100
-# Chunks that are sent and not yet stored. Two batches of rows fit, so reading overlaps with storing.
+# Chunks that are sent and not yet stored. The next batch of rows is read while the last one is stored.
 _WINDOW_CHUNK_COUNT: Final = 8
 
 
@@ -137,16 +138,25 @@ class TransferReceiver:
             self._storing_sequences.popleft()
             self._send_reply(chunk.term)
 
-        content, self._contents = b"".join(self._contents), []
+        contents, self._contents = self._contents, []
         self._storing_sequences.append(chunk.sequence)
         if chunk.position is None:
-            rows = msgspec.msgpack.decode(content, type=list[Row])
-            # The next batch may hold more rows of the last version.
-            member.storage.records.import_rows(rows, lambda _: finish_storing(rows[-1].version - 1))
+            member.storage.bulk_jobs.submit(
+                lambda: _write_batch(member.storage.records.writer, contents), finish_storing
+            )
         else:
             self._chunk_ns = None
-            self._snapshotter.install_snapshot(Snapshot(chunk.position, content), lambda: finish_storing(0))
+            self._snapshotter.install_snapshot(Snapshot(chunk.position, b"".join(contents)), lambda: finish_storing(0))
 
     def _send_reply(self, term: int) -> None:
         stored_count = self._storing_sequences[0] if self._storing_sequences else self._received_count
         self._member.send(self._leader, TransferReply(term, self._transfer_id, self._received_count, stored_count))
+
+
+def _write_batch(table: RecordTable, contents: list[bytes]) -> int:
+    """Store a batch of rows, and return the version up to which the transfer is complete."""
+    rows = msgspec.msgpack.decode(b"".join(contents), type=list[Row])
+    # In the order of their keys, the rows visit each page of the indexes once.
+    table.write_rows(sorted(rows, key=attrgetter("key")))
+    # The next batch may hold more rows of the last version.
+    return rows[-1].version - 1

@@ -1,17 +1,32 @@
 """What a transfer sends: the records that a follower lacks, and then a snapshot."""
 
-from typing import Final
+from typing import Final, NamedTuple
 
 import msgspec
 
 from qlease.consensus.encoding import Position, Snapshot
 from qlease.consensus.member import Member
-from qlease.consensus.record_table import Row, get_cursor_after
+from qlease.consensus.record_table import RecordTable, Row, get_cursor_after
 from qlease.consensus.snapshots import Snapshotter
 
-# The receiver stores a batch of rows in one transaction. A larger one rewrites each index page less often, but the
-# sender verifies it on its event loop.
-_CHUNKS_PER_BATCH: Final = 3
+# The receiver stores a batch of rows in one transaction. A larger one rewrites each index page less often, and costs
+# both sides memory; see journal/catch-up.md.
+_CHUNKS_PER_BATCH: Final = 24
+
+
+class _Batch(NamedTuple):
+    """Encoded rows. `cursor` is the (version, key) of the last."""
+
+    content: bytes
+    cursor: tuple[int, str]
+    corrupt_rows: list[Row]
+
+
+def _read_batch(table: RecordTable, cursor: tuple[int, str], max_version: int, max_bytes: int) -> _Batch | None:
+    if not (rows := table.list_changes(cursor, max_version, max_bytes)):
+        return None
+    corrupt_rows = [row for row in rows if not row.is_intact()]
+    return _Batch(msgspec.msgpack.encode(rows), (rows[-1].version, rows[-1].key), corrupt_rows)
 
 
 class TransferSource:
@@ -48,18 +63,17 @@ class TransferSource:
         batch_bytes = _CHUNKS_PER_BATCH * storage.limits.message_bytes
         self._is_reading = True
         storage.bulk_jobs.submit(
-            lambda: storage.records.writer.list_changes(cursor, max_version, batch_bytes), self._accept_rows
+            lambda: _read_batch(storage.records.writer, cursor, max_version, batch_bytes), self._accept_batch
         )
 
-    def _accept_rows(self, rows: list[Row]) -> None:
+    def _accept_batch(self, batch: _Batch | None) -> None:
         self._is_reading = False
         storage = self._member.storage
-        intact_rows = [row for row in rows if storage.records.verify_row(row)]
-        if len(intact_rows) < len(rows):
+        if batch is not None and batch.corrupt_rows:
+            storage.records.corrupt_versions.update((row.key, row.version) for row in batch.corrupt_rows)
             self._postpone()
-        elif rows:
-            self._cursor = (rows[-1].version, rows[-1].key)
-            self._unsent = memoryview(msgspec.msgpack.encode(rows))
+        elif batch is not None:
+            self._cursor, self._unsent = batch.cursor, memoryview(batch.content)
         elif self.snapshot is not None:
             self._position, self._unsent = self.snapshot.position, memoryview(self.snapshot.state)
         elif self._snapshotter.is_stale() and not self._has_refreshed_snapshot:
