@@ -50,7 +50,7 @@ def test_pause_causes_no_election(names, milliseconds):
     assert group.find_leader().replica.term == 1
 
 
-def test_announced_snapshot_stall_causes_no_election():
+def pause_leader_at_snapshot():
     group = Group().start()
     leader = group.wait_for_convergence()
     appends = record_messages(group, Append)
@@ -58,6 +58,16 @@ def test_announced_snapshot_stall_causes_no_election():
         group.propose(leader)
         group.run_for(1)
     leader.is_paused = True
+    return group, leader
+
+
+def test_leader_that_fails_during_a_snapshot_is_replaced_within_400_ms():
+    group, _ = pause_leader_at_snapshot()
+    group.wait_until(group.find_leader, 400)
+
+
+def test_announced_snapshot_stall_causes_no_election():
+    group, leader = pause_leader_at_snapshot()
     group.run_for(350)
     leader.resume()
     assert group.wait_for_convergence().replica.term == 1

@@ -14,7 +14,8 @@ from qlease.consensus.snapshots import Snapshotter
 _QUORUM_TIMEOUT_FACTOR: Final = 2
 _APPLY_TIMEOUT_FACTOR: Final = 10
 _HANDOVER_STABILITY_FACTOR: Final = 20
-_MIN_GRACE_FACTOR: Final = 4
+# A leader that fails during a snapshot is replaced this much later, so the grace must leave time for a failover.
+_MIN_GRACE_FACTOR: Final = 1.5
 _MAX_GRACE_FACTOR: Final = 10
 # Applying a command of this many fragments may stall the process beyond the election timeout.
 _LONG_COMMAND_FRAGMENT_COUNT: Final = 8
@@ -160,9 +161,8 @@ class Leader:
             return _MAX_GRACE_FACTOR * timeout_ns
         if self._snapshot_ns is None:
             return 0
-        return min(
-            max(3 * self._snapshotter.last_duration_ns, _MIN_GRACE_FACTOR * timeout_ns), _MAX_GRACE_FACTOR * timeout_ns
-        )
+        grace_ns = max(2 * self._snapshotter.last_duration_ns, round(_MIN_GRACE_FACTOR * timeout_ns))
+        return min(grace_ns, _MAX_GRACE_FACTOR * timeout_ns)
 
     def _has_batch(self) -> bool:
         member, log = self._member, self._member.log
