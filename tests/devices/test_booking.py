@@ -96,7 +96,7 @@ def test_contended_line_consumes_95_percent_of_its_pairs():
 
 def run_overbooked_line(protocol, seed):
     testbed = build_line_testbed(4, coordinator_round_trip_ms=(20, 20))
-    cluster = create_cluster(testbed, 2, 1, seed, claim_protocol=protocol, calendar_slack=0.9)
+    cluster = create_cluster(testbed, 2, 1, seed, claim_protocol=protocol, calendar_slack=0.8)
     submit_pinned_programs(cluster, [(0, 3)] * 6, 10, 60)
     assert_right_answers(cluster)
     return compute_consumed_share(cluster)

@@ -26,7 +26,7 @@ def test_adjacent_hubs_stay_within_their_slots_and_finish(slot_count):
     cluster = create_cluster(build_two_hub_testbed(slot_count), worker_count=3, coordinator_count=1)
     pairs = [(0, 1), (0, 2), (0, 3), (0, 4), (1, 7), (1, 8), (1, 9), (2, 10), (5, 11), (5, 6)]
     for seed, pair in enumerate(pairs):
-        program = generate_mirror_program(Random(seed), pair * 4, 40, pinned=True)
+        program = generate_mirror_program(Random(seed), pair * 6, 60, pinned=True)
         cluster.submit(program.submission, expected=program.expected)
     peak_count = 0
     while not all(job.is_done for job in cluster.jobs):
@@ -50,3 +50,17 @@ def test_cancellation_frees_slots_and_data_qubits_within_a_second():
     assert not any(p.table.slots.count_occupied() or p.table.attempts or p.executions for p in processors)
     assert cluster.get_cluster_status().running_count == 0
     assert {pair.state for pair in cluster.read_pairs(job)} <= {"consumed", "discarded"}
+
+
+def test_swaps_at_a_hub_get_their_second_slot_ahead_of_waiting_one_hop_operations():
+    testbed = TestbedSpec(processor_count=21, links=tuple((0, leaf) for leaf in range(1, 21)))
+    cluster = create_cluster(testbed, coordinator_count=1)
+    pairs = [*((0, leaf) for leaf in range(1, 21)), *((leaf, leaf + 10) for leaf in range(1, 11))]
+    for seed, pair in enumerate(pairs):
+        cluster.submit(generate_mirror_program(Random(seed), pair * 4, 60, pinned=True).submission, f"user-{seed}")
+    assert cluster.run_until_done(60 * SECOND)
+    heralded = sorted((pair for job in cluster.jobs for pair in cluster.read_pairs(job)), key=lambda p: p.heralded_at)
+    busy = heralded[: len(heralded) // 2]
+    assert sum(pair.state == "consumed" for pair in busy) >= 0.97 * len(busy)
+    # Eight slots allow about 3,000 one-hop pairs per simulated second, or 2,200 that are swapped.
+    assert len(busy) / (busy[-1].heralded_at - busy[0].heralded_at) > 1800

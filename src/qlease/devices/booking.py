@@ -7,6 +7,7 @@ processor when the pairs are to be generated. Until then the attempt holds no sl
 
 from abc import ABC, abstractmethod
 from functools import partial
+from operator import itemgetter
 
 from qlease.devices.attempt import Attempt, EndAttempt, SwapAttempt
 from qlease.devices.attempt_table import AttemptTable
@@ -146,20 +147,28 @@ class BookingAgent(ABC):
             self._timeline.schedule(cutoff_ns, self._check_cutoffs, cutoff_ns)
 
     def _check_cutoffs(self, due_ns: int) -> None:
-        """Abort where a pair is missing. An end that has its pair has told the others, so it waits until expiry."""
         if due_ns != self._next_cutoff_ns:
             return
         pending = [item for item in self._cutoffs if item[1].is_open and not item[1].is_measured]
-        pending.sort(key=_get_cutoff_ns)
+        pending.sort(key=itemgetter(0))
         self._cutoffs, self._next_cutoff_ns = [], _NEVER_NS
         for cutoff_ns, attempt in pending:
-            if cutoff_ns <= due_ns and len(attempt.halves) == len(attempt.stop.ports):
-                cutoff_ns = attempt.birth_ns + self._host.testbed.lifetime_ns
-            if cutoff_ns <= due_ns:
-                self._table.abort(attempt, Outcome.ROUTE_TIMEOUT)
+            final_ns = cutoff_ns if cutoff_ns > due_ns else self._compute_final_cutoff_ns(attempt)
+            if final_ns > due_ns:
+                self._add_cutoff(final_ns, attempt)
             else:
-                self._add_cutoff(cutoff_ns, attempt)
+                self._table.abort(attempt, Outcome.ROUTE_TIMEOUT)
 
+    def _compute_final_cutoff_ns(self, attempt: Attempt) -> int:
+        """Return how long an attempt that has reached its first cutoff, counted from its start, may still wait.
 
-def _get_cutoff_ns(item: tuple[int, Attempt]) -> int:
-    return item[0]
+        An end leaves the decision to its neighbor, and must once it has told the others that it has its pair. A
+        swapping processor can count from the oldest birth if it knows every pair on one side. Its neighbor across the
+        missing hop answers for the other side.
+        """
+        if not isinstance(attempt, SwapAttempt):
+            start_ns = attempt.start_ns - self._timeline.network_offset_ns
+            return (attempt.birth_ns if attempt.halves else start_ns) + self._host.testbed.lifetime_ns
+        if attempt.halves and attempt.joined_births:
+            return min(attempt.birth_ns, *attempt.joined_births.values()) + attempt.stop.cutoff_ns
+        return -_NEVER_NS

@@ -21,7 +21,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # queueing-delay experiment.
     feed_forward: Literal["relay", "ledger"] = "relay"
     # Calendar spacing, as a multiple of the mean generation time.
-    calendar_slack: float = 1.35
+    calendar_slack: float = 1.1
     # The part of a pair's lifetime that is left for the runtime's own latency.
     latency_margin_ms: float = 4.0
     # The shortest sleep of a worker. Longer sleeps save wakeups and add latency.
