@@ -149,4 +149,4 @@ consumed 94.9% (slack 1.15).
 ## The default slack
 
 The simulator favored 1.25, which the tables above use. With 16 real workers that consumed only 91-94.6% of the pairs
-(seven runs), so the default is 1.35.
+(seven runs), so the default is 1.35. It became 1.1 once hops were cheaper and cutoffs later; see long-route-limit.md.

@@ -31,9 +31,32 @@ gives preemption by an urgent request for free.
 
 ## Hubs
 
-A processor with more links than slots lends them on demand, and a link acquires its two ends in processor order. Taking
-the hub last instead seemed better, because its slots are the scarcest. In the simulator (`adjacent`, `hub-heavy`, about
-265 programs, one seed, 1 s window) it gave 23,371/s against 24,096/s, so the simpler order stayed.
+A processor with more links than slots lends them on demand, and a link acquires its two ends in one order of all processors.
+Taking the hub last seemed better than index order, because its slots are the scarcest, but first gave 23,371/s against 24,096/s
+(simulator, `adjacent`, `hub-heavy`). That comparison was hiding a jam, which I found only by sampling what a hub's slots did.
+
+| The hub with 49 links | Pairs/s | Slots holding a half | Slots generating | Goodput | Consumed |
+|---|---|---|---|---|---|
+| Before | 777 | 6.0 | 1.5 | 21,845 | 93.5% |
+| A link repeats its demand when a more urgent request arrives | 1,960 | 2.2 | 3.9 | 27,114 | 98.7% |
+| The hub is acquired last | 2,230 | 2.0 | 4.4 | 26,751 | 98.7% |
+| A processor releases a booking when its total backlog is high | 2,063 | 2.1 | 4.4 | 28,139 | 99.3% |
+| It also closes periods while more than 8% of its bookings find it behind | 2,413 | 1.4 | 4.6 | 29,854 | 99.2% |
+
+One seed, 200 programs, windows of 0.7 to 1 s. A link asked once, with the priority of its one-hop queue. A booked pair on that
+link then waited behind hundreds of one-hop operations, while the other half of its swap held a slot: hold-and-wait inside one processor.
+
+Closing periods makes the slack adapt to each processor. At slack 1.05 without it, a hub had 20 or more unserved bookings and
+`pinned` consumed 86% of its pairs on `hub-heavy` and 89% on `random`; with it, 98% and 96%. Tolerating 20% of bookings behind gave
+1-3% more goodput and 95.4-95.9% consumed, which real processes would take below 95%.
+
+On a processor with 5 to 8 links, 2 to 4 dedicated slots sit idle. Lending all of its slots on demand was worse: 50,469/s against
+57,546/s for `adjacent` on `random`.
+
+## Uneven splits
+
+Between one-core machines the credit loop of a remote end takes about 6 ms. Giving it three slots and the generator's own end
+one gained nothing (231-236 heralds per link and second, against 232-241), because the worker's tick makes the local loop 1.1 ms.
 
 ## Lost messages
 
