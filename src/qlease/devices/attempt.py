@@ -72,7 +72,6 @@ class EndAttempt(Attempt):
         "correction_due_ns",
         "execution",
         "index",
-        "is_corrected",
         "is_joined",
         "measured_bit",
         "measured_ns",
@@ -96,6 +95,5 @@ class EndAttempt(Attempt):
         self.ready_ns = ready_ns
         self.alternatives = alternatives
         self.is_joined = stop.is_one_hop
-        self.is_corrected = False
         self.measured_bit = self.measured_ns = self.sender_mask = self.correction = 0
         self.correction_due_ns = self.nominal_due_ns = _NOT_DUE_NS

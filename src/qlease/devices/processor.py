@@ -1,7 +1,7 @@
 """A simulated processor: swapping, symmetric gate teleportation and the expiry checks."""
 
 from bisect import bisect_left
-from collections import deque
+from itertools import takewhile
 
 from qlease.devices.attempt import Attempt, EndAttempt, SwapAttempt
 from qlease.devices.attempt_table import AttemptTable
@@ -43,7 +43,8 @@ class Processor:
         self.executions: dict[int, PartExecution] = {}
         self._attempts = self.table.attempts
         self._route_choices: dict[int, dict[int, _RouteChoice]] = {}
-        self._measured: deque[EndAttempt] = deque()
+        # By attempt ID, oldest first.
+        self._uncorrected: dict[int, EndAttempt] = {}
 
     def start_part(self, run: Run, plan: RunPlan, part: PartPlan) -> None:
         choices = self._route_choices[run.number] = {}
@@ -63,10 +64,10 @@ class Processor:
 
     def check_timeouts(self) -> None:
         """Fault the runs whose corrections did not arrive within the lifetime."""
-        measured = self._measured
-        while measured and (measured[0].is_corrected or self._is_expired(measured[0], self._timeline.now_ns)):
-            attempt = measured.popleft()
-            if not attempt.is_corrected and attempt.run.is_active:
+        now_ns = self._timeline.now_ns
+        for attempt in list(takewhile(lambda attempt: self._is_expired(attempt, now_ns), self._uncorrected.values())):
+            del self._uncorrected[attempt.attempt_id]
+            if attempt.run.is_active:
                 self._host.late_count += 1
                 self._host.fault_run(attempt.run)
 
@@ -192,7 +193,7 @@ class Processor:
             attempt.correction_due_ns = measured_ns
         attempt.measured_bit = self._measure_half(attempt, stop.ports[0])
         self._send_bit(attempt, peer, attempt.measured_bit)
-        self._measured.append(attempt)
+        self._uncorrected[attempt.attempt_id] = attempt
         if attempt.sender_mask:
             self._schedule_correction(attempt)
 
@@ -231,10 +232,10 @@ class Processor:
         attempt.is_open = False
         added_ns = timeline.now_ns + timeline.network_offset_ns - attempt.nominal_due_ns
         host.added_latency_counts[bisect_left(self._latency_buckets_ns, added_ns)] += 1
-        attempt.is_corrected = not self._is_expired(attempt, timeline.now_ns)
-        # The process may have been paused since it last read the clock. That voids the attempt too.
+        self._uncorrected.pop(attempt.attempt_id, None)
+        # The process may have been paused since it last read the clock.
         finished_ns = timeline.read_clock()
-        if not attempt.is_corrected or self._is_expired(attempt, finished_ns):
+        if self._is_expired(attempt, finished_ns):
             host.late_count += 1
             host.fault_run(run)
             return
