@@ -17,7 +17,7 @@ class Endpoint:
         self.sent, self.delivered, self.reset_count = [], [], 0
         self.due_times_ns = []
         self.timeline = Timeline(lambda: offset_ns)
-        self.channel = Channel(self, self.timeline, incarnation, "peer", self.deliver, self.count_reset)
+        self.channel = Channel(self, self.timeline, incarnation, "peer", {0: self.deliver}, self.count_reset)
 
     def convert_time(self, true_ns):
         return self.offset_ns + round(self.rate * true_ns)

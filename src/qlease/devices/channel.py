@@ -1,7 +1,7 @@
 """Reliable, ordered delivery of link-layer messages between two workers, with a bound on their clock offset."""
 
 from collections import defaultdict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from itertools import islice
 from typing import Any
 
@@ -23,7 +23,8 @@ DelayedMessages = list[tuple[int, Any, int]]
 class Channel:
     """One end of the channel to worker `peer`.
 
-    When the peer restarts, messages in flight are lost and `handle_reset` is called, as it is on first contact.
+    `dispatchers[2 * link + side]` gets each message with the rest of its delay. When the peer restarts, messages
+    in flight are lost and `handle_reset` is called, as it is on first contact.
     """
 
     def __init__(
@@ -32,7 +33,7 @@ class Channel:
         timeline: Timeline,
         incarnation: int,
         peer: str,
-        deliver: Callable[[int, LinkMessage], None],
+        dispatchers: Mapping[int, Callable[[int, LinkMessage], None]],
         handle_reset: Callable[[], None],
         request_hold_ns: int = 0,
     ) -> None:
@@ -40,7 +41,7 @@ class Channel:
         self._timeline = timeline
         self._incarnation = incarnation
         self._peer = peer
-        self._deliver = deliver
+        self._dispatchers = dispatchers
         self._handle_reset = handle_reset
         self._request_hold_ns = request_hold_ns
         self.outbox: DelayedMessages = []
@@ -105,8 +106,9 @@ class Channel:
             return
         if is_new_peer:
             self._adopt_peer(frame.incarnation)
-        drift_ns = (now_ns - self.heard_ns) // CLOCK_DRIFT_DIVISOR + 1
-        self._peer_offset_ns = max(self._peer_offset_ns - drift_ns, frame.sent_ns - now_ns)
+        self._peer_offset_ns -= (now_ns - self.heard_ns) // CLOCK_DRIFT_DIVISOR + 1
+        if frame.sent_ns - now_ns > self._peer_offset_ns:
+            self._peer_offset_ns = frame.sent_ns - now_ns
         self.heard_ns = now_ns
         if frame.network_time_ns - now_ns > timeline.network_offset_ns:
             timeline.network_offset_ns = frame.network_time_ns - now_ns
@@ -116,11 +118,12 @@ class Channel:
             self._resend_ns = now_ns + RESEND_TIMEOUT_NS
         if frame.sequence:
             self._is_acknowledgement_due = True
-            if frame.sequence > self._received_sequence:
+            if frame.sequence == self._received_sequence + 1:
+                self._deliver_frame(frame)
+                while self._received_sequence + 1 in self._early_frames:
+                    self._deliver_frame(self._early_frames.pop(self._received_sequence + 1))
+            elif frame.sequence > self._received_sequence:
                 self._early_frames[frame.sequence] = frame
-            while (next_frame := self._early_frames.pop(self._received_sequence + 1, None)) is not None:
-                self._received_sequence += 1
-                self._deliver_frame(next_frame)
         if is_new_peer:
             self._send_frame(0, [])
 
@@ -133,16 +136,20 @@ class Channel:
 
     def _deliver_frame(self, frame: Frame) -> None:
         """Start each message's delay at an upper bound on when it was sent, so waits for a turn are part of it."""
+        self._received_sequence = frame.sequence
+        now_ns = self._timeline.now_ns
+        peer_now_ns, elapsed_ns = now_ns + self._peer_offset_ns, now_ns - self._departure_ns
         for delay_ns, message, sent_ns in frame.messages:
             # The bound tightens over time, which must not reorder messages.
-            if sent_ns - self._peer_offset_ns > self._departure_ns:
-                self._departure_ns = sent_ns - self._peer_offset_ns
+            if peer_now_ns - sent_ns < elapsed_ns:
+                elapsed_ns = peer_now_ns - sent_ns
             if type(message) is Herald or type(message) is Joined:
                 age_ns = frame.sent_ns - message.birth_ns
                 message.birth_ns = frame.echo_ns - age_ns - age_ns // CLOCK_DRIFT_DIVISOR
                 if type(message) is Herald and message.report_sequence:
                     self.received_heralds[frame.incarnation, message.run].append(message)
-            self._deliver(self._departure_ns + delay_ns - self._timeline.now_ns, message)
+            self._dispatchers[2 * message.link + message.side](delay_ns - elapsed_ns, message)
+        self._departure_ns = now_ns - elapsed_ns
 
     def _send_frame(self, sequence: int, messages: DelayedMessages) -> None:
         self._sent_ns = now_ns = self._timeline.now_ns

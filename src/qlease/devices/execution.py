@@ -80,7 +80,8 @@ class PartExecution:
 
     def complete(self, index: int, finished_ns: int) -> None:
         self._release_successors(index, index % self._row_count, finished_ns)
-        self._fire_ready()
+        if self._ready:
+            self._fire_ready()
 
     def compute_deadline(self, index: int) -> int:
         """Return the deadline in network time that the operation at `index` would get if it became ready now."""
@@ -109,7 +110,10 @@ class PartExecution:
         edge, end = self._successor_starts[row], self._successor_starts[row + 1]
         while edge < end:
             if (successor := index + self._successor_steps[edge]) < self._index_count:
-                self._count_predecessor(successor, finished_ns)
+                if self._predecessor_counts[successor % self._row_count] == 1:
+                    self._ready.append((successor, finished_ns))
+                else:
+                    self._count_predecessor(successor, finished_ns)
             edge += 1
         if row in self._signals:
             self._send_signals(

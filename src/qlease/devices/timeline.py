@@ -1,6 +1,6 @@
 """The pending events of one worker."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from heapq import heapify, heappop, heappush
 from itertools import count
 from typing import Any, TypeVar
@@ -27,6 +27,15 @@ class Timeline:
 
     def schedule(self, due_ns: int, handler: Callable[[Argument], None], argument: Argument) -> None:
         heappush(self._events, (due_ns, next(self._counter), handler, argument))
+
+    def build_dispatcher(self, handlers: Mapping[Any, Callable[[Any], None]]) -> Callable[[int, object], None]:
+        """Return a function of a delay and a message, which schedules the handler of the message's type."""
+        events, counter = self._events, self._counter
+
+        def dispatch_message(delay_ns: int, message: object) -> None:
+            heappush(events, (self.now_ns + delay_ns, next(counter), handlers[type(message)], message))
+
+        return dispatch_message
 
     def cancel_where(self, predicate: Callable[[object], bool]) -> None:
         """Remove the events whose argument satisfies `predicate`."""

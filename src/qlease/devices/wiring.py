@@ -1,5 +1,6 @@
 """Connects the devices of one worker to each other and to those of neighboring workers."""
 
+from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
 from typing import Any
@@ -33,6 +34,9 @@ class Wiring:
         self._incarnation = incarnation
         layout, testbed = host.layout, host.testbed
         self.channels: dict[int, Channel] = {}
+        # By `2 * link + side`. The devices need their senders first, so the handlers are filled in afterwards.
+        self._handlers: defaultdict[int, _Handlers] = defaultdict(dict)
+        self._dispatchers: dict[int, Sender] = {}
         generator_type = PoolGenerator if layout.settings.is_pooling else LinkGenerator
         processor_type = PoolProcessor if layout.settings.is_pooling else Processor
         self.generators = {
@@ -47,7 +51,9 @@ class Wiring:
         }
         links = {link for index in self.processors for link in testbed.neighbors[index].values()}
         self._ends = [(link, side) for link in sorted(links | set(self.generators)) for side in (0, 1)]
-        self._handlers = {2 * link + side: self._list_handlers(link, side) for link, side in self._ends}
+        for link, side in self._ends:
+            self._handlers[2 * link + side] |= self._list_handlers(link, side)
+            self._connect(worker, link, side)
         self._reset_links(worker)
 
     def _get_end_worker(self, link: int, side: int) -> int:
@@ -56,29 +62,24 @@ class Wiring:
     def _build_port(self, processor: int, link: int) -> Port:
         spec = self._host.testbed.links[link]
         side = spec.ends.index(processor)
-        to_generator = self._connect(self._host.layout.link_workers[link])
+        to_generator = self._connect(self._host.layout.link_workers[link], link, side)
         return Port(link, side, spec.delay_ns, to_generator, self._connect_end(link, 1 - side))
 
     def _connect_end(self, link: int, side: int) -> Sender:
-        return self._connect(self._get_end_worker(link, side))
+        return self._connect(self._get_end_worker(link, side), link, side)
 
-    def _connect(self, worker: int) -> Sender:
+    def _connect(self, worker: int, link: int, side: int) -> Sender:
         if worker == self._worker:
-            return self._deliver
+            end = 2 * link + side
+            return self._dispatchers.setdefault(end, self._timeline.build_dispatcher(self._handlers[end]))
         if worker not in self.channels:
             name, reset = get_worker_name(worker), partial(self._reset_links, worker)
             hold_ns = self._host.testbed.scale(self._host.layout.settings.request_hold_us * MICROSECOND)
             self.channels[worker] = Channel(
-                self._environment, self._timeline, self._incarnation, name, self._deliver, reset, hold_ns
+                self._environment, self._timeline, self._incarnation, name, self._dispatchers, reset, hold_ns
             )
         outbox, timeline = self.channels[worker].outbox, self._timeline
         return lambda delay_ns, message: outbox.append((delay_ns, message, timeline.now_ns))
-
-    def _deliver(self, delay_ns: int, message: LinkMessage) -> None:
-        timeline = self._timeline
-        timeline.schedule(
-            timeline.now_ns + delay_ns, self._handlers[2 * message.link + message.side][type(message)], message
-        )
 
     def _list_handlers(self, link: int, side: int) -> _Handlers:
         handlers: _Handlers = {}
