@@ -43,6 +43,26 @@ a valid bound at every iteration.
 For unpinned traffic only the hop argument is available, because the best placement is a quadratic assignment problem. A
 maximum cut of the part graph tightens it on bipartite testbeds: four fully connected parts need 8/6 pairs per operation.
 
+## Slots at each processor
+The first bound compared slots with pairs only in total, so a hub with 49 links and 8 slots counted for 24,500 pairs/s. A pair
+holds a slot for its generation, a gate and a measurement, which allows the hub 3,790/s. The flow now has that constraint at
+each processor where it can bind, with one variable per link for unpinned pairs. The result is the `memory_slots` term, and
+`links` is unchanged, so a report still shows the earlier bound. First 2,000 programs of seed 1 (`pinned`: 500):
+
+| Workload | Topology | Earlier bound | With slots per processor |
+|---|---|---|---|
+| `adjacent` | `random` | 89,910 | 86,788 |
+| `adjacent` | `hub-heavy` | 89,910 | 56,319 |
+| `all-pairs` | `hub-heavy` | 57,075 | 56,319 |
+| `mixed` | `random` | 62,785 | 62,785 |
+| `mixed` | `hub-heavy` | 62,785 | 49,267 |
+| `pinned` | `random` | 9,511 | 9,511 |
+| `pinned` | `hub-heavy` | 5,684 | 5,644 |
+
+No bound on the grid changes. Requiring the part graphs to embed would add little: column generation over embeddings of the four
+`adjacent` shapes found flows of 85,731 on `random` and 55,303 on `hub-heavy`. Its pricing was a heuristic, so those are attainable
+flows and not bounds, but they leave at most 2% to gain.
+
 ## Open points
 - The critical-path term uses the mean round trip. A scheduler that prefers fast processors can exceed it.
-- The unpinned link term is the same on `grid`, `random` and `hub-heavy`, although not every part graph embeds in the last two.
+- The bound ignores data qubits, which limit `hub-heavy` with 200 running programs (placement.md).

@@ -4,13 +4,12 @@ import itertools
 
 import numpy as np
 import pytest
-from scipy import optimize
+from scipy import linalg, optimize
 
 from qlease.benchmark.bounds import TestbedCapacity, compute_bound
-from qlease.benchmark.link_flow import compute_link_time_s
 from qlease.benchmark.workload import ProgramProfile
 from qlease.model.errors import InvalidInputError
-from qlease.model.testbed import Testbed, TestbedSpec, build_grid_links
+from qlease.model.testbed import LinkOverride, Testbed, TestbedSpec, build_grid_links
 
 RING = {"processor_count": 6, "links": build_grid_links(1, 6)}
 
@@ -74,28 +73,39 @@ def test_workloads_without_a_bound_are_refused():
         compute_bound([build_profile([(0, 2, 1)], True)], build_capacity(processor_count=3, links=((0, 1),)))
 
 
-def solve_arc_formulation(node_count, link_ends, rates, demands, free_pair_count):
-    """Return the least time, with one flow variable for each demand and directed link."""
-    incidence = np.zeros((node_count, len(rates)))
-    incidence[link_ends[:, 0], range(len(rates))], incidence[link_ends[:, 1], range(len(rates))] = 1, -1
-    conservation = np.kron(np.eye(len(demands)), np.hstack((incidence, -incidence)))
-    supplies = [count * (np.eye(node_count)[a] - np.eye(node_count)[b]) for (a, b), count in demands.items()]
-    usage = np.column_stack((np.tile(np.eye(len(rates)), 2 * len(demands)), -rates))
+def test_hub_is_bound_by_its_slots_and_the_other_links_by_their_rates():
+    links = (*((0, leaf) for leaf in range(1, 21)), (1, 2), (3, 4))
+    bound = compute_bound([build_profile([(0, 1, 1000)])], build_capacity(processor_count=21, links=links))
+    assert bound.terms["links"] == pytest.approx(22 * 500)
+    assert (bound.binding_term, bound.goodput) == ("memory_slots", pytest.approx(8 / 0.00211 + 2 * 500))
+
+
+def solve_arc_formulation(capacity, demands, free_pair_count, slot_count):
+    """Return the least time, with one flow variable for each demand and directed link, and one free one per link."""
+    rates, (firsts, seconds) = capacity.link_rates, capacity.link_ends.T
+    identity = np.eye(len(capacity.hop_counts))
+    incidence = identity[:, firsts] - identity[:, seconds]
+    conservation = linalg.block_diag(*[np.hstack((incidence, -incidence))] * len(demands), np.ones(len(rates)))
+    supplies = [count * (identity[a] - identity[b]) for (a, b), count in demands.items()]
+    times_s = np.vstack((np.diag(1 / rates), abs(incidence) * (1 / rates + 110e-6) / slot_count))
+    usage = np.column_stack((np.tile(times_s, 2 * len(demands) + 1), -np.ones(len(times_s))))
     return optimize.linprog(
         np.eye(usage.shape[1])[-1],
-        A_ub=np.vstack((usage, usage.sum(axis=0))),
-        b_ub=[*np.zeros(len(rates)), -free_pair_count],
+        A_ub=usage,
+        b_ub=np.zeros(len(usage)),
         A_eq=np.column_stack((conservation, np.zeros(len(conservation)))),
-        b_eq=np.concatenate(supplies),
+        b_eq=[*np.concatenate(supplies), free_pair_count],
     ).fun
 
 
 @pytest.mark.parametrize("seed", range(6))
 def test_column_generation_agrees_with_the_arc_formulation(seed):
     random = np.random.default_rng(seed)
-    link_ends = np.array(build_grid_links(3, 5))
-    rates = random.uniform(100, 500, len(link_ends))
+    links = build_grid_links(3, 5)
+    overrides = tuple(LinkOverride(link, success_probability=random.uniform(0.01, 0.05)) for link in links)
+    capacity = build_capacity(processor_count=15, links=links, link_overrides=overrides, communication_qubits=3)
     demands = {tuple(random.choice(15, 2, replace=False).tolist()): int(random.integers(1, 5000)) for _ in range(10)}
-    arguments = (15, link_ends, rates, demands, seed % 3 * 20_000)
-    optimum_s = solve_arc_formulation(*arguments)
-    assert optimum_s * 0.998 <= compute_link_time_s(*arguments) <= optimum_s * (1 + 1e-6)
+    free_pair_count = seed % 3 * 20_000
+    for time_s, slot_count in zip(capacity.compute_flow_times_s(demands, free_pair_count), (1000, 3), strict=True):
+        optimum_s = solve_arc_formulation(capacity, demands, free_pair_count, slot_count)
+        assert optimum_s * 0.998 <= time_s <= optimum_s * (1 + 1e-6)

@@ -3,7 +3,7 @@
 import functools
 import math
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import msgspec
 import numpy as np
@@ -11,7 +11,7 @@ import rustworkx
 from scipy import sparse
 from scipy.sparse import csgraph
 
-from qlease.benchmark.link_flow import compute_link_time_s
+from qlease.benchmark.link_flow import RELATIVE_GAP, compute_flow_time_s
 from qlease.benchmark.workload import ProgramProfile
 from qlease.model.errors import InvalidInputError
 from qlease.model.node import SECOND
@@ -99,6 +99,30 @@ class TestbedCapacity:
             two_hop_count = max(two_hop_count, _count_uncut_operations(profile.edges))
         return profile.remote_operation_count + two_hop_count
 
+    def compute_flow_times_s(
+        self, demands: Mapping[tuple[int, int], int], free_pair_count: float
+    ) -> tuple[float, float]:
+        """Return the least time that the links allow, and the least that links and slots allow together."""
+        link_times_s = sparse.diags_array(1 / self.link_rates, format="csr")
+        slot_times_s = self._build_slot_times_s()
+        # Only a processor whose links can need more slots than it has adds a constraint.
+        scarce = np.flatnonzero(slot_times_s @ self.link_rates > 1)
+        systems = [link_times_s]
+        if len(scarce):
+            systems.append(sparse.vstack((link_times_s, slot_times_s[scarce]), format="csr"))
+        count = len(self.testbed.processors)
+        times_s = [compute_flow_time_s(count, self.link_ends, system, demands, free_pair_count) for system in systems]
+        return times_s[0], times_s[-1]
+
+    def _build_slot_times_s(self) -> sparse.csr_array:
+        """Return, by processor and link, the time for which one pair holds a slot, divided by the number of slots."""
+        specs = self.testbed.processors
+        ends, links = self.link_ends.ravel(), np.arange(len(self.link_rates)).repeat(2)
+        measurement_s = np.array([spec.gate_duration_ns + spec.measurement_duration_ns for spec in specs]) / SECOND
+        slot_counts = np.array([spec.communication_qubits for spec in specs])
+        times_s = (1 / self.link_rates[links] + measurement_s[ends]) / slot_counts[ends]
+        return sparse.csr_array((times_s, (ends, links)), (len(specs), len(self.link_rates)))
+
     def _compute_flow_rate(self, source: int, destination: int) -> float:
         unit = float(self.link_rates.max()) / _FLOW_RESOLUTION
         capacities = (self._rates / unit).ceil().astype(np.int32)
@@ -148,12 +172,11 @@ def compute_bound(
     pair_counts = [capacity.count_minimum_pairs(profile) for profile in profiles]
     free_pair_count = sum(count for count, profile in zip(pair_counts, profiles, strict=True) if not profile.is_pinned)
     paths_s = [capacity.compute_critical_path_s(profile) for profile in profiles]
-    processor_count = len(capacity.testbed.processors)
+    link_time_s, joint_time_s = capacity.compute_flow_times_s(demands, free_pair_count)
+    slot_time_s = _compute_slot_time_s(capacity.testbed, sum(pair_counts), demands)
     times_s = {
-        "links": compute_link_time_s(
-            processor_count, capacity.link_ends, capacity.link_rates, demands, free_pair_count
-        ),
-        "memory_slots": _compute_slot_time_s(capacity.testbed, sum(pair_counts), demands),
+        "links": link_time_s,
+        "memory_slots": max(slot_time_s, joint_time_s if joint_time_s > link_time_s * (1 + RELATIVE_GAP) else 0.0),
         "critical_paths": max(sum(paths_s) / concurrency, max(paths_s) if is_batch else 0.0),
     }
     capacity_rate = remote_count / max(times_s.values())

@@ -1,4 +1,4 @@
-"""The least time in which the links can make a workload's pairs: a multi-commodity flow, solved by HiGHS."""
+"""The least time in which the links, and optionally the slots, can make a workload's pairs: a multi-commodity flow."""
 
 from collections.abc import Mapping
 
@@ -11,42 +11,39 @@ from qlease.model.errors import QleaseError
 
 Floats = NDArray[np.float64]
 
-_RELATIVE_GAP = 1e-3
+RELATIVE_GAP = 1e-3
 _MAX_ITERATION_COUNT = 300
 
 
-def compute_link_time_s(
+def compute_flow_time_s(
     processor_count: int,
     link_ends: NDArray[np.int64],
-    link_rates: Floats,
+    pair_times_s: sparse.csr_array,
     demands: Mapping[tuple[int, int], int],
     free_pair_count: float,
 ) -> float:
-    """Return a lower bound, within 0.1% of the optimum, on the time to serve `demands` and `free_pair_count`.
+    """Return a lower bound, within `RELATIVE_GAP` of the optimum, on the time for `demands` and `free_pair_count`.
 
     `demands` counts remote operations between connected processors, and may split over any routes. Each takes one
-    pair per hop. The `free_pair_count` pairs may come from any link.
+    pair per hop. The `free_pair_count` pairs may come from any link. A pair of link j occupies resource i for
+    `pair_times_s[i, j]`.
 
-    Routes are added by column generation. For any link prices, the priced length of the shortest routes divided by
-    the priced capacity is a lower bound, so the result is valid even if the iteration stops early.
+    Routes are added by column generation. For any resource prices, the price of the cheapest routes divided by the
+    sum of the prices is a lower bound, so the result is valid even if the iteration stops early.
     """
-    total_rate = float(link_rates.sum())
-    if not demands:
-        return free_pair_count / total_rate
     router = _Router(processor_count, link_ends, list(demands))
-    counts = np.array(list(demands.values()), dtype=np.float64)
-    hop_counts, routes = router.find_routes(np.ones(len(link_rates)))
-    # The free pairs fill whatever the routes leave, so they bind only through the total capacity.
-    lower_bound_s = (float(counts @ hop_counts) + free_pair_count) / total_rate
-    columns = dict.fromkeys(enumerate(routes))
+    counts = np.array([*demands.values(), free_pair_count], dtype=np.float64)
+    columns = dict.fromkeys(enumerate(router.find_routes(np.ones(len(link_ends)))[1]))
+    columns.update(dict.fromkeys((len(demands), (link,)) for link in range(len(link_ends))))
+    lower_bound_s = 0.0
     for _ in range(_MAX_ITERATION_COUNT):
-        upper_bound_s, prices, free_price = _solve_restricted(list(columns), counts, link_rates, free_pair_count)
-        lengths, routes = router.find_routes(prices)
-        priced_demand = float(counts @ lengths) + free_price * free_pair_count
-        lower_bound_s = max(lower_bound_s, priced_demand / float(prices @ link_rates))
+        upper_bound_s, prices = _solve_restricted(list(columns), counts, pair_times_s)
+        link_prices = pair_times_s.T @ prices
+        lengths, routes = router.find_routes(link_prices)
+        lower_bound_s = max(lower_bound_s, float(counts @ np.append(lengths, link_prices.min()) / prices.sum()))
         column_count = len(columns)
         columns.update(dict.fromkeys(enumerate(routes)))
-        if upper_bound_s <= lower_bound_s * (1 + _RELATIVE_GAP) or len(columns) == column_count:
+        if upper_bound_s <= lower_bound_s * (1 + RELATIVE_GAP) or len(columns) == column_count:
             break
     return lower_bound_s
 
@@ -77,23 +74,23 @@ class _Router:
 
 
 def _solve_restricted(
-    columns: list[tuple[int, tuple[int, ...]]], counts: Floats, link_rates: Floats, free_pair_count: float
-) -> tuple[float, Floats, float]:
-    """Return the least time with the (demand, route) `columns` only, each link's price, and a free pair's price.
+    columns: list[tuple[int, tuple[int, ...]]], counts: Floats, pair_times_s: sparse.csr_array
+) -> tuple[float, Floats]:
+    """Return the least time with the (demand, route) `columns` only, and each resource's price.
 
-    The variables are the operations on each route, then the time. The last inequality is the total capacity.
+    The variables are the operations on each route, then the time.
     """
-    link_count = len(link_rates)
-    hop_counts = [len(route) for _, route in columns]
+    resource_count, link_count = pair_times_s.shape
+    # The unit of time keeps the coefficients near 1.
+    unit_s = float(pair_times_s.max())
     link_indices = [link for _, route in columns for link in route]
-    column_indices = np.repeat(np.arange(len(columns)), hop_counts)
+    column_indices = np.repeat(np.arange(len(columns)), [len(route) for _, route in columns])
     usage = sparse.csr_array((np.ones(len(link_indices)), (link_indices, column_indices)), (link_count, len(columns)))
-    capacities = np.append(link_rates, link_rates.sum())[:, None]
     demand_indices = [demand for demand, _ in columns]
     solution = optimize.linprog(
         np.append(np.zeros(len(columns)), 1.0),
-        A_ub=sparse.hstack((sparse.vstack((usage, sparse.csr_array([hop_counts]))), -capacities)),
-        b_ub=np.append(np.zeros(link_count), -free_pair_count),
+        A_ub=sparse.hstack((pair_times_s @ usage / unit_s, -np.ones((resource_count, 1)))),
+        b_ub=np.zeros(resource_count),
         A_eq=sparse.csr_array(
             (np.ones(len(columns)), (demand_indices, np.arange(len(columns)))), (len(counts), len(columns) + 1)
         ),
@@ -102,5 +99,4 @@ def _solve_restricted(
     )
     if not solution.success:
         raise QleaseError(f"the link flow has no solution: {solution.message}")
-    duals = np.maximum(-solution.ineqlin.marginals, 0)
-    return float(solution.fun), duals[:-1] + duals[-1], float(duals[-1])
+    return float(solution.fun) * unit_s, np.maximum(-solution.ineqlin.marginals, 0)
