@@ -20,12 +20,12 @@ CPU_US_PER_OPERATION: Final = {"worker": 370, "ledger": 65, "relay": 110, "gatew
 # The same with a one-core host per processor, where frames cost far more than operations. These are the cores per
 # operation of the measured deployments, and `worker` counts the processors' hosts only; see journal/scaling.md.
 SMALL_HOST_CPU_US_PER_OPERATION: Final = {
-    "worker": 2280,
-    "ledger": 475,
-    "relay": 1200,
+    "worker": 2100,
+    "ledger": 585,
+    "relay": 950,
     "gateway": 150,
     "sampler": 100,
-    "catalog": 22,
+    "catalog": 6,
 }
 # Five coordinators with one host for each role.
 MIN_COORDINATOR_HOST_COUNT: Final = 25

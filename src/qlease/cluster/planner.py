@@ -103,7 +103,7 @@ def _build_small_host_settings(spec: TestbedSpec) -> Settings:
         report_interval_ms=100.0,
         log_batch_ms=40.0,
         election_timeout_ms=400.0,
-        catalog_batch_ms=100.0,
+        catalog_batch_ms=50.0,
         long_poll_shards=False,
     )
 
