@@ -32,13 +32,14 @@ Sender = Callable[[int, LinkMessage], None]
 class Run:
     """One epoch of one program, as leased to this worker."""
 
-    __slots__ = ("epoch", "is_active", "lease", "number", "operation_count", "program_id", "session")
+    __slots__ = ("epoch", "is_active", "lease", "number", "operation_count", "processors", "program_id", "session")
 
     def __init__(self, plan: RunPlan, lease: Lease, session: ShardSession) -> None:
         self.number = plan.run
         self.program_id = plan.program_id
         self.epoch = plan.epoch
         self.operation_count = plan.operation_count
+        self.processors = plan.placement.processors
         self.lease = lease
         self.session = session
         self.is_active = True
@@ -57,7 +58,7 @@ class DeviceHost:
         random: Random,
         relay: RelayClient,
         trace: Callable[[bytes], None] | None,
-        stop_run: Callable[[Run], None],
+        fault_run: Callable[[Run], None],
     ) -> None:
         self.layout = layout
         self.testbed = Testbed(layout.testbed)
@@ -70,7 +71,8 @@ class DeviceHost:
         self.throttle = Throttle(self.testbed.scale(max_lag_ns), LAG_THROTTLE_STEP, LATE_SAMPLE_SHARE)
         self.is_tracing = trace is not None
         self._trace = trace
-        self._stop_run = stop_run
+        # Stops a run here and asks its shard for a rollback.
+        self.fault_run = fault_run
         self.runs: dict[int, Run] = {}
         self.sessions: dict[int, ShardSession] = {}
         self.deferred: dict[int, list[Callable[[], None]]] = {}
@@ -86,13 +88,6 @@ class DeviceHost:
         """Call `action` when the lease of `run` arrives. Another worker may have received its own lease earlier."""
         if not self.is_run_over(run):
             self.deferred.setdefault(run, []).append(action)
-
-    def fault_run(self, run: Run) -> None:
-        """Stop `run` here and ask its shard for a rollback."""
-        if run.is_active:
-            self._stop_run(run)
-            run.session.report.faulted_runs.append(run.number)
-            run.session.seal_report()
 
     def write_trace(self, record: TraceRecord) -> None:
         if self._trace is not None:

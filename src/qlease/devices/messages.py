@@ -172,4 +172,11 @@ class Ping(msgspec.Struct, array_like=True, gc=False, tag=2):
     sent_ns: int
 
 
-RelayMessage = Correction | Signal | Ping
+class FaultNotice(msgspec.Struct, array_like=True, gc=False, tag=3):
+    """The sender has stopped `run`, and is about to ask for its rollback."""
+
+    run: int
+    delay_ns: int
+
+
+RelayMessage = Correction | Signal | Ping | FaultNotice

@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterable
 
-from qlease.devices.messages import Correction, Ping, RelayMessage, Signal
+from qlease.devices.messages import Correction, FaultNotice, Ping, RelayMessage, Signal
 from qlease.devices.timeline import Timeline
 from qlease.model.forwarding import compute_hold_times_ns
 from qlease.model.layout import Layout
@@ -42,7 +42,7 @@ class RelayClient:
         self.round_trip_ns = 0
         self.sent_frame_count = 0
 
-    def send_message(self, worker: int, message: Correction | Signal) -> None:
+    def send_message(self, worker: int, message: Correction | Signal | FaultNotice) -> None:
         """Queue `message` until `next_flush_ns`. That wait is deducted from its `delay_ns`; a late flush is not."""
         now_ns = self._timeline.now_ns
         if not self.outbox:

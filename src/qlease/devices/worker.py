@@ -7,8 +7,9 @@ import msgspec
 
 from qlease.devices.channel import Channel
 from qlease.devices.execution import LOOKAHEAD_NS
+from qlease.devices.faults import FaultReporter
 from qlease.devices.host import DeviceHost, Run
-from qlease.devices.messages import Correction, Frame, RelayMessage, Signal
+from qlease.devices.messages import Correction, FaultNotice, Frame, RelayMessage, Signal
 from qlease.devices.pooling.processor import PoolProcessor
 from qlease.devices.pooling.session import PoolSession
 from qlease.devices.relay_client import RelayClient
@@ -46,7 +47,7 @@ class Worker:
         self._incarnation = environment.random.getrandbits(62) + 1
         self._timeline = timeline = Timeline(environment.read_clock)
         self._relay = RelayClient(environment, timeline, layout, self._index)
-        self._host = host = DeviceHost(layout, timeline, environment.random, self._relay, trace, self._stop_run)
+        self._host = host = DeviceHost(layout, timeline, environment.random, self._relay, trace, self._fault_run)
         self._wiring = Wiring(environment, host, self._index, self._incarnation)
         self._processors = self._wiring.processors
         self._channels = list(self._wiring.channels.values())
@@ -58,6 +59,7 @@ class Worker:
         # One batch serves all devices here, so it takes the longest of their declared coordinator delays.
         attached = {*self._processors, *(end for link in self._wiring.generators for end in testbed.links[link].ends)}
         self._coordinator_delay_ns = max(testbed.processors[index].one_way_delay_ns for index in attached)
+        self._faults = FaultReporter(host, self._stop_run, self._coordinator_delay_ns)
         self._timer_due_ns = self._window_start_ns = timeline.now_ns
         self._is_idle = True
         self._lag_ns = self._busy_ns = 0
@@ -133,6 +135,9 @@ class Worker:
                 elif isinstance(message, Signal):
                     due_ns = self._timeline.now_ns + message.delay_ns - held_ns
                     self._timeline.schedule(due_ns, self._deliver_signal, message)
+                elif isinstance(message, FaultNotice):
+                    due_ns = self._timeline.now_ns + message.delay_ns - held_ns
+                    self._timeline.schedule(due_ns, self._faults.handle_notice, message)
                 else:
                     self._relay.handle_ping(message, held_ns)
 
@@ -209,6 +214,9 @@ class Worker:
         for processor in self._processors.values():
             if (execution := processor.executions.get(run.number)) is not None:
                 execution.extend_lease()
+
+    def _fault_run(self, run: Run) -> None:
+        self._faults.fault_run(run)
 
     def _stop_run(self, run: Run) -> None:
         run.is_active = False
