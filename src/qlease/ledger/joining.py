@@ -42,6 +42,7 @@ class ReportJoiner:
         self._frontier.remove_run(run)
 
     def add_report(self, report: PackedReport) -> None:
+        self._record.faulted_runs += report.faulted_runs
         if report.rows:
             self.attempts.add_rows(report.rows)
         if report.local_groups:

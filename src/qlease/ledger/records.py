@@ -28,6 +28,7 @@ class JoinRecord(msgspec.Struct):
     new_rows: list[bytes] = []
     local_groups: list[bytes] = []
     local_operations: list[bytes] = []
+    faulted_runs: list[int] = []
     ordinal_count: int = 0
     joined_us: int = 0
 

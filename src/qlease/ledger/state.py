@@ -96,7 +96,7 @@ class LedgerState:
         record = self.record
         record.time_us = now_us = time_ns // 1000
         is_sweep_due = now_us - record.swept_us >= self._sweep_interval_us
-        if is_sweep_due or now_us - record.joining.joined_us >= self._join_interval_us:
+        if is_sweep_due or record.joining.faulted_runs or now_us - record.joining.joined_us >= self._join_interval_us:
             self._join_reports()
         if is_sweep_due:
             self._sweep_programs(now_us)
@@ -246,12 +246,12 @@ class LedgerState:
             self._finish_report(report, self._queue_report(report))
 
     def _apply_format1_report(self, report: Report) -> None:
-        """Join one report by itself, and its aborts afterwards, as version 1 did."""
-        packed = pack_report(msgspec.structs.replace(report, aborts=[]))
+        """Join one report by itself, and its aborts and faults afterwards, as version 1 did."""
+        packed = pack_report(msgspec.structs.replace(report, aborts=[], faulted_runs=[]))
         if self._accept_sequence(packed):
             pool_runs = self._queue_report(packed)
             self._join_reports(partial(format1.order_commits, report, self._live_runs))
-            self._joiner.add_report(pack_report(Report(report.worker, report.incarnation, aborts=report.aborts)))
+            self._joiner.add_report(pack_report(Report(0, 0, aborts=report.aborts, faulted_runs=report.faulted_runs)))
             self._join_reports()
             self._finish_report(packed, pool_runs)
             self._join_reports()
@@ -268,20 +268,20 @@ class LedgerState:
         for witnessed in report.witnessed:
             witnessed.herald.birth_us += report.offset_us
             self._add_witnessed_herald(witnessed, report.worker)
-        for run in report.faulted_runs:
-            if run in self._live_runs:
-                self._join_reports()
-            # That may have completed the run.
-            if (program := self._live_runs.get(run)) is not None:
-                self._roll_back(program)
         self._record_completeness(report)
         if self._is_pooling:
             self._reserve_pairs(report.ready_ends, pool_runs)
 
     def _join_reports(self, reorder: CommitOrder | None = None) -> None:
+        """Commit what the queued reports complete, and then roll back the runs that they fault."""
         if self._joiner.has_reports:
             for program in self._joiner.join_reports(self.record.time_us, reorder):
                 self._record_commits(program, self.record.time_us)
+        faulted_runs = self.record.joining.faulted_runs
+        for run in faulted_runs:
+            if (program := self._live_runs.get(run)) is not None:
+                self._roll_back(program)
+        faulted_runs.clear()
 
     def _add_witnessed_herald(self, witnessed: WitnessReport, witness: int) -> None:
         """List the pair unless its generator's report is applied, which an incarnation that is forgotten may be."""
