@@ -59,7 +59,8 @@ It took 68 s for 500,000 rows and 301 MB, far below the transfer's limit of 64 M
 Together they saturated the disk, so only the ratios mean anything. Rare, large checkpoints would also delay the log's fsync in
 normal operation, so only the batch changed, to 3 MiB. On the cluster that gave 43, 56 and 62 s: a small gain, and far from 10 s.
 An earlier trial had not finished after 190 s, during those imports and after a debugger paused the leader. A new leader starts
-the transfer from the first row. Building the indexes after the import, or copying the database file, is the next thing to try.
+the transfer from the first row. Building the indexes after the import, or copying the database file, was the next thing to try;
+[catch-up.md](catch-up.md) has what was done.
 
 ## Filling the cluster
 

@@ -15,6 +15,8 @@ Each was run through the same 100 seeds of `tests/consensus/random_faults.py`.
 
 For scale, committing with one copy too few fails 41. The tests keep all three as planted defects.
 
+Holding that entry on disk, known to be committed, later replaced applying it; see [catch-up.md](catch-up.md).
+
 ## What the rule needed in addition
 - **Incarnations.** Each process draws a nonce. A reply with another nonce resets the leader's match index and sets a
   new recovery index, the next entry. The follower accepts a recovery index only with its own nonce, and only for one term.

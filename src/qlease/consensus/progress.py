@@ -45,7 +45,7 @@ class Progress:
         self.match_index = max(self.match_index, reply.match_index)
         self._sent_index = max(self._sent_index, self.match_index)
         self._window_start_index = max(self._window_start_index, self.match_index)
-        if self.match_index >= log.base.index and not self._is_replay_too_slow():
+        if self.match_index >= log.base.index and self.transfer and self._snapshotter.is_recent(self.applied_index):
             self.transfer = None
         # One lost append makes the follower reject all that follow it. Only the first rejection rewinds.
         needs_snapshot = self.transfer is not None and self._sent_index < log.base.index
@@ -76,15 +76,16 @@ class Progress:
             self._send_append([], now_ns)
         silence_ns = now_ns - self.contact_ns
         if self.transfer is None:
-            needs_transfer = self._sent_index < log.base.index or self._is_replay_too_slow()
-            if needs_transfer and silence_ns < member.election_timeout_ns:
+            if self._needs_transfer() and silence_ns < member.election_timeout_ns:
                 source = TransferSource(member, self._snapshotter, max(self.applied_index, self._transferred_index))
                 self.transfer = TransferSender(member, source, self.peer, self.incarnation)
         elif silence_ns > 100 * member.election_timeout_ns:
             self.transfer = None
         return self._heartbeat_ns if self.transfer is None else min(self._heartbeat_ns, self.transfer.advance(now_ns))
 
-    def _is_replay_too_slow(self) -> bool:
+    def _needs_transfer(self) -> bool:
+        if self._sent_index < self._member.log.base.index:
+            return True
         # Before the first match, `applied_index` may be unknown.
         return self.match_index > 0 and self._snapshotter.is_replay_too_slow(self.applied_index)
 

@@ -10,7 +10,7 @@ from qlease.consensus.member import Member
 _TRANSFER_RETENTION_FACTOR: Final = 8
 # Apply time makes a snapshot due only once it exceeds this multiple of the last snapshot's duration.
 _MIN_APPLY_TIME_FACTOR: Final = 10
-_STALE_SNAPSHOT_DIVISOR: Final = 4
+_RECENT_STATE_DIVISOR: Final = 4
 
 
 class Snapshotter:
@@ -38,9 +38,9 @@ class Snapshotter:
         """Return whether a follower at `applied_index` would catch up sooner from a new snapshot."""
         return self._member.estimate_replay_ns(applied_index) > self._compute_replay_limit()
 
-    def is_stale(self) -> bool:
-        """Return whether the last snapshot would leave a follower much to replay."""
-        return self._member.estimate_replay_ns(self._index) > self._compute_replay_limit() // _STALE_SNAPSHOT_DIVISOR
+    def is_recent(self, index: int) -> bool:
+        """Return whether the state at `index` leaves so little to replay that a later one is not worth sending."""
+        return self._member.estimate_replay_ns(index) <= self._compute_replay_limit() // _RECENT_STATE_DIVISOR
 
     def request_snapshot(self) -> None:
         """Replace the snapshot file soon, because it is corrupt or stale."""

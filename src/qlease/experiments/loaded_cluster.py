@@ -140,6 +140,9 @@ class LoadedCluster:
             groups = [group for group, items in answered if len(items) < len(group) or not condition(items)]
             if not groups:
                 return
+            if exited := [name for name, process in self.handle.get_processes().items() if process.pid is None]:
+                # This raises an error that quotes the node's log.
+                self.handle.wait_until_ready(exited, READY_TIMEOUT_S)
             if time.monotonic() > deadline:
                 raise QleaseError(f"the replicas {', '.join(groups[0])} still differ after {READY_TIMEOUT_S:g} s")
             time.sleep(POLL_INTERVAL_S)
