@@ -30,7 +30,7 @@ HANDOVER_S: Final = 3.5
 SETTLING_S: Final = 0.5
 # The workload has arrivals for this long per trial. They stop after the last trial, and no trial starts near
 # their end.
-MAX_TRIAL_S: Final = 35.0
+MAX_TRIAL_S: Final = 20.0
 RECOVERED_SHARE: Final = 0.9
 TRAILING_WINDOW_S: Final = 0.1
 SUSTAINED_WINDOW_S: Final = 1.0
