@@ -279,8 +279,8 @@ class LedgerState:
                 self._record_commits(program, self.record.time_us)
         faulted_runs = self.record.joining.faulted_runs
         for run in faulted_runs:
-            if (program := self._live_runs.get(run)) is not None:
-                self._roll_back(program)
+            if run in self._live_runs:
+                self._roll_back(self._live_runs[run])
         faulted_runs.clear()
 
     def _add_witnessed_herald(self, witnessed: WitnessReport, witness: int) -> None:
