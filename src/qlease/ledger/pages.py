@@ -1,14 +1,14 @@
 """Self-contained runs of results and pairs, as they are stored and sent, and their public NDJSON form."""
 
-from collections.abc import Iterator
-from itertools import islice
-from typing import Literal
+from collections.abc import Iterable, Iterator
+from itertools import islice, repeat
+from typing import Any, Literal
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from qlease.ledger.tables import Table, pack_empty_table, unpack_columns
+from qlease.ledger.tables import Mask, Table, pack_empty_table, unpack_columns
 from qlease.model.circuit import GATE_NAMES
 from qlease.model.fidelity import compute_stored_fidelity, convert_to_werner
 from qlease.model.reports import ATTEMPT_BITS, Outcome, format_pair_id
@@ -25,6 +25,7 @@ _STATES: dict[int, Literal["live", "consumed", "expired"]] = {
     Outcome.TIMEOUT: "expired",
     Outcome.TOO_OLD: "expired",
 }
+_BIT_PAIRS = [(value & 1, value >> 1) for value in range(4)]
 _REASONS = {outcome.value: outcome.name.lower() for outcome in Outcome if outcome > Outcome.CONSUMED}
 
 
@@ -78,8 +79,7 @@ def compute_fidelities(
 def summarize_remote_operations(page: ResultPage) -> tuple[Table, Table, NDArray[np.float64]]:
     """Return the number, residual Pauli and fidelity of each remote operation, as `SamplingJob` defines them."""
     results, remotes, hops = (unpack_columns(table) for table in (page.results, page.remotes, page.hops))
-    processors = np.array(page.qubit_processors)
-    is_remote = (results[4] >= 0) & (processors[results[3]] != processors[results[4]])
+    is_remote = _find_remote_results(page, results)
     parities = np.bitwise_xor.reduceat(hops[2], _find_hop_starts(remotes))
     # The first end needs the parity of the X-basis bits, and the second end that of the Z-basis bits.
     residuals = (parities >> 1 | (parities & 1) << 1) ^ remotes[4]
@@ -87,49 +87,13 @@ def summarize_remote_operations(page: ResultPage) -> tuple[Table, Table, NDArray
 
 
 def iterate_results(page: ResultPage) -> Iterator[OperationResult]:
-    """Yield every result of `page`, from `first` on."""
-    remotes, hops = unpack_columns(page.remotes), unpack_columns(page.hops)
-    fidelities = compute_fidelities(remotes, hops, page.links, page.coherence_ns)
-    remote_rows = zip(*remotes.tolist(), fidelities.tolist(), strict=True)
-    hop_rows = zip(*hops.tolist(), strict=True)
-    processors, epoch = page.qubit_processors, page.epoch
-    rows = zip(*unpack_columns(page.results).tolist(), strict=True)
-    for sequence, (number, finished_us, gate, first, second, clbit, condition) in enumerate(rows, page.first):
-        is_remote = second >= 0 and processors[first] != processors[second]
-        execution, operation = divmod(number, page.operation_count)
-        result = OperationResult(
-            sequence,
-            execution,
-            operation,
-            GATE_NAMES[gate],
-            (first,) if second < 0 else (first, second),
-            () if clbit < 0 else (clbit,),
-            (processors[first], processors[second]) if is_remote else (processors[first],),
-            finished_us / 1e6,
-            epoch,
-            page.condition_clbits.get(condition),
-        )
-        if is_remote:
-            hop_count, attempt, age_us, storage_us, corrections, ready_us, measured_us, fidelity = next(remote_rows)
-            key = number << ATTEMPT_BITS | attempt
-            route, pairs, measured_bits = [processors[first]], [], list[int]()
-            for hop, (link, pair_sequence, bits) in enumerate(islice(hop_rows, hop_count)):
-                route.append(page.links[link][0] + page.links[link][1] - route[-1])
-                pairs.append(format_pair_id(page.program_id, epoch, page.operation_count, key, hop, pair_sequence))
-                measured_bits += (bits & 1, bits >> 1)
-            result = msgspec.structs.replace(
-                result,
-                pairs=tuple(pairs),
-                route=tuple(route),
-                pair_age_ms=age_us / 1e3,
-                storage_ms=storage_us / 1e3,
-                fidelity=fidelity,
-                measured_bits=tuple(measured_bits),
-                corrections=(corrections & 1, corrections >> 1),
-                ready_at=ready_us / 1e6,
-                measured_at=measured_us / 1e6,
-            )
-        yield result
+    """Return every result of `page`, from `first` on. They are built a column at a time, which is faster."""
+    results = unpack_columns(page.results)
+    is_remote = _find_remote_results(page, results)
+    local_results = map(OperationResult, *_list_common_columns(page, results, ~is_remote))
+    remote_columns = _list_remote_columns(page, results[:, is_remote])
+    remote_results = map(OperationResult, *_list_common_columns(page, results, is_remote), *remote_columns)
+    return map(next, map((local_results, remote_results).__getitem__, is_remote.tolist()))
 
 
 def iterate_pairs(page: PairPage) -> Iterator[PairRecord]:
@@ -156,6 +120,60 @@ def format_results(page: ResultPage) -> bytes:
 
 def format_pairs(page: PairPage) -> bytes:
     return _encoder.encode_lines(list(islice(iterate_pairs(page), page.start - page.first, None)))
+
+
+def _find_remote_results(page: ResultPage, results: Table) -> Mask:
+    processors = np.array(page.qubit_processors, np.int64)
+    is_remote: Mask = (results[4] >= 0) & (processors[results[3]] != processors[results[4]])
+    return is_remote
+
+
+def _list_common_columns(page: ResultPage, results: Table, is_selected: Mask) -> list[Iterable[Any]]:
+    """Return the fields of the selected `OperationResult`s, up to `condition_clbits`."""
+    numbers, finish_times_us, *columns = results[:, is_selected]
+    gates, firsts, seconds, clbits, conditions = (column.tolist() for column in columns)
+    qubits = [(first,) if second < 0 else (first, second) for first, second in zip(firsts, seconds, strict=True)]
+    processors = {key: tuple(dict.fromkeys(page.qubit_processors[qubit] for qubit in key)) for key in set(qubits)}
+    return [
+        (page.first + np.flatnonzero(is_selected)).tolist(),
+        *(column.tolist() for column in np.divmod(numbers, page.operation_count)),
+        map(GATE_NAMES.__getitem__, gates),
+        qubits,
+        [() if clbit < 0 else (clbit,) for clbit in clbits],
+        map(processors.__getitem__, qubits),
+        (finish_times_us / 1e6).tolist(),
+        repeat(page.epoch),
+        map(page.condition_clbits.get, conditions),
+    ]
+
+
+def _list_remote_columns(page: ResultPage, results: Table) -> list[Iterable[Any]]:
+    """Return the fields from `pairs` on, given the remote rows of the page's `results`."""
+    remotes, hops = unpack_columns(page.remotes), unpack_columns(page.hops)
+    hop_counts, attempts, ages_us, storage_us, corrections, ready_us, measured_us = remotes
+    hop_rows, keys = zip(*hops.tolist(), strict=True), results[0] << ATTEMPT_BITS | attempts
+    pair_ids, routes, measured_bits = [], [], []
+    for key, qubit, hop_count in zip(keys.tolist(), results[3].tolist(), hop_counts.tolist(), strict=True):
+        route, pairs, bits = [page.qubit_processors[qubit]], [], list[int]()
+        for hop in range(hop_count):
+            link, sequence, hop_bits = next(hop_rows)
+            route.append(page.links[link][0] + page.links[link][1] - route[-1])
+            pairs.append(format_pair_id(page.program_id, page.epoch, page.operation_count, key, hop, sequence))
+            bits += _BIT_PAIRS[hop_bits]
+        pair_ids.append(tuple(pairs))
+        routes.append(tuple(route))
+        measured_bits.append(tuple(bits))
+    return [
+        pair_ids,
+        routes,
+        (ages_us / 1e3).tolist(),
+        (storage_us / 1e3).tolist(),
+        compute_fidelities(remotes, hops, page.links, page.coherence_ns).tolist(),
+        measured_bits,
+        map(_BIT_PAIRS.__getitem__, corrections.tolist()),
+        (ready_us / 1e6).tolist(),
+        (measured_us / 1e6).tolist(),
+    ]
 
 
 def _find_hop_starts(remotes: Table) -> Table:
