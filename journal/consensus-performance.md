@@ -47,3 +47,9 @@ Creating the snapshot usually took 70-90 ms, but 290-520 ms three times in about
 
 The store keeps nothing per row in memory. The growth is probably allocator retention from the 30 MiB rows; that was not
 checked.
+
+## The layer's own cost at peak
+Sampled with `py-spy` at 70,000 remote operations/s on 32 cores, 5 coordinators and 5 shards. A shard commits 40 entries/s. A
+follower sends 41 frames/s, one acknowledgement per entry, and heartbeats never fall due. Its log writer uses 0.03 of a core, the
+thread for records and snapshots 0.04, and its event loop 0.26, of which about a tenth is checksums, encoding and frames. No
+consensus function stood out, on a leader either, so nothing was changed.

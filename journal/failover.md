@@ -48,11 +48,31 @@ The recoveries under 150 ms are trials in which the coordinator led no shard at 
 Ten pauses after the change took 239 to 461 ms, with 2 leader changes in nine of them.
 The priority applies only to a local cluster with at least 8 cores; on separate hosts no worker competes with a leader.
 
+Catch-up became slower with this change, because a returning replica is an ordinary process. [catch-up.md](catch-up.md) continues there.
+
+## The margin
+
+Timestamps in a few trials put the pre-vote at 150 ms after the fault and the new leader's first applied entry at 185 to 210 ms,
+but once at 360 ms, when followers took 190 ms to grant the pre-vote. The workers' resent reports and the probe's own search take the rest.
+
+**The grace for a snapshot was a hidden miss.** A leader announced each snapshot, and followers then waited 750 ms. It spends about
+30 ms of every 6.5 s in one, so about one series of 20 trials in ten would have failed. The wait is now 375 ms, or more after a slow
+snapshot. An election costs about as much as a longer stall would. Rarer snapshots on the leader were not built: its log would
+take 100 MiB more memory.
+
+**Every replica at real-time priority** was built this time, with its log writer, and dropped. Followers then answered a pre-vote
+within 10 ms, but everything else starved: the start of a process, the bulk writer, the gateways and the probe. One run each, at a
+load average of about 80:
+
+| Real-time replicas | Recovery, ms | Catch-up, s | Longest gap in reads, ms | Time per trial, s |
+|---|---|---|---|---|
+| Leaders | 306, 286, 381 | 11.9, 7.0, 4.6 | 400 | not recorded; three trials and the audit took under 100 |
+| All | 278, 349 | 9.1, 7.6 | 851 | about 20, and the third had not ended after 40 |
+
+Why that third trial was so slow was not established. Four more kills with this priority all caught up within 8 s.
+
 ## What remains
 
-- **Catch-up became slower.** A returning replica is an ordinary process on a machine that the cluster itself saturates. It
-  replays up to 4 s of log and gains only what it gets beyond the third of a core that keeping up takes. One failure fewer
-  is tolerated meanwhile. Sending a fresh snapshot to a replica that is far behind in applying should remove most of this.
 - **Followers still starve sometimes.** Four times in 160 s a leader resigned because it had heard no majority for 300 ms.
   The shard then acknowledged nothing for up to 1 s.
 - **With twice as many runnable processes as cores** (load average 60 to 70, before the change), every group held elections

@@ -70,7 +70,7 @@ class Election:
         if (was_stalled and self._may_drain_inbox) or not member.log.jobs.is_idle:
             self._may_drain_inbox = False
             self._deadline_ns = now_ns + member.heartbeat_interval_ns
-        elif self._may_defer and (replay_ns := member.estimate_replay_ns(member.applied_index)):
+        elif self._may_defer and (replay_ns := member.estimate_backlog_ns()):
             # A leader serves only after it has applied its log, so a replica that has done so should win.
             self._may_defer = False
             self._deadline_ns = now_ns + min(replay_ns, _MAX_DEFERRAL_FACTOR * member.election_timeout_ns)

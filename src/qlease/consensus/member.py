@@ -79,9 +79,13 @@ class Member:
         if 0 < recovery_index <= self.log.applicable_index:
             self._has_recovered = True
 
-    def estimate_replay_ns(self, applied_index: int) -> int:
-        """Return how long this process would take to apply its committed entries after `applied_index`."""
-        return self.apply_cost.estimate_ns(self.log.count_bytes(applied_index, self.log.commit_index))
+    def estimate_backlog_ns(self) -> int:
+        """Return how long this process will take to apply the entries that it knows to be committed."""
+        return self.apply_cost.estimate_ns(self.log.count_bytes(self.applied_index, self.log.commit_index))
+
+    def estimate_lag_ns(self, index: int) -> int:
+        """Return how long a replica that has applied `index` would take to reach this one's state."""
+        return self.apply_cost.estimate_ns(self.log.count_bytes(index, self.applied_index))
 
     def confirm_founder(self, incarnation: int) -> bool:
         """Become a voter if `choose_founders` chose this `incarnation`. Return whether it did."""

@@ -71,7 +71,7 @@ class Replica(Member):
     @property
     def is_replaying(self) -> bool:
         """Whether applying the entries that are known to be committed would take more than an election timeout."""
-        return self.estimate_replay_ns(self.applied_index) > self.election_timeout_ns
+        return self.estimate_backlog_ns() > self.election_timeout_ns
 
     def read_log_time(self) -> int:
         """Return the present log time. Elsewhere than on the leader, this is an estimate."""
@@ -218,7 +218,8 @@ class Replica(Member):
             results = applier.apply_entry(log.get_entry(index))
             duration_ns = self.environment.read_clock() - entry_start_ns
             self._snapshotter.apply_time_ns += duration_ns
-            self.apply_cost.add_entry(log.count_bytes(index - 1, index), duration_ns)
+            # The limit keeps a pause of the process out of the estimate.
+            self.apply_cost.add_entry(log.count_bytes(index - 1, index), min(duration_ns, self.election_timeout_ns))
             if self._leader is not None:
                 self._leader.proposals.complete(index, results)
             if self.environment.read_clock() - start_ns > _APPLY_SLICE_NS:

@@ -36,11 +36,11 @@ class Snapshotter:
 
     def is_replay_too_slow(self, applied_index: int) -> bool:
         """Return whether a follower at `applied_index` would catch up sooner from a new snapshot."""
-        return self._member.estimate_replay_ns(applied_index) > self._compute_replay_limit()
+        return self._member.estimate_lag_ns(applied_index) > self._compute_replay_limit()
 
     def is_recent(self, index: int) -> bool:
         """Return whether the state at `index` leaves so little to replay that a later one is not worth sending."""
-        return self._member.estimate_replay_ns(index) <= self._compute_replay_limit() // _RECENT_STATE_DIVISOR
+        return self._member.estimate_lag_ns(index) <= self._compute_replay_limit() // _RECENT_STATE_DIVISOR
 
     def request_snapshot(self) -> None:
         """Replace the snapshot file soon, because it is corrupt or stale."""
