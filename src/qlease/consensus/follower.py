@@ -5,6 +5,7 @@ from qlease.consensus.member import Member
 from qlease.consensus.messages import Append, AppendReply
 from qlease.consensus.snapshots import Snapshotter
 from qlease.consensus.transfer import TransferReceiver
+from qlease.model.node import SECOND
 
 
 class Follower:
@@ -21,6 +22,7 @@ class Follower:
         self._generation = 0
         self._recovery_index = 0
         self._is_reply_due = False
+        self._free_bytes = self._disk_check_ns = 0
 
     def handle_append(self, append: Append) -> None:
         member, log = self._member, self._member.log
@@ -85,5 +87,11 @@ class Follower:
             member.applied_index,
             retry_index,
             member.transferred_index,
+            None if member.log.jobs.is_blocked else self._get_free_bytes(),
         )
         member.send(self.leader, reply)
+
+    def _get_free_bytes(self) -> int:
+        if (now_ns := self._member.environment.read_clock()) >= self._disk_check_ns:
+            self._free_bytes, self._disk_check_ns = self._member.storage.get_free_bytes(), now_ns + SECOND // 2
+        return self._free_bytes

@@ -63,6 +63,11 @@ class Leader:
             progress.handle_reply(reply, now_ns)
             self._required_index = max(self._required_index, progress.recovery_index)
 
+    def list_follower_free_bytes(self) -> list[int]:
+        oldest_ns = self._member.environment.read_clock() - _QUORUM_TIMEOUT_FACTOR * self._member.election_timeout_ns
+        followers = (progress for progress in self._progress.values() if progress.contact_ns >= oldest_ns)
+        return [follower.free_disk_bytes for follower in followers if follower.free_disk_bytes is not None]
+
     def update_commit_index(self) -> None:
         member, log = self._member, self._member.log
         matches = [(progress.match_index, peer) for peer, progress in self._progress.items() if progress.is_counted]

@@ -61,6 +61,8 @@ class AppendReply(Message, frozen=True, tag=3):
     applied_index: int
     retry_index: int | None
     transferred_index: int = 0
+    # None if the disk rejects writes, which makes the replica a failed one.
+    free_disk_bytes: int | None = None
 
 
 class TimeoutNow(Message, frozen=True, tag=4):

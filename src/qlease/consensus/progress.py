@@ -20,6 +20,7 @@ class Progress:
         self.match_index = 0
         self.applied_index = 0
         self.recovery_index = 0
+        self.free_disk_bytes: int | None = None
         self.transfer: TransferSender | None = None
         self._member = member
         self._snapshotter = snapshotter
@@ -38,7 +39,7 @@ class Progress:
             self.recovery_index = 0 if reply.is_voter else log.last_index + 1
         if not self.is_counted or now_ns - self.contact_ns > self._member.election_timeout_ns:
             self.stable_since_ns = now_ns
-        self.contact_ns = now_ns
+        self.contact_ns, self.free_disk_bytes = now_ns, reply.free_disk_bytes
         self.is_counted |= reply.is_voter
         self.applied_index = max(self.applied_index, reply.applied_index)
         self._transferred_index = max(self._transferred_index, reply.transferred_index)

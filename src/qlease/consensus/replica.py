@@ -73,6 +73,10 @@ class Replica(Member):
         """Whether applying the entries that are known to be committed would take more than an election timeout."""
         return self.estimate_backlog_ns() > self.election_timeout_ns
 
+    def get_min_free_bytes(self) -> int:
+        """Return the least free disk space of this replica and, if it leads, of the followers that keep writing."""
+        return min([self.storage.get_free_bytes(), *(self._leader.list_follower_free_bytes() if self._leader else ())])
+
     def read_log_time(self) -> int:
         """Return the present log time. Elsewhere than on the leader, this is an estimate."""
         if self._leader is not None:
