@@ -189,6 +189,7 @@ class ModelShard:
             silent_workers=sorted(workers & cluster.dead_workers),
             counters={f"counter_{index}": now_ns for index in range(12)} | {"remote_operations": now_ns // 500_000},
             commit_latency_ns=SHARD_COMMIT_NS,
+            last_commit_latency_ns=SHARD_COMMIT_NS,
             free_disk_bytes=1 << 40,
             retention_s=None,
         )

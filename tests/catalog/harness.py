@@ -183,6 +183,7 @@ class CatalogCluster:
             silent_workers=sorted(used - set(alive)),
             counters={"remote_operations": self.simulator.time_ns // MILLISECOND},
             commit_latency_ns=2 * MILLISECOND,
+            last_commit_latency_ns=2 * MILLISECOND,
             free_disk_bytes=self.free_disk_bytes,
             retention_s=None,
         )

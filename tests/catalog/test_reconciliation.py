@@ -134,6 +134,18 @@ def test_low_disk_refuses_and_is_reported_by_user():
     assert status.refusal_counts == {"disk": 2}
 
 
+def test_low_disk_of_a_follower_refuses_until_that_follower_is_down(monkeypatch):
+    cluster = CatalogCluster()
+    follower = next(name for name in cluster.replicas if not cluster.simulator.get_node(name).replica.is_leader)
+    monkeypatch.setattr(cluster.simulator.get_node(follower).storage, "get_free_bytes", lambda: 2 << 20)
+    cluster.run_for(1)
+    with pytest.raises(OverloadedError, match=r"^disk: a coordinator has 2 MiB free"):
+        cluster.call(CheckAdmission("ada"))
+    cluster.crash_replica(follower)
+    cluster.run_for(1)
+    cluster.call(CheckAdmission("ada"))
+
+
 def test_estimate_describes_a_placement_and_admits_nothing():
     cluster = CatalogCluster()
     estimate = cluster.call(EstimateProgram(build_demand(pinned=(0, 2), depth=600)), Estimate)

@@ -176,6 +176,15 @@ def test_program_that_waits_for_a_hot_link_starts_when_it_has_room():
     assert programs[-1].is_running
 
 
+def test_reserve_of_data_qubits_binds_only_a_user_who_holds_much_of_that_processor():
+    scheduler = Scheduler(SMALL)
+    demand = build_demand(edges=(), pinned=(0,), qubit_count=16)
+    assert [scheduler.admit_program("holder", demand).is_running for _ in range(15)] == [True] * 14 + [False]
+    for _ in range(4):
+        scheduler.admit_program("heavy elsewhere", build_demand(pinned=(2, 3)))
+    assert scheduler.admit_program("heavy elsewhere", demand).is_running
+
+
 def test_wide_program_does_not_starve_behind_a_stream_of_narrow_ones():
     scheduler = Scheduler(build_line_spec(4, data_qubits=8))
     narrow = build_demand(qubit_count=2)

@@ -1,6 +1,7 @@
 """The catalog leader of one term. All of its state is rebuilt from the replicated records and the shards."""
 
 import logging
+import statistics
 from collections import Counter, OrderedDict
 from collections.abc import Callable
 
@@ -10,14 +11,14 @@ from qlease.catalog.status import Refusal
 from qlease.catalog.tasks import TaskQueue
 from qlease.catalog.workers import WorkerMonitor
 from qlease.consensus.replica import Replica
-from qlease.consensus.storage import Storage
 from qlease.model.catalog_api import AdmitProgram, Estimate
 from qlease.model.errors import ProgramRefusedError
 from qlease.model.layout import Layout, get_worker_name
+from qlease.model.ledger_api import ShardStatus
 from qlease.model.node import MICROSECOND, MILLISECOND, SECOND, Environment
 from qlease.model.program import Demand
 from qlease.scheduler.admission import Admission, ResourceExhaustedError
-from qlease.scheduler.concurrency import ConcurrencyController
+from qlease.scheduler.concurrency import ConcurrencyController, LoadSample
 from qlease.scheduler.estimate import build_estimate
 from qlease.scheduler.network import Network
 from qlease.scheduler.planner import Steps
@@ -46,10 +47,10 @@ class CatalogLeader:
         environment: Environment,
         layout: Layout,
         replica: Replica,
-        storage: Storage,
         state: CatalogState,
         model: RouteModel,
         policy: PlacementPolicy,
+        initial_running_limit: int | None,
     ) -> None:
         self.environment = environment
         self.state = state
@@ -60,20 +61,21 @@ class CatalogLeader:
         self.refusal_counts: Counter[str] = Counter()
         self.recent_refusals: OrderedDict[tuple[str, str], Refusal] = OrderedDict()
         self._layout = layout
-        self._storage = storage
+        self._replica = replica
         self._model = model
-        self._controller = ConcurrencyController(layout.settings.max_running_programs, model.margin_ns)
+        self._controller = ConcurrencyController(model, initial_running_limit)
         self._tasks = TaskQueue()
         # No other task runs until the table is restored.
         self._restoration = TaskQueue()
-        self._restoration.add_task(self.keeper.restore_programs())
+        self._restoration.add_task(self._restore_programs())
         self._exclusions: tuple[set[int], set[int], set[tuple[int, int]]] = (set(), set(), set())
         self._is_dispatching = False
         self._tick_ns = round(TICK_NS * max(layout.testbed.time_scale, 1.0))
         self._elected_at_ns = environment.read_clock()
         self._next_tick_ns = 0
         self._saturated_tick_count = 0
-        self._correction_counts = (0, 0)
+        self._correction_counts: tuple[int, int] | None = None
+        self._sampled_at_ns = 0
 
     def advance(self) -> int:
         """Run at most one step of one task and the periodic work. Return the monotonic time of the next work."""
@@ -132,6 +134,11 @@ class CatalogLeader:
                 rates[name] = rates.get(name, 0.0) + rate
         return rates
 
+    def _restore_programs(self) -> Steps[None]:
+        yield from self.keeper.restore_programs()
+        self._controller.accept_running_count(self.keeper.table.running_count)
+        self.keeper.dispatcher.running_limit = self._controller.running_limit
+
     def _add_task(self, task: Steps[None]) -> None:
         if len(self._tasks) >= MAX_TASK_COUNT:
             raise ResourceExhaustedError("queue", f"{len(self._tasks)} programs are waiting to be placed", 1.0)
@@ -176,12 +183,14 @@ class CatalogLeader:
             (shard.received_at_ns, shard.status) for shard in keeper.shards if shard.status and shard.is_reachable
         ]
         self.workers.update_workers(statuses)
-        self._update_running_limit()
+        self._update_running_limit(statuses)
         keeper.dispatcher.update_reserve(keeper.read_time_s())
         keeper.dispatcher.update_allowances()
         self.admission.invalidate_work_summary()
         conditions = self.admission.conditions
-        conditions.free_disk_bytes = min([self._storage.get_free_bytes(), *(s.free_disk_bytes for _, s in statuses)])
+        conditions.free_disk_bytes = min(
+            [self._replica.get_min_free_bytes(), *(s.free_disk_bytes for _, s in statuses)]
+        )
         sampler_count = max(len(self._layout.list_samplers()), 1)
         conditions.sampler_backlogs_s = {
             user: cost_s / sampler_count for user, cost_s in keeper.sum_sampling_costs_s().items()
@@ -193,18 +202,25 @@ class CatalogLeader:
             keeper.fail_unavailable_programs(self._tick_ns / SECOND)
         keeper.needs_dispatch = True
 
-    def _update_running_limit(self) -> None:
-        previous, self._correction_counts = (
-            self._correction_counts,
-            (self.workers.on_time_count, self.workers.late_count),
+    def _update_running_limit(self, statuses: list[tuple[int, ShardStatus]]) -> None:
+        """Take one sample, unless no shard has reported since the last. An outage then leaves the limit as it is."""
+        latencies_ns = [status.last_commit_latency_ns for time_ns, status in statuses if time_ns > self._sampled_at_ns]
+        if not latencies_ns:
+            return
+        self._sampled_at_ns = self.environment.read_clock()
+        counts = (self.workers.on_time_count, self.workers.late_count)
+        previous, self._correction_counts = self._correction_counts or counts, counts
+        on_time_count, late_count = counts[0] - previous[0], counts[1] - previous[1]
+        sample = LoadSample(
+            list(self.workers.list_statuses(only_fresh=True).values()),
+            late_count / max(on_time_count + late_count, 1),
+            statistics.median_low(latencies_ns),
+            self.keeper.table.running_count,
         )
-        on_time_count, late_count = self.workers.on_time_count - previous[0], self.workers.late_count - previous[1]
-        statuses = list(self.workers.list_statuses(only_fresh=True).values())
-        late_share = late_count / max(on_time_count + late_count, 1)
-        self._controller.update_limit(statuses, late_share, self.keeper.table.running_count)
+        self._controller.update_limit(sample)
         self.keeper.dispatcher.running_limit = self._controller.running_limit
         if self._controller.should_shed:
-            _logger.warning("workers are saturated: limiting running programs to %d", self._controller.running_limit)
+            _logger.warning("hosts are overloaded: limiting running programs to %d", self._controller.running_limit)
             self.keeper.dispatcher.shed_programs()
 
     def _measure_capacity(self) -> float | None:

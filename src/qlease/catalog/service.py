@@ -49,12 +49,23 @@ _Request = (
 
 
 class CatalogService(ReplicatedService):
-    """`admin_token_hash` becomes the token of the user `admin` when a new cluster elects its first leader."""
+    """`admin_token_hash` becomes the token of the user `admin` when a new cluster elects its first leader.
 
-    def __init__(self, environment: Environment, layout: Layout, storage: Storage, admin_token_hash: bytes) -> None:
+    `initial_running_limit` is the number of running programs that the hosts are known to sustain. None is any number.
+    """
+
+    def __init__(
+        self,
+        environment: Environment,
+        layout: Layout,
+        storage: Storage,
+        admin_token_hash: bytes,
+        initial_running_limit: int | None = None,
+    ) -> None:
         self.state = CatalogState()
         self._layout = layout
         self._admin_token_hash = admin_token_hash
+        self._initial_running_limit = initial_running_limit
         self._model = RouteModel(Testbed(layout.testbed), layout.settings)
         self._policy = load_policy(layout.settings.placement)
         self._leader: CatalogLeader | None = None
@@ -78,7 +89,13 @@ class CatalogService(ReplicatedService):
             if ADMIN_NAME not in self.state.users:
                 self.replica.propose(encode_command(BootstrapAdmin(self._admin_token_hash)))
             self._leader = CatalogLeader(
-                self.environment, self._layout, self.replica, self.storage, self.state, self._model, self._policy
+                self.environment,
+                self._layout,
+                self.replica,
+                self.state,
+                self._model,
+                self._policy,
+                self._initial_running_limit,
             )
 
     def get_probe_requests(self) -> dict[str, object]:

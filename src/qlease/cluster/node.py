@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import gc
 import logging
+import math
 import os
 import signal
 import sys
@@ -19,6 +20,7 @@ import uvloop
 from qlease.cluster.config import AddressBook, ClusterConfig
 from qlease.cluster.credentials import load_credentials, load_server_context
 from qlease.cluster.directory import ClusterDirectory
+from qlease.cluster.options import count_usable_cores
 from qlease.cluster.probe import ProbeService
 from qlease.cluster.trace_file import TraceWriter
 from qlease.model.layout import get_role
@@ -38,6 +40,10 @@ LEADER_PRIORITY: Final = 1
 MIN_LEADER_CORE_COUNT: Final = 8
 # The catalog's snapshots are small, and its many small entries take three times their size in memory.
 CATALOG_SNAPSHOT_INTERVAL_BYTES: Final = 1 << 20
+# A local cluster runs this many programs at once until it has measured its capacity; see journal/load-shedding.md.
+PROGRAMS_PER_CORE: Final = 8
+# The same if workers outnumber the cores.
+PROGRAMS_PER_CROWDED_CORE: Final = 0.5
 # Young collections stay short, and full collections, which would stall a worker, become rare.
 GC_THRESHOLDS: Final = (10_000, 20, 100)
 # A replica's storage thread gets the interpreter lock within this time.
@@ -85,10 +91,19 @@ def build_protocol_node(
     else:
         from qlease.catalog.service import CatalogService
 
-        service = CatalogService(runner, layout, storage, config.admin_token_hash)
+        service = CatalogService(runner, layout, storage, config.admin_token_hash, estimate_running_limit(config))
     if layout.settings.real_time_priority and config.is_local and len(os.sched_getaffinity(0)) >= MIN_LEADER_CORE_COUNT:
         runner.before_write = build_priority_updater(lambda: service.replica.leader == runner.name)
     return service
+
+
+def estimate_running_limit(config: ClusterConfig) -> int | None:
+    """Return the programs that a local cluster's cores sustain. `cluster plan` sizes other clusters for full load."""
+    if not config.is_local:
+        return None
+    core_count = count_usable_cores()
+    per_core = PROGRAMS_PER_CROWDED_CORE if config.layout.worker_count > core_count else PROGRAMS_PER_CORE
+    return math.ceil(per_core * max(core_count, 2) * config.layout.testbed.time_scale)
 
 
 def build_priority_updater(is_leading: Callable[[], bool]) -> Callable[[], None]:

@@ -41,6 +41,7 @@ MUTABLE_SETTINGS: Final = frozenset(
         "placement",
         "max_running_programs",
         "max_queued_programs",
+        "max_late_share",
         "max_backlog_s",
         "unavailable_timeout_s",
         "min_free_disk_mib",

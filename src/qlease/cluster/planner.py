@@ -104,6 +104,7 @@ def _build_small_host_settings(spec: TestbedSpec) -> Settings:
         log_batch_ms=40.0,
         election_timeout_ms=400.0,
         catalog_batch_ms=50.0,
+        max_late_share=0.01,
         long_poll_shards=False,
     )
 

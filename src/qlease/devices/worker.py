@@ -231,7 +231,7 @@ class Worker:
             return
         now_ns = self._timeline.now_ns
         self._host.throttle.add_sample(now_ns - due_ns)
-        self._lag_ns += (min(now_ns - due_ns, self._host.testbed.lifetime_ns) - self._lag_ns) // 32
+        self._lag_ns += (min(now_ns - due_ns, self._host.testbed.lifetime_ns) - self._lag_ns) // 8
         if now_ns - self._window_start_ns >= LOAD_WINDOW_NS:
             self._busy_fraction = self._busy_ns / (now_ns - self._window_start_ns)
             self._busy_ns, self._window_start_ns = 0, now_ns

@@ -28,6 +28,7 @@ RETENTION_INTERVAL_NS = SECOND
 RETENTION_BATCH_SIZE = 200
 POLL_INTERVAL_NS = 50 * MILLISECOND
 BUSY_PROGRAM_COUNT = 16
+COMMIT_LATENCY_SAMPLE_COUNT = 16
 
 Request = (
     api.CreateProgram
@@ -81,7 +82,7 @@ class LedgerService(ReplicatedService):
         self._creating_ids: list[str] = []
         self._polled_index = 0
         self._polled_ns = self._retention_due_ns = environment.read_clock()
-        self._commit_latency_ns = 0
+        self._commit_latency_ns = self._last_commit_latency_ns = self._barrier_count = 0
 
     def handle_leadership_change(self, is_leader: bool) -> None:
         self._leases = LeaseService(self.environment, self.replica, self.state) if is_leader else None
@@ -171,9 +172,7 @@ class LedgerService(ReplicatedService):
     def _choose_batch_interval(self) -> int:
         """Admission checks deadlines against `log_batch_ms`, so a program with a deadline keeps that interval."""
         settings = self.state.layout.settings
-        demands = [
-            program.compiled.demand for program in self.state.programs.values() if program.record.run is not None
-        ]
+        demands = [program.compiled.demand for program in self.state.programs.values() if program.is_executing]
         batch_ms = settings.log_batch_ms
         if settings.is_pooling:
             batch_ms = settings.pool_log_batch_ms
@@ -185,11 +184,16 @@ class LedgerService(ReplicatedService):
         started_ns = self.environment.read_clock()
 
         def run_action() -> None:
-            self._commit_latency_ns += (self.environment.read_clock() - started_ns - self._commit_latency_ns) // 16
+            self._record_commit_latency(self.environment.read_clock() - started_ns)
             with fail_on_error(reply):
                 action()
 
         self.replica.read(run_action, lambda: self.redirect(reply))
+
+    def _record_commit_latency(self, latency_ns: int) -> None:
+        self._barrier_count = min(self._barrier_count + 1, COMMIT_LATENCY_SAMPLE_COUNT)
+        self._commit_latency_ns += (latency_ns - self._commit_latency_ns) // self._barrier_count
+        self._last_commit_latency_ns = latency_ns
 
     def _poll(self, reply: Reply, wait_ms: int, is_ready: Callable[[], bool], compute: Callable[[], object]) -> None:
         """Answer with `compute()` after a read barrier, once `is_ready()` holds or `wait_ms` has passed."""
@@ -321,7 +325,8 @@ class LedgerService(ReplicatedService):
             silent_workers=self._leases.list_silent_workers() if self._leases else [],
             counters=state.count_events(),
             commit_latency_ns=self._commit_latency_ns,
-            free_disk_bytes=self.storage.get_free_bytes(),
+            last_commit_latency_ns=self._last_commit_latency_ns,
+            free_disk_bytes=self.replica.get_min_free_bytes(),
             retention_s=state.record.retention_s,
         )
 

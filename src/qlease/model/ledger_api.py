@@ -192,6 +192,7 @@ class ShardStatus(msgspec.Struct, frozen=True):
     `counters` are replicated and cumulative: `operations`, `remote_operations`, `reservations`, `rollbacks`,
     `pairs_heralded`, `pairs_consumed`, `pairs_expired`, `pairs_discarded`, `programs_completed`, `programs_failed`,
     `programs_cancelled`, `deadlines_met`, `deadlines_missed`. `workers` covers the workers that its programs use.
+    `commit_latency_ns` is a moving average of `last_commit_latency_ns`, the duration of the last read barrier.
     """
 
     leader: str
@@ -202,5 +203,6 @@ class ShardStatus(msgspec.Struct, frozen=True):
     silent_workers: list[int]
     counters: dict[str, int]
     commit_latency_ns: int
+    last_commit_latency_ns: int
     free_disk_bytes: int
     retention_s: float | None

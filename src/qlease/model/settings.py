@@ -52,8 +52,8 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     worker_timeout_ms: float = 450.0
     # The shortest time between two log entries of a shard.
     log_batch_ms: float = 10.0
-    # Replaces a lower `log_batch_ms` while a shard runs 16 or more programs and none has a deadline. It saves about 10%
-    # of the replicas' CPU time and delays each commit; see journal/ledger-cpu.md.
+    # Replaces a lower `log_batch_ms` while a shard has 16 or more unfinished programs and none has a deadline. It saves
+    # about 10% of the replicas' CPU time and delays each commit; see journal/ledger-cpu.md.
     busy_log_batch_ms: float = 25.0
     # Replaces `log_batch_ms` under `reserve-after-herald`, where every remote operation waits for a log entry.
     pool_log_batch_ms: float = 0.5
@@ -69,6 +69,8 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     long_poll_shards: bool = True
     max_running_programs: int = 400
     max_queued_programs: int = 200
+    # The share of late corrections above which fewer programs run, if workers lag as well.
+    max_late_share: float = 0.001
     # The unfinished work, on one link or the whole testbed, beyond which the heaviest users are refused.
     max_backlog_s: float = 30.0
     # How long a program waits for a pinned processor or a cut link before it fails.

@@ -181,13 +181,17 @@ class Admission:
             return
         backlog_s = self.estimate_backlog_s()
         if self._exceeds_fair_share(user, backlog_s / self._max_backlog_s - 1):
-            is_cpu_bound = self._dispatcher.running_limit < self._settings.max_running_programs
+            blocker = self._dispatcher.check_running_limit(user)
+            is_cpu_bound = blocker is not None and blocker.resource == "worker CPU"
             detail = f"{count} programs hold {backlog_s:.0f} s of work (limit {self._max_backlog_s:g} s)"
             retry_after_s = backlog_s - 0.9 * self._max_backlog_s
             raise self._build_share_error("worker CPU" if is_cpu_bound else "link", detail, user, retry_after_s)
 
     def _check_queue(self, user: str, blocker: Blocker) -> None:
         waiting, limit = self._table.list_waiting(), self._settings.max_queued_programs
+        if blocker.resource == "worker CPU" and limit and self.estimate_backlog_s() < self._max_backlog_s:
+            # A burst that fast hosts would run at once may wait on slow ones, as long as it is little work.
+            limit += self._settings.max_running_programs - self._dispatcher.running_limit
         if blocker.device is not None and len(waiting) < limit - limit // RESERVE_DIVISOR:
             key = (blocker.resource, blocker.device)
             waiting = [p for p in waiting if p.blocker and (p.blocker.resource, p.blocker.device) == key]

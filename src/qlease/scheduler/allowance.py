@@ -21,8 +21,8 @@ def compute_allowance_ns(table: ProgramTable, network: Network, program: Schedul
     if program.demand.deadline_s is not None:
         return 0
     allowance_ns = 0.0
-    if (utilization := table.user_utilizations.get(program.user)) is not None:
-        allowance_ns = _compute_share_allowance_ns(table, program.user, utilization[footprint.resources])
+    if (load := table.user_loads.get(program.user)) is not None:
+        allowance_ns = _compute_share_allowance_ns(table, program.user, load.utilization[footprint.resources])
     deadline_plans = (other.plan for other in table.list_running_with_deadline())
     should_yield = any(plan and plan.footprint.shares_resource(footprint) for plan in deadline_plans)
     return network.testbed.scale(allowance_ns + should_yield * DEADLINE_ALLOWANCE_NS)
@@ -33,7 +33,7 @@ def find_changed_allowance_ns(table: ProgramTable, network: Network, program: Sc
     if program.plan is None or program.demand.deadline_s is not None:
         return None
     scale, footprint = network.testbed.scale, program.plan.footprint
-    others = table.user_utilizations[program.user][footprint.resources] - footprint.utilization
+    others = table.user_loads[program.user].utilization[footprint.resources] - footprint.utilization
     allowance_ns = scale(_compute_share_allowance_ns(table, program.user, others))
     excess_ns = program.delay_allowance_ns - allowance_ns
     return None if scale(-_MIN_CHANGE_NS) < excess_ns < scale(DEADLINE_ALLOWANCE_NS + _MIN_CHANGE_NS) else allowance_ns

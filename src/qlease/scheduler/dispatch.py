@@ -16,8 +16,9 @@ from qlease.scheduler.policy import PlacementPolicy
 from qlease.scheduler.table import Blocker, ProgramTable, ScheduledProgram
 
 # A user with this many running programs per unit of weight is heavy, and may not take the last 1 / RESERVE_DIVISOR
-# of the running limit or of a processor's data qubits.
+# of the running limit, or of the data qubits of a processor of which they hold over 1 / HEAVY_QUBIT_DIVISOR.
 HEAVY_PROGRAM_COUNT = 4
+HEAVY_QUBIT_DIVISOR = 4
 RESERVE_DIVISOR = 8
 # While this many programs end within the window, the next free slot serves a light user as well as a reserve would,
 # so heavy users may fill the running limit. A program with a deadline cannot wait, so it restores the reserve.
@@ -170,7 +171,7 @@ class Dispatcher:
             return self._check_saturation(user)
         if self.running_limit < self.network.model.settings.max_running_programs:
             return Blocker(
-                "worker CPU", f"saturated workers limit the cluster to {self.running_limit} running programs"
+                "worker CPU", f"the hosts' CPU time limits the cluster to {self.running_limit} running programs"
             )
         return Blocker("queue", f"{self.table.running_count} programs are running")
 
@@ -258,7 +259,8 @@ class Dispatcher:
         reserving = self._reserving
         if program is not reserving:
             if self._is_heavy(program.user):
-                free -= np.where(used > 0, network.data_qubits // RESERVE_DIVISOR, 0)
+                is_holder = self.table.user_loads[program.user].data_qubits * HEAVY_QUBIT_DIVISOR > network.data_qubits
+                free -= is_holder * (network.data_qubits // RESERVE_DIVISOR)
             if reserving and reserving.plan and self.table.is_waiting(reserving) and not self._can_backfill(program):
                 free[reserving.plan.footprint.processors] -= reserving.plan.footprint.qubit_counts
         return np.where(network.is_processor_available, np.maximum(free, 0), -1)

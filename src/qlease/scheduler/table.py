@@ -5,12 +5,10 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
-import numpy as np
-
 from qlease.model.catalog_api import User
 from qlease.model.program import Demand
 from qlease.scheduler.footprint import Footprint, Load
-from qlease.scheduler.network import FloatArray, Network
+from qlease.scheduler.network import Network
 from qlease.scheduler.planner import Plan
 
 Resource = Literal[
@@ -60,18 +58,19 @@ class ScheduledProgram:
 class ProgramTable:
     """`running_load` sums the running programs. `committed_load` adds the waiting ones whose processors are pinned.
 
-    `user_utilizations` sums the running programs of each user. `change_count` counts additions and removals.
-    Change a program's `plan`, `is_running` and `remaining_fraction` only through this class.
+    `user_loads` sums the running programs of each user, without backlogs. `change_count` counts additions and
+    removals. Change a program's `plan`, `is_running` and `remaining_fraction` only through this class.
     """
 
     def __init__(self, network: Network, users: Mapping[str, User]) -> None:
         self.programs: dict[str, ScheduledProgram] = {}
         self.running_load = Load(network)
         self.committed_load = Load(network)
-        self.user_utilizations: dict[str, FloatArray] = {}
+        self.user_loads: dict[str, Load] = {}
         self.change_count = 0
         self.active_counts: Counter[str] = Counter()
         self.running_counts: Counter[str] = Counter()
+        self._network = network
         self._users = users
         self._running: dict[str, ScheduledProgram] = {}
         self._running_with_deadline: dict[str, ScheduledProgram] = {}
@@ -153,12 +152,12 @@ class ProgramTable:
             for load in self._list_loads(program):
                 load.add_footprint(program.plan.footprint, program.remaining_fraction, sign)
             if program.is_running:
-                self._add_user_utilization(program.user, program.plan.footprint, sign)
+                self._add_user_load(program.user, program.plan.footprint, sign)
 
-    def _add_user_utilization(self, user: str, footprint: Footprint, sign: int) -> None:
+    def _add_user_load(self, user: str, footprint: Footprint, sign: int) -> None:
         if user not in self.running_counts:
-            del self.user_utilizations[user]
+            del self.user_loads[user]
             return
-        if user not in self.user_utilizations:
-            self.user_utilizations[user] = np.zeros(len(self.running_load.utilization))
-        self.user_utilizations[user][footprint.resources] += sign * footprint.utilization
+        if user not in self.user_loads:
+            self.user_loads[user] = Load(self._network)
+        self.user_loads[user].add_footprint(footprint, 0.0, sign)

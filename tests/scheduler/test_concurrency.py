@@ -1,0 +1,64 @@
+"""The running limit against modelled hosts. One sample stands for 250 ms, and describes the sample before it."""
+
+import pytest
+
+from qlease.model.ledger_api import WorkerStatus
+from qlease.model.node import MILLISECOND
+from qlease.scheduler.concurrency import ConcurrencyController, LoadSample
+from tests.scheduler.demands import build_network
+
+
+def build_sample(running_count, lag_ms=0.2, late_share=0.0, commit_ms=30):
+    worker = WorkerStatus(1, round(lag_ms * MILLISECOND), 0.5, 0, [], 0, 0, [], {}, {}, 0)
+    return LoadSample([worker] * 4, late_share, commit_ms * MILLISECOND, running_count)
+
+
+def build_controller(initial_limit=None):
+    return ConcurrencyController(build_network().model, initial_limit)
+
+
+def run_overloaded_hosts(controller, measure_sample, sample_count=120):
+    """Return the running count at each sample, under an endless queue of programs of which 5% end per sample."""
+    counts = [controller.running_limit] * 2
+    for _ in range(sample_count):
+        controller.update_limit(measure_sample(counts[-2])._replace(running_count=counts[-1]))
+        remaining_count = 0 if controller.should_shed else int(0.95 * counts[-1])
+        counts.append(max(controller.running_limit, remaining_count))
+    return counts
+
+
+@pytest.mark.parametrize(("capacity", "initial_limit"), [(20, 16), (20, 64), (100, 64), (100, 256)])
+def test_limit_converges_to_what_lagging_workers_sustain(capacity, initial_limit):
+    def measure_sample(count):
+        excess = max(count / capacity - 1, 0)
+        return build_sample(count, 0.2 + 20 * excess, 0.1 * excess**2)
+
+    counts = run_overloaded_hosts(build_controller(initial_limit), measure_sample)[12:]
+    assert sum(measure_sample(count).late_share for count in counts) / len(counts) < 0.001
+    assert sum(counts) / len(counts) > 0.85 * capacity
+
+
+def test_limit_falls_while_commits_queue_up():
+    controller = build_controller(64)
+    counts = run_overloaded_hosts(controller, lambda count: build_sample(count, commit_ms=30 + 20 * max(count - 80, 0)))
+    assert 70 < sum(counts[20:]) / len(counts[20:]) < 105
+
+
+@pytest.mark.parametrize("fields", [{"commit_ms": 500}, {"late_share": 0.02}, {}])
+def test_limit_reaches_the_maximum_if_load_is_not_the_cause(fields):
+    counts = run_overloaded_hosts(build_controller(16), lambda count: build_sample(count, **fields), 20)
+    assert counts[-1] == 400
+
+
+def test_brief_stall_leaves_the_limit_unchanged():
+    controller = build_controller()
+    for sample in [build_sample(200), *[build_sample(200, 30, 0.5, 900)] * 2, build_sample(200)]:
+        controller.update_limit(sample)
+        assert (controller.running_limit, controller.should_shed) == (400, False)
+
+
+def test_idle_hosts_do_not_raise_the_limit():
+    controller = build_controller(16)
+    for _ in range(100):
+        controller.update_limit(build_sample(2))
+    assert controller.running_limit == 16
