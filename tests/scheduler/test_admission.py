@@ -230,6 +230,18 @@ def test_measured_condition_refuses_and_names_the_resource(name, value, resource
     assert (programs, error.resource) == ([], resource)
 
 
+def test_slow_commits_refuse_a_multi_hop_program_under_pooling():
+    scheduler = Scheduler(build_line_spec(4, coordinator_round_trip_ms=(1, 10)), policy="reserve-after-herald")
+    scheduler.admission.conditions.commit_latency_ns = 15 * MILLISECOND
+    with pytest.raises(
+        ProgramRefusedError, match=r"^commit latency: on an idle testbed .* must leave 30\.0 ms"
+    ) as caught:
+        scheduler.admit_program("user", build_demand(pinned=(0, 3)))
+    assert caught.value.retry_after_s is None
+    assert scheduler.admit_program("user", build_demand(pinned=(0, 1))).is_running
+    assert scheduler.admit_until_refused("user", build_demand(pinned=(0, 3)))[1].resource == "commit latency"
+
+
 def test_sampler_backlog_of_another_user_does_not_refuse():
     scheduler = Scheduler(SMALL)
     scheduler.admission.conditions.sampler_backlogs_s = {"flooder": 35.0, "light": 1.0}

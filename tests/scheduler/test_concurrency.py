@@ -2,15 +2,13 @@
 
 import pytest
 
-from qlease.model.ledger_api import WorkerStatus
 from qlease.model.node import MILLISECOND
 from qlease.scheduler.concurrency import ConcurrencyController, LoadSample
 from tests.scheduler.demands import build_network
 
 
 def build_sample(running_count, lag_ms=0.2, late_share=0.0, commit_ms=30):
-    worker = WorkerStatus(1, round(lag_ms * MILLISECOND), 0.5, 0, [], 0, 0, [], {}, {}, 0)
-    return LoadSample([worker] * 4, late_share, commit_ms * MILLISECOND, running_count)
+    return LoadSample([round(lag_ms * MILLISECOND)] * 4, late_share, commit_ms * MILLISECOND, running_count)
 
 
 def build_controller(initial_limit=None):

@@ -70,6 +70,7 @@ class CatalogLeader:
         self._restoration.add_task(self._restore_programs())
         self._exclusions: tuple[set[int], set[int], set[tuple[int, int]]] = (set(), set(), set())
         self._is_dispatching = False
+        self._measured_shards: set[int] = set()
         self._tick_ns = round(TICK_NS * max(layout.testbed.time_scale, 1.0))
         self._elected_at_ns = environment.read_clock()
         self._next_tick_ns = 0
@@ -100,6 +101,10 @@ class CatalogLeader:
         """Whether a shard has yet to send its first status, so that summed counters would appear to drop."""
         is_recent = self.environment.read_clock() < self._elected_at_ns + _FIRST_STATUS_TICK_COUNT * self._tick_ns
         return is_recent and any(shard.status is None for shard in self.keeper.shards)
+
+    def is_awaiting_commit_latency(self, program_id: str) -> bool:
+        """Return whether the admission of a program under `reserve-after-herald` lacks its shard's measurement."""
+        return self._layout.settings.is_pooling and self._layout.get_shard(program_id) not in self._measured_shards
 
     def list_unreachable_shards(self) -> list[int]:
         return (
@@ -197,6 +202,8 @@ class CatalogLeader:
         }
         conditions.runtime_latency_ns = self.workers.runtime_latency_ns
         conditions.commit_latency_ns = max((status.commit_latency_ns for _, status in statuses), default=0)
+        # A shard's first status may rest on one commit.
+        self._measured_shards = {s.index for s in keeper.shards if s.is_reachable and s.status_count > 1}
         conditions.capacity = self._measure_capacity() if len(statuses) == len(keeper.shards) else None
         if not self.workers.is_isolated:
             keeper.fail_unavailable_programs(self._tick_ns / SECOND)
@@ -212,7 +219,7 @@ class CatalogLeader:
         previous, self._correction_counts = self._correction_counts or counts, counts
         on_time_count, late_count = counts[0] - previous[0], counts[1] - previous[1]
         sample = LoadSample(
-            list(self.workers.list_statuses(only_fresh=True).values()),
+            [status.lag_ns for status in self.workers.list_statuses(only_fresh=True).values()],
             late_count / max(on_time_count + late_count, 1),
             statistics.median_low(latencies_ns),
             self.keeper.table.running_count,

@@ -137,6 +137,8 @@ class CatalogService(ReplicatedService):
             case CheckAdmission(user):
                 leader.check_admission(user)
                 reply.send(None)
+            case AdmitProgram(program_id) if leader.is_awaiting_commit_latency(program_id):
+                self.redirect(reply)
             case AdmitProgram():
                 leader.admit_program(request, functools.partial(self._finish_admission, leader, request, reply))
             case EstimateProgram(demand):

@@ -57,7 +57,7 @@ class ShardFollower:
     ) -> None:
         self.index = index
         self.status: ShardStatus | None = None
-        self.received_at_ns = 0
+        self.received_at_ns = self.status_count = 0
         self.programs: dict[str, ProgramProgress] = {}
         self.departed_ids: set[str] = set()
         self._environment = environment
@@ -147,6 +147,7 @@ class ShardFollower:
             self._returned_at_ns = self._environment.read_clock()
         self._claim_workers(result.workers.keys() - result.silent_workers)
         self.status, self.received_at_ns = result, self._environment.read_clock()
+        self.status_count += 1
         self._history.append((result.time_ns, result.counters))
         while len(self._history) > 2 and self._history[1][0] <= result.time_ns - _RATE_WINDOW_NS:
             self._history.popleft()

@@ -91,6 +91,9 @@ class LedgerService(ReplicatedService):
         self._long_polls.clear()
         self._claim_expiries_ns.clear()
         self._creating_ids.clear()
+        if is_leader and self.state.layout.settings.is_pooling:
+            self._barrier_count = 0
+            self._measure_commit_latency(None)
 
     def get_probe_requests(self) -> dict[str, object]:
         return dict.fromkeys(self.state.layout.list_workers(), api.GetWorkerStatus())
@@ -184,13 +187,21 @@ class LedgerService(ReplicatedService):
         started_ns = self.environment.read_clock()
 
         def run_action() -> None:
-            self._record_commit_latency(self.environment.read_clock() - started_ns)
+            self._record_commit_latency(started_ns)
             with fail_on_error(reply):
                 action()
 
         self.replica.read(run_action, lambda: self.redirect(reply))
 
-    def _record_commit_latency(self, latency_ns: int) -> None:
+    def _measure_commit_latency(self, started_ns: int | None) -> None:
+        """Run barriers one after another until the average is complete. Admission needs it under pooling."""
+        if started_ns is not None:
+            self._record_commit_latency(started_ns)
+        if self._barrier_count < COMMIT_LATENCY_SAMPLE_COUNT:
+            self.replica.read(partial(self._measure_commit_latency, self.environment.read_clock()))
+
+    def _record_commit_latency(self, started_ns: int) -> None:
+        latency_ns = self.environment.read_clock() - started_ns
         self._barrier_count = min(self._barrier_count + 1, COMMIT_LATENCY_SAMPLE_COUNT)
         self._commit_latency_ns += (latency_ns - self._commit_latency_ns) // self._barrier_count
         self._last_commit_latency_ns = latency_ns

@@ -20,6 +20,8 @@ MAX_RESOURCE_PROGRAM_COUNT = 64
 # Programs that wait for one link or processor may fill at most 1 / BLOCKER_QUEUE_DIVISOR of the queue.
 BLOCKER_QUEUE_DIVISOR = 4
 DEADLINE_SAFETY_FACTOR = 1.2
+# Under pooling, a pair of a longer route also waits for the other hops, and one late pair wastes them all.
+MULTI_HOP_COMMIT_FACTOR = 2
 # One program counts for at most this share of `max_backlog_s`, because others share the links with it, not wait for it.
 _MAX_BACKLOG_SHARE = 0.05
 # The usage that the queue's reserve admits falls with this power of its free share. A linear fall lets a flood hold
@@ -252,13 +254,22 @@ class Admission:
                 f"leave {spare_ns / MILLISECOND:.1f} ms of the pair lifetime (a larger time_scale suits slow machines)"
             )
             raise ResourceExhaustedError("worker latency", detail, 10.0)
-        model, commit_ns = self._complete_network.model, self.conditions.commit_latency_ns
-        if model.settings.is_pooling and footprint.pair_count and commit_ns > spare_ns:
-            detail = (
-                f"a reservation takes {commit_ns / MILLISECOND:.1f} ms to commit, but the program's routes leave "
-                f"{spare_ns / MILLISECOND:.1f} ms of the pair lifetime (reserve-ahead needs no commit within it)"
-            )
-            raise ResourceExhaustedError("commit latency", detail, 10.0)
+        if self._settings.is_pooling and footprint.pair_count:
+            self._check_commit_latency(footprint, spare_ns)
+
+    def _check_commit_latency(self, footprint: Footprint, spare_ns: int) -> None:
+        commit_ns, is_multi_hop = self.conditions.commit_latency_ns, footprint.mean_hop_count > 1
+        needed_ns = commit_ns * (MULTI_HOP_COMMIT_FACTOR if is_multi_hop else 1)
+        if needed_ns <= spare_ns:
+            return
+        detail = (
+            f"a reservation takes {commit_ns / MILLISECOND:.1f} ms to commit, so the program's routes must leave "
+            f"{needed_ns / MILLISECOND:.1f} ms of the pair lifetime, but they leave {spare_ns / MILLISECOND:.1f} ms "
+            "(reserve-ahead needs no commit within it)"
+        )
+        if is_multi_hop and not self._table.running_count:
+            raise ProgramRefusedError(f"commit latency: on an idle testbed {detail}")
+        raise ResourceExhaustedError("commit latency", detail, 10.0)
 
     def _check_idle_deadline(self, demand: Demand, deadline_s: float) -> Steps[None]:
         network = self._complete_network
