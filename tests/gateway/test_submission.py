@@ -6,8 +6,8 @@ import pytest
 from qlease.gateway import submission
 from qlease.model.catalog_api import AdmitProgram, CheckAdmission
 from qlease.model.errors import InvalidInputError, OverloadedError, ProgramRefusedError, UnavailableError
-from qlease.model.ledger_api import CreateProgram
-from qlease.model.program import derive_program_id
+from qlease.model.ledger_api import CreateProgram, GetProgram
+from qlease.model.program import FIRST_ATTEMPT_HEADER, derive_program_id
 from qlease.transport.pool import ChildExitedError, JobTimeoutError
 from tests.gateway.harness import assert_error, wait_until
 
@@ -37,6 +37,16 @@ def test_key_of_an_unreachable_shard_is_503_until_the_shard_returns(gateway):
     assert not gateway.pool.sources
     gateway.cluster.unreachable_shards = []
     assert submit_source(gateway.alice, key="key").status_code == 201
+
+
+def test_first_attempt_needs_no_lookup_and_is_refused_if_its_shard_is_unreachable(gateway):
+    gateway.cluster.unreachable_shards = [0]
+    for index in range(8):
+        headers = {"Idempotency-Key": f"key-{index}", FIRST_ATTEMPT_HEADER: "true"}
+        response = gateway.alice.post("/v1/programs", json={"source": "circuit"}, headers=headers)
+        shard = gateway.cluster.layout.get_shard(derive_program_id("alice", f"key-{index}"))
+        assert response.status_code == (201 if shard else 429)
+    assert 0 < len(gateway.cluster.programs) < 8 and not gateway.cluster.list_requests(GetProgram)
 
 
 def test_submissions_without_key_are_distinct(gateway):

@@ -283,6 +283,15 @@ def test_program_that_needs_a_drained_processor_is_retryable_unless_impossible()
     assert caught.value.retry_after_s is None
 
 
+@pytest.mark.parametrize(("capacity", "expected_count"), [(1e6, 59), (100.0, 7 + 14)])
+def test_slow_hosts_queue_a_burst_only_if_it_is_little_work(capacity, expected_count):
+    scheduler = Scheduler(SMALL, max_running_programs=52, max_queued_programs=16)
+    scheduler.dispatcher.running_limit, scheduler.admission.conditions.capacity = 8, capacity
+    programs, error = scheduler.admit_until_refused("user")
+    assert error.message.startswith("worker CPU: the hosts' CPU time limits the cluster to 8 running programs")
+    assert len(programs) == pytest.approx(expected_count, abs=1)
+
+
 def test_shedding_suspends_the_heaviest_user_first():
     scheduler = Scheduler(SMALL)
     for user in ["heavy"] * 6 + ["light"]:

@@ -13,6 +13,7 @@ import msgspec
 from qlease.client import protocol
 from qlease.client.connection import compute_backoff_s
 from qlease.model.errors import OverloadedError, UnavailableError
+from qlease.model.program import FIRST_ATTEMPT_HEADER
 
 T = TypeVar("T")
 
@@ -58,10 +59,10 @@ class GatewayGroup:
         body: object = None,
         idempotency_key: str | None = None,
     ) -> T:
-        """Return the decoded response, retrying while the outcome is unknown."""
+        """Return the decoded response, retrying while the outcome is unknown. `idempotency_key` must be new."""
         headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         if idempotency_key is not None:
-            headers["Idempotency-Key"] = idempotency_key
+            headers |= {"Idempotency-Key": idempotency_key, FIRST_ATTEMPT_HEADER: "true"}
         content = None if body is None else msgspec.json.encode(body)
         deadline = time.monotonic() + _RETRY_TIMEOUT_S
         may_have_applied = False
@@ -82,6 +83,7 @@ class GatewayGroup:
                 reason = error.message
             if time.monotonic() > deadline:
                 raise UnavailableError(f"{method} {path} failed for {_RETRY_TIMEOUT_S:g} s, last at {url}: {reason}")
+            headers.pop(FIRST_ATTEMPT_HEADER, None)
             self.retry_count += 1
             attempt_count += 1
             await asyncio.sleep(compute_backoff_s(attempt_count, 0.005, _MAX_BACKOFF_S))

@@ -82,7 +82,7 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
 
     `counters` sums the shards' counters and `rates` holds their derivatives; `goodput` is
     `rates["remote_operations"]`. `suspended_count` counts programs that wait for a device that is down or drained.
-    `running_limit` is below `settings.max_running_programs` while workers are saturated.
+    `running_limit` is below `settings.max_running_programs` until the hosts have shown that they sustain more.
 
     These are cumulative, but restart with each catalog leader: `refusal_counts` (by resource), `on_time_count`,
     `late_count` and `added_latency_counts`, whose buckets are `ledger_api.LATENCY_BUCKETS_MS` (not cumulative

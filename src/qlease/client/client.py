@@ -136,11 +136,11 @@ class Client:
         submission = build_submission(circuit, **options)
         key = _resolve_idempotency_key(idempotency_key)
         deadline = time.monotonic() + admission_timeout_s
-        refusal_count = 0
+        is_new_key, refusal_count = idempotency_key is None, 0
         while True:
             try:
                 status = self._connection.call(
-                    "POST", "/v1/programs", ProgramStatus, body=submission, idempotency_key=key
+                    "POST", "/v1/programs", ProgramStatus, body=submission, idempotency_key=key, is_new_key=is_new_key
                 )
                 return Job(self._connection, status)
             except OverloadedError as error:

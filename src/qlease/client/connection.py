@@ -12,6 +12,7 @@ import msgspec
 
 from qlease.client import protocol
 from qlease.model.errors import AuthenticationError, OverloadedError, QleaseError, UnavailableError
+from qlease.model.program import FIRST_ATTEMPT_HEADER
 
 T = TypeVar("T")
 
@@ -69,10 +70,13 @@ class Connection:
         body: object = None,
         query: Mapping[str, Any] | None = None,
         idempotency_key: str | None = None,
+        is_new_key: bool = False,
         wait_s: float = 0.0,
     ) -> T:
         """Return the decoded response. `wait_s` is how long the request lets the gateway hold it."""
-        response = self.send(method, path, body=body, query=query, idempotency_key=idempotency_key, wait_s=wait_s)
+        response = self.send(
+            method, path, body=body, query=query, idempotency_key=idempotency_key, is_new_key=is_new_key, wait_s=wait_s
+        )
         try:
             return msgspec.json.decode(response.content, type=response_type)
         except msgspec.DecodeError as error:
@@ -86,6 +90,7 @@ class Connection:
         body: object = None,
         query: Mapping[str, Any] | None = None,
         idempotency_key: str | None = None,
+        is_new_key: bool = False,
         wait_s: float = 0.0,
         is_stream: bool = False,
     ) -> httpx.Response:
@@ -94,6 +99,8 @@ class Connection:
         headers = {"Content-Type": "application/json"} if content else {}
         if idempotency_key is not None:
             headers["Idempotency-Key"] = idempotency_key
+        if is_new_key:
+            headers[FIRST_ATTEMPT_HEADER] = "true"
         parameters = {name: value for name, value in (query or {}).items() if value is not None}
         timeout_s = self._attempt_timeout_s + len(content or b"") / _BODY_BYTES_PER_SECOND
         started_at = time.monotonic()
@@ -122,6 +129,7 @@ class Connection:
                 if not may_have_applied:
                     raise
                 reason = error.message
+            headers.pop(FIRST_ATTEMPT_HEADER, None)
             attempt_count += 1
             self.skip_gateway(url)
             if attempt_count >= len(self.urls):

@@ -14,7 +14,7 @@ from qlease.gateway.bodies import decode_query
 from qlease.gateway.context import WAIT_SLICE_MS, Call, Route
 from qlease.gateway.responses import build_json_response
 from qlease.model.ledger_api import CancelProgram, DeleteProgram, GetProgram, ListPrograms
-from qlease.model.program import FINAL_STATES, ProgramStatus
+from qlease.model.program import FINAL_STATES, FIRST_ATTEMPT_HEADER, ProgramStatus
 
 
 class ProgramQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -29,7 +29,8 @@ class ListQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 async def submit_program(call: Call) -> web.Response:
     key = call.get_idempotency_key()
     body = await call.read_body(call.gateway.limits.max_submission_bytes)
-    status = await call.gateway.submitter.submit_program(call.user.name, body, key)
+    is_first_attempt = call.request.headers.get(FIRST_ATTEMPT_HEADER) == "true"
+    status = await call.gateway.submitter.submit_program(call.user.name, body, key, is_first_attempt)
     response = build_json_response(status, 201)
     response.headers[hdrs.LOCATION] = f"/v1/programs/{status.id}"
     return response

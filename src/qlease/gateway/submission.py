@@ -42,6 +42,7 @@ class _Attempt(NamedTuple):
     body: bytes
     digest: bytes
     may_be_retry: bool
+    is_first: bool
 
 
 class _PendingSubmission(NamedTuple):
@@ -66,13 +67,15 @@ class Submitter:
         self._pending: dict[str, _PendingSubmission] = {}
         self._refused_at = float("-inf")
 
-    async def submit_program(self, user: str, body: bytes, idempotency_key: str | None) -> ProgramStatus:
+    async def submit_program(
+        self, user: str, body: bytes, idempotency_key: str | None, is_first_attempt: bool
+    ) -> ProgramStatus:
         """Return the program once it is replicated. Concurrent requests with one key share one compilation."""
         digest = await compute_digest(body)
-        key = await self._choose_key(user, idempotency_key)
+        key = await self._choose_key(user, idempotency_key, is_first_attempt)
         program_id = derive_program_id(user, key)
         if program_id not in self._pending:
-            attempt = _Attempt(program_id, user, body, digest, may_be_retry=idempotency_key is not None)
+            attempt = _Attempt(program_id, user, body, digest, idempotency_key is not None, is_first_attempt)
             task = asyncio.create_task(self._run_submission(attempt))
             task.add_done_callback(mark_exception_retrieved)
             self._pending[program_id] = _PendingSubmission(digest, task)
@@ -97,22 +100,25 @@ class Submitter:
             "partition": program.parts,
         }
 
-    async def _choose_key(self, user: str, idempotency_key: str | None) -> str:
+    async def _choose_key(self, user: str, idempotency_key: str | None, is_first_attempt: bool) -> str:
         """Return a key whose shard is reachable. A client's own key allows only one shard."""
         for _ in range(1 if idempotency_key else MAX_KEY_ATTEMPT_COUNT):
             key = idempotency_key or secrets.token_hex(16)
             shard = self._backend.layout.get_shard(derive_program_id(user, key))
             if not await self._health.is_shard_unreachable(shard):
                 return key
-        raise UnavailableError(
-            f"ledger shard {shard}, which stores the program of this Idempotency-Key, is unreachable; "
-            "this request stored nothing, and another key may select another shard",
+        # A refusal promises that nothing was accepted, which only the shard knows about an earlier request.
+        error_type = OverloadedError if is_first_attempt or not idempotency_key else UnavailableError
+        raise error_type(
+            f"shard: ledger shard {shard}, which stores the program of this Idempotency-Key, is unreachable; "
+            "another key may select another shard",
             1.0,
         )
 
     async def _run_submission(self, attempt: _Attempt) -> ProgramStatus:
         try:
-            return await self._find_program(attempt) or await self._accept_program(attempt)
+            status = None if attempt.is_first else await self._find_program(attempt)
+            return status or await self._accept_program(attempt)
         except ProgramRefusedError as error:
             if isinstance(error, OverloadedError):
                 self._refused_at = time.monotonic()

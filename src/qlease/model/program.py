@@ -11,6 +11,9 @@ from qlease.model.graph import ProgramGraph
 ProgramState = Literal["queued", "running", "completed", "failed", "cancelled"]
 FINAL_STATES = frozenset({"completed", "failed", "cancelled"})
 
+# With this header, a submission declares that no earlier request with its idempotency key can have been accepted.
+FIRST_ATTEMPT_HEADER = "Qlease-First-Attempt"
+
 # Operations over all executions of one program.
 MAX_TOTAL_OPERATIONS = 2_000_000
 

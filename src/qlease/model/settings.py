@@ -64,8 +64,8 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     placement: str = "load-aware"
     # The shortest time between two log entries of the catalog.
     catalog_batch_ms: float = 1.0
-    # Off, the catalog asks each shard four times a second and not at every change. That delays the start of a program
-    # by up to 250 ms, and halves the catalog's messages with dozens of shards; see journal/scaling.md.
+    # Off, the catalog asks each shard four times a second and not at every change. That delays the start of a queued
+    # program by up to 250 ms, and saves messages with dozens of shards; see journal/catalog-load.md.
     long_poll_shards: bool = True
     max_running_programs: int = 400
     max_queued_programs: int = 200

@@ -24,6 +24,8 @@ DEADLINE_SAFETY_FACTOR = 1.2
 MULTI_HOP_COMMIT_FACTOR = 2
 # One program counts for at most this share of `max_backlog_s`, because others share the links with it, not wait for it.
 _MAX_BACKLOG_SHARE = 0.05
+# Up to this share of `max_backlog_s`, a burst that fast hosts would run at once may wait in the queue of slow ones.
+_SMALL_BACKLOG_SHARE = 1 / 3
 # The usage that the queue's reserve admits falls with this power of its free share. A linear fall lets a flood hold
 # the queue so near its limit that light users find it full.
 _RESERVE_EXPONENT = 3
@@ -191,8 +193,8 @@ class Admission:
 
     def _check_queue(self, user: str, blocker: Blocker) -> None:
         waiting, limit = self._table.list_waiting(), self._settings.max_queued_programs
-        if blocker.resource == "worker CPU" and limit and self.estimate_backlog_s() < self._max_backlog_s:
-            # A burst that fast hosts would run at once may wait on slow ones, as long as it is little work.
+        is_cpu_bound = blocker.resource == "worker CPU"
+        if is_cpu_bound and limit and self.estimate_backlog_s() < _SMALL_BACKLOG_SHARE * self._max_backlog_s:
             limit += self._settings.max_running_programs - self._dispatcher.running_limit
         if blocker.device is not None and len(waiting) < limit - limit // RESERVE_DIVISOR:
             key = (blocker.resource, blocker.device)
