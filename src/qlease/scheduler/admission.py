@@ -260,8 +260,8 @@ class Admission:
             self._check_commit_latency(footprint, spare_ns)
 
     def _check_commit_latency(self, footprint: Footprint, spare_ns: int) -> None:
-        commit_ns, is_multi_hop = self.conditions.commit_latency_ns, footprint.mean_hop_count > 1
-        needed_ns = commit_ns * (MULTI_HOP_COMMIT_FACTOR if is_multi_hop else 1)
+        commit_ns = self.conditions.commit_latency_ns
+        needed_ns = commit_ns * (MULTI_HOP_COMMIT_FACTOR if footprint.mean_hop_count > 1 else 1)
         if needed_ns <= spare_ns:
             return
         detail = (
@@ -269,7 +269,8 @@ class Admission:
             f"{needed_ns / MILLISECOND:.1f} ms of the pair lifetime, but they leave {spare_ns / MILLISECOND:.1f} ms "
             "(reserve-ahead needs no commit within it)"
         )
-        if is_multi_hop and not self._table.running_count:
+        # A commit that alone outlasts the pair points to a fault of the coordinators, which may pass.
+        if commit_ns <= spare_ns and not self._table.running_count:
             raise ProgramRefusedError(f"commit latency: on an idle testbed {detail}")
         raise ResourceExhaustedError("commit latency", detail, 10.0)
 
