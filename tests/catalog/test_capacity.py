@@ -2,10 +2,11 @@ import pytest
 
 from qlease.model.catalog_api import ListUnreachableShards, SetDrained
 from qlease.model.errors import OverloadedError
-from qlease.model.node import MILLISECOND
+from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.testbed import Testbed
+from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.catalog.harness import CatalogCluster
-from tests.scheduler.demands import build_demand
+from tests.scheduler.demands import build_demand, build_line_spec
 
 
 def get_host_name(cluster, processor):
@@ -72,13 +73,23 @@ def test_partition_between_two_workers_takes_down_only_their_links():
     assert not cluster.get_status().down_links
 
 
+def test_shard_without_a_majority_is_listed_as_unreachable():
+    cluster = SimulatedCluster(build_layout(build_line_spec(2), coordinator_count=3, shard_count=2))
+    cluster.wait_until_ready()
+    for name in cluster.groups[2][:-1]:
+        cluster.crash_node(name)
+    for duration_s, expected_shards in [(2, []), (2, [1])]:
+        cluster.simulator.run_for(duration_s * SECOND)
+        assert cluster.call(cluster.groups[0], ListUnreachableShards(), list[int]) == expected_shards
+
+
 def test_shard_outage_neither_fails_nor_moves_nor_releases_programs():
     cluster = CatalogCluster(unavailable_timeout_s=5)
     program = cluster.submit_program(build_demand(pinned=(0, 1)))
     cluster.simulator.crash_node(cluster.shard_name)
     cluster.run_for(20)
     assert not cluster.get_status().shards[0].is_reachable
-    assert cluster.call(ListUnreachableShards(), list[int]) == [0]
+    assert cluster.call(ListUnreachableShards(), list[int]) == []
     cluster.simulator.start_node(cluster.shard_name)
     cluster.run_for(10)
     assert (program.error, program.order_count, cluster.get_status().running_count) == (None, 1, 1)

@@ -90,6 +90,13 @@ def test_overload_is_retried_within_the_admission_timeout(start_gateway):
     assert len(set(list_keys(gateway))) == 1
 
 
+def test_refusal_for_an_unreachable_shard_is_retried_with_another_key(start_gateway):
+    gateway = start_gateway(build_error(429, "overloaded", message="shard: ledger shard 1 is unreachable"), ACCEPTED)
+    with connect(gateway) as client:
+        assert client.submit(SOURCE).id == "ab12"
+    assert len(set(list_keys(gateway))) == 2
+
+
 def test_overload_after_an_unknown_outcome_is_not_reported_as_a_refusal(start_gateway):
     gateway = start_gateway(DISCONNECT, build_error(429, "overloaded"))
     with connect(gateway, retry_timeout_s=0.2) as client, pytest.raises(qlease.UnavailableError):

@@ -31,6 +31,7 @@ TICK_NS = 250 * MILLISECOND
 MAX_TASK_COUNT = 1024
 MAX_RECENT_REFUSAL_COUNT = 256
 _FIRST_STATUS_TICK_COUNT = 8
+_SHARD_OUTAGE_TICK_COUNT = 12
 # Goodput is taken as the capacity once the cluster has been saturated for this many ticks.
 _SATURATED_TICK_COUNT = 8
 # The testbed is saturated when the running programs could keep this share of its link time busy.
@@ -107,16 +108,18 @@ class CatalogLeader:
         return self._layout.settings.is_pooling and self._layout.get_shard(program_id) not in self._measured_shards
 
     def list_unreachable_shards(self) -> list[int]:
-        return (
-            [] if self.is_awaiting_shards else [shard.index for shard in self.keeper.shards if not shard.is_reachable]
-        )
+        """Return the shards that submissions should avoid: none, if all are silent."""
+        shards, limit_ns = self.keeper.shards, _SHARD_OUTAGE_TICK_COUNT * self._tick_ns
+        indexes = [shard.index for shard in shards if shard.silence_ns > limit_ns]
+        return indexes if len(indexes) < len(shards) else []
 
     def list_suspect_nodes(self) -> list[str]:
         """Return the workers that are down, and the replicas of the shards that do not answer."""
-        replicas = (
-            name for shard in self.list_unreachable_shards() for name in self._layout.list_ledger_replicas(shard)
-        )
-        return [*map(get_worker_name, sorted(self.workers.down_workers)), *replicas]
+        nodes = list(map(get_worker_name, sorted(self.workers.down_workers)))
+        if not self.is_awaiting_shards:
+            shards = (shard.index for shard in self.keeper.shards if not shard.is_reachable)
+            nodes += [name for shard in shards for name in self._layout.list_ledger_replicas(shard)]
+        return nodes
 
     def check_admission(self, user: str) -> None:
         try:

@@ -60,6 +60,7 @@ class ShardFollower:
         self.received_at_ns = self.status_count = 0
         self.programs: dict[str, ProgramProgress] = {}
         self.departed_ids: set[str] = set()
+        self._created_at_ns = environment.read_clock()
         self._environment = environment
         self._client = client
         self._listener = listener
@@ -77,8 +78,12 @@ class ShardFollower:
 
     @property
     def is_reachable(self) -> bool:
-        age_ns = self._environment.read_clock() - self.received_at_ns
-        return self.status is not None and age_ns < REACHABLE_NS * self._time_scale
+        return self.status is not None and self.silence_ns < REACHABLE_NS * self._time_scale
+
+    @property
+    def silence_ns(self) -> int:
+        """The time since the last status or, before the first, since this follower was created."""
+        return self._environment.read_clock() - (self.received_at_ns if self.status else self._created_at_ns)
 
     def has_returned_within(self, duration_s: float) -> bool:
         """Return whether the shard's last outage ended less than `duration_s` ago."""
@@ -94,7 +99,7 @@ class ShardFollower:
         return {name: max(count - counters.get(name, 0), 0) / elapsed_s for name, count in self.status.counters.items()}
 
     def poll_status(self) -> None:
-        if self._environment.read_clock() - self.received_at_ns > _REPORTING_TIMEOUT_NS * self._time_scale:
+        if self.silence_ns > _REPORTING_TIMEOUT_NS * self._time_scale:
             self._claim_workers(set())
         if not self._is_polling:
             self._is_polling = True

@@ -21,6 +21,8 @@ from qlease.model.program import ProgramStatus, Submission
 from qlease.model.schema import check_keys
 from qlease.model.testbed import TestbedSpec
 
+# A new key may select a shard that is reachable.
+_MAX_KEY_CHANGE_COUNT = 32
 _MAX_OVERLOAD_BACKOFF_S = 10.0
 _PAGE_SIZE = 500
 
@@ -144,6 +146,9 @@ class Client:
                 )
                 return Job(self._connection, status)
             except OverloadedError as error:
+                if is_new_key and error.message.startswith("shard:") and refusal_count < _MAX_KEY_CHANGE_COUNT:
+                    key, refusal_count = _resolve_idempotency_key(None), refusal_count + 1
+                    continue
                 remaining_s = deadline - time.monotonic()
                 if remaining_s <= 0:
                     raise

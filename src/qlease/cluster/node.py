@@ -40,7 +40,8 @@ LEADER_PRIORITY: Final = 1
 MIN_LEADER_CORE_COUNT: Final = 8
 # The catalog's snapshots are small, and its many small entries take three times their size in memory.
 CATALOG_SNAPSHOT_INTERVAL_BYTES: Final = 1 << 20
-# A local cluster runs this many programs at once until it has measured its capacity; see journal/load-shedding.md.
+# Until it has measured its capacity, a local cluster runs this many programs for each core but one; see
+# journal/load-shedding.md.
 PROGRAMS_PER_CORE: Final = 8
 # The same if workers outnumber the cores.
 PROGRAMS_PER_CROWDED_CORE: Final = 0.5
@@ -103,7 +104,7 @@ def estimate_running_limit(config: ClusterConfig) -> int | None:
         return None
     core_count = count_usable_cores()
     per_core = PROGRAMS_PER_CROWDED_CORE if config.layout.worker_count > core_count else PROGRAMS_PER_CORE
-    return math.ceil(per_core * max(core_count, 2) * config.layout.testbed.time_scale)
+    return math.ceil(per_core * max(core_count - 1, 1) * config.layout.testbed.time_scale)
 
 
 def build_priority_updater(is_leading: Callable[[], bool]) -> Callable[[], None]:

@@ -60,7 +60,7 @@ class ListUsers(CatalogRequest, frozen=True):
 
 
 class ListUnreachableShards(CatalogRequest, frozen=True):
-    """-> list[int], the shards that have not answered the catalog for longer than an election takes."""
+    """-> list[int], the shards that have not answered the catalog for 3 s, unless that is all of them."""
 
 
 class CheckAdmission(CatalogRequest, frozen=True):

@@ -19,6 +19,7 @@ _SEVERE_LATE_FACTOR = 10
 _MAX_COMMIT_DELAY_NS = 300 * MILLISECOND
 # Compilations and other processes delay commits too, so delay is ignored below this share of the initial limit.
 _MIN_SHARE_UNDER_DELAY = 0.4
+_MIN_COUNT_UNDER_DELAY = 8
 
 # A stall or a failover spoils fewer samples in a row than this.
 _OVERLOADED_SAMPLE_COUNT = 3
@@ -113,14 +114,14 @@ class ConcurrencyController:
         lateness = sample.late_share / self._max_late_share if lag_ns > self._normal_lag_ns else 0.0
         # A slow disk or network adds the same latency at any load, so only the rise above the recent minimum counts.
         delay = (sample.commit_latency_ns - min(self._commit_latencies_ns)) / self._max_commit_delay_ns
-        if sample.running_count <= _MIN_SHARE_UNDER_DELAY * self._initial_limit:
+        if sample.running_count <= max(_MIN_SHARE_UNDER_DELAY * self._initial_limit, _MIN_COUNT_UNDER_DELAY):
             delay = 0.0
         if lateness > _SEVERE_LATE_FACTOR or delay > 2:
             return _Level.SEVERELY_OVERLOADED
         # The limit oscillates around the point of decrease, which must therefore lie below `max_late_share`.
         if lateness > (0.5 if self._is_near_capacity else 1) or delay > 1 or lag_ns > self._saturated_lag_ns:
             return _Level.OVERLOADED
-        return _Level.BUSY if lag_ns > self._normal_lag_ns or delay > 0.5 else _Level.LIGHT
+        return _Level.BUSY if lag_ns > self._normal_lag_ns or delay > 0.25 else _Level.LIGHT
 
     def _decrease_limit(self, sample: LoadSample, level: _Level) -> None:
         is_severe = level is _Level.SEVERELY_OVERLOADED
