@@ -7,9 +7,10 @@ from qlease.model.node import SECOND
 from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program
 
 
-def test_a_saturated_link_follows_its_declared_rate_and_loss():
+@pytest.mark.parametrize("lookahead_us", [0.0, 3000.0])
+def test_a_saturated_link_follows_its_declared_rate_and_loss(lookahead_us):
     testbed = build_line_testbed(2, success_probability=0.1, memory_loss_probability=0.2)
-    cluster = create_cluster(testbed, worker_count=1, coordinator_count=1)
+    cluster = create_cluster(testbed, worker_count=1, coordinator_count=1, herald_lookahead_us=lookahead_us)
     job = submit_mirror_program(cluster, (0, 1) * 200, 6000)
     assert cluster.run_until_done()
     pairs = sorted(cluster.read_pairs(job), key=lambda pair: pair.heralded_at)[:3000]
@@ -19,8 +20,10 @@ def test_a_saturated_link_follows_its_declared_rate_and_loss():
     assert Counter(pair.reason for pair in pairs)["memory_loss"] / len(pairs) == pytest.approx(0.2, abs=0.03)
 
 
-def test_corrections_take_at_least_the_declared_path_delay():
-    cluster = create_cluster(build_line_testbed(2, coordinator_round_trip_ms=(20, 20)), coordinator_count=1)
+@pytest.mark.parametrize("lookahead_us", [0.0, 3000.0])
+def test_corrections_take_at_least_the_declared_path_delay(lookahead_us):
+    testbed = build_line_testbed(2, coordinator_round_trip_ms=(20, 20))
+    cluster = create_cluster(testbed, coordinator_count=1, herald_lookahead_us=lookahead_us)
     job = submit_mirror_program(cluster, (0, 1, 0, 1))
     assert cluster.run_until_done()
     ages_ms = [result.pair_age_ms for result in cluster.read_results(job) if result.pairs]

@@ -156,6 +156,7 @@ async def serve_node(name: str, directory: ClusterDirectory, cleanup: contextlib
     data_directory = directory.get_node_directory(name)
     data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     runner = SocketRunner(name, credentials, addresses.resolve_address)
+    runner.network.delays_acks = config.layout.settings.delay_tcp_acks
     runner.handle_probe = ProbeService(runner, credentials, addresses.resolve_address, data_directory).handle_message
     coroutines = [runner.wait_for_failure()]
     if get_role(name) in ("gateway", "sampler"):

@@ -33,6 +33,8 @@ MUTABLE_SETTINGS: Final = frozenset(
         "relay_min_hold_us",
         "relay_copy_count",
         "request_hold_us",
+        "herald_lookahead_us",
+        "delay_tcp_acks",
         "catalog_batch_ms",
         "long_poll_shards",
         "report_interval_ms",

@@ -100,6 +100,8 @@ def _build_small_host_settings(spec: TestbedSpec) -> Settings:
         relay_hold_us=max_delay_us,
         relay_min_hold_us=5000.0,
         request_hold_us=6000.0,
+        herald_lookahead_us=3000.0,
+        delay_tcp_acks=True,
         report_interval_ms=100.0,
         log_batch_ms=40.0,
         election_timeout_ms=400.0,

@@ -145,7 +145,7 @@ class Channel:
                 elapsed_ns = peer_now_ns - sent_ns
             if type(message) is Herald or type(message) is Joined:
                 age_ns = frame.sent_ns - message.birth_ns
-                message.birth_ns = frame.echo_ns - age_ns - age_ns // CLOCK_DRIFT_DIVISOR
+                message.birth_ns = frame.echo_ns - age_ns - abs(age_ns) // CLOCK_DRIFT_DIVISOR
                 if type(message) is Herald and message.report_sequence:
                     self.received_heralds[frame.incarnation, message.run].append(message)
             self._dispatchers[2 * message.link + message.side](delay_ns - elapsed_ns, message)

@@ -8,7 +8,7 @@ from qlease.devices.host import KEY_BITS, DeviceHost, Run, Sender
 from qlease.devices.messages import Cancel, Credit, Herald, Request, SlotDemand, SlotReturn
 from qlease.devices.slots import CREDIT_TARGET, count_dedicated_slots, count_shared_slots
 from qlease.devices.trace import HeraldTrace
-from qlease.model.node import MILLISECOND
+from qlease.model.node import MICROSECOND, MILLISECOND
 from qlease.model.reports import SEQUENCE_COUNT, HeraldReport, RunPlan
 
 # A generator repeats its demand for a slot when its most urgent request becomes this much more urgent.
@@ -47,6 +47,7 @@ class LinkGenerator:
         self._unleased: list[_Entry] = []
         self._is_generating = False
         self._input_ns = host.timeline.now_ns
+        self._lookahead_ns = host.testbed.scale(host.layout.settings.herald_lookahead_us * MICROSECOND)
         self._max_lateness_ns = host.testbed.lifetime_ns // 40
         self.herald_count = 0
 
@@ -102,7 +103,7 @@ class LinkGenerator:
             start_ns = max(self._input_ns, self._timeline.now_ns - self._max_lateness_ns)
             attempt_count = int(log(1 - self._host.random.random()) / self._log_failure) + 1
             birth_ns = start_ns + attempt_count * self._spec.attempt_period_ns
-            self._timeline.schedule(birth_ns, self._herald_pair, birth_ns)
+            self._timeline.schedule(birth_ns - self._lookahead_ns, self._herald_pair, birth_ns)
         if self._sharing_sides:
             self._exchange_shared_slots()
 
@@ -126,7 +127,7 @@ class LinkGenerator:
         while self._queue:
             entry = heappop(self._queue)
             if entry[1] in self._requests:
-                if self._timeline.now_ns < entry[4].session.expires_ns:
+                if self._timeline.now_ns + self._lookahead_ns < entry[4].session.expires_ns:
                     return entry
                 self._unleased.append(entry)
         return None
@@ -152,7 +153,7 @@ class LinkGenerator:
                 del self._requests[attempt_id]
                 credit_counts[0] -= 1
                 credit_counts[1] -= 1
-                # The herald left at `birth_ns`, so the lateness of this event is part of its delay.
+                # The herald leaves at `birth_ns`, however early or late this event runs.
                 delay_ns = birth_ns + spec.delay_ns - now_ns
                 report_sequence = run.session.next_sequence
                 self._senders[0](delay_ns, Herald(link, 0, run.number, key, sequence, birth_ns, hop, report_sequence))

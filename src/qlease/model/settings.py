@@ -44,6 +44,14 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # A one-hop request to another worker waits for a frame that goes there anyway, until this long after the last
     # frame. That saves a third of the link frames with one processor per worker, and delays lightly loaded links.
     request_hold_us: float = 0.0
+    # A generator assigns a pair and sends its heralds this long before the pair's birth; they still take effect only
+    # after it. That hides part of a slow network, for 4% more goodput on one-core hosts. It is off because an urgent
+    # request can no longer take a pair in that time; see journal/scaling.md.
+    herald_lookahead_us: float = 0.0
+    # Nodes delay TCP acknowledgements on connections where they rarely reply, which saves 8% of a one-core worker's
+    # packets. It is off because a sender of over 250 small frames a second can exhaust its congestion window while it
+    # waits. Turn it on with long relay holds; see journal/scaling.md.
+    delay_tcp_acks: bool = False
     report_interval_ms: float = 25.0
 
     # Ledger

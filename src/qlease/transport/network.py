@@ -59,6 +59,7 @@ class Network:
         self.dropped_write_count = 0
         self.connections: set[Connection] = set()
         self.inbox: Inbox | None = None
+        self.delays_acks = False
         self._name = name
         self._credentials = credentials
         self._resolve_address = resolve_address
