@@ -7,13 +7,14 @@ import shutil
 import signal
 import subprocess
 import sys
+from unittest.mock import patch
 
 import pytest
 
 from qlease.cluster.backup import create_backup, restore_backup
 from qlease.cluster.launcher import open_cluster, start_cluster
 from qlease.cluster.maintenance import restart_cluster
-from qlease.model.errors import InvalidInputError
+from qlease.model.errors import ConflictError, InvalidInputError
 from qlease.model.testbed_file import write_testbed
 from tests.cluster.harness import (
     CIRCUIT,
@@ -74,6 +75,9 @@ def test_programs_survive_a_crash_a_rolling_restart_and_a_restore(tmp_path):
         wait_until(lambda: cluster.get_processes()["worker-1"].crash_count)
         cluster.wait_until_ready()
         old_pids = {process.pid for process in cluster.get_processes().values()}
+        with patch("qlease.cluster.maintenance.PROTOCOL_VERSION", 99), pytest.raises(ConflictError, match="uses 99"):
+            restart_cluster(cluster)
+        assert {process.pid for process in cluster.get_processes().values()} == old_pids
         with connect(cluster) as client:
             jobs = []
             restart_cluster(cluster, report_batch=lambda _: jobs.append(client.submit(CIRCUIT, shots=10, ideal=True)))

@@ -48,9 +48,12 @@ class ProcessStatus(msgspec.Struct, frozen=True):
 
 
 class SupervisorStatus(msgspec.Struct, frozen=True):
+    """`protocol_version` is that of the release that started the nodes. A supervisor of version 1 omits it."""
+
     pid: int
     nodes: dict[str, ProcessStatus]
     error: ErrorDetail | None = None
+    protocol_version: int = 1
 
 
 def build_supervisor_command(options: SupervisorOptions) -> list[str]:

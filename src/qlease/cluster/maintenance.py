@@ -6,12 +6,14 @@ from collections.abc import Callable, Sequence
 from typing import Final
 
 from qlease.cluster.config import list_replica_groups, list_replicas
+from qlease.cluster.control import Command, send_command
 from qlease.cluster.handle import ClusterHandle
 from qlease.cluster.queries import query_nodes
 from qlease.consensus.disk_storage import request_force_recovery
 from qlease.consensus.service import TransferLeadership
 from qlease.model.errors import ConflictError, QleaseError
 from qlease.model.layout import get_coordinator
+from qlease.transport.handshake import PROTOCOL_VERSION
 
 # Every batch of workers rolls back the programs that use it, so workers restart in few batches.
 WORKER_BATCH_COUNT: Final = 4
@@ -23,6 +25,7 @@ def restart_cluster(
     cluster: ClusterHandle, timeout_s: float = 300.0, report_batch: Callable[[Sequence[str]], None] | None = None
 ) -> None:
     """Restart one coordinator at a time, then the workers. Each batch serves again before the next one stops."""
+    _check_protocol_version(cluster)
     for batch in _split_into_batches(list(cluster.get_processes())):
         _check_other_replicas(cluster, batch)
         if report_batch is not None:
@@ -36,6 +39,7 @@ def force_recovery(cluster: ClusterHandle) -> list[str]:
 
     This MAY LOSE ACKNOWLEDGED DATA: an entry is lost if only absent replicas have it.
     """
+    _check_protocol_version(cluster)
     processes = cluster.get_processes()
     names = []
     for group in list_replica_groups(cluster.layout):
@@ -44,6 +48,16 @@ def force_recovery(cluster: ClusterHandle) -> list[str]:
             names += [name for name, status in statuses.items() if name in processes and not status.is_voter]
     _restart_nodes(cluster, names, is_forced=True)
     return names
+
+
+def _check_protocol_version(cluster: ClusterHandle) -> None:
+    """A restarted node loads the installed release, and could not connect to nodes of another protocol version."""
+    running_version = send_command(cluster.directory, Command("status")).protocol_version
+    if running_version != PROTOCOL_VERSION:
+        raise ConflictError(
+            f"the running nodes use protocol version {running_version} and the installed release uses "
+            f"{PROTOCOL_VERSION}; stop every node and then start them all (`cluster down`, then `cluster up`)"
+        )
 
 
 def _split_into_batches(names: list[str]) -> list[list[str]]:

@@ -37,6 +37,7 @@ from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.node import run_node
 from qlease.model.errors import InvalidInputError, QleaseError
 from qlease.model.layout import get_role
+from qlease.transport.handshake import PROTOCOL_VERSION
 from qlease.transport.logs import configure_logging
 from qlease.transport.process import adopt_orphans, exit_with_parent, request_session_weight
 
@@ -164,7 +165,7 @@ class Supervisor:
                 name: ProcessStatus(node.pid, node.crash_count, node.restart_at is not None)
                 for name, node in self._nodes.items()
             }
-            write_message(connection, SupervisorStatus(os.getpid(), nodes, error))
+            write_message(connection, SupervisorStatus(os.getpid(), nodes, error, PROTOCOL_VERSION))
 
     def _execute_command(self, command: Command) -> None:
         if command.action == "stop":

@@ -12,7 +12,8 @@ import msgspec
 
 from qlease.transport.framing import ProtocolError
 
-PROTOCOL_VERSION: Final = 1
+# Raise it in every release that changes a message between nodes or a logged command.
+PROTOCOL_VERSION: Final = 2
 MAX_HANDSHAKE_BYTES: Final = 512
 NONCE_BYTES: Final = 16
 
