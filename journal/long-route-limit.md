@@ -68,6 +68,10 @@ adds few useful pairs, and I did not build it.
 | Slack 1.05 instead of 1.35 | 6,199/s to 6,623/s; 97.2% to 96.4% consumed | The default is 1.1 |
 | A cutoff counts from the oldest known birth instead of the booked start | 6,639/s; 96.4% to 97.3% consumed | 94.7% to 95.2% consumed, one 10 s run each |
 
+My first version of that cutoff caused up to 3 rollbacks in 2 fault-free simulated seconds. Each end of a late hop applied its own
+cutoff to the births on its own side, so a slow processor never saw an old pair on the other side. Both now apply the earlier of the
+two cutoffs: no rollback in seven runs, and 0.3 to 0.6 points fewer pairs consumed.
+
 Each millisecond less of `latency_margin_ms` would consume 1.6 points more of the pairs. I dropped an adaptive margin: a
 `Joined` message is about 0.3 ms late per hop and a correction 0.75 to 1.5 ms, which already uses most of the 4 ms.
 

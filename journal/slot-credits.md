@@ -47,8 +47,9 @@ One seed, 200 programs, windows of 0.7 to 1 s. A link asked once, with the prior
 link then waited behind hundreds of one-hop operations, while the other half of its swap held a slot: hold-and-wait inside one processor.
 
 Closing periods makes the slack adapt to each processor. At slack 1.05 without it, a hub had 20 or more unserved bookings and
-`pinned` consumed 86% of its pairs on `hub-heavy` and 89% on `random`; with it, 98% and 96%. Tolerating 20% of bookings behind gave
-1-3% more goodput and 95.4-95.9% consumed, which real processes would take below 95%.
+`pinned` consumed 86% of its pairs on `hub-heavy` and 89% on `random`; with it, 98% and 96%. With the later cutoffs of
+long-route-limit.md, tolerating 8, 15 and 25% of bookings behind gave 4,208, 4,350 and 4,402/s on `hub-heavy` and 7,333, 7,648 and
+7,628/s on `random`, at 98.5, 98.3 and 97.3% consumed. The limit is 15%.
 
 On a processor with 5 to 8 links, 2 to 4 dedicated slots sit idle. Lending all of its slots on demand was worse: 50,469/s against
 57,546/s for `adjacent` on `random`.

@@ -166,9 +166,10 @@ class BookingAgent(ABC):
         swapping processor can count from the oldest birth if it knows every pair on one side. Its neighbor across the
         missing hop answers for the other side.
         """
+        start_ns = attempt.start_ns - self._timeline.network_offset_ns
         if not isinstance(attempt, SwapAttempt):
-            start_ns = attempt.start_ns - self._timeline.network_offset_ns
             return (attempt.birth_ns if attempt.halves else start_ns) + self._host.testbed.lifetime_ns
         if attempt.halves and attempt.joined_births:
-            return min(attempt.birth_ns, *attempt.joined_births.values()) + attempt.stop.cutoff_ns
-        return -_NEVER_NS
+            start_ns = min(attempt.birth_ns, *attempt.joined_births.values())
+        cutoffs_ns = attempt.stop.hop_cutoffs_ns
+        return start_ns + min(cutoffs_ns[link] for link in cutoffs_ns if link not in attempt.halves)

@@ -23,7 +23,7 @@ MIN_BACKLOG_LIMIT = 2
 # A processor with too many links is behind when it has this many unserved bookings per slot.
 BACKLOG_PER_SLOT = 1.25
 # A processor closes periods until it is behind at this share of its bookings.
-BEHIND_SHARE = 0.08
+BEHIND_SHARE = 0.15
 BEHIND_THROTTLE_STEP = 0.04
 # Later attempts of an operation are never released, so a long route cannot starve.
 RELEASABLE_ATTEMPT_COUNT = 4

@@ -19,11 +19,12 @@ class RouteStop:
 
     Relative to a booking's start: its requests have priority `priority_offset_ns`, an abort must leave
     `release_lead_ns` earlier to reach the farther end before that end's request leaves, and the pairs are needed by
-    `cutoff_ns`.
+    `hop_cutoffs_ns`, which is keyed by link. `cutoff_ns` is the earliest of those.
     """
 
     __slots__ = (
         "cutoff_ns",
+        "hop_cutoffs_ns",
         "is_one_hop",
         "last_start_ns",
         "ports",
@@ -41,7 +42,9 @@ class RouteStop:
         self.ports = ports
         self.is_one_hop = len(route) == 2
         self.propagation_ns = timing.propagation_ns
-        self.cutoff_ns = timing.cutoffs_ns[position]
+        # Both ends of a hop apply the earlier of their cutoffs, because each knows only the births on its own side.
+        self.hop_cutoffs_ns = {port.link: min(timing.cutoffs_ns[self.get_hop(port) :][:2]) for port in ports}
+        self.cutoff_ns = min(self.hop_cutoffs_ns.values())
         self.release_lead_ns = timing.reaches_ns[position] + ports[0].delay_ns
         self.priority_offset_ns = int(PRIORITY_WINDOW_SHARE * timing.generation_window_ns) - BOOKED_PRIORITY_OFFSET
         # At an end, the network time of the latest booking that it knows of.
