@@ -19,8 +19,8 @@ from qlease.experiments.loaded_cluster import (
 from qlease.experiments.probe import ShardSeries, read_workers, sample_shards, sum_timeliness
 from qlease.experiments.results import ExperimentOptions, Figure, Measurement
 from qlease.experiments.simulation import start_simulated_batch
+from qlease.ledger.intake import ReportIntake
 from qlease.ledger.leasing import LeaseService
-from qlease.ledger.state import LedgerState
 from qlease.model.node import MILLISECOND, SECOND, Kind
 from qlease.model.report_codec import PackedReport
 from qlease.model.settings import Settings
@@ -47,10 +47,10 @@ class _Trial(NamedTuple):
 
 def list_deduplication_patches() -> list[tuple[type, str, object]]:
     """Return the (class, name, method) replacements with which a ledger logs and applies every copy of a report."""
-    accept_sequence, handle_report = LedgerState._accept_sequence, LeaseService.handle_report
+    accept_sequence, handle_report = ReportIntake._accept_sequence, LeaseService.handle_report
 
-    def accept_repeated_sequence(self: LedgerState, report: PackedReport) -> bool:
-        worker = self.record.workers.get(report.worker)
+    def accept_repeated_sequence(self: ReportIntake, report: PackedReport) -> bool:
+        worker = self._record.workers.get(report.worker)
         is_retry = worker is not None and report.sequence <= worker.sequences.get(report.incarnation, 0)
         return is_retry or accept_sequence(self, report)
 
@@ -61,7 +61,7 @@ def list_deduplication_patches() -> list[tuple[type, str, object]]:
             self._replica.propose(payload)
 
     return [
-        (LedgerState, "_accept_sequence", accept_repeated_sequence),
+        (ReportIntake, "_accept_sequence", accept_repeated_sequence),
         (LeaseService, "handle_report", propose_every_report),
     ]
 

@@ -1,4 +1,4 @@
-"""The commands in a shard's log. A worker's report is logged as it arrived, with its `Kind.REPORT` prefix."""
+"""The commands in a shard's log. A worker's report is logged as it arrived: `Kind.REPORT` and a `PackedReport`."""
 
 import msgspec
 

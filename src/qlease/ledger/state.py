@@ -2,15 +2,14 @@
 
 from collections import deque
 from collections.abc import Iterable
-from functools import partial
 
 import msgspec
 
 from qlease.consensus.records import RecordStore
 from qlease.ledger import commands, format1
 from qlease.ledger.archive import Archive, ArchivedProgram, StoredCircuit
+from qlease.ledger.intake import ReportIntake
 from qlease.ledger.joining import CommitOrder, ReportJoiner
-from qlease.ledger.pooling import PoolLedger, fill_pools
 from qlease.ledger.program import Program
 from qlease.ledger.progress import create_progress_record
 from qlease.ledger.records import FORMAT_VERSION, HistoryRecord, ProgramRecord, ShardRecord, WorkerRecord
@@ -21,8 +20,7 @@ from qlease.model.node import MILLISECOND, SECOND, Kind
 from qlease.model.pooling import Reservation
 from qlease.model.program import CompiledProgram, ProgramState
 from qlease.model.program_codec import decode_program
-from qlease.model.report_codec import PackedReport, decode_report, pack_report
-from qlease.model.reports import ReadyReport, Report, WitnessReport
+from qlease.model.report_codec import decode_report
 from qlease.model.testbed import Testbed
 
 SWEEP_INTERVAL_NS = 25 * MILLISECOND
@@ -85,9 +83,9 @@ class LedgerState:
         """Execute `command`. A report's rows wait for `finish_entry`, or for the next command that may end a run."""
         self.record.time_us = time_ns // 1000
         if command[0] == Kind.REPORT:
-            self._apply_report(decode_report(command))
+            self._intake.apply_report(decode_report(command))
         elif command[0] == format1.REPORT_KIND:
-            self._apply_format1_report(format1.decode_report(command))
+            self._intake.apply_format1_report(format1.decode_report(command), self._join_reports)
         else:
             return self._apply_command(commands.decode_command(command))
         return None
@@ -104,6 +102,7 @@ class LedgerState:
     def _load(self, record: ShardRecord) -> None:
         self.record = record
         self._joiner = ReportJoiner(record.joining, self.testbed)
+        self._intake = ReportIntake(record, self._joiner, self._is_pooling, self.new_reservations)
         self._runs, self._live_runs = self._joiner.runs, self._joiner.live_runs
         self.programs = {
             key: self._wrap(program, decode_program(program.encoded_program))
@@ -230,48 +229,6 @@ class LedgerState:
         self._end_run(program)
         self._start_run(program)
 
-    def _accept_sequence(self, report: PackedReport) -> bool:
-        """Return whether `report` is the next of its worker, which makes a retry harmless."""
-        worker = self.record.workers.get(report.worker)
-        if worker is None or report.incarnation not in worker.sequences:
-            return False
-        # The worker's own count is higher only if this shard was restored from a backup.
-        last_sequence = max(worker.sequences[report.incarnation], report.acknowledged_sequence)
-        is_next = report.sequence == last_sequence + 1
-        worker.sequences[report.incarnation] = last_sequence + is_next
-        return is_next
-
-    def _apply_report(self, report: PackedReport) -> None:
-        if self._accept_sequence(report):
-            self._finish_report(report, self._queue_report(report))
-
-    def _apply_format1_report(self, report: Report) -> None:
-        """Join one report by itself, and its aborts and faults afterwards, as version 1 did."""
-        packed = pack_report(msgspec.structs.replace(report, aborts=[], faulted_runs=[]))
-        if self._accept_sequence(packed):
-            pool_runs = self._queue_report(packed)
-            self._join_reports(partial(format1.order_commits, report, self._live_runs))
-            self._joiner.add_report(pack_report(Report(0, 0, aborts=report.aborts, faulted_runs=report.faulted_runs)))
-            self._join_reports()
-            self._finish_report(packed, pool_runs)
-            self._join_reports()
-
-    def _queue_report(self, report: PackedReport) -> set[int]:
-        """Return the runs whose pools have a new herald."""
-        pool_runs: set[int] = set()
-        if self._is_pooling:
-            report.rows, pool_runs = fill_pools(report.rows, self._find_pool)
-        self._joiner.add_report(report)
-        return pool_runs
-
-    def _finish_report(self, report: PackedReport, pool_runs: set[int]) -> None:
-        for witnessed in report.witnessed:
-            witnessed.herald.birth_us += report.offset_us
-            self._add_witnessed_herald(witnessed, report.worker)
-        self._record_completeness(report)
-        if self._is_pooling:
-            self._reserve_pairs(report.ready_ends, pool_runs)
-
     def _join_reports(self, reorder: CommitOrder | None = None) -> None:
         """Commit what the queued reports complete, and then roll back the runs that they fault."""
         if self._joiner.has_reports:
@@ -282,33 +239,6 @@ class LedgerState:
             if run in self._live_runs:
                 self._roll_back(self._live_runs[run])
         faulted_runs.clear()
-
-    def _add_witnessed_herald(self, witnessed: WitnessReport, witness: int) -> None:
-        """List the pair unless its generator's report is applied, which an incarnation that is forgotten may be."""
-        herald, generator = witnessed.herald, self.record.workers.get(witnessed.worker, WorkerRecord())
-        is_reported = generator.sequences.get(witnessed.incarnation, witnessed.sequence) >= witnessed.sequence
-        if not is_reported and herald.run in self._runs and herald.run not in self._live_runs:
-            self._runs[herald.run].add_revoked_herald(herald, self.record.time_us, witness)
-
-    def _find_pool(self, run: int) -> PoolLedger | None:
-        return self._live_runs[run].pool if run in self._live_runs else None
-
-    def _reserve_pairs(self, ready_ends: list[ReadyReport], pool_runs: set[int]) -> None:
-        for ready in ready_ends:
-            if (pool := self._find_pool(ready.run)) is not None:
-                pool.add_ready(ready)
-        for run in sorted(pool_runs.union(ready.run for ready in ready_ends)):
-            if (pool := self._find_pool(run)) is not None:
-                self.new_reservations += pool.reserve_pairs(self.record.time_us)
-
-    def _record_completeness(self, report: PackedReport) -> None:
-        worker = self.record.workers[report.worker]
-        if report.complete_us is not None and report.incarnation == worker.incarnation:
-            worker.complete_us = min(report.complete_us + report.offset_us, self.record.time_us)
-        for run in report.stopped_runs:
-            if (program := self._runs.get(run)) is not None:
-                stopped = program.record.runs[run]
-                stopped.open_workers = [index for index in stopped.open_workers if index != report.worker]
 
     def _record_commits(self, program: Program, now_us: int) -> None:
         record = program.record
