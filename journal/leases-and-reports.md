@@ -35,7 +35,7 @@ is bound to worker incarnations and a new incarnation commits a rollback before 
 I chose the second, on an estimate of 12 us per remote operation and replica. That guess was wrong by a factor of three.
 Replaying a real log took 20-22 us on a busy machine, and the live replicas used 37 us including storage threads and
 wake-ups: 12.4 cores at 66,000/s. It still fits 32 cores, and links limit goodput first, so the design stayed. It is the
-first thing to change for small machines.
+first thing to change for small machines. The join later became columnar; see ledger-cpu.md.
 
 ## Changes, one at a time
 
@@ -49,6 +49,23 @@ All on `adjacent`, 32 cores shared with other jobs (load average 30-45), 5 coord
 
 For that program zlib level 1 gave 472 kB and decoded in 14.9 ms, zstd level 1 gave 500 kB in 2.9 ms, and zstd level 3 gave
 431 kB in 4.9 ms. Five replicas decode on their event loops, so level 1 of zstd won.
+
+## Frames between a worker and a shard
+
+On one-core hosts a frame costs a shard leader about 170 us. With reports every 100 ms, a worker also sent a heartbeat and
+received a grant every 100 ms, each in a write of its own. Reports already show that a worker is alive, and a lease lasts
+1.5 s, so a heartbeat now shares a report's write and both it and the renewal follow every third report. With the default
+25 ms nothing gets rarer. The resend timeout grows with the renewal interval, from 250 to 450 ms, so on such hosts a report
+that is lost without a change of leader now usually costs a rollback.
+
+In the simulator, with 96 workers, 4 shards and 40 programs, per second and pair of worker and shard:
+
+| | Reports | Heartbeats | Grants | Writes | Goodput |
+|---|---|---|---|---|---|
+| Before | 8.0 | 8.1 | 9.0 | 25.2 | 16,465/s |
+| After | 8.1 | 2.9 | 4.1 | 12.5 | 16,483/s |
+
+Seeds 0 to 299 pass with reports every 100 ms. Rarer reports would not fit the 600 ms after which a lease is revoked.
 
 ## Results leave memory in pages
 

@@ -128,7 +128,8 @@ became final up to 5.7 s late. Every refusal named a pinned processor that was d
 
 - **Finding 1 is fixed.** Leaders without workers handed over once and took leadership back after the heal. Results
   stopped for 0.61 to 0.85 s. No other minority fault stopped all streams for more than 0.32 s.
-- **Finding 2 remains.** 595 pairs were listed after their deadline, and 238 are final before their herald.
+- **Finding 2 remains.** 595 pairs were listed after their deadline, and 238 are final before their herald. Ends now
+  report such pairs; see lost-heralds.md.
 - **Finding 3 is improved.** Every shard served about 3 s after all coordinators were started.
 - **Findings 4 and 5 are fixed, but the audit crashed.** One trace ended in 87 zero bytes after its worker's power loss,
   and the frame decoder raised. With a reader that ends an unclosed trace at its first 16 consecutive zero bytes, the audit
