@@ -28,6 +28,10 @@ remembers its ID in the run, so that a second end or the returning generator add
 processor or per device, on one hop and on three. 900 ms later every traced herald that had reached an end is final. All
 16 cases failed before. A run without faults sends no such report.
 
+My first version converted a herald to log time when it reported it. Seed 519 found the mistake: log time stands still
+while every coordinator is down, so three pairs were dated 1.8 s too early and looked late. An end now keeps the offset
+from the herald's arrival.
+
 The audit had taken any listed herald as proof that its process reported the earlier ones. A pair that an end reported
 proves nothing of the kind, so the audit now reads which pairs those are; for all others the rule is unchanged.
 

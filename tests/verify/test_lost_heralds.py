@@ -18,6 +18,17 @@ def list_heralds(cluster):
     return [(record, time_ns) for record, time_ns in records if isinstance(record, HeraldTrace)]
 
 
+def wait_for_herald(cluster):
+    """Run until a new herald of `LINK` has reached its ends, and its report has not left."""
+    start_ns = cluster.time_ns
+
+    def has_new_herald():
+        return any(record.link == LINK and time_ns > start_ns for record, time_ns in list_heralds(cluster))
+
+    assert cluster.simulator.wait_until(has_new_herald, SECOND)
+    cluster.simulator.run_for(NETWORK_LATENCY_NS)
+
+
 def crash_worker(cluster, worker):
     cluster.crash_node(worker)
     return lambda: cluster.start_node(worker)
@@ -44,14 +55,7 @@ def test_every_herald_that_reached_an_end_is_final_in_time(inject_fault, worker_
     auditor = SimulatedAuditor(cluster)
     job = submit_mirror_program(cluster, partition, gate_count=200)
     wait_for_results(cluster, job, 5 * SECOND)
-    fault_ns = cluster.time_ns
-
-    def has_new_herald():
-        return any(record.link == LINK and time_ns > fault_ns for record, time_ns in list_heralds(cluster))
-
-    assert cluster.simulator.wait_until(has_new_herald, SECOND)
-    # The newest herald reaches its ends, and its report has not left.
-    cluster.simulator.run_for(NETWORK_LATENCY_NS)
+    wait_for_herald(cluster)
     fault_ns = cluster.time_ns
     end_fault = inject_fault(cluster, f"worker-{cluster.layout.link_workers[LINK]}")
     cluster.simulator.run_for(900 * MILLISECOND)
@@ -78,4 +82,23 @@ def test_ends_report_no_herald_without_a_fault(monkeypatch):
     cluster.simulator.run_for(SECOND)
     assert (job.status.state, witnessed) == ("completed", [])
     for name in cluster.layout.list_workers():
-        assert not any(channel.received_heralds for channel in cluster.simulator.get_node(name)._channels)
+        assert not any(cluster.simulator.get_node(name)._witness._batches_by_shard.values())
+
+
+def test_end_dates_a_herald_correctly_after_log_time_stood_still():
+    cluster = create_cluster(worker_count=4)
+    auditor, job = SimulatedAuditor(cluster), submit_mirror_program(cluster, (1, 2) * 4, gate_count=200)
+    wait_for_results(cluster, job, 5 * SECOND)
+    wait_for_herald(cluster)
+    names = [*cluster.disks, f"worker-{cluster.layout.link_workers[LINK]}"]
+    for name in names:
+        cluster.crash_node(name)
+    cluster.simulator.run_for(3 * SECOND)
+    for name in names:
+        cluster.simulator.hosts[name].wall_clock_offset_ns = -3 * SECOND
+        cluster.start_node(name)
+    assert auditor.audit_after_recovery().violations == []
+    traced_times = {record.pair_id: record.time_ns / SECOND for record, _ in list_heralds(cluster)}
+    revoked = [pair for pair in cluster.read_pairs(job) if pair.reason == "lease_revoked"]
+    assert revoked
+    assert [pair.heralded_at - traced_times[pair.id] for pair in revoked] == pytest.approx([0] * len(revoked), abs=0.01)

@@ -1,9 +1,21 @@
 """Reports the heralds of another worker's generators if that worker does not."""
 
+from typing import NamedTuple
+
 from qlease.devices.channel import Channel
 from qlease.devices.host import DeviceHost
-from qlease.devices.shard_session import ShardSession
+from qlease.devices.messages import Herald
 from qlease.model.reports import HeraldReport, WitnessReport
+
+
+class _Batch(NamedTuple):
+    """Heralds of one run. `log_offset_ns` is as of their arrival, because it falls if log time stands still."""
+
+    worker: int
+    incarnation: int
+    run: int
+    log_offset_ns: int
+    heralds: list[Herald]
 
 
 class HeraldWitness:
@@ -15,28 +27,42 @@ class HeraldWitness:
     def __init__(self, host: DeviceHost, channels: dict[int, Channel]) -> None:
         self._host = host
         self._channels = channels
+        self._batches_by_shard: dict[int, list[_Batch]] = {}
 
     def release_heralds(self, shard: int, applied_sequences: dict[int, int]) -> None:
         """Forget the heralds that `shard` has, according to `Grant.neighbor_sequences`."""
-        shard_count = self._host.layout.shard_count
-        for channel in self._channels.values():
-            for (incarnation, run), heralds in channel.received_heralds.items():
-                if run % shard_count == shard:
-                    applied_sequence = applied_sequences.get(incarnation, 0)
-                    heralds[:] = [herald for herald in heralds if herald.report_sequence > applied_sequence]
+        if batches := self._batches_by_shard.get(shard):
+            batches[:] = [
+                batch
+                for batch in batches
+                if batch.heralds[-1].report_sequence > applied_sequences.get(batch.incarnation, 0)
+            ]
 
     def report_heralds(self) -> None:
-        """Add the remaining heralds of revoked runs to the next reports."""
+        """Take the channels' heralds, and add those that remain of revoked runs to the next reports."""
+        self._collect_batches()
+        for shard, batches in self._batches_by_shard.items():
+            session = self._host.sessions[shard]
+            revoked_runs = {batch.run for batch in batches if batch.run < session.next_run} - session.leased_runs
+            if revoked_runs:
+                for batch in batches:
+                    session.report.witnessed += _build_reports(batch) if batch.run in revoked_runs else []
+                batches[:] = [batch for batch in batches if batch.run not in revoked_runs]
+
+    def _collect_batches(self) -> None:
         for worker, channel in self._channels.items():
             for incarnation, run in list(channel.received_heralds):
-                if (session := self._find_revoking_session(run)) is None:
-                    continue
-                for item in channel.received_heralds.pop((incarnation, run)):
-                    herald = HeraldReport(
-                        run, item.key, item.hop, item.sequence, item.link, item.birth_ns // 1000, False
-                    )
-                    session.report.witnessed.append(WitnessReport(worker, incarnation, item.report_sequence, herald))
+                shard = run % self._host.layout.shard_count
+                if (session := self._host.sessions.get(shard)) is not None:
+                    heralds = channel.received_heralds.pop((incarnation, run))
+                    batch = _Batch(worker, incarnation, run, session.log_offset_ns, heralds)
+                    self._batches_by_shard.setdefault(shard, []).append(batch)
 
-    def _find_revoking_session(self, run: int) -> ShardSession | None:
-        session = self._host.sessions.get(run % self._host.layout.shard_count)
-        return session if session and run < session.next_run and run not in session.leased_runs else None
+
+def _build_reports(batch: _Batch) -> list[WitnessReport]:
+    reports = []
+    for item in batch.heralds:
+        birth_us = (item.birth_ns + batch.log_offset_ns) // 1000
+        herald = HeraldReport(item.run, item.key, item.hop, item.sequence, item.link, birth_us, False)
+        reports.append(WitnessReport(batch.worker, batch.incarnation, item.report_sequence, herald))
+    return reports

@@ -62,7 +62,6 @@ class ReportIntake:
 
     def _finish_report(self, report: PackedReport, pool_runs: set[int]) -> None:
         for witnessed in report.witnessed:
-            witnessed.herald.birth_us += report.offset_us
             self._add_witnessed_herald(witnessed, report.worker)
         self._record_completeness(report)
         if self._is_pooling:

@@ -112,7 +112,10 @@ class ReadyReport(msgspec.Struct, array_like=True, gc=False):
 
 
 class WitnessReport(msgspec.Struct, array_like=True, gc=False):
-    """From an end, after its run was revoked: a herald that belongs in report `sequence` of the generator's worker."""
+    """From an end, after its run was revoked: a herald that belongs in report `sequence` of the generator's worker.
+
+    Its birth is already in log time.
+    """
 
     worker: int
     incarnation: int
