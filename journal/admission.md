@@ -66,3 +66,37 @@ Load 2 + 2 gives 18,718 and 3.58; 121 of the others' 380 programs and 290 of the
   costs one request per program.
 - **A neighbor's complaint takes down links, not workers.** A partitioned worker accuses all its neighbors. Believing it
   would take down healthy workers, which would answer the next probe and flap.
+
+## The reserves left capacity idle
+
+With `max_running_programs = 200` and a full queue, about 180 programs ran. I expected the delay from a program's last result to
+its successor's start. But the catalog's own count was as low: the queue held only heavy users' programs, and they could not
+take the last eighth of the limit. When 50 programs end each second, a light user at the head of the queue waits 20 ms for a
+slot and needs no reserve. So the reserve is lent while 8 programs have ended within 2 s.
+
+| Simulator, `adjacent`, 5 shards, 3 s window | Counted by the catalog | Started on workers (least, most) | Goodput |
+|---|---|---|---|
+| Before | 187.2 | 185.5 (173, 200) | 72,984 |
+| Reserve lent, first placement with the program | 200.0 | 198.6 (195, 200) | 74,831 |
+
+The second row also has the faster planner of placement.md. The remaining 1.4 are two commits, in the catalog and in the shard. A program
+counts as started on its workers until they learn of its end, so those that still have an operation to run are a few fewer.
+Starting a successor before that end has committed would exceed the limit.
+
+A program with a deadline cannot wait for a slot. Suspending another for it would briefly exceed the limit too, because the two
+are in different shards. Instead its arrival restores the reserve for 10 s, and the first such program may be refused once.
+
+The reserve of data qubits caused the 2.8 s wait in `hold-and-wait` with seed 3. A user with 4 running programs elsewhere needed 12
+qubits of a processor that had 40 free. The reserve now binds only a user who holds over a quarter of that processor, and all
+200 programs start at once. Of seeds 1 to 12, seeds 5, 7 and 10 pin 312, 288 and 264 qubits to a processor that has 256, so some of
+their programs must wait for others to end. They wait over 2 s, and for seed 5 over 3.2 s.
+
+## Slow commits under `reserve-after-herald`
+
+Seed 107 admitted a three-hop program that took 81 s. Its commit latency of 14 to 24 ms had not been measured yet: the average
+started at 0, and the program arrived first. The threshold was also that of one hop. Now a new shard leader runs 16 barriers in a
+row, admission waits for that measurement, and a multi-hop program needs twice the commit latency. Seeds 107, 425, 664 and 865
+then ended within 10 s, with 1 to 4 refusals each, and seeds 0 to 199 pass. The factor is conservative: seed 425's programs had taken only 6 to 14 s.
+
+My first version refused with 429. Clients that retry then never finished, so a program that only the factor excludes on an idle
+testbed gets 422.

@@ -148,6 +148,6 @@ became final up to 5.7 s late. Every refusal named a pinned processor that was d
 - Seeds 1,000,000 to 1,000,299, which use the three other claim protocols, found nothing.
 - Of seeds 8 to 149 under `reserve-after-herald`, seed 107 fails the 60 s liveness limit, also without its faults. A
   three-hop program takes 81 s for 104 remote operations and consumes 312 of 36,540 pairs; 7,398 were too old after their
-  reservation. Its testbed has round trips of 1 to 10 ms, memory loss 0.2 and swap success 0.8. This is not fixed.
+  reservation. Its testbed has round trips of 1 to 10 ms, memory loss 0.2 and swap success 0.8. It is now refused; see admission.md.
 - The hold-and-wait experiment no longer counts the admission queue as starvation, which is looser: only the run's 10 s
   now limit that wait, and no limit requires all 200 programs to run at once.

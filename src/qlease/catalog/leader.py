@@ -194,23 +194,24 @@ class CatalogLeader:
         self._update_running_limit(statuses)
         keeper.dispatcher.update_reserve(keeper.read_time_s())
         keeper.dispatcher.update_allowances()
+        self._update_conditions([status for _, status in statuses])
+        if not self.workers.is_isolated:
+            keeper.fail_unavailable_programs(self._tick_ns / SECOND)
+        keeper.needs_dispatch = True
+
+    def _update_conditions(self, statuses: list[ShardStatus]) -> None:
+        keeper, conditions = self.keeper, self.admission.conditions
         self.admission.invalidate_work_summary()
-        conditions = self.admission.conditions
-        conditions.free_disk_bytes = min(
-            [self._replica.get_min_free_bytes(), *(s.free_disk_bytes for _, s in statuses)]
-        )
+        conditions.free_disk_bytes = min([self._replica.get_min_free_bytes(), *(s.free_disk_bytes for s in statuses)])
         sampler_count = max(len(self._layout.list_samplers()), 1)
         conditions.sampler_backlogs_s = {
             user: cost_s / sampler_count for user, cost_s in keeper.sum_sampling_costs_s().items()
         }
         conditions.runtime_latency_ns = self.workers.runtime_latency_ns
-        conditions.commit_latency_ns = max((status.commit_latency_ns for _, status in statuses), default=0)
+        conditions.commit_latency_ns = max((status.commit_latency_ns for status in statuses), default=0)
         # A shard's first status may rest on one commit.
         self._measured_shards = {s.index for s in keeper.shards if s.is_reachable and s.status_count > 1}
         conditions.capacity = self._measure_capacity() if len(statuses) == len(keeper.shards) else None
-        if not self.workers.is_isolated:
-            keeper.fail_unavailable_programs(self._tick_ns / SECOND)
-        keeper.needs_dispatch = True
 
     def _update_running_limit(self, statuses: list[tuple[int, ShardStatus]]) -> None:
         """Take one sample, unless no shard has reported since the last. An outage then leaves the limit as it is."""

@@ -176,8 +176,10 @@ class Dispatcher:
         return Blocker("queue", f"{self.table.running_count} programs are running")
 
     def _build_limit_filter(self) -> Callable[[ScheduledProgram], bool]:
-        """Return a test of whether the present running count holds back a program. One without a plan always passes,
-        because planning tells whether it lacks a device."""
+        """Return a test of whether the present running count holds back a program.
+
+        One without a plan is never held back, because planning tells whether it lacks a device.
+        """
         if self.is_full:
             return lambda program: program.plan is not None
         check_user = functools.cache(self.check_running_limit)

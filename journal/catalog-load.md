@@ -1,0 +1,63 @@
+# The catalog leader's load at 320 processors
+
+## Problem
+On one-core machines the catalog leader was at 95% CPU with 41 programs/s and 24 shards, and with 25 and 56 shards. The `large`
+testbed needs about 95 programs/s. A frame costs about 170 us there.
+
+## Measurement
+Real workers at that size need about 40 s of CPU per simulated second, so `benchmarks/catalog_load.py` runs real catalog replicas
+against modelled shards, workers and gateways: 72 shards, 25 gateways, 300 Zipf users, about 667 running `adjacent` programs and
+four cluster statuses a second. It reports the leader's thread CPU time, without sockets and disks, and its frames. The catalog's log
+batch is 100 ms. For the old code, the model followed the old protocol, with one token check per waiting program and second.
+
+Old and new ran side by side, three times, on a machine with a load average of about 50. The same new code took 1.6 ms per program
+at 200/s in a quieter minute. The new rows include the faster planner of placement.md.
+
+| Programs/s | Code | CPU, ms/s | Per program, ms | Frames/s with gateways | With shards | With followers |
+|---|---|---|---|---|---|---|
+| 95 | Old | 727, 737, 893 | 8.4 to 10.4 | 1,684 | 968 | 160 |
+| 95 | New | 285, 332, 342 | 3.3 to 3.9 | 407 | 576 | 160 |
+| 200 | Old | 1,312, 1,313, 2,441 | 6.3 to 11.8 | 2,358 | 1,408 | 160 |
+| 200 | New | 434, 481, 531 | 2.1 to 2.6 | 627 | 624 | 160 |
+| None | New | 17 | | 108 | 576 | 110 |
+
+## Changes
+The times are each part's share in one profile of the old code at 95 programs/s, in which planning was 39%. The changes were not
+timed one by one, but their frames can be counted.
+
+| Cost | Before | Change |
+|---|---|---|
+| Token checks, per user and gateway | About 1,300 frames/s, the largest share; I had expected shard statuses | A gateway keeps all credentials, and asks twice a second whether their digest has changed |
+| `CheckAdmission` | 2 frames per program | Sent only for 5 s after a refusal, for a large body, or after a long wait for a compiler |
+| `GetDemand` and `PlaceProgram` | 4 frames per program, and a wait for the next poll | The admission's response holds the placement, which the gateway sends with the program |
+| Each worker's status from every shard | 3,450 recorded per tick; about 12% with decoding | A poll names the workers that other shards report: 440 per tick |
+| Cluster status | 10%, partly garbage collection | Device summaries are reused for 1 ms per device |
+| Delay allowances | 11% | The table keeps each user's load, and a tick reviews 100 programs |
+| Sums over all programs in each admission | Only under overload | Reused until 1/64 of the programs have changed |
+
+A placement that travels with the gateway can arrive after its admission has lapsed and the ID has been admitted again. With
+versions that start at 1, the shard and the catalog would then agree on the version and differ on the placement, for good. So a
+version is now at least the log time in microseconds. Equal versions prove equal records, which also spares a new leader one
+`GetDemand` per running program. A shard drops the placement if another creation of that ID is in its log.
+
+In the simulator, the median time from an admission request to the program's start in its shard fell from 11.5 to 1.5 ms with default
+settings, and from 194 to 18 ms with those for one-core hosts (20 programs each, on an idle cluster).
+
+## Not done
+- **Deltas instead of whole statuses.** A shard has about 10 programs at this size, so a status is small, and repeating it is what
+  repairs lost messages and failovers.
+- **Shards that push.** It would halve the 576 frames/s of polls, which is 5% of a slow core.
+- **One plan for a queued program.** It is planned at admission, to know that it is feasible, and again when it starts, and it needs
+  `GetDemand` and `PlaceProgram`. With 200 arrivals/s and a limit of 600, the leader took 2.8 to 3.2 ms per program.
+
+## Failure at peak
+With `--fail`, the leader's coordinator and 7 workers die at 95 programs/s. About 100 programs stand still. The workers count as down
+after 2 s, and all those programs ran again by the end of the third second, which took 729 ms of CPU (1,762 before).
+
+## A shard without a majority
+Its submissions waited 10 s for the lookup of their key, and were then retried. A refusal is true only if no earlier attempt was
+stored, which only that shard or the client can know. So a client now marks its first attempt. That attempt gets a 429 and the
+Python client takes another key; later attempts get a prompt 503.
+
+My first version refused after 1.5 s of silence. On 2 cores an overloaded single shard was silent for that long, and 9 to 20
+programs were refused for the wrong reason. The limit is now 3 s, and applies only while another shard answers.
