@@ -5,9 +5,10 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from qlease.benchmark.topologies import apply_topology
 from qlease.model.errors import InvalidInputError, ProgramRefusedError
 from qlease.model.testbed import BUILT_IN_TESTBEDS, LinkOverride, ProcessorOverride, TestbedSpec
-from qlease.scheduler.footprint import Load
+from qlease.scheduler.load import Load
 from qlease.scheduler.planner import load_policy, measure_placement, plan_on_idle_network, plan_program, run_steps
 from qlease.scheduler.policy import PlacementPolicy
 from tests.scheduler.demands import (
@@ -47,7 +48,7 @@ def plan_sequence(network, demands, policy="load-aware"):
     load, plans = Load(network), []
     for demand in demands:
         free = network.data_qubits - load.data_qubits
-        plans.append(run_steps(plan_program(load_policy(policy), network, demand, load.utilization, free)))
+        plans.append(run_steps(plan_program(load_policy(policy), network, demand, load, free)))
         load.add_footprint(plans[-1].footprint, 1.0)
     return plans, load
 
@@ -71,6 +72,29 @@ def assert_valid_placement(network, demand, placement):
 def test_part_graph_that_embeds_gets_one_hop_per_edge(testbed, edges):
     plan = plan_idle(build_network(BUILT_IN_TESTBEDS[testbed]), build_demand(edges))
     assert plan.footprint.mean_hop_count == 1
+
+
+@pytest.mark.parametrize("edges", GRID_SHAPES)
+def test_program_that_its_links_limit_gets_one_hop_per_edge(edges):
+    assert plan_idle(build_network(), build_demand(edges, remote_count=60_000, depth=3)).footprint.mean_hop_count == 1
+
+
+def test_deep_programs_get_faster_processors_than_wide_ones_under_load():
+    network = build_network()
+    demands = [build_demand(list_chain_edges(6), depth=60), build_demand(depth=400)] * 100
+    plans, _ = plan_sequence(network, demands)
+    wide_s, deep_s = (np.mean([network.one_way_delay_s[p.footprint.processors] for p in plans[i::2]]) for i in (0, 1))
+    assert deep_s < 0.8 * wide_s
+
+
+def test_chains_leave_the_hubs_to_the_rings_that_need_them():
+    network = build_network(apply_topology(TestbedSpec(), "hub-heavy"))
+    plans, _ = plan_sequence(network, [build_demand(list_ring_edges(4)), build_demand(list_chain_edges(4))] * 40)
+    ring_count, chain_count = (
+        sum((network.degrees[p.footprint.processors] > 16).sum() for p in plans[i::2]) for i in (0, 1)
+    )
+    assert np.mean([plan.footprint.mean_hop_count for plan in plans]) < 1.02
+    assert ring_count > 2 * chain_count
 
 
 def test_concurrent_programs_load_every_link_evenly():

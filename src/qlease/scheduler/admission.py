@@ -9,7 +9,8 @@ from qlease.model.node import MILLISECOND
 from qlease.model.program import Demand
 from qlease.scheduler.dispatch import HOT_FACTOR, RESERVE_DIVISOR, Dispatcher
 from qlease.scheduler.estimate import estimate_lease_time_s, estimate_run_time_s
-from qlease.scheduler.footprint import Footprint, Load
+from qlease.scheduler.footprint import Footprint
+from qlease.scheduler.load import Load
 from qlease.scheduler.network import Network
 from qlease.scheduler.planner import Plan, Steps, plan_on_idle_network
 from qlease.scheduler.table import Blocker, Resource, ScheduledProgram

@@ -199,13 +199,13 @@ class Dispatcher:
     def _plan_program(self, program: ScheduledProgram) -> Steps[Plan]:
         """Plan with the free data qubits or, failing that, tentatively with all of them."""
         network, demand = self.network, program.demand
-        utilization = self.table.running_load.utilization
+        load = self.table.running_load
         try:
-            return (yield from plan_program(self.policy, network, demand, utilization, self._get_free_qubits(program)))
+            return (yield from plan_program(self.policy, network, demand, load, self._get_free_qubits(program)))
         except ProgramRefusedError:
             if program.plan is not None and self._is_in_service(program.plan.footprint):
                 return program.plan
-        return (yield from plan_program(self.policy, network, demand, utilization, network.data_qubits))
+        return (yield from plan_program(self.policy, network, demand, load, network.data_qubits))
 
     def _is_still_blocked(self, program: ScheduledProgram) -> bool:
         """Check what needs no new plan."""

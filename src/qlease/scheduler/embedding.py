@@ -13,6 +13,7 @@ from qlease.scheduler.network import FloatArray, IntArray
 _BEAM_AREA = 1024
 _MIN_BEAM_WIDTH = 6
 _MAX_BEAM_WIDTH = 64
+_WIDE_BEAM_WIDTH = 320
 _MAX_EXCHANGE_COUNT = 48
 # The search counts only a part's heaviest edges; the exchanges count all.
 _MAX_NEIGHBOR_COUNT = 24
@@ -52,13 +53,22 @@ class _Step(NamedTuple):
 
 def solve_embedding(problem: EmbeddingProblem) -> IntArray:
     """Return a distinct processor for each part. An assignment of finite cost must exist."""
-    assignment = _search_beam(problem, _list_steps_by_connectivity(problem.weights))
+    part_count = len(problem.weights)
+    width = min(max(_BEAM_AREA // part_count, _MIN_BEAM_WIDTH), _MAX_BEAM_WIDTH)
+    steps = _list_steps_by_connectivity(problem.weights)
+    assignment = _search_beam(problem, steps, width)
     if assignment is None:
         # The sets of processors that fit are nested, so taking the most constrained part first cannot fail.
         order = np.argsort(np.isfinite(problem.part_costs).sum(axis=1), kind="stable")
-        assignment = _search_beam(problem, _list_steps(problem.weights, order))
+        assignment = _search_beam(problem, _list_steps(problem.weights, order), width)
     assert assignment is not None
-    return assignment if len(assignment) <= _MAX_SMALL_PART_COUNT else _improve_by_exchanges(problem, assignment)
+    if part_count > _MAX_SMALL_PART_COUNT:
+        return _improve_by_exchanges(problem, assignment)
+    if (problem.hop_counts[assignment[:, None], assignment][problem.weights > 0] == 1).all():
+        return assignment
+    # On an irregular testbed, a narrow beam often misses the few places where a cycle closes.
+    second_assignment = _search_beam(problem, steps, _WIDE_BEAM_WIDTH)
+    return assignment if second_assignment is None else second_assignment
 
 
 def _list_steps_by_connectivity(weights: FloatArray) -> list[_Step]:
@@ -107,9 +117,11 @@ def _list_steps(part_weights: FloatArray, order: IntArray) -> list[_Step]:
     return steps
 
 
-def _search_beam(problem: EmbeddingProblem, steps: list[_Step]) -> IntArray | None:
+def _search_beam(problem: EmbeddingProblem, steps: list[_Step], width: int) -> IntArray | None:
     part_count, processor_count = problem.part_costs.shape
-    width = min(max(_BEAM_AREA // part_count, _MIN_BEAM_WIDTH), _MAX_BEAM_WIDTH)
+    widths = [width] * part_count
+    # The first part has no edge yet by which to rank its processors, and the last needs only the best candidate.
+    widths[0], widths[-1] = 2 * width, 1
     order = [step.part for step in steps]
     # beam[step, candidate] is the processor that the candidate gives to that step's part.
     beam = np.zeros((part_count, 1), dtype=np.intp)
@@ -124,7 +136,7 @@ def _search_beam(problem: EmbeddingProblem, steps: list[_Step]) -> IntArray | No
         if step.open_steps:
             excess = problem.hop_counts[beam[step.open_steps]] - np.array(step.edge_distances)[:, None, None]
             scores = totals + excess.max(axis=0, initial=0) * (problem.hop_price * weights[order[number + 1 :]].max())
-        best = _select_least(scores.ravel(), width if number + 1 < part_count else 1)
+        best = _select_least(scores.ravel(), widths[number])
         if not len(best):
             return None
         beam = beam.take(best // processor_count, axis=1)

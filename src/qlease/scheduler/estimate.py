@@ -5,7 +5,8 @@ import numpy as np
 from qlease.model.catalog_api import Estimate
 from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.program import Demand
-from qlease.scheduler.footprint import Footprint, Load
+from qlease.scheduler.footprint import Footprint
+from qlease.scheduler.load import Load
 from qlease.scheduler.network import Network
 from qlease.scheduler.planner import Plan
 

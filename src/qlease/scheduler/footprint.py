@@ -1,4 +1,4 @@
-"""What a placed program needs from each resource, and the sum of that over many programs."""
+"""What a placed program needs from each resource."""
 
 from collections import Counter
 from dataclasses import dataclass
@@ -8,16 +8,19 @@ import numpy as np
 from qlease.model.node import SECOND
 from qlease.model.program import Demand
 from qlease.scheduler.network import FloatArray, IntArray, Network
-from qlease.scheduler.route_model import RUNTIME_LATENCY_NS, Route
+from qlease.scheduler.route_model import Route
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True, slots=True, eq=False)
 class Footprint:
     """The needs of one whole program.
 
     It occupies `resources[i]` for `work_s[i]`, and links for `link_work_s` in all. `chain_s` is the duration of its
     longest dependency chain, and `duration_s` the least that it takes alone on the testbed.
     `min_window_ns` is the least generation window of its routes.
+
+    A remote operation takes `visits[i]` pairs of `resources[i]` on average. One on the chain takes `step_s` on an idle
+    testbed, and the program has `parallelism` remote operations for each of those.
     """
 
     processors: IntArray
@@ -31,6 +34,9 @@ class Footprint:
     pair_count: float
     mean_fidelity: float
     min_window_ns: int
+    visits: FloatArray
+    step_s: float
+    parallelism: float
 
     @property
     def utilization(self) -> FloatArray:
@@ -92,38 +98,18 @@ class FootprintBuilder:
             pair_count=self._pair_count,
             mean_fidelity=self._fidelity / divisor if self._operation_count else 1.0,
             min_window_ns=self._min_window_ns,
+            visits=work_s[resources] / network.service_s[resources] / divisor,
+            step_s=chain_s / max(demand.remote_depth, 1),
+            parallelism=compute_parallelism(demand),
         )
+
+
+def compute_parallelism(demand: Demand) -> float:
+    return demand.remote_operation_count / max(demand.remote_depth, 1)
 
 
 def estimate_nominal_times(network: Network, demand: Demand) -> tuple[float, float]:
     """Return the chain time and the duration of `demand` if each edge had a typical link to itself."""
-    runtime_s = network.testbed.scale(RUNTIME_LATENCY_NS) / SECOND
-    latency_s = network.mean_round_trip_s + network.typical_generation_s + runtime_s
-    chain_s = demand.local_path_ns / SECOND + demand.remote_depth * latency_s
+    chain_s = demand.local_path_ns / SECOND + demand.remote_depth * network.nominal_step_s
     link_s = max((count for _, _, count in demand.edges), default=0) * network.typical_generation_s
     return chain_s, max(chain_s, link_s, 1e-6)
-
-
-class Load:
-    """The sum of some programs' footprints.
-
-    Per resource: `utilization` (above 1, the programs contend), `backlog_s` (their remaining work) and
-    `program_counts`. Per processor: `data_qubits`.
-    """
-
-    def __init__(self, network: Network) -> None:
-        self.utilization = np.zeros(network.resource_count)
-        self.backlog_s = np.zeros(network.resource_count)
-        self.program_counts = np.zeros(network.resource_count, dtype=np.intp)
-        self.data_qubits = np.zeros(network.processor_count, dtype=np.intp)
-
-    def add_footprint(self, footprint: Footprint, remaining_fraction: float, sign: int = 1) -> None:
-        """Add `footprint`, or remove it if `sign` is -1."""
-        resources = footprint.resources
-        self.program_counts[resources] += sign
-        self.utilization[resources] += sign * footprint.utilization
-        self.backlog_s[resources] += sign * remaining_fraction * footprint.work_s
-        self.data_qubits[footprint.processors] += sign * footprint.qubit_counts
-        # An unused resource is reset to exactly 0, so rounding errors do not accumulate.
-        unused = resources[self.program_counts[resources] == 0]
-        self.utilization[unused] = self.backlog_s[unused] = 0

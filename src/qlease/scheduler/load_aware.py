@@ -1,56 +1,68 @@
-"""The default policy: embed the part graph where links are cheapest, in as few hops as possible."""
+"""The default policy: embed the part graph where it adds the least to the durations of all programs."""
 
 from collections.abc import Sequence
 
 import numpy as np
 
 from qlease.scheduler.embedding import EmbeddingProblem, solve_embedding
-from qlease.scheduler.footprint import estimate_nominal_times
-from qlease.scheduler.network import FloatArray
+from qlease.scheduler.footprint import compute_parallelism
+from qlease.scheduler.network import FloatArray, compute_mean
 from qlease.scheduler.policy import PlacementPolicy, PlacementRequest
 from qlease.scheduler.region import Region, select_region
-from qlease.scheduler.routing import compute_congestion, compute_load_unit, compute_slot_prices
 
-# Prices, in typical generation times: one more hop, and a processor whose data qubits are all in use.
-HOP_PENALTY = 12.0
-DATA_QUBIT_PRICE = 4.0
-# The weight of relay delay for a program that its dependency chain limits.
-DELAY_WEIGHT = 1.0
+# The weight of a program's own latency against the time that it costs the others.
+LATENCY_WEIGHT = 3.0
+# The price of one more hop: this many typical generation times, plus this many mean external prices of a link.
+HOP_PENALTY = 16.0
+HOP_EXTERNAL_PENALTY = 1.5
+# A hop of a longer route costs other programs more than a one-hop pair: it goes first, and its halves wait in slots.
+HOP_EXTERNAL_FACTOR = 2.0
+# The hops of a route wait in parallel, so each counts with this share of its wait.
+HOP_WAIT_SHARE = 0.7
+# The price, in steps, of all data qubits of a processor is the first number times its occupancy to the power of the
+# second. Only the last free qubits are expensive, since a later program may need exactly them to close a cycle.
+DATA_QUBIT_PRICE = 20.0
+DATA_QUBIT_EXPONENT = 12
+# Longer routes get an estimated price, because a good embedding of few parts has none.
+MIN_EXACT_HOP_COUNT = 3
 _UNUSABLE_PRICE = 1e7
 
 
 class LoadAwarePolicy(PlacementPolicy):
-    """Minimizes the mean price of a remote operation: congestion, hops and, for a deep program, relay delay."""
+    """Minimizes the time that one step of the program takes, plus the time that it costs the other programs."""
 
     def choose_processors(self, request: PlacementRequest) -> Sequence[int]:
-        network = request.network
-        relative_load = request.utilization / compute_load_unit(network, request.utilization)
-        qubit_counts = request.demand.qubit_counts
+        network, qubit_counts = request.network, request.demand.qubit_counts
         fits = request.free_data_qubits >= max(qubit_counts)
-        region = select_region(network, len(qubit_counts), fits, relative_load[: network.link_count])
-        weights = _build_weights(request)
-        chain_s, duration_s = estimate_nominal_times(network, request.demand)
-        prices = _compute_link_prices(request, relative_load, duration_s)
-        hop_price = HOP_PENALTY * network.typical_generation_s
-        distances = _compute_distances(request, region, prices, hop_price)
-        part_costs = _compute_part_costs(request, weights.sum(axis=1) * chain_s / duration_s)[:, region.processors]
-        hop_price += float(prices[region.links].mean()) if len(region.links) else 0.0
-        assignment = solve_embedding(EmbeddingProblem(weights, part_costs, distances, region.hop_counts, hop_price))
-        processors: list[int] = region.processors[assignment].tolist()
+        region = select_region(network, len(qubit_counts), fits, request.utilization[: network.link_count])
+        distances, hop_price = self.compute_distances(request, region)
+        distances.flat[region.unusable_pairs] += _UNUSABLE_PRICE * request.contention.step_s
+        np.fill_diagonal(distances, 0)
+        part_costs = _compute_part_costs(request)[:, region.processors]
+        problem = EmbeddingProblem(_build_weights(request), part_costs, distances, region.hop_counts, hop_price)
+        processors: list[int] = region.processors[solve_embedding(problem)].tolist()
         return processors
 
-
-def _compute_distances(request: PlacementRequest, region: Region, prices: FloatArray, hop_price: float) -> FloatArray:
-    """Return the price of a remote operation between each two processors of `region`."""
-    network, demand = request.network, request.demand
-    slack = network.model.settings.calendar_slack
-    # A good embedding of few parts has only short routes.
-    exact_hop_count = max(2, len(demand.qubit_counts) // 3)
-    distances = region.compute_route_prices(prices * slack + hop_price, exact_hop_count) - hop_price
-    distances[region.hop_counts == 1] /= slack
-    distances.flat[region.unusable_pairs] += _UNUSABLE_PRICE * network.typical_generation_s
-    np.fill_diagonal(distances, 0)
-    return distances
+    def compute_distances(self, request: PlacementRequest, region: Region) -> tuple[FloatArray, float]:
+        """Return the price of an edge between each two processors of `region`, and the mean price of a further hop."""
+        network, prices = request.network, request.link_prices
+        external_s = compute_parallelism(request.demand) * (prices.link_external_s + prices.slot_external_s)
+        penalty_s = HOP_PENALTY * network.typical_generation_s + HOP_EXTERNAL_PENALTY * compute_mean(external_s)
+        hop_prices_s = network.generation_s + HOP_WAIT_SHARE * prices.wait_s + HOP_EXTERNAL_FACTOR * external_s
+        hop_prices_s += penalty_s
+        exact_hop_count = max(MIN_EXACT_HOP_COUNT, len(request.demand.qubit_counts) // 3)
+        distances = region.compute_route_prices(hop_prices_s, exact_hop_count) - penalty_s
+        # A step is the root mean square of the latencies. The price is its tangent at the expected step.
+        pair_times_s = network.generation_s + prices.wait_s
+        mean_pair_time_s = compute_mean(pair_times_s)
+        latency_price = LATENCY_WEIGHT / (2 * max(request.contention.step_s, mean_pair_time_s))
+        delays_s = network.one_way_delay_s[region.processors]
+        relays_s = delays_s[:, None] + delays_s
+        distances += latency_price * (relays_s + mean_pair_time_s) ** 2
+        links, (firsts, seconds) = region.links, region.link_ends
+        one_hop_prices = latency_price * (relays_s[firsts, seconds] + pair_times_s[links]) ** 2
+        distances[firsts, seconds] = distances[seconds, firsts] = one_hop_prices + external_s[links]
+        return distances, compute_mean(hop_prices_s)
 
 
 def _build_weights(request: PlacementRequest) -> FloatArray:
@@ -62,20 +74,10 @@ def _build_weights(request: PlacementRequest) -> FloatArray:
     return weights + weights.T
 
 
-def _compute_link_prices(request: PlacementRequest, relative_load: FloatArray, duration_s: float) -> FloatArray:
-    """Return the price of one pair on each link, with half of a typical edge of this program already on it."""
-    network, demand = request.network, request.demand
-    pair_rate = demand.remote_operation_count / max(len(demand.edges), 1) / duration_s
-    own_load = pair_rate * network.generation_s / compute_load_unit(network, request.utilization)
-    congestion = compute_congestion(relative_load[: network.link_count] + own_load / 2)
-    return network.generation_s * congestion + compute_slot_prices(network, relative_load)
-
-
-def _compute_part_costs(request: PlacementRequest, delay_weights: FloatArray) -> FloatArray:
-    """Return the cost of each part on each processor: its relay delay and its data qubits."""
-    network = request.network
+def _compute_part_costs(request: PlacementRequest) -> FloatArray:
+    """Return the price of each part's data qubits on each processor."""
     qubit_counts = np.array(request.demand.qubit_counts)[:, None]
-    occupancy = 1 - (request.free_data_qubits - qubit_counts) / np.maximum(network.data_qubits, 1)
-    costs = DATA_QUBIT_PRICE * network.typical_generation_s / len(qubit_counts) * occupancy**2
-    costs += DELAY_WEIGHT * np.outer(delay_weights, network.one_way_delay_s)
+    capacities = np.maximum(request.network.data_qubits, 1)
+    occupancies = 1 - (request.free_data_qubits - qubit_counts) / capacities
+    costs = DATA_QUBIT_PRICE * request.contention.step_s * qubit_counts / capacities * occupancies**DATA_QUBIT_EXPONENT
     return np.where(qubit_counts <= request.free_data_qubits, costs, np.inf)

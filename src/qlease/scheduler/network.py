@@ -17,6 +17,11 @@ UNREACHABLE = 1_000_000
 _CACHED_SOURCE_COUNT = 512
 
 
+def compute_mean(values: FloatArray) -> float:
+    """Return the mean of `values`, or 0 if there are none."""
+    return float(values.sum()) / max(len(values), 1)
+
+
 class Network:
     """An immutable view of a testbed without `excluded_processors` and `excluded_links`. Times are in seconds.
 
@@ -40,7 +45,6 @@ class Network:
         self.is_processor_available = np.array([i not in excluded_processors for i in range(self.processor_count)])
         self.data_qubits: IntArray = np.array([spec.data_qubits for spec in testbed.processors], dtype=np.intp)
         self.one_way_delay_s: FloatArray = np.array([spec.one_way_delay_ns for spec in testbed.processors]) / SECOND
-        self.mean_round_trip_s = 2 * float(self.one_way_delay_s.mean())
         self.max_measurement_ns = max(
             spec.gate_duration_ns + spec.measurement_duration_ns for spec in testbed.processors
         )
@@ -60,6 +64,11 @@ class Network:
         if model.settings.is_pooling:
             holding_s += self.one_way_delay_s[self.link_ends].sum(axis=1) + model.margin_ns / SECOND / 2
         self.slot_work_s: FloatArray = holding_s[:, None] / slot_counts[self.link_ends]
+        # By resource, the typical work of one pair.
+        typical_holding_s = float(np.median(holding_s)) if testbed.links else 1.0
+        self.service_s: FloatArray = np.concatenate([self.generation_s, typical_holding_s / slot_counts])
+        runtime_s = testbed.scale(RUNTIME_LATENCY_NS) / SECOND
+        self.nominal_step_s = 2 * float(self.one_way_delay_s.mean()) + self.typical_generation_s + runtime_s
 
         is_available = self.is_link_available.tolist()
         self.neighbors = [

@@ -4,7 +4,6 @@ import itertools
 import logging
 import pkgutil
 from collections.abc import Generator, Sequence
-from dataclasses import replace
 from typing import NamedTuple, TypeVar
 
 import numpy as np
@@ -12,8 +11,9 @@ import numpy as np
 from qlease.model.errors import InvalidInputError, ProgramRefusedError
 from qlease.model.program import Demand, Placement
 from qlease.scheduler.footprint import Footprint, FootprintBuilder
+from qlease.scheduler.load import Load
 from qlease.scheduler.load_aware import LoadAwarePolicy
-from qlease.scheduler.network import FloatArray, IntArray, Network
+from qlease.scheduler.network import IntArray, Network
 from qlease.scheduler.policy import PlacementPolicy, PlacementRequest
 from qlease.scheduler.route_model import Route
 from qlease.scheduler.routing import find_static_route
@@ -62,26 +62,25 @@ def run_steps(steps: Steps[T]) -> T:
 
 
 def plan_program(
-    policy: PlacementPolicy, network: Network, demand: Demand, utilization: FloatArray, free_data_qubits: IntArray
+    policy: PlacementPolicy, network: Network, demand: Demand, load: Load, free_data_qubits: IntArray
 ) -> Steps[Plan]:
     """Place and route `demand`, or raise `ProgramRefusedError` with the numbers."""
-    request = PlacementRequest(
-        demand, network, utilization, np.where(network.is_processor_available, free_data_qubits, -1)
-    )
-    if shortage := describe_qubit_shortage(demand, request.free_data_qubits):
+    free = np.where(network.is_processor_available, free_data_qubits, -1)
+    if shortage := describe_qubit_shortage(demand, free):
         raise ProgramRefusedError(shortage)
+    request = PlacementRequest(demand, network, load.utilization, free, load.estimate_contention())
     try:
         return (yield from _apply_policy(policy, request))
     except ProgramRefusedError:
-        if demand.pinned_processors is not None or not utilization.any():
+        if demand.pinned_processors is not None or not load.utilization.any():
             raise
     # Avoiding load may have spread the parts further apart than the pair lifetime allows.
     yield
-    return (yield from _apply_policy(policy, replace(request, utilization=np.zeros_like(utilization))))
+    return (yield from plan_program(policy, network, demand, Load(network), free))
 
 
 def plan_on_idle_network(policy: PlacementPolicy, network: Network, demand: Demand) -> Steps[Plan]:
-    return plan_program(policy, network, demand, np.zeros(network.resource_count), network.data_qubits)
+    return plan_program(policy, network, demand, Load(network), network.data_qubits)
 
 
 def measure_placement(network: Network, demand: Demand, placement: Placement) -> Steps[Plan]:

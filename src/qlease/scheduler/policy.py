@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from qlease.model.program import Demand
 from qlease.scheduler.footprint import estimate_nominal_times
 from qlease.scheduler.network import FloatArray, IntArray, Network
+from qlease.scheduler.queueing import Contention, LinkPrices, compute_link_prices
 from qlease.scheduler.routing import LoadAwareRouter
 
 
@@ -17,17 +18,23 @@ class PlacementRequest:
 
     `utilization` is the running programs' planned load on each resource of `network`; its first
     `network.link_count` values are the links'. `free_data_qubits` is -1 for a processor that is out of service.
+    `contention` is the queueing model's solution for the running programs.
     """
 
     demand: Demand
     network: Network
     utilization: FloatArray
     free_data_qubits: IntArray
+    contention: Contention
+
+    @functools.cached_property
+    def link_prices(self) -> LinkPrices:
+        return compute_link_prices(self.network, self.contention, self.demand)
 
     @functools.cached_property
     def router(self) -> LoadAwareRouter:
         _, duration_s = estimate_nominal_times(self.network, self.demand)
-        return LoadAwareRouter(self.network, self.utilization, duration_s)
+        return LoadAwareRouter(self.network, self.utilization, self.link_prices, duration_s)
 
 
 class PlacementPolicy(abc.ABC):

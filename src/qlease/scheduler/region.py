@@ -8,7 +8,7 @@ from scipy.sparse import csr_array
 from scipy.sparse.csgraph import shortest_path
 
 from qlease.model.node import SECOND
-from qlease.scheduler.network import UNREACHABLE, BoolArray, FloatArray, IntArray, Network
+from qlease.scheduler.network import UNREACHABLE, BoolArray, FloatArray, IntArray, Network, compute_mean
 
 # Above `MAX_FULL_SEARCH_SIZE` processors, the search covers only `REGION_SIZE` around the least loaded neighborhood.
 MAX_FULL_SEARCH_SIZE = 128
@@ -38,8 +38,8 @@ class Region:
         positions[processors] = np.arange(size)
         ends = positions[network.link_ends]
         self.links = np.flatnonzero(network.is_link_available & (ends >= 0).all(axis=1))
-        self._ends = ends[self.links].T
-        graph = csr_array((np.ones(len(self.links)), tuple(self._ends.astype(np.int32))), shape=(size, size))
+        self.link_ends = ends[self.links].T
+        graph = csr_array((np.ones(len(self.links)), tuple(self.link_ends.astype(np.int32))), shape=(size, size))
         self.hop_counts: FloatArray = np.minimum(shortest_path(graph, directed=False, unweighted=True), UNREACHABLE)
         self.max_hop_count = int(self.hop_counts[self.hop_counts < UNREACHABLE].max())
         self.unusable_pairs = np.flatnonzero(self._find_unusable_pairs())
@@ -57,14 +57,14 @@ class Region:
             np.minimum.at(prices, layer.pairs, prices[layer.prefixes] + link_prices[layer.links])
             max_price = float(prices[layer.pairs].max())
         further_counts = self.hop_counts - exact_hop_count
-        mean_price = float(link_prices[self.links].sum()) / max(len(self.links), 1)
+        mean_price = compute_mean(link_prices[self.links])
         return np.where(
             further_counts > 0, max_price + further_counts * mean_price, prices.reshape(further_counts.shape)
         )
 
     def _build_layer(self, hop_count: int) -> _Layer:
         size = len(self.processors)
-        tails, heads = np.concatenate([self._ends, self._ends[::-1]], axis=1)
+        tails, heads = np.concatenate([self.link_ends, self.link_ends[::-1]], axis=1)
         is_last_hop = (self.hop_counts[:, tails] == hop_count - 1) & (self.hop_counts[:, heads] == hop_count)
         sources, arcs = np.nonzero(is_last_hop)
         return _Layer(sources * size + heads[arcs], sources * size + tails[arcs], self.links[arcs % len(self.links)])

@@ -3,9 +3,8 @@
 import heapq
 import math
 
-import numpy as np
-
-from qlease.scheduler.network import UNREACHABLE, FloatArray, Network
+from qlease.scheduler.network import UNREACHABLE, FloatArray, Network, compute_mean
+from qlease.scheduler.queueing import LinkPrices
 from qlease.scheduler.route_model import Route
 
 MAX_ROUTE_COUNT = 6
@@ -13,6 +12,9 @@ MAX_ROUTE_COUNT = 6
 OPERATIONS_PER_ROUTE = 12
 # The price of one more hop, in typical generation times. It keeps routes minimal unless links are congested.
 HOP_PENALTY = 30.0
+# In the same unit, the price of communication qubits that cost other programs as much as the mean link does.
+SLOT_PRICE = 40.0
+_MIN_EXTERNAL_PRICE = 0.05
 # Neighbors may take a detour only if their link is this many times slower than a typical one.
 WEAK_LINK_FACTOR = 6.0
 # The coefficients of `compute_congestion`.
@@ -23,18 +25,6 @@ CUBIC_PRICE = 8.0
 def compute_congestion(relative_load: FloatArray | float) -> FloatArray | float:
     """Return the cost of a second of work on a resource: the work itself and the queueing that it meets and causes."""
     return 1 + relative_load * relative_load * (QUADRATIC_PRICE + CUBIC_PRICE * relative_load)
-
-
-def compute_load_unit(network: Network, utilization: FloatArray) -> float:
-    """Return the utilization that counts as full. On a saturated testbed only differences from the mean matter."""
-    return max(1.0, float(utilization[: network.link_count].sum()) / max(network.link_count, 1))
-
-
-def compute_slot_prices(network: Network, relative_load: FloatArray) -> FloatArray:
-    """Return, per link, the price of the communication qubits that one pair takes at both ends."""
-    congestion = np.asarray(compute_congestion(relative_load[network.link_count :]))
-    prices: FloatArray = (network.slot_work_s * congestion[network.link_ends]).sum(axis=1)
-    return prices
 
 
 def find_route(
@@ -101,22 +91,27 @@ def find_static_route(network: Network, source: int, destination: int) -> Route 
 
 
 class LoadAwareRouter:
-    """Routes the edges of one program. Each chosen route raises the prices that the next one sees."""
+    """Routes the edges of one program. Each chosen route raises the prices that the next one sees.
 
-    def __init__(self, network: Network, utilization: FloatArray, duration_s: float) -> None:
+    Links are priced by planned load, which spreads long routes better than the queueing model's prices do.
+    """
+
+    def __init__(self, network: Network, utilization: FloatArray, prices: LinkPrices, duration_s: float) -> None:
         self._network = network
-        load_unit = compute_load_unit(network, utilization)
-        relative_load = utilization / load_unit
-        link_load = relative_load[: network.link_count]
+        typical_s = network.typical_generation_s
+        # On a saturated testbed only differences from the mean load matter.
+        load_unit = max(1.0, compute_mean(utilization[: network.link_count]))
+        link_load = utilization[: network.link_count] / load_unit
         # On an idle testbed the program's own load only breaks ties, so it never pays for a detour with fidelity.
-        own_weight = min(1.0, 0.25 + float(link_load.sum()) / max(network.link_count, 1))
+        own_weight = min(1.0, 0.25 + compute_mean(link_load))
         self._load_per_work_s = own_weight * network.model.settings.calendar_slack / duration_s / load_unit
-        fixed_prices = compute_slot_prices(network, relative_load) + HOP_PENALTY * network.typical_generation_s
-        prices = fixed_prices + network.generation_s * compute_congestion(link_load)
+        mean_price_s = max(compute_mean(prices.link_external_s), _MIN_EXTERNAL_PRICE * typical_s)
+        fixed_prices = (HOP_PENALTY + SLOT_PRICE * prices.slot_external_s / mean_price_s) * typical_s
+        total_prices = fixed_prices + network.generation_s * compute_congestion(link_load)
         self._link_load: list[float] = link_load.tolist()
         self._generation_s: list[float] = network.generation_s.tolist()
         self._fixed_prices: list[float] = fixed_prices.tolist()
-        self._prices: list[float] = prices.tolist()
+        self._prices: list[float] = total_prices.tolist()
         self._min_price = min(self._prices, default=0.0)
 
     def choose_routes(self, source: int, destination: int, operation_count: int) -> list[Route]:

@@ -1,14 +1,15 @@
 """A policy that ignores link load, as the control for `load-aware`."""
 
 from collections.abc import Sequence
-from dataclasses import replace
-
-import msgspec
-import numpy as np
 
 from qlease.scheduler.load_aware import LoadAwarePolicy
+from qlease.scheduler.network import FloatArray
 from qlease.scheduler.policy import PlacementRequest
+from qlease.scheduler.region import Region
 from qlease.scheduler.routing import find_static_route
+
+# The price of a hop over a typical link, in steps.
+HOP_PRICE = 100.0
 
 
 class ShortestPathPolicy(LoadAwarePolicy):
@@ -18,11 +19,10 @@ class ShortestPathPolicy(LoadAwarePolicy):
     under load (journal/placement.md); select it to measure what load awareness gains.
     """
 
-    def choose_processors(self, request: PlacementRequest) -> Sequence[int]:
-        demand = msgspec.structs.replace(request.demand, remote_depth=0, local_path_ns=0)
-        return super().choose_processors(
-            replace(request, demand=demand, utilization=np.zeros_like(request.utilization))
-        )
+    def compute_distances(self, request: PlacementRequest, region: Region) -> tuple[FloatArray, float]:
+        hop_price = HOP_PRICE * request.contention.step_s
+        link_prices = hop_price * request.network.generation_s / request.network.typical_generation_s
+        return region.compute_route_prices(link_prices, len(request.demand.qubit_counts)), hop_price
 
     def choose_routes(
         self, request: PlacementRequest, source: int, destination: int, operation_count: int

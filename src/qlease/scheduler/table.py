@@ -7,7 +7,8 @@ from typing import Literal, NamedTuple
 
 from qlease.model.catalog_api import User
 from qlease.model.program import Demand
-from qlease.scheduler.footprint import Footprint, Load
+from qlease.scheduler.footprint import Footprint
+from qlease.scheduler.load import Load
 from qlease.scheduler.network import Network
 from qlease.scheduler.planner import Plan
 

@@ -1,0 +1,40 @@
+"""The queueing model of the running programs, against the limits that any solution must keep."""
+
+import numpy as np
+import pytest
+
+from qlease.scheduler.load import Load
+from qlease.scheduler.planner import load_policy, plan_on_idle_network, run_steps
+from qlease.scheduler.queueing import LINK_CAPACITY, compute_link_prices
+from tests.scheduler.demands import build_demand, build_line_spec, build_network
+
+NETWORK = build_network(build_line_spec(4))
+DEMAND = build_demand(pinned=(0, 1), depth=300)
+FOOTPRINT = run_steps(plan_on_idle_network(load_policy("load-aware"), NETWORK, DEMAND)).footprint
+
+
+def solve_contention(program_count):
+    load = Load(NETWORK)
+    for _ in range(program_count):
+        load.add_footprint(FOOTPRINT, 1.0)
+    return load, [load.estimate_contention() for _ in range(300)][-1]
+
+
+def test_saturated_link_slows_its_programs_to_its_capacity():
+    _, contention = solve_contention(50)
+    pair_rate = 50 * FOOTPRINT.parallelism / contention.step_s
+    assert pair_rate * NETWORK.generation_s[0] == pytest.approx(LINK_CAPACITY, rel=0.02)
+
+
+def test_price_grows_with_load_and_only_where_the_load_is():
+    light, heavy = (compute_link_prices(NETWORK, solve_contention(count)[1], DEMAND) for count in (2, 8))
+    assert 0 < light.link_external_s[0] < heavy.link_external_s[0]
+    assert heavy.link_external_s[1] == 0 < heavy.slot_external_s[1]
+    assert heavy.link_external_s[2] == heavy.slot_external_s[2] == 0
+
+
+def test_queues_vanish_with_their_programs():
+    load, _ = solve_contention(3)
+    for _ in range(3):
+        load.add_footprint(FOOTPRINT, 1.0, -1)
+    assert not np.any(load.estimate_contention().queue_lengths)
