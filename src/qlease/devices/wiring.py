@@ -1,6 +1,5 @@
 """Connects the devices of one worker to each other and to those of neighboring workers."""
 
-from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
 from typing import Any
@@ -34,26 +33,29 @@ class Wiring:
         self._incarnation = incarnation
         layout, testbed = host.layout, host.testbed
         self.channels: dict[int, Channel] = {}
-        # By `2 * link + side`. The devices need their senders first, so the handlers are filled in afterwards.
-        self._handlers: defaultdict[int, _Handlers] = defaultdict(dict)
-        self._dispatchers: dict[int, Sender] = {}
+        links = [
+            link
+            for link, link_worker in enumerate(layout.link_workers)
+            if worker in (link_worker, self._get_end_worker(link, 0), self._get_end_worker(link, 1))
+        ]
+        self._ends = [(link, side) for link in links for side in (0, 1)]
+        # The devices need their senders first, so the handlers are filled in afterwards.
+        handlers: dict[int, _Handlers] = {2 * link + side: {} for link, side in self._ends}
+        self._dispatchers = {end: self._timeline.build_dispatcher(handlers[end]) for end in handlers}
         generator_type = PoolGenerator if layout.settings.is_pooling else LinkGenerator
         processor_type = PoolProcessor if layout.settings.is_pooling else Processor
         self.generators = {
             link: generator_type(host, link, (self._connect_end(link, 0), self._connect_end(link, 1)))
-            for link, link_worker in enumerate(layout.link_workers)
-            if link_worker == worker
+            for link in links
+            if layout.link_workers[link] == worker
         }
         self.processors = {
             index: processor_type(host, index, {link: self._build_port(index, link) for link in neighbors.values()})
             for index, neighbors in enumerate(testbed.neighbors)
             if layout.processor_workers[index] == worker
         }
-        links = {link for index in self.processors for link in testbed.neighbors[index].values()}
-        self._ends = [(link, side) for link in sorted(links | set(self.generators)) for side in (0, 1)]
         for link, side in self._ends:
-            self._handlers[2 * link + side] |= self._list_handlers(link, side)
-            self._connect(worker, link, side)
+            handlers[2 * link + side].update(self._list_handlers(link, side))
         self._reset_links(worker)
 
     def _get_end_worker(self, link: int, side: int) -> int:
@@ -70,8 +72,7 @@ class Wiring:
 
     def _connect(self, worker: int, link: int, side: int) -> Sender:
         if worker == self._worker:
-            end = 2 * link + side
-            return self._dispatchers.setdefault(end, self._timeline.build_dispatcher(self._handlers[end]))
+            return self._dispatchers[2 * link + side]
         if worker not in self.channels:
             name, reset = get_worker_name(worker), partial(self._reset_links, worker)
             hold_ns = self._host.testbed.scale(self._host.layout.settings.request_hold_us * MICROSECOND)
