@@ -19,6 +19,7 @@ from qlease.cluster.options import (
     PER_DEVICE,
     ClusterOptions,
     assign_workers,
+    build_batching_settings,
     build_default_settings,
 )
 from qlease.model.errors import InvalidInputError
@@ -91,18 +92,12 @@ def plan_deployment(
 
 
 def _build_small_host_settings(spec: TestbedSpec) -> Settings:
-    """Return settings that accept longer delays for fewer frames and wake-ups."""
-    max_delay_us = 500 * spec.coordinator_round_trip_ms[1]
+    """Return settings for hosts with one core and a slow network."""
     return msgspec.structs.replace(
-        build_default_settings(spec),
-        worker_tick_us=min(1000.0, 25 * spec.pair_lifetime_ms),
-        relay_batch_us=max_delay_us,
-        relay_hold_us=max_delay_us,
+        build_batching_settings(spec),
         relay_min_hold_us=5000.0,
-        request_hold_us=6000.0,
         herald_lookahead_us=3000.0,
         delay_tcp_acks=True,
-        report_interval_ms=100.0,
         log_batch_ms=40.0,
         election_timeout_ms=400.0,
         catalog_batch_ms=50.0,
