@@ -21,7 +21,8 @@ docs/scheduling.md has the rules. The reasons:
 - Late corrections are the quantity to control, but count only together with lag. On separate one-core machines 0.2 to 0.4%
   were late at peak, and a limit that chased lateness alone could fall to 2 without removing it. `cluster plan` also sets
   `max_late_share` to 0.01 for those hosts. That value is a guess from those runs.
-- Commit delay is measured above its recent minimum, because a slow disk is slow at any load.
+- Commit delay is absolute, because the shard's timeout is. A slow disk is slow at any load, so delay is ignored below 40% of the
+  initial limit.
 - A sample needs a new status from some shard. An outage therefore changes nothing.
 - The initial limit comes from the core count, and the limit never exceeds 1.5 times what has run. A start from a fixed small
   limit would delay every burst on a fast machine, and in the simulator.
@@ -41,8 +42,11 @@ docs/scheduling.md has the rules. The reasons:
 - In the last row, 8 cores grew by 25% per sample from 64 to 240 programs before three bad samples arrived. Growth is now 2% once
   workers lag or commits are 75 ms behind.
 - A decrease at `max_late_share` itself left the average at about that share, hence the half near capacity.
+- I first measured commit delay above its minimum of the last 10 s. Under lasting overload that minimum rose, and each new catalog
+  leader started from a high one. On 2 cores the limit then crept to 29 while commits took up to 1 s.
 - Letting the queue take all the programs that the lower limit holds back put 380 programs in one shard on 8 cores, with no
-  refusal in 18 s. That now applies only below 10 s of work.
+  refusal in 18 s. That now applies only below 10 s of work. The work must be timed at the measured goodput, which was
+  discarded whenever one slot was free at a tick; the queue then still reached 487.
 
 ## Old against new
 Alternating runs on a separate 32-vCPU machine, whose host took 83 to 243 vCPU-seconds from each set of three. Windows were 15 s,

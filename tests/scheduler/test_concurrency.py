@@ -42,10 +42,15 @@ def test_limit_falls_while_commits_queue_up():
     assert 70 < sum(counts[20:]) / len(counts[20:]) < 105
 
 
-@pytest.mark.parametrize("fields", [{"commit_ms": 500}, {"late_share": 0.02}, {}])
+@pytest.mark.parametrize("fields", [{"commit_ms": 90}, {"late_share": 0.02}, {}])
 def test_limit_reaches_the_maximum_if_load_is_not_the_cause(fields):
     counts = run_overloaded_hosts(build_controller(16), lambda count: build_sample(count, **fields), 20)
     assert counts[-1] == 400
+
+
+def test_slow_disk_leaves_a_share_of_the_initial_limit():
+    counts = run_overloaded_hosts(build_controller(100), lambda count: build_sample(count, commit_ms=500))
+    assert min(counts) > 30 and max(counts[40:]) < 50
 
 
 def test_brief_stall_leaves_the_limit_unchanged():

@@ -34,8 +34,9 @@ _FIRST_STATUS_TICK_COUNT = 8
 _SHARD_OUTAGE_TICK_COUNT = 12
 # Goodput is taken as the capacity once the cluster has been saturated for this many ticks.
 _SATURATED_TICK_COUNT = 8
-# The testbed is saturated when the running programs could keep this share of its link time busy.
-_SATURATED_LINK_SHARE = 0.8
+# The cluster is saturated when the running programs could keep this share of the link time busy, or fill this share of
+# the running limit while others wait.
+_SATURATED_SHARE = 0.8
 
 _logger = logging.getLogger(__name__)
 
@@ -236,10 +237,12 @@ class CatalogLeader:
 
     def _measure_capacity(self) -> float | None:
         """Return the smoothed goodput while links or workers are saturated."""
-        dispatcher = self.keeper.dispatcher
+        dispatcher, table = self.keeper.dispatcher, self.keeper.table
         link_count = dispatcher.network.link_count
-        busy_link_count = float(self.keeper.table.running_load.utilization[:link_count].clip(max=1).sum())
-        is_saturated = busy_link_count > _SATURATED_LINK_SHARE * link_count or dispatcher.is_full
+        busy_link_count = float(table.running_load.utilization[:link_count].clip(max=1).sum())
+        # Between a program's end and its successor's start, the dispatcher is not full.
+        is_at_limit = table.waiting_count > 0 and table.running_count >= _SATURATED_SHARE * dispatcher.running_limit
+        is_saturated = busy_link_count > _SATURATED_SHARE * link_count or dispatcher.is_full or is_at_limit
         self._saturated_tick_count = self._saturated_tick_count + 1 if is_saturated else 0
         if self._saturated_tick_count < _SATURATED_TICK_COUNT:
             return None

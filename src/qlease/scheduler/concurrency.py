@@ -1,6 +1,5 @@
 """Adapts the number of running programs to what the hosts sustain. See journal/load-shedding.md."""
 
-from collections import deque
 from collections.abc import Sequence
 from enum import Enum, auto
 from typing import NamedTuple
@@ -17,7 +16,7 @@ _SATURATED_LAG_FACTOR = 3
 _SEVERE_LATE_FACTOR = 10
 # A shard rolls programs back once its commits are about twice this far behind.
 _MAX_COMMIT_DELAY_NS = 300 * MILLISECOND
-# Compilations and other processes delay commits too, so delay is ignored below this share of the initial limit.
+# Compilations and slow disks delay commits too, so delay is ignored below this share of the initial limit.
 _MIN_SHARE_UNDER_DELAY = 0.4
 _MIN_COUNT_UNDER_DELAY = 8
 
@@ -27,7 +26,6 @@ _OVERLOADED_SAMPLE_COUNT = 3
 _NEAR_CAPACITY_SAMPLE_COUNT = 40
 # These samples after a decrease still describe the time before it.
 _SETTLING_SAMPLE_COUNT = 2
-_BASELINE_SAMPLE_COUNT = 40
 
 _DECREASE_FACTOR = 0.85
 _SHEDDING_FACTOR = 0.5
@@ -75,7 +73,7 @@ class ConcurrencyController:
         self._normal_lag_ns = scale(settings.worker_tick_us * MICROSECOND + _NORMAL_LAG_NS)
         self._saturated_lag_ns = max(_SATURATED_LAG_FACTOR * self._normal_lag_ns, model.margin_ns // 2)
         self._max_commit_delay_ns = scale(_MAX_COMMIT_DELAY_NS)
-        self._commit_latencies_ns: deque[int] = deque(maxlen=_BASELINE_SAMPLE_COUNT)
+        self._log_batch_ns = scale(max(settings.log_batch_ms, settings.busy_log_batch_ms) * MILLISECOND)
         self._overloaded_count = 0
         self._count_since_decrease = _NEAR_CAPACITY_SAMPLE_COUNT
         self._increase = _MAX_INCREASE
@@ -94,7 +92,6 @@ class ConcurrencyController:
 
     def update_limit(self, sample: LoadSample) -> None:
         self.should_shed = False
-        self._commit_latencies_ns.append(sample.commit_latency_ns)
         self._count_since_decrease += 1
         if self._count_since_decrease <= _SETTLING_SAMPLE_COUNT:
             return
@@ -112,8 +109,7 @@ class ConcurrencyController:
         lag_ns = lags_ns[int(len(lags_ns) * (1 - _LAGGING_WORKER_SHARE))]
         # Without lag, corrections are late for a reason that fewer programs would not remove.
         lateness = sample.late_share / self._max_late_share if lag_ns > self._normal_lag_ns else 0.0
-        # A slow disk or network adds the same latency at any load, so only the rise above the recent minimum counts.
-        delay = (sample.commit_latency_ns - min(self._commit_latencies_ns)) / self._max_commit_delay_ns
+        delay = (sample.commit_latency_ns - self._log_batch_ns) / self._max_commit_delay_ns
         if sample.running_count <= max(_MIN_SHARE_UNDER_DELAY * self._initial_limit, _MIN_COUNT_UNDER_DELAY):
             delay = 0.0
         if lateness > _SEVERE_LATE_FACTOR or delay > 2:
