@@ -1,4 +1,7 @@
-"""Chooses the worker of each device, so that the workers' loads are equal and few links join different workers."""
+"""Chooses the worker of each device, so that the workers' loads are equal and few links join different workers.
+
+See journal/device-assignment.md.
+"""
 
 import math
 from random import Random

@@ -1,7 +1,8 @@
 """One pipe that carries the small payloads of every peer on the same host, at a fraction of loopback TCP's cost.
 
 The kernel writes up to `PIPE_BUF` bytes atomically, so a writer that dies or pauses leaves no partial record. A peer
-learns the pipe's address over an authenticated connection, and only a process of the same user can open it.
+learns the pipe's address over an authenticated connection, and only a process of the same user can open it. See
+journal/worker-transport.md.
 """
 
 import contextlib

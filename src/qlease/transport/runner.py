@@ -18,7 +18,8 @@ from qlease.transport.timer import PreciseTimer
 
 # Payloads from a peer with this name prefix go to `SocketRunner.handle_probe` and not to the node.
 PROBE_PREFIX: Final = "probe-"
-# A sleep costs about this much CPU time in a virtual machine, so a shorter wait is a busy loop.
+# A sleep costs about this much CPU time in a virtual machine, so a shorter wait is a busy loop; see
+# journal/worker-transport.md.
 MIN_SLEEP_NS: Final = 40 * MICROSECOND
 
 logger = logging.getLogger(__name__)

@@ -1,6 +1,6 @@
 """TLS for one connection, without I/O.
 
-The event loop's own TLS allocates 256 KiB and raises an exception in every read; see journal/socket-runner.md.
+The event loop's own TLS allocates 256 KiB and raises an exception in every read; see journal/worker-transport.md.
 """
 
 import ssl
@@ -32,7 +32,9 @@ class TlsSession:
         return self._outgoing.read()
 
     def encrypt(self, plaintext: bytes) -> bytes:
-        self._ssl.write(plaintext)
+        offset = self._ssl.write(plaintext)
+        while offset < len(plaintext):
+            offset += self._ssl.write(memoryview(plaintext)[offset:])
         return self._outgoing.read()
 
     def decrypt(self, data: bytes) -> bytes:
