@@ -71,6 +71,9 @@ load average of about 80:
 
 Why that third trial was so slow was not established. Four more kills with this priority all caught up within 8 s.
 
+**A trial without an election.** One of ten kills recovered in 75 ms, because that coordinator had lost its shard shortly before. A
+trial now waits for the coordinator to lead, and reports how many shards it led.
+
 ## What remains
 
 - **Followers still starve sometimes.** Four times in 160 s a leader resigned because it had heard no majority for 300 ms.

@@ -9,6 +9,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from qlease.experiments.loaded_cluster import (
+    POLL_INTERVAL_S,
     WARM_UP_S,
     Fault,
     LoadedCluster,
@@ -77,7 +78,9 @@ def measure_failovers(options: ExperimentOptions, fault: Fault, settings: Mappin
             cluster.sleep(WARM_UP_S)
             last_start = cluster.started_at + duration_s - MAX_TRIAL_S / 4 * options.duration_scale
             while not trials or (len(trials) < options.trial_count and time.monotonic() < last_start):
-                trials.append(_run_trial(cluster, fault, len(trials) % cluster.handle.layout.coordinator_count))
+                coordinator = len(trials) % cluster.handle.layout.coordinator_count
+                _wait_for_leadership(cluster, series, coordinator)
+                trials.append(_run_trial(cluster, fault, coordinator))
                 rows.append(_summarize_trial(trials[-1], series, options.duration_scale))
                 values = (f"{name} {value:.5g}" for name, value in rows[-1].items() if value is not None)
                 options.report_progress(f"Trial {len(trials)}: {', '.join(values)}")
@@ -106,6 +109,14 @@ def find_recovery_s(
         if all(series.compute_rate(_GOODPUT, *window) >= RECOVERED_SHARE * baseline_rate for window in windows):
             return float(at - fault_at)
     return None
+
+
+def _wait_for_leadership(cluster: LoadedCluster, series: ShardSeries, coordinator: int) -> None:
+    """Let `coordinator` take back its shard, if it has one. Failing it would otherwise cause no election."""
+    if coordinator < cluster.handle.layout.shard_count:
+        nodes, deadline = cluster.list_coordinator_nodes(coordinator), time.monotonic() + 2 * HANDOVER_S
+        while not series.count_led_shards(nodes, time.monotonic()) and time.monotonic() < deadline:
+            time.sleep(POLL_INTERVAL_S)
 
 
 def _run_trial(cluster: LoadedCluster, fault: Fault, coordinator: int) -> _Trial:
@@ -137,6 +148,7 @@ def _summarize_trial(trial: _Trial, series: ShardSeries, scale: float) -> dict[s
     catch_up = sum_timeliness([(returned.workers, end.workers)])
     return {
         "coordinator": trial.coordinator,
+        "led_shards": series.count_led_shards(trial.nodes, fault.at),
         "goodput": rate,
         "reservation_rate": series.compute_rate("reservations", baseline.at, fault.at),
         "resumption_ms": resumed_at and 1e3 * (resumed_at - fault.at),

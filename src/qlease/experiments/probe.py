@@ -55,6 +55,9 @@ class ShardSeries:
     def find_leader(self, shard: int, at: float) -> str:
         return _find_sample(self._samples[shard], at).leader
 
+    def count_led_shards(self, nodes: Collection[str], at: float) -> int:
+        return sum(_find_sample(shard, at).leader in nodes for shard in self._samples if shard)
+
     def count_leader_changes(self, start: float, end: float) -> int:
         leaders = ([s.leader for s in shard if start <= s.received_at <= end] for shard in self._samples)
         return sum(first != second for names in leaders for first, second in itertools.pairwise(names))
