@@ -9,6 +9,7 @@ from qlease.cli.main import main
 from qlease.client.record import build_record
 from qlease.model.node import SECOND
 from qlease.model.program import Submission
+from qlease.model.settings import Settings
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.analysis.circuits import HEADER, TESTBED, build_chain
 
@@ -25,12 +26,20 @@ def test_phases_sum_to_the_turnaround(record):
 
 
 def test_chain_has_the_declared_delays():
-    explanation = explain_source(build_chain(200), partition=[0, 1])
+    explanation = explain_source(build_chain(200), partition=[0, 1], settings=Settings(request_lead=0))
     assert explanation.path_remote_operation_count == 200
     assert explanation.phases_s["feed_forward"] == pytest.approx(200 * 0.010, rel=0.15)
     assert explanation.expected_generation_s == pytest.approx(200 * 0.002, rel=0.01)
     assert explanation.phases_s["generation"] == pytest.approx(200 * 0.002, rel=0.4)
     assert explanation.phases_s["link_wait"] == 0
+
+
+def test_generation_before_an_operation_is_ready_is_in_no_phase():
+    early, late = (
+        explain_source(build_chain(200), partition=[0, 1], settings=Settings(request_lead=lead)) for lead in (2, 0)
+    )
+    assert 0 <= min(early.phases_s.values()) <= early.phases_s["generation"] < 0.6 * late.phases_s["generation"]
+    assert sum(early.phases_s.values()) == pytest.approx(early.total_s)
 
 
 def test_independent_gates_wait_for_their_link():
@@ -79,8 +88,9 @@ def test_histories_follow_the_protocol(record):
     pair_id = result["pairs"][0]
     history = explain_operation(record, int(result["operation"]))
     text = str(history)
-    steps = ["both ends ready", f"{pair_id} heralded", "both ends measured", "applied", "committed as consumed"]
-    assert sorted(steps, key=text.index) == steps
+    for first_step in ("both ends ready", f"{pair_id} heralded"):
+        steps = [first_step, "both ends measured", "applied", "committed as consumed"]
+        assert sorted(steps, key=text.index) == steps
     assert f"of operation {result['operation']}," in explain_pair(record, pair_id).title
     assert "both ends measured" in str(explain_pair(record, pair_id))
 

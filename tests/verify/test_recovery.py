@@ -18,10 +18,10 @@ A, B, C = "ledger-0-c0", "ledger-0-c1", "ledger-0-c2"
 TIMEOUT_NS = 5 * SECOND
 
 
-def start_program(**cluster_options):
+def start_program(gate_count=120, **cluster_options):
     cluster = create_cluster(**cluster_options)
     auditor = SimulatedAuditor(cluster)
-    job = submit_mirror_program(cluster, gate_count=120)
+    job = submit_mirror_program(cluster, gate_count=gate_count)
     return cluster, auditor, job
 
 
@@ -143,8 +143,10 @@ def test_heralds_of_a_worker_that_was_paused_when_its_program_ended_are_recorded
     assert job.status.state == "cancelled"
 
 
-def test_herald_times_stay_right_after_log_time_stood_still():
-    cluster, auditor, job = start_program()
+# The program must outlast its lease, so that its last pair is heralded after the restart.
+@pytest.mark.parametrize("options", [{"request_lead": 0}, {"gate_count": 240}])
+def test_herald_times_stay_right_after_log_time_stood_still(options):
+    cluster, auditor, job = start_program(**options)
     wait_for_results(cluster, job, TIMEOUT_NS)
     for name in cluster.disks:
         cluster.crash_node(name)

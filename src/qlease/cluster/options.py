@@ -35,6 +35,7 @@ MUTABLE_SETTINGS: Final = frozenset(
         "relay_min_hold_us",
         "relay_copy_count",
         "request_hold_us",
+        "request_lead",
         "herald_lookahead_us",
         "delay_tcp_acks",
         "catalog_batch_ms",
@@ -52,7 +53,14 @@ MUTABLE_SETTINGS: Final = frozenset(
     )
 )
 ZERO_ALLOWED_SETTINGS: Final = frozenset(
-    ("latency_margin_ms", "worker_tick_us", "relay_batch_us", "max_queued_programs", "min_free_disk_mib")
+    (
+        "latency_margin_ms",
+        "worker_tick_us",
+        "relay_batch_us",
+        "request_lead",
+        "max_queued_programs",
+        "min_free_disk_mib",
+    )
 )
 
 

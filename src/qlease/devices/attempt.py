@@ -7,6 +7,8 @@ from qlease.devices.host import KEY_BITS, Run
 from qlease.devices.messages import Herald
 from qlease.devices.route_stop import RouteStop
 
+# The `ready_ns` of an attempt that has started before its operation is ready.
+NOT_READY_NS = -(1 << 62)
 _NO_BIRTH_NS = 1 << 62
 _NOT_DUE_NS = -(1 << 62)
 

@@ -44,10 +44,10 @@ class AttemptTable:
             message.side = 1 - port.side
             port.send_to_neighbor(wait_ns + port.delay_ns, message)
 
-    def request_one_hop_pair(self, attempt: Attempt, wait_ns: int) -> None:
+    def request_one_hop_pair(self, attempt: Attempt, wait_ns: int, is_early: bool) -> None:
         assert attempt.priority is not None
         port = attempt.stop.ports[0]
-        request = Request(port.link, port.side, attempt.run.number, attempt.key, 0, attempt.priority, True)
+        request = Request(port.link, port.side, attempt.run.number, attempt.key, 0, attempt.priority, True, is_early)
         port.send_to_generator(wait_ns + port.delay_ns, request)
         port.request_count += 1
         if port.booked_priorities or port.lent_count < port.dedicated_count:

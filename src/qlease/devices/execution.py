@@ -19,6 +19,9 @@ MAX_OPERATIONS_PER_EVENT = 256
 # The most by which slack may move an operation's deadline. It bounds how long the operation can be overtaken.
 MAX_SLACK_NS = 200 * MILLISECOND
 
+# The search for the remote operations that follow one stops after this many local operations.
+MAX_PREDICTED_OPERATIONS = 16
+
 _decoder = msgspec.msgpack.Decoder(PartGraph)
 
 
@@ -86,6 +89,31 @@ class PartExecution:
     def compute_deadline(self, index: int) -> int:
         """Return the deadline in network time that the operation at `index` would get if it became ready now."""
         return self._compute_priority(*divmod(index, self._row_count))
+
+    def list_next_remote_operations(self, index: int) -> list[tuple[int, int, int]]:
+        """Return (index, number, kind) of the leased remote operations that wait only for the operation at `index`."""
+        run, row_count = self.run, self._row_count
+        operations = []
+        # The local operations found so far, and the successors that lack another predecessor.
+        finished = [index]
+        missing_counts: dict[int, int] = {}
+        for source in finished:
+            row = source % row_count
+            for step in self._successor_steps[self._successor_starts[row] : self._successor_starts[row + 1]]:
+                successor = source + step
+                execution, row = divmod(successor, row_count)
+                if (missing_count := self._predecessor_counts[row]) > 1:
+                    missing_count = missing_counts.get(successor) or self._waiting.get(successor, (missing_count,))[0]
+                first_number = execution * run.operation_count
+                if missing_count > 1:
+                    missing_counts[successor] = missing_count - 1
+                elif successor >= self._index_count or first_number + self._ranks[row] >= run.lease.rank_limit:
+                    continue
+                elif (kind := self._kinds[row]) >= REMOTE:
+                    operations.append((successor, first_number + self._operations[row], kind))
+                elif len(finished) <= MAX_PREDICTED_OPERATIONS:
+                    finished.append(successor)
+        return operations
 
     def _arrive(self, number: int) -> None:
         execution, operation = divmod(number, self.run.operation_count)

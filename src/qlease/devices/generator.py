@@ -5,7 +5,7 @@ from heapq import heappop, heappush
 from math import log
 
 from qlease.devices.host import KEY_BITS, DeviceHost, Run, Sender
-from qlease.devices.messages import Cancel, Credit, Herald, Request, SlotDemand, SlotReturn
+from qlease.devices.messages import Cancel, Credit, Herald, Ready, Request, SlotDemand, SlotReturn
 from qlease.devices.slots import CREDIT_TARGET, count_dedicated_slots, count_shared_slots
 from qlease.devices.trace import HeraldTrace
 from qlease.model.node import MICROSECOND, MILLISECOND
@@ -43,6 +43,9 @@ class LinkGenerator:
         self._credit_counts = [0, 0]
         self._demand_priorities = [_NO_DEMAND, _NO_DEMAND]
         self._requests: dict[int, Request] = {}
+        # By attempt ID: a bit for each side that requested early and is not ready, and the heralds that wait for it.
+        self._unready_masks: dict[int, int] = {}
+        self._withheld_heralds: dict[int, tuple[Herald, Herald]] = {}
         self._queue: list[_Entry] = []
         self._unleased: list[_Entry] = []
         self._is_generating = False
@@ -57,16 +60,27 @@ class LinkGenerator:
             self._host.defer(request.run, partial(self.handle_request, request))
             return
         attempt_id = request.run << KEY_BITS | request.key
+        if request.is_early:
+            self._toggle_readiness(attempt_id, request.side)
         first = self._requests.setdefault(attempt_id, request)
         if first.side != request.side or not request.is_one_hop:
             priority = first.priority if first.priority > request.priority else request.priority
             heappush(self._queue, (priority, attempt_id, request.hop, 0, run))
             self._generate_next(self._timeline.due_ns)
 
+    def handle_ready(self, ready: Ready) -> None:
+        if ready.run in self._host.runs:
+            self._toggle_readiness(ready.run << KEY_BITS | ready.key, ready.side)
+        else:
+            self._host.defer(ready.run, partial(self.handle_ready, ready))
+
     def handle_cancel(self, cancel: Cancel) -> None:
         if cancel.run not in self._host.runs:
             self._host.defer(cancel.run, partial(self.handle_cancel, cancel))
-        self._requests.pop(cancel.run << KEY_BITS | cancel.key, None)
+        attempt_id = cancel.run << KEY_BITS | cancel.key
+        self._requests.pop(attempt_id, None)
+        if attempt_id in self._withheld_heralds:
+            self._drop_withheld_pair(attempt_id)
 
     def handle_credit(self, credit: Credit) -> None:
         self._credit_counts[credit.side] += 1
@@ -75,6 +89,8 @@ class LinkGenerator:
 
     def reset_side(self, side: int) -> None:
         """Forget the credits of a processor that restarted."""
+        for attempt_id in list(self._withheld_heralds):
+            self._drop_withheld_pair(attempt_id)
         self._credit_counts[side] = 0
         self._demand_priorities[side] = _NO_DEMAND
         self._generate_next(self._timeline.now_ns)
@@ -85,6 +101,10 @@ class LinkGenerator:
     def stop_run(self, run: int) -> None:
         for attempt_id in [attempt_id for attempt_id in self._requests if attempt_id >> KEY_BITS == run]:
             del self._requests[attempt_id]
+        for attempt_id in [attempt_id for attempt_id in self._unready_masks if attempt_id >> KEY_BITS == run]:
+            del self._unready_masks[attempt_id]
+            if attempt_id in self._withheld_heralds:
+                self._drop_withheld_pair(attempt_id)
 
     def resume_unleased(self) -> None:
         """Queue again the requests whose lease had expired, after a renewal."""
@@ -92,6 +112,22 @@ class LinkGenerator:
             while self._unleased:
                 heappush(self._queue, self._unleased.pop())
             self._generate_next(self._timeline.now_ns)
+
+    def _toggle_readiness(self, attempt_id: int, side: int) -> None:
+        """Count an early request or its `Ready`, which cancel out in either order."""
+        if mask := self._unready_masks.pop(attempt_id, 0) ^ 1 << side:
+            self._unready_masks[attempt_id] = mask
+        elif (heralds := self._withheld_heralds.pop(attempt_id, None)) is not None:
+            delay_ns = max(heralds[0].birth_ns - self._timeline.now_ns, 0) + self._spec.delay_ns
+            self._senders[0](delay_ns, heralds[0])
+            self._senders[1](delay_ns, heralds[1])
+
+    def _drop_withheld_pair(self, attempt_id: int) -> None:
+        """Reuse the slots of a pair that neither end has heard of."""
+        del self._withheld_heralds[attempt_id]
+        self._credit_counts[0] += 1
+        self._credit_counts[1] += 1
+        self._generate_next(self._timeline.now_ns)
 
     def _generate_next(self, input_ns: int) -> None:
         # Events can run out of order, and generation starts only after the last of its inputs.
@@ -153,11 +189,16 @@ class LinkGenerator:
                 del self._requests[attempt_id]
                 credit_counts[0] -= 1
                 credit_counts[1] -= 1
-                # The herald leaves at `birth_ns`, however early or late this event runs.
-                delay_ns = birth_ns + spec.delay_ns - now_ns
                 report_sequence = run.session.next_sequence
-                self._senders[0](delay_ns, Herald(link, 0, run.number, key, sequence, birth_ns, hop, report_sequence))
-                self._senders[1](delay_ns, Herald(link, 1, run.number, key, sequence, birth_ns, hop, report_sequence))
+                first = Herald(link, 0, run.number, key, sequence, birth_ns, hop, report_sequence)
+                second = Herald(link, 1, run.number, key, sequence, birth_ns, hop, report_sequence)
+                if attempt_id in self._unready_masks:
+                    self._withheld_heralds[attempt_id] = (first, second)
+                else:
+                    # The herald leaves at `birth_ns`, however early or late this event runs.
+                    delay_ns = birth_ns + spec.delay_ns - now_ns
+                    self._senders[0](delay_ns, first)
+                    self._senders[1](delay_ns, second)
             elif sequence + 1 < SEQUENCE_COUNT:
                 heappush(self._queue, (priority, attempt_id, hop, sequence + 1, run))
             else:

@@ -13,7 +13,8 @@ class LinkMessage(msgspec.Struct, array_like=True, gc=False):
 class Request(LinkMessage, tag=0):
     """To the generator: this end needs a pair. Requests are served in ascending `priority`.
 
-    A one-hop request waits for that of the other end. Any other speaks for both ends.
+    A one-hop request waits for that of the other end. Any other speaks for both ends. One that `is_early` comes before
+    its operation is ready, and the generator withholds the heralds until that end's `Ready`.
     """
 
     run: int
@@ -21,6 +22,14 @@ class Request(LinkMessage, tag=0):
     hop: int
     priority: int
     is_one_hop: bool = False
+    is_early: bool = False
+
+
+class Ready(LinkMessage, tag=11):
+    """To the generator: the operation of this end's early request is ready."""
+
+    run: int
+    key: int
 
 
 class Cancel(LinkMessage, tag=1):
@@ -123,7 +132,9 @@ class Withdrawal(Cancel, tag=22):
     sequence: int
 
 
-_FramedMessage = Request | Cancel | Credit | Herald | SlotDemand | SlotReturn | Probe | Booking | Joined | Abort | Claim
+_FramedMessage = (
+    Request | Ready | Cancel | Credit | Herald | SlotDemand | SlotReturn | Probe | Booking | Joined | Abort | Claim
+)
 _PoolMessage = PairDemand | Assignment | Withdrawal
 
 

@@ -17,7 +17,7 @@ from qlease.devices.slots import Port
 from qlease.model.layout import get_worker_name
 from qlease.model.node import MICROSECOND, Environment
 
-_GENERATOR_INPUTS = (messages.Request, messages.Cancel, messages.Credit)
+_GENERATOR_INPUTS = (messages.Request, messages.Ready, messages.Cancel, messages.Credit)
 
 _Handlers = dict[type[LinkMessage], Callable[[Any], None]]
 
@@ -87,6 +87,7 @@ class Wiring:
         if (generator := self.generators.get(link)) is not None:
             handlers |= {
                 messages.Request: generator.handle_request,
+                messages.Ready: generator.handle_ready,
                 messages.Cancel: generator.handle_cancel,
                 messages.Credit: generator.handle_credit,
             }

@@ -22,6 +22,9 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     feed_forward: Literal["relay", "ledger"] = "relay"
     # Calendar spacing, as a multiple of the mean generation time.
     calendar_slack: float = 1.1
+    # How long before an operation is expected to be ready a lightly loaded processor requests its pairs, in mean
+    # generation times. It shortens dependent chains and lowers fidelity a little; see journal/early-requests.md.
+    request_lead: float = 0.5
     # The part of a pair's lifetime that is left for the runtime's own latency.
     latency_margin_ms: float = 4.0
     # The shortest sleep of a worker. Longer sleeps save wakeups and add latency.
