@@ -3,8 +3,8 @@
 ## Problem
 
 At peak on `adjacent` the 25 replicas used 10.3 of 32 vCPUs at 60,454 remote operations/s: 34 us per remote operation and
-replica, as much in all as the workers. The aim was half of that. **It was missed**: the changes below reach 29-31 us,
-9-15% less (the runs before them had more arrivals). A columnar prototype shows where the rest is.
+replica, as much in all as the workers. The aim was half of that. Tuning the per-record code reached only 29-31 us,
+9-15% less (the runs before them had more arrivals). It was then replaced by [a columnar join](#the-columnar-join).
 
 All runs: 32 vCPUs shared with other jobs (load average 30-60), 5 coordinators, 5 shards, 12 workers, 77 processes, fsync
 on, `time_scale` 1. A remote operation comes with 2.4 local ones and 150 bytes of reports.
@@ -86,7 +86,80 @@ the ledger. It handles one hop only, without aborts, timeouts or pools, and its 
 I expected a factor of two, and it is about five: some 14 of the 34 us. But a batch costs about 0.4 ms however small it is,
 and a chain of dependent operations is one level each. `reserve-after-herald` (an entry every 0.5 ms), long local chains and
 the simulator would all be slower without a scalar path beside it. It also replaces the report format, the join, the pool
-and the snapshot layout at once. It is not adopted yet; it is the only option found that can halve the total.
+and the snapshot layout at once. It was the only option found that could halve the total.
+
+## The columnar join
+
+A later profile put applying reports at 74% of a follower's event loop, so that part had to go.
+
+| Option | Estimate | Verdict |
+|---|---|---|
+| Only the leader joins, and logs the joined rows | Followers nearly free, the leader slower | Not built. Half-joined attempts must survive a failover, so each entry would carry them or the raw reports too; they grow a hundredfold while one worker is late. Commands that end a run would race with rows that were joined in advance |
+| Every replica joins a whole entry with NumPy | About the same total | Chosen. Failover is untouched, the leader gains too, and the old code can check the new |
+
+Three ideas removed the prototype's need for a scalar path beside it.
+
+- **Positions.** A worker packs each herald, swap and end as one fixed-width row with its position along the route. After one
+  sort, a complete attempt is a run of consecutive keys from end to end, for any number of hops.
+- **No levels.** Operation numbers are a dependency order. NumPy gathers the edges among the reported operations, and one
+  scalar pass over them propagates finish times, with infinity for "blocked". Depth costs nothing.
+- **Pools in front.** Reservations stay per record and feed rows to the same table, which is joined every 10 ms.
+
+Logs of the simulator, 4 s of one shard, replayed by both versions in one process, taking turns every 20 entries. The times
+are CPU milliseconds, three replays each on a busy machine, and include creating the programs.
+
+| Log | Remote operations | Per record | Columnar |
+|---|---|---|---|
+| `adjacent`, 40 programs | 50,552 | 1,067, 955, 1,011 | 518, 515, 471 |
+| The same with entries every 10 ms | 49,926 | 780, 760, 725 | 442, 420, 391 |
+| `pinned`, 40 programs | 15,948 | 701, 783, 710 | 416, 425, 394 |
+| `deep`, 40 programs | 18,421 | 376, 382, 270 | 256, 251, 197 |
+| `reserve-after-herald`, 40 programs | 22,805 | 1,921, 1,742, 2,018 | 1,838, 1,680, 1,915 |
+| One chain of 126,976 local operations | 0 | 115, 118, 121 | 77, 75, 76 |
+| One `deep` program alone | 553 | 10, 10, 9 | 37, 38, 37 |
+
+Whole runs on an otherwise idle 32-core machine, alternating, with 5 coordinators, 5 shards, 16 workers, fsync on and
+`time_scale` 1, and windows of 12 s and 8 s. **The aim of half was missed**: `adjacent` takes a third less.
+
+| | Goodput | All replicas, us per remote operation | Workers, the same |
+|---|---|---|---|
+| `adjacent`, per record | 69,077, 69,563, 69,458 | 157, 155, 155 | 158, 159, 159 |
+| `adjacent`, columnar | 69,844, 69,176, 69,294 | 100, 104, 103 | 160, 164, 165 |
+| `mixed`, per record | 41,010, 40,278, 40,220 | 272, 237, 244 | 288, 272, 270 |
+| `mixed`, columnar | 40,079, 39,590, 40,761 | 204, 220, 208 | 277, 280, 270 |
+
+An earlier series was useless, because the host withheld a quarter of the CPU time. What remains is mostly a cost per log
+entry, not per operation: with `pinned` at a tenth of the goodput the replicas still use 4.4 cores, as they did before.
+
+The prototype's factor of five became two. It had left out creating programs, pages, sweeps, aborts and the copy into each
+program's rows, and no line of what remains is above 7%. The costs:
+
+- A join takes about 0.2 ms however small it is, and several times that with cold caches. A lone program costs a replica
+  1% of a core instead of 0.25%, and 200 simulator seeds take 158 CPU seconds instead of 130. A real `pinned` log with 20
+  operations per entry replayed no faster than before.
+- Packing costs a worker 1.9 us per remote operation instead of 0.5, and reports take 270 bytes instead of 155. Snapshots
+  follow the log's size, so they are about half again as frequent.
+
+| Later change | Result | Verdict |
+|---|---|---|
+| The scalar pass over memoryviews instead of lists, and one integer type in all columns | 7.5-8.7 us per remote operation to 6.3-7.0 | kept |
+| Faulted runs roll back after the entry's join, where each had forced its own | Not measured by itself; runs with thousands of rollbacks had gained little | kept |
+| `busy_log_batch_ms` 50 | 97 us to 86 for all replicas, at 69,502/s and 69,297/s, one run each | dropped: every request waits longer, and CPU no longer limits goodput |
+
+### Replaying version 1
+
+Clients have read the results in a version 1 log, and replicas hold snapshots of different ages, so a replay must give
+the same lines in the same order. Keeping the old join would have been a second copy of the commit rule. Instead each old
+report is joined by itself, and its results are put in the old breadth-first order. Both versions gave identical statuses,
+results and pairs for four real replicas at peak, and for 1,956 replicas copied during 187 simulations with faults, under both
+policies. Such a replay is up to five times slower than it was, once.
+
+## Reading a whole result
+
+A stream paid one read barrier for each page of 4,096 results. Stored pages never change, so only its first read has one now,
+and lines are built a column at a time (90 ms to 76 for 20,000 lines). On a busy machine, with both versions running at once,
+the median for a whole program of that size went from 147 ms to 119 with the first change. With both changes and a lighter
+client it went from 112 to 102, and the slowest of 60 from 159 to 127. Formatting is now most of it.
 
 ## Snapshots
 
