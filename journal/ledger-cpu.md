@@ -145,6 +145,7 @@ program's rows, and no line of what remains is above 7%. The costs:
 | The scalar pass over memoryviews instead of lists, and one integer type in all columns | 7.5-8.7 us per remote operation to 6.3-7.0 | kept |
 | Faulted runs roll back after the entry's join, where each had forced its own | Not measured by itself; runs with thousands of rollbacks had gained little | kept |
 | `busy_log_batch_ms` 50 | 97 us to 86 for all replicas, at 69,502/s and 69,297/s, one run each | dropped: every request waits longer, and CPU no longer limits goodput |
+| 3 shards instead of 5, on a busy machine | 123 and 126 us to 102 and 106, at 69,800 to 71,200/s in all four runs | not adopted: a leader's failure would stop a third of the programs, and the runs had 15 and 2 rollbacks against none |
 
 ### Replaying version 1
 
