@@ -51,6 +51,18 @@ def test_replica_that_is_replaying_leads_if_it_has_the_best_log():
     group.check_final_state()
 
 
+def test_replay_does_not_delay_the_election_after_every_replica_has_restarted():
+    group = start_late_member("c", 60 * SECOND)
+    group.check_final_state()
+    term = group["a"].replica.term
+    group.crash()
+    group.start("a").run_for(20)
+    group.start("b", "c")
+    group.wait_until(lambda: all(group[name].replica.term > term for name in group.names), 150)
+    assert all(group[name].replica.is_replaying for name in group.names)
+    group.check_final_state()
+
+
 def test_new_snapshot_replaces_a_long_replay():
     group = start_late_member("c", SECOND)
     group.wait_until(lambda: group["c"].replica.applied_index >= 300, 300)

@@ -22,7 +22,9 @@ class Election:
         self._undelivered_grant: tuple[str, VoteRequest] | None = None
         self._failure_count = 0
         self._disk_wait_start_ns = NEVER
-        self._may_drain_inbox = self._may_defer = True
+        self._may_drain_inbox = True
+        # Until a leader is heard, the whole group may be replaying, and deferring would only delay the election.
+        self._may_defer = False
         self._leader_valid_ns = 0
         # Timeouts increase with rank, to avoid split votes. The preferred leader has rank 0.
         first = member.members.index(member.preferred_leader or member.members[0])
