@@ -6,27 +6,17 @@ from itertools import takewhile
 from qlease.devices.attempt import NOT_READY_NS, Attempt, EndAttempt, SwapAttempt
 from qlease.devices.attempt_table import AttemptTable
 from qlease.devices.booking import BookingAgent
-from qlease.devices.calendar import compute_period_ns
 from qlease.devices.calendar_booking import CalendarAgent
 from qlease.devices.execution import PartExecution
 from qlease.devices.hop_claims import GreedyAgent, HopClaimAgent
 from qlease.devices.host import KEY_BITS, DeviceHost, Run
-from qlease.devices.messages import Correction, Herald, Joined, Ready
-from qlease.devices.route_stop import RouteStop
+from qlease.devices.messages import Correction, Herald, Joined
+from qlease.devices.operation_start import OperationStarter
 from qlease.devices.slots import Port
 from qlease.devices.trace import CorrectionTrace, MeasurementTrace
-from qlease.model.graph import REMOTE
 from qlease.model.ledger_api import LATENCY_BUCKETS_MS
 from qlease.model.node import CLOCK_DRIFT_DIVISOR, MILLISECOND
-from qlease.model.reports import ATTEMPT_BITS, EndReport, Outcome, PartPlan, RunPlan, SwapReport
-
-# A processor that runs more parts makes no early requests. Behind queues they gain 2% and cost 11% more CPU time.
-MAX_EARLY_PART_COUNT = 2
-# The most by which an early pair may shorten the part of its lifetime that feed-forward leaves.
-MAX_LEAD_WINDOW_SHARE = 0.15
-
-# The routes of one direction of an edge, and those of them that have several hops.
-_RouteChoice = tuple[list[RouteStop], list[RouteStop]]
+from qlease.model.reports import EndReport, Outcome, PartPlan, RunPlan, SwapReport
 
 
 class Processor:
@@ -48,28 +38,17 @@ class Processor:
         self.booking: BookingAgent = _create_agent(host, index, self.table)
         self.executions: dict[int, PartExecution] = {}
         self._attempts = self.table.attempts
-        self._route_choices: dict[int, dict[int, _RouteChoice]] = {}
         # By attempt ID, oldest first.
         self._uncorrected: dict[int, EndAttempt] = {}
-        # By run and index, the attempts whose operations are not ready yet.
-        self._early_attempts: dict[int, dict[int, EndAttempt]] = {}
-        self._lead_ns = _compute_lead_ns(host, max(self._relay_delays_ns))
+        self._starter = OperationStarter(host, index, self.table.stops, self._start_attempt, self._join_end)
 
     def start_part(self, run: Run, plan: RunPlan, part: PartPlan) -> None:
-        self._early_attempts[run.number] = {}
-        choices = self._route_choices[run.number] = {}
-        for edge, (parts, routes) in enumerate(zip(plan.edges, plan.placement.routes, strict=True)):
-            if part.part in parts:
-                outward = [route if route[0] == self._index else route[::-1] for route in routes]
-                for is_last_end in (False, True):
-                    stops = [self.table.stops[route[::-1] if is_last_end else route] for route in outward]
-                    choices[REMOTE + 2 * edge + is_last_end] = (stops, [stop for stop in stops if not stop.is_one_hop])
-        self.executions[run.number] = PartExecution(self._host, run, plan, part, self._start_operation)
+        self._starter.add_part(plan, part.part)
+        self.executions[run.number] = PartExecution(self._host, run, plan, part, self._starter.start_operation)
 
     def stop_run(self, run: int) -> None:
         self.executions.pop(run, None)
-        self._route_choices.pop(run, None)
-        self._early_attempts.pop(run, None)
+        self._starter.stop_run(run)
         self.table.stop_run(run)
         self.booking.stop_run(run)
 
@@ -137,53 +116,15 @@ class Processor:
                 attempt.nominal_due_ns = correction.due_ns
             self._schedule_correction(attempt)
 
-    def _start_operation(
-        self, execution: PartExecution, index: int, number: int, kind: int, ready_ns: int, priority: int
-    ) -> None:
-        if (early := self._early_attempts[execution.run.number].get(index)) is not None:
-            if early.stop.is_one_hop:
-                self._send_ready(early, ready_ns)
-            else:
-                self._timeline.schedule(ready_ns, self._set_ready, (execution.run.number, index, ready_ns))
-            return
-        stops, alternatives = self._route_choices[execution.run.number][kind]
-        # Both ends must choose alike. The multiplier spreads any regular pattern of numbers over the routes.
-        stop = stops[(number * 0x9E3779B1 >> 16) % len(stops)] if alternatives else stops[0]
-        attempt = EndAttempt(execution, index, ready_ns, number << ATTEMPT_BITS, stop, alternatives)
-        if stop.is_one_hop:
-            attempt.priority = priority
-        self._start_attempt(attempt)
-
     def _start_attempt(self, attempt: EndAttempt) -> None:
         self._attempts[attempt.attempt_id] = attempt
         if is_early := attempt.ready_ns == NOT_READY_NS:
-            self._early_attempts[attempt.run.number][attempt.index] = attempt
+            self._starter.early_attempts[attempt.run.number][attempt.index] = attempt
         if attempt.stop.is_one_hop:
             wait_ns = attempt.ready_ns - self._timeline.now_ns
             self.table.request_one_hop_pair(attempt, wait_ns if wait_ns > 0 else 0, is_early)
         else:
             self.booking.start_attempt(attempt)
-
-    def _start_successors_early(self, attempt: EndAttempt) -> None:
-        """Start the operations that the correction of `attempt`, which is expected soon, will make ready."""
-        if attempt.is_open:
-            execution = attempt.execution
-            for index, number, kind in execution.list_next_remote_operations(attempt.index):
-                self._start_operation(execution, index, number, kind, NOT_READY_NS, execution.compute_deadline(index))
-
-    def _send_ready(self, attempt: EndAttempt, ready_ns: int) -> None:
-        run, port = attempt.run.number, attempt.stop.ports[0]
-        del self._early_attempts[run][attempt.index]
-        attempt.ready_ns = ready_ns
-        wait_ns = max(ready_ns - self._timeline.now_ns, 0)
-        port.send_to_generator(wait_ns + port.delay_ns, Ready(port.link, port.side, run, attempt.key))
-
-    def _set_ready(self, item: tuple[int, int, int]) -> None:
-        run, index, ready_ns = item
-        if run in self._early_attempts and (attempt := self._early_attempts[run].pop(index)).is_open:
-            attempt.ready_ns = ready_ns
-            if attempt.halves:
-                self._join_end(attempt)
 
     def _join_end(self, attempt: EndAttempt) -> None:
         """Tell the route that this end is ready and has its half."""
@@ -240,9 +181,7 @@ class Processor:
         attempt.measured_bit = self._measure_half(attempt, stop.ports[0])
         self._send_bit(attempt, peer, attempt.measured_bit)
         self._uncorrected[attempt.attempt_id] = attempt
-        if self._lead_ns and len(self.executions) <= MAX_EARLY_PART_COUNT and not self._host.throttle.level:
-            due_ns = measured_ns + self._relay_delays_ns[peer] - self._lead_ns
-            self._timeline.schedule(due_ns, self._start_successors_early, attempt)
+        self._starter.expect_correction(attempt, measured_ns + self._relay_delays_ns[peer])
         if attempt.sender_mask:
             self._schedule_correction(attempt)
 
@@ -310,15 +249,6 @@ class Processor:
             time_ns, pair_id = finished_ns + run.session.log_offset_ns, _format_pair_id(attempt, port)
             host.write_trace(CorrectionTrace(finished_ns, time_ns, pair_id, self._index, attempt.correction, age_ns))
         attempt.execution.complete(attempt.index, finished_ns)
-
-
-def _compute_lead_ns(host: DeviceHost, max_relay_delay_ns: int) -> int:
-    """Return how early a processor requests pairs, or 0 if it never does."""
-    settings = host.layout.settings
-    if settings.policy != "reserve-ahead" or not settings.request_lead:
-        return 0
-    window_ns = max(host.testbed.lifetime_ns - host.margin_ns - max_relay_delay_ns, 0)
-    return min(compute_period_ns(host.testbed, settings.request_lead), round(MAX_LEAD_WINDOW_SHARE * window_ns))
 
 
 def _create_agent(host: DeviceHost, processor: int, table: AttemptTable) -> BookingAgent:
