@@ -1,7 +1,5 @@
 """The sum of many programs' footprints."""
 
-from collections import Counter
-
 import numpy as np
 
 from qlease.scheduler.footprint import Footprint
@@ -21,7 +19,6 @@ class Load:
         self.backlog_s = np.zeros(network.resource_count)
         self.program_counts = np.zeros(network.resource_count, dtype=np.intp)
         self.data_qubits = np.zeros(network.processor_count, dtype=np.intp)
-        self._footprints: Counter[Footprint] = Counter()
         self._queueing_model = QueueingModel(network)
 
     def add_footprint(self, footprint: Footprint, remaining_fraction: float, sign: int = 1) -> None:
@@ -35,9 +32,7 @@ class Load:
         unused = resources[self.program_counts[resources] == 0]
         self.utilization[unused] = self.backlog_s[unused] = 0
         if len(resources):
-            self._footprints[footprint] += sign
-            if not self._footprints[footprint]:
-                del self._footprints[footprint]
+            self._queueing_model.add_footprint(footprint, sign)
 
     def estimate_contention(self) -> Contention:
-        return self._queueing_model.update_contention(list(self._footprints.elements()))
+        return self._queueing_model.update_contention()

@@ -23,8 +23,6 @@ HOP_WAIT_SHARE = 0.7
 # second. Only the last free qubits are expensive, since a later program may need exactly them to close a cycle.
 DATA_QUBIT_PRICE = 20.0
 DATA_QUBIT_EXPONENT = 12
-# Longer routes get an estimated price, because a good embedding of few parts has none.
-MIN_EXACT_HOP_COUNT = 3
 _UNUSABLE_PRICE = 1e7
 
 
@@ -50,8 +48,7 @@ class LoadAwarePolicy(PlacementPolicy):
         penalty_s = HOP_PENALTY * network.typical_generation_s + HOP_EXTERNAL_PENALTY * compute_mean(external_s)
         hop_prices_s = network.generation_s + HOP_WAIT_SHARE * prices.wait_s + HOP_EXTERNAL_FACTOR * external_s
         hop_prices_s += penalty_s
-        exact_hop_count = max(MIN_EXACT_HOP_COUNT, len(request.demand.qubit_counts) // 3)
-        distances = region.compute_route_prices(hop_prices_s, exact_hop_count) - penalty_s
+        distances = region.compute_route_prices(hop_prices_s, len(request.demand.qubit_counts)) - penalty_s
         # A step is the root mean square of the latencies. The price is its tangent at the expected step.
         pair_times_s = network.generation_s + prices.wait_s
         mean_pair_time_s = compute_mean(pair_times_s)

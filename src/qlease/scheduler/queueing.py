@@ -5,14 +5,14 @@ its rate at every resource. With a fixed number of programs, goodput is highest 
 so the price of a resource is the time that one more pair on it adds to the other programs. See journal/placement.md.
 """
 
-from collections.abc import Collection
+from collections import Counter
 from typing import NamedTuple
 
 import numpy as np
 
 from qlease.model.program import Demand
 from qlease.scheduler.footprint import Footprint, compute_parallelism
-from qlease.scheduler.network import FloatArray, Network
+from qlease.scheduler.network import FloatArray, IntArray, Network
 
 # The shares of a link's time and of a processor's communication qubits that can be used.
 LINK_CAPACITY = 0.96
@@ -42,6 +42,37 @@ class Contention(NamedTuple):
     step_s: float
 
 
+class _FootprintTable:
+    """Footprints as contiguous columns. `resources` and `visits` have `entry_counts[i]` rows for footprint i."""
+
+    def __init__(self) -> None:
+        self._footprints: list[Footprint] = []
+        self.entry_counts: IntArray = np.zeros(0, dtype=np.intp)
+        self.resources: IntArray = np.zeros(0, dtype=np.intp)
+        self.visits: FloatArray = np.zeros(0)
+        self.steps_s: FloatArray = np.zeros(0)
+        self.parallelisms: FloatArray = np.zeros(0)
+
+    def append(self, footprint: Footprint) -> None:
+        self._footprints.append(footprint)
+        self.entry_counts = np.append(self.entry_counts, len(footprint.resources))
+        self.resources = np.append(self.resources, footprint.resources)
+        self.visits = np.append(self.visits, footprint.visits)
+        self.steps_s = np.append(self.steps_s, footprint.step_s)
+        self.parallelisms = np.append(self.parallelisms, footprint.parallelism)
+
+    def remove(self, footprint: Footprint) -> None:
+        index = self._footprints.index(footprint)
+        del self._footprints[index]
+        start = int(self.entry_counts[:index].sum())
+        rows = slice(start, start + len(footprint.resources))
+        self.entry_counts = np.delete(self.entry_counts, index)
+        self.resources = np.delete(self.resources, rows)
+        self.visits = np.delete(self.visits, rows)
+        self.steps_s = np.delete(self.steps_s, index)
+        self.parallelisms = np.delete(self.parallelisms, index)
+
+
 class QueueingModel:
     """Keeps its solution between calls. Few programs change between two, so a few iterations follow them."""
 
@@ -51,30 +82,41 @@ class QueueingModel:
         self._exponents = np.where(is_link, 1.0, SLOT_LOAD_EXPONENT)
         self._service_s = network.service_s / np.where(is_link, LINK_CAPACITY, SLOT_CAPACITY)
         self._queue_lengths = np.zeros(network.resource_count)
+        self._table = _FootprintTable()
+        # What has been added and removed since the last update.
+        self._changes: Counter[Footprint] = Counter()
 
-    def update_contention(self, footprints: Collection[Footprint]) -> Contention:
-        """Return the contention among the programs of `footprints`, which all have remote operations."""
-        count = self._network.resource_count
-        if not footprints:
+    def add_footprint(self, footprint: Footprint, sign: int) -> None:
+        """Add a program that has remote operations, or remove it if `sign` is -1."""
+        self._changes[footprint] += sign
+        if not self._changes[footprint]:
+            del self._changes[footprint]
+
+    def update_contention(self) -> Contention:
+        count, table = self._network.resource_count, self._table
+        for footprint, change in self._changes.items():
+            for _ in range(abs(change)):
+                (table.append if change > 0 else table.remove)(footprint)
+        self._changes.clear()
+        if not len(table.entry_counts):
             self._queue_lengths = np.zeros(count)
             return Contention(self._service_s, self._queue_lengths, np.zeros(count), self._network.nominal_step_s)
-        # An entry is one resource of one program.
-        resources = np.concatenate([footprint.resources for footprint in footprints])
-        visits = np.concatenate([footprint.visits for footprint in footprints])
-        programs = np.arange(len(footprints)).repeat([len(footprint.resources) for footprint in footprints])
-        idle_steps_s = np.array([footprint.step_s for footprint in footprints])
-        parallelisms = np.array([footprint.parallelism for footprint in footprints])
-        entry_steps_s = idle_steps_s[programs]
+        resources, visits, idle_steps_s = table.resources, table.visits, table.steps_s
+        starts = table.entry_counts.cumsum() - table.entry_counts
+        entry_steps_s = idle_steps_s.repeat(table.entry_counts)
         for _ in range(_ITERATION_COUNT):
             waits_s = (CRITICAL_WAIT_SHARE * self._queue_lengths * self._service_s)[resources]
             # A step is the root mean square of the operations' latencies, because the slowest edges set the pace.
-            squares = idle_steps_s**2 + np.bincount(programs, visits * waits_s * (waits_s + 2 * entry_steps_s))
+            squares = idle_steps_s**2 + np.add.reduceat(visits * waits_s * (waits_s + 2 * entry_steps_s), starts)
             steps_s = np.sqrt(squares)
-            loads = np.bincount(resources, visits * (parallelisms / steps_s)[programs], count) * self._service_s
+            rates = (table.parallelisms / steps_s).repeat(table.entry_counts)
+            loads = np.bincount(resources, visits * rates, count) * self._service_s
             self._queue_lengths = np.minimum(loads**self._exponents, _MAX_QUEUE_GROWTH) * (1 + self._queue_lengths)
-        slopes = np.bincount(resources, visits * (entry_steps_s + waits_s) / squares[programs], count)
+        slopes = np.bincount(resources, visits * (entry_steps_s + waits_s) / squares.repeat(table.entry_counts), count)
         sensitivities = np.multiply(CRITICAL_WAIT_SHARE, slopes, dtype=np.float64)
-        return Contention(self._service_s, self._queue_lengths, sensitivities, float(np.median(steps_s)))
+        return Contention(
+            self._service_s, self._queue_lengths, sensitivities, float(np.sort(steps_s)[len(steps_s) // 2])
+        )
 
 
 class LinkPrices(NamedTuple):

@@ -14,6 +14,8 @@ from qlease.scheduler.network import UNREACHABLE, BoolArray, FloatArray, IntArra
 MAX_FULL_SEARCH_SIZE = 128
 REGION_SIZE = 40
 _CACHED_REGION_COUNT = 512
+_MIN_EXACT_HOP_COUNT = 3
+_MAX_EXACT_HOP_COUNT = 8
 
 
 class _Layer(NamedTuple):
@@ -45,11 +47,13 @@ class Region:
         self.unusable_pairs = np.flatnonzero(self._find_unusable_pairs())
         self._get_layer = functools.cache(self._build_layer)
 
-    def compute_route_prices(self, link_prices: FloatArray, exact_hop_count: int) -> FloatArray:
+    def compute_route_prices(self, link_prices: FloatArray, part_count: int) -> FloatArray:
         """Return the price of the cheapest route with the fewest hops between each two processors.
 
-        Beyond `exact_hop_count` hops, the price is the highest exact one plus a mean link price for each further hop.
+        A good embedding of `part_count` parts has few long routes. Their price is an estimate: the highest exact one
+        plus a mean link price for each further hop.
         """
+        exact_hop_count = min(max(part_count // 3, _MIN_EXACT_HOP_COUNT), _MAX_EXACT_HOP_COUNT)
         prices = np.where(self.hop_counts.ravel() > 0, np.inf, 0.0)
         max_price = 0.0
         for hop_count in range(1, min(exact_hop_count, self.max_hop_count) + 1):

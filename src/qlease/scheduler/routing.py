@@ -106,13 +106,11 @@ class LoadAwareRouter:
         own_weight = min(1.0, 0.25 + compute_mean(link_load))
         self._load_per_work_s = own_weight * network.model.settings.calendar_slack / duration_s / load_unit
         mean_price_s = max(compute_mean(prices.link_external_s), _MIN_EXTERNAL_PRICE * typical_s)
-        fixed_prices = (HOP_PENALTY + SLOT_PRICE * prices.slot_external_s / mean_price_s) * typical_s
-        total_prices = fixed_prices + network.generation_s * compute_congestion(link_load)
-        self._link_load: list[float] = link_load.tolist()
-        self._generation_s: list[float] = network.generation_s.tolist()
-        self._fixed_prices: list[float] = fixed_prices.tolist()
+        self._link_load = link_load
+        self._fixed_prices = (HOP_PENALTY + SLOT_PRICE * prices.slot_external_s / mean_price_s) * typical_s
+        total_prices = self._fixed_prices + network.generation_s * compute_congestion(link_load)
         self._prices: list[float] = total_prices.tolist()
-        self._min_price = min(self._prices, default=0.0)
+        self._min_price = float(total_prices.min(initial=math.inf))
 
     def choose_routes(self, source: int, destination: int, operation_count: int) -> list[Route]:
         """Return usable routes that share `operation_count` operations equally; empty if none was found."""
@@ -136,12 +134,11 @@ class LoadAwareRouter:
         link = network.neighbors[route[0]].get(route[1])
         if link is None or not network.model.get_profile(route).is_usable:
             return False
-        return self._generation_s[link] <= WEAK_LINK_FACTOR * network.typical_generation_s
+        return network.generation_s.item(link) <= WEAK_LINK_FACTOR * network.typical_generation_s
 
     def _add_load(self, route: Route, operation_count: float) -> None:
         for link in self._network.model.get_profile(route).links:
-            generation_s = self._generation_s[link]
-            self._link_load[link] += operation_count * generation_s * self._load_per_work_s
-            self._prices[link] = self._fixed_prices[link] + generation_s * float(
-                compute_congestion(self._link_load[link])
-            )
+            generation_s = self._network.generation_s.item(link)
+            load = self._link_load.item(link) + operation_count * generation_s * self._load_per_work_s
+            self._link_load[link] = load
+            self._prices[link] = self._fixed_prices.item(link) + generation_s * float(compute_congestion(load))
