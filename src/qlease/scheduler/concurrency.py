@@ -10,9 +10,10 @@ from qlease.scheduler.route_model import RouteModel
 MIN_RUNNING_LIMIT = 2
 # The lag that counts is the one that this share of the workers reaches.
 _LAGGING_WORKER_SHARE = 0.25
-# A worker with spare CPU time lags by at most one tick and this much. A saturated one lags several times as long.
-_NORMAL_LAG_NS = 330 * MICROSECOND
-_SATURATED_LAG_FACTOR = 3
+# A worker with spare CPU time lags by at most half a tick and the first value; a saturated one by over three ticks and
+# the second.
+_NORMAL_LAG_NS = 300 * MICROSECOND
+_SATURATED_LAG_NS = MILLISECOND
 _SEVERE_LATE_FACTOR = 10
 # A shard rolls programs back once its commits are about twice this far behind.
 _MAX_COMMIT_DELAY_NS = 300 * MILLISECOND
@@ -70,8 +71,9 @@ class ConcurrencyController:
         self._initial_limit = min(initial_limit or self._max_limit, self._max_limit)
         self._limit = float(self._initial_limit)
         self._max_late_share = settings.max_late_share
-        self._normal_lag_ns = scale(settings.worker_tick_us * MICROSECOND + _NORMAL_LAG_NS)
-        self._saturated_lag_ns = max(_SATURATED_LAG_FACTOR * self._normal_lag_ns, model.margin_ns // 2)
+        tick_ns = settings.worker_tick_us * MICROSECOND
+        self._normal_lag_ns = scale(tick_ns / 2 + _NORMAL_LAG_NS)
+        self._saturated_lag_ns = max(scale(3 * tick_ns + _SATURATED_LAG_NS), model.margin_ns // 2)
         self._max_commit_delay_ns = scale(_MAX_COMMIT_DELAY_NS)
         self._log_batch_ns = scale(max(settings.log_batch_ms, settings.busy_log_batch_ms) * MILLISECOND)
         self._overloaded_count = 0
@@ -117,7 +119,9 @@ class ConcurrencyController:
         # The limit oscillates around the point of decrease, which must therefore lie below `max_late_share`.
         if lateness > (0.5 if self._is_near_capacity else 1) or delay > 1 or lag_ns > self._saturated_lag_ns:
             return _Level.OVERLOADED
-        return _Level.BUSY if lag_ns > self._normal_lag_ns or delay > 0.25 else _Level.LIGHT
+        is_suspect = self._is_near_capacity or sample.late_share > 0.1 * self._max_late_share
+        is_busy = lag_ns > self._normal_lag_ns / (2 if is_suspect else 1) or delay > 0.25
+        return _Level.BUSY if is_busy else _Level.LIGHT
 
     def _decrease_limit(self, sample: LoadSample, level: _Level) -> None:
         is_severe = level is _Level.SEVERELY_OVERLOADED
@@ -129,7 +133,9 @@ class ConcurrencyController:
         self._increase = _MIN_INCREASE
 
     def _increase_limit(self, sample: LoadSample, level: _Level) -> None:
-        increase = min(self._increase, _MAX_BUSY_INCREASE) if level is _Level.BUSY else self._increase
+        if level is _Level.BUSY:
+            self._increase = min(self._increase, _MAX_BUSY_INCREASE)
         tested_limit = max(_MAX_UNTESTED_FACTOR * sample.running_count, self._initial_limit)
-        self._limit = min(self._limit + increase * max(self._limit, _MIN_INCREASE_BASE), tested_limit, self._max_limit)
+        step = self._increase * max(self._limit, _MIN_INCREASE_BASE)
+        self._limit = min(self._limit + step, tested_limit, self._max_limit)
         self._increase = min(self._increase * _INCREASE_ACCELERATION, _MAX_INCREASE)
