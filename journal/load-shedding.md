@@ -64,3 +64,18 @@ one, and slow growth now begins at a commit delay of 75 ms instead of 150.
 
 On 32 cores with default workers the limit never fell: `adjacent` gave 71,743/s with 231 running, and it stayed at 200 through three
 pauses of a coordinator, whose worst recovery took 311 ms. These are single runs on the busy machine.
+
+## The last changes
+A worker per device then got a tick of 1 ms, which raised the lag that counted as normal to 1.33 ms. The limit grew by 25% per sample
+until 3% of the corrections were late. Runs on the busy machine, with a load average of 35 to 57 and windows of 20 s:
+
+| A worker per device | Goodput | On time |
+|---|---|---|
+| Normal lag is a tick plus 0.33 ms | 15,066; 16,666 | 99.709; 99.710% |
+| Half a tick plus 0.3 ms | 9,678 | 99.832% |
+| Also half of that near capacity or with any lateness; growth accelerates again from 2% | 13,711; 15,386; 14,731 | 99.915; 99.950; 99.940% |
+
+With absolute commit delay and 30 s windows on that machine, 2 cores gave 3,685, 1,891, 3,371 and 2,919/s, all 100.000% on time, and
+8 cores 26,443, 24,239, 25,130 and 22,523/s, at least 99.992% on time. The last of each has the final rules. Three of the 2-core runs
+and the last 8-core run had a second with almost no acknowledged result. I did not trace those seconds; on 2 cores, submissions of
+a burst take up to 5 s and commits up to 0.7 s even with few programs running.
