@@ -23,13 +23,6 @@ def test_default_sizes_grow_with_the_core_count():
     assert build_local_config(ClusterOptions(worker_count="per-device"), 2).layout.worker_count == 276
 
 
-def test_workers_that_far_outnumber_the_cores_batch_more_unless_overridden():
-    options = ClusterOptions(worker_count="per-device", setting_overrides={"report_interval_ms": 30})
-    crowded, uncrowded = (build_local_config(options, core_count).layout.settings for core_count in (32, 200))
-    assert (crowded.worker_tick_us, uncrowded.worker_tick_us) == (1000, 250)
-    assert crowded.report_interval_ms == uncrowded.report_interval_ms == 30
-
-
 def test_setting_overrides_are_parsed_by_type():
     overrides = parse_setting_overrides(["trace=true", "lease-window = 64", "policy=greedy", "calendar_slack=2"])
     settings = build_local_config(ClusterOptions(setting_overrides=overrides), 2).layout.settings

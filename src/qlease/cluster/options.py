@@ -22,8 +22,6 @@ from qlease.model.testbed_file import validate_testbed
 PER_DEVICE: Final = "per-device"
 COORDINATOR_COUNTS: Final = (3, 5, 7)
 MAX_ROLE_COUNT: Final = 256
-# With more workers per core than this, wake-ups take most of a local cluster's CPU time.
-CROWDED_WORKERS_PER_CORE: Final = 2
 # Replicas replay their logs with the other settings, so changing those could change committed state.
 MUTABLE_SETTINGS: Final = frozenset(
     (
@@ -127,19 +125,6 @@ def build_default_settings(spec: TestbedSpec) -> Settings:
     )
 
 
-def build_batching_settings(spec: TestbedSpec) -> Settings:
-    """Return settings that accept longer delays for fewer frames and wake-ups, for workers with few devices."""
-    max_delay_us = 500 * spec.coordinator_round_trip_ms[1]
-    return msgspec.structs.replace(
-        build_default_settings(spec),
-        worker_tick_us=min(1000.0, 25 * spec.pair_lifetime_ms),
-        relay_batch_us=max_delay_us,
-        relay_hold_us=max_delay_us,
-        request_hold_us=6000.0,
-        report_interval_ms=100.0,
-    )
-
-
 def parse_setting_overrides(assignments: Iterable[str]) -> dict[str, str]:
     """Return the keys and values of `key=value` strings."""
     overrides = {}
@@ -166,17 +151,14 @@ def build_local_config(options: ClusterOptions, core_count: int) -> ClusterConfi
     if options.is_embedded:
         core_count = min(core_count, 11)
     worker_count = options.worker_count or max(1, min(core_count // 2, math.ceil(spec.processor_count / 4)))
-    processor_workers, link_workers = assign_workers(spec, worker_count)
-    is_crowded = max(processor_workers + link_workers) >= CROWDED_WORKERS_PER_CORE * core_count
     layout = Layout(
         spec,
-        processor_workers,
-        link_workers,
+        *assign_workers(spec, worker_count),
         coordinator_count=options.coordinator_count or (3 if options.is_embedded else 5),
         shard_count=options.shard_count or max(1, min(core_count // 6, len(spec.links) // 36)),
         gateway_count=options.gateway_count or 1,
         relay_count=options.relay_count or 1,
-        settings=options.resolve_settings((build_batching_settings if is_crowded else build_default_settings)(spec)),
+        settings=options.resolve_settings(build_default_settings(spec)),
     )
     pool_size = 1 if options.is_embedded or core_count < 8 else 2
     return ClusterConfig(

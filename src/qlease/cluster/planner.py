@@ -19,7 +19,6 @@ from qlease.cluster.options import (
     PER_DEVICE,
     ClusterOptions,
     assign_workers,
-    build_batching_settings,
     build_default_settings,
 )
 from qlease.model.errors import InvalidInputError
@@ -92,12 +91,18 @@ def plan_deployment(
 
 
 def _build_small_host_settings(spec: TestbedSpec) -> Settings:
-    """Return settings for hosts with one core and a slow network."""
+    """Return settings that accept longer delays for fewer frames and wake-ups."""
+    max_delay_us = 500 * spec.coordinator_round_trip_ms[1]
     return msgspec.structs.replace(
-        build_batching_settings(spec),
+        build_default_settings(spec),
+        worker_tick_us=min(1000.0, 25 * spec.pair_lifetime_ms),
+        relay_batch_us=max_delay_us,
+        relay_hold_us=max_delay_us,
         relay_min_hold_us=5000.0,
+        request_hold_us=6000.0,
         herald_lookahead_us=3000.0,
         delay_tcp_acks=True,
+        report_interval_ms=100.0,
         log_batch_ms=40.0,
         election_timeout_ms=400.0,
         catalog_batch_ms=50.0,
