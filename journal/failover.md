@@ -76,6 +76,9 @@ trial now waits for the coordinator to lead, and reports how many shards it led.
 
 ## What remains
 
+- **The first kill of a run is the worst.** In two runs of ten on an idle machine it had 7.5 and 10 ms of added latency during catch-up,
+  and later ones 2 to 4, with one exception. Those runs waited 175 and 262 vCPU-seconds for the host; three runs with 2 to 12 had 2.5 ms
+  at most. Faults on memory that the guest had never touched are a guess that was not checked.
 - **Followers still starve sometimes.** Four times in 160 s a leader resigned because it had heard no majority for 300 ms.
   The shard then acknowledged nothing for up to 1 s.
 - **With twice as many runnable processes as cores** (load average 60 to 70, before the change), every group held elections

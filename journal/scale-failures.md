@@ -67,5 +67,9 @@ became the one that leads the catalog. Only the second change was measured alone
    ended at 199, 189 and 186. The exponent is now 3.
 3. **Leaders run at real-time priority.** The first run had 93 elections; see [failover.md](failover.md).
 
+The control ran later, on an idle machine. Its first run waited 675 vCPU-seconds for the host and measured a peak of only 30,088/s; it missed
+the limit on slowdown, at 2.81. The second is in the docs, and misses three targets narrowly. Its refusals were not attributed, but
+it leaves the gateways' own limits in place, so it is milder than having no admission at all.
+
 The catalog was suspected too. Admission and dispatch took 0.45 to 0.55 of a core at 190 submissions/s, so it was left alone.
 The slowdown of 1.94 is close to its limit, and 1 s of it is still submit latency.
