@@ -73,7 +73,8 @@ two structures grew, and both have a cap: the recently archived IDs and the cach
 
 ## Wider fault scenarios
 
-`qlease simulate` draws only small grids with default timing. About 1,500 more scenarios used stars, two hubs, cliques,
+Seeds 1000 to 6499 and 7000 to 7499 of `qlease simulate`, run in three parts as the changes arrived, had no violation.
+They draw only small grids with default timing. About 1,500 more scenarios used stars, two hubs, cliques,
 lines and random graphs, uneven links and slot counts, every claim protocol, and the settings for one-core hosts. In a
 part of them followers stopped applying, so that snapshots replaced replay. Afterwards every slot and credit had to be back,
 and no attempt, request or witnessed herald left. None broke a promise or leaked. Two kinds did not finish in time:
