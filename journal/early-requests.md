@@ -38,8 +38,8 @@ Simulator, four programs of each kind. Cells give the total turnaround in second
 | 1.5, with the earlier placement | 4.86, 0.9866 | 9.17, 0.9821 | 22.55, 0.9867 | 24.67, 0.9352 |
 
 With `benchmarks/alone.py all-pairs` on real processes (a busy 32-core machine, two alternating runs of four programs), the ratio
-to the bound was 1.21 to 1.25 at 0, and 1.10 to 1.16 at 0.5. The default is 0.5. Estimates do not model the lead, so they are
-up to 10% long on an idle testbed.
+to the bound was 1.21 to 1.25 at 0, and 1.10 to 1.16 at 0.5. The default is 0.5. Estimates do not model the lead, so their
+median is 6-15% long on an idle testbed (placement.md).
 
 ## With 200 programs
 

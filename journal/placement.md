@@ -7,7 +7,10 @@ the pace of its most loaded link, and an edge that takes two hops costs 3.2 time
 booked for 1.6 mean generation times). Placement therefore has to load 180 links evenly with one hop per edge, in a few
 milliseconds per program, on the event loop of a Raft leader whose election timeout is 150 ms.
 
-## Design
+The first half of this entry describes the first design. [The queueing model](#second-design-a-queueing-model) replaced its prices
+for placement; routing still uses its link prices.
+
+## First design
 
 A link's price is `generation time x (1 + 4 x^2 + 8 x^3)`, where x is its planned load divided by the mean load, or by 1
 if the mean is lower. Dividing keeps the trade against hops and relay delay the same however deep the overload is. A
@@ -99,3 +102,108 @@ Twelve programs of each kind, each alone on the grid, before the window correcti
 | all-pairs | 1.03, 1.06, 1.08 | up to 0.0005 |
 | deep | 1.03, 1.05, 1.07 | under 0.0001 |
 | pinned | 1.11, 1.23, 1.39 | up to 0.003 |
+
+## Second design: a queueing model
+
+With 200 programs, `mixed`, `all-pairs` and `adjacent` on `hub-heavy` missed their targets even in the simulator.
+
+**Tool.** The simulator needs minutes for a few seconds, and programs live for up to a minute. I wrote a throwaway event model
+with the real circuits' dependency graphs, the real planner, credits, calendars and slots, but no messages or ledger. It
+gave 73,707 on `adjacent` and 40,748 on `all-pairs`, where the simulator gave 73,900 and 40,300. Its hubs are more efficient than the
+real ones, and it jams at times under multi-hop traffic. Figures called *model* are one seed and a window of 15-30 s, and repeat within
+about 1% on the grid and 3% elsewhere.
+
+### Where the time went
+
+Model, first design. *Link* is the time from ready to herald on the critical path; the rest of a step is mostly the relay.
+
+| Case | Step, ms | Link, ms | Mean link utilization | Limit |
+|---|---|---|---|---|
+| `adjacent`, grid | 24.3 | 11.4 | 0.82 | Queues; the median link is at 0.83 of a possible 0.96 |
+| `all-pairs`, grid | 23.7 | 7.0 | 0.61 | Latency. The target needs 21.3 ms. |
+| `mixed`, grid | 22 to 38 by kind | 8 to 16 | 0.71 | Both. `deep` and `pinned` do 14% of the operations in 36% of the positions. |
+| `mixed`, `random` | 21 to 38 | 7 to 19 | 0.52 | Slots of the processors with 8 to 11 links |
+| `adjacent`, `hub-heavy` | 39.5 | 36.6 | 0.40 | Hub slots, and data qubits |
+
+I first blamed the search for the 1.2 hops per edge on `hub-heavy`, since a flow over embeddings reaches 45,600/s with 1.03.
+The cause was data qubits. A processor holds 21 parts of 12 qubits, and 25 of them were full, so later rings could not close.
+A prototype gave 34,192 as declared, 43,624 with unlimited data qubits (a diagnosis only), and 41,188 with 140 programs.
+Admission that stops at fewer programs there would gain about a tenth; it is not built.
+
+### Design
+
+The catalog keeps a mean-value solution for the running programs, and iterates it twice per plan. An edge costs its own latency
+plus the time that its pairs add to all other programs, both per dependent step. So a program behind a hub no longer counts at full
+speed on its other links, and relay delay weighs more for a program with little parallelism. If a small program gets a multi-hop
+edge, the search repeats with a beam five times as wide. The constants come from two rounds of fractional factorial sweeps in the model.
+
+| Workload, topology | Model: before | after | Simulator: before | after |
+|---|---|---|---|---|
+| `adjacent`, `hub-heavy` | 33,656 | 38,122 | 29,636 | 32,775 |
+| The same, testbed seeds 2 and 3 | 35,185; 38,198 | 41,793; 43,352 | | |
+| `mixed`, `hub-heavy` | 25,937 | 26,611 | 26,840 | 26,638 |
+| `adjacent`, `random` | 64,158 | 64,642 | 58,010 | 60,165 |
+| The same, testbed seeds 2 and 3 | 68,011; 68,310 | 67,204; 67,296 | | |
+| `mixed`, `random` | 39,392 | 43,417 | 35,806 | 36,072 |
+| `mixed`, grid | 45,213 | 46,063 | | |
+| `adjacent`, grid | 74,898 | 74,676 | | |
+| `all-pairs`, grid | 41,199 | 41,120 | | |
+| `deep`, grid | 19,964 | 20,106 | | |
+| `pinned`, grid | 6,429 | 6,406 | 6,852 | 6,909 |
+
+The simulator ran programs of 700 to 7,000 operations, seed 2, from 3 s to 7 s. On real processes, the commits before and after ran
+alternately (32 cores, 5 coordinators, 5 shards, 16 workers, fsync on, `time_scale` 1, 200 programs, a 16 s window). The host withheld up to 312
+vCPU-seconds from a pair of runs, most from the first one after.
+
+| Workload, topology | Before | After |
+|---|---|---|
+| `adjacent`, `hub-heavy` | 27,557; 27,863; 28,702 | 27,802; 31,462; 32,081 |
+| `mixed`, `random` | 33,446; 33,153; 36,035 | 35,343; 37,405; 37,492 |
+
+| One term removed, model | `adjacent`, `hub-heavy` | `mixed`, `random` |
+|---|---|---|
+| None | 38,122 | 43,417 |
+| The wide second search | 36,220 | 42,663 |
+| The price of data qubits | 36,297 | 43,176 |
+| The program's own latency | 37,654 | 42,086 |
+| The price of slots in routing | 25,174 | 40,796 |
+
+### What failed
+
+- **The exact marginal price**, which grows with the square of the queue, gave 63,307 on `adjacent` against 66,734 for a linear one, in an early
+  prototype. Programs took detours to avoid queues that were gone a second later.
+- **A first beam step without costs** dropped a third of the processors at random, and left their links idle: 67,400 against 74,600.
+- **Routing by the model's prices** gave 6,245 on `pinned` against 6,543, and none of 30 variants closed the gap. Routing keeps the planned load of
+  links and takes only the price of slots from the model.
+- **A better search.** A cost-to-go from the part graph's spanning tree, and a penalty on links that lie on no short cycle, changed goodput by -3% to +2%.
+- **Better priorities.** Without slack, links lose 9% on `adjacent`. But the exact slack over a whole program gains only 0.7% there, 1.6% on `all-pairs` and 1.9% on
+  `mixed`, and a part's own view about half of that. Paths weighted by the real placement gain nothing, and priority for programs with little
+  parallelism 0.7% on `mixed`. None is built.
+
+Two changes to the devices gained more on `all-pairs` in the model. Two-hop operations that skip the calendar, and raise the priority of
+their second hop at the first herald, gave 4%. For the other, see early-requests.md. Automatic partitions and moving a running program were not tried.
+
+### Planning time
+
+Milliseconds per program with two running programs per processor, on a busy machine where repeats differ by up to a factor of two.
+
+| Program | 96 processors: before | after | 320 processors: before | after |
+|---|---|---|---|---|
+| `adjacent` | 4.6 | 1.4 | 3.6 | 1.1 |
+| `all-pairs`, which searches twice | 4.1 | 3.0 | 2.7 | 1.2 |
+| Two parts | 2.1 | 0.5 | 1.4 | 0.5 |
+| `pinned` | 0.4 | 0.5 | 1.6 | 3.4 |
+
+The gain is from cached regions, cached search orders per graph shape, a beam of 64, and route prices from tables of shortest routes where there was an
+all-pairs Dijkstra. The model first collected every footprint for each plan, which undid that gain at 640 programs, so it keeps them in columns.
+`pinned` on the large testbed became slower; each of its programs has about 100 resources.
+
+### Estimates
+
+Twelve programs of each kind, alone in the simulator. Cells give the median and the range of estimated / actual duration. Fidelity is overestimated
+by at most 0.0012, or 0.005 on `pinned`.
+
+| `request_lead` | `adjacent` | `all-pairs` | `deep` | `pinned` |
+|---|---|---|---|---|
+| 0 | 1.06 (0.97-1.13) | 0.98 (0.96-1.00) | 1.04 (1.03-1.06) | 1.02 (0.96-1.14) |
+| 0.5 | 1.15 (1.05-1.24) | 1.06 (1.03-1.09) | 1.15 (1.12-1.17) | 1.07 (1.03-1.43) |
