@@ -48,7 +48,17 @@ The runner used to arm the timer and block even when its deadline had passed. No
 | Pipes | 6,726 | 1,629 | 169 | 3 | 152 |
 | Pipes, and no timer for short waits | 6,795 | 1,580 | 166 | 2.5 | 65 |
 
-These are the only runs of the pipes by themselves; the idle machine was not free for a repetition.
+Alternating runs of the first and the last variant, later and still shared, showed a much smaller gain. The idle machine was not free.
+
+| Workload | Variant | Goodput | Worker us | Relay us | Rollbacks |
+|---|---|---|---|---|---|
+| `pinned` | Before | 5,998, 6,317, 6,732 | 1,847-1,981 | 209-245 | 88-290 |
+| | After | 6,737, 6,344, 6,708 | 1,686-1,793 | 162-181 | 26-146 |
+| `adjacent` | Before | 66,009, 66,765 | 180-182 | 22 | 0-56 |
+| | After | 67,364, 63,667 | 171-174 | 19 | 0 |
+
+So the CPU saving is consistent, about 5-10% in workers and 15-25% in relays, but the goodput ranges overlap. A worker that finishes
+a turn sooner takes more and smaller turns, which probably hides part of the saving.
 
 ## What remained
 
