@@ -118,6 +118,7 @@ def test_cluster_status_hides_other_users(gateway):
     status = response.json()
     assert "bob" not in response.text and len(status["users"]) == len(status["recent_refusals"]) == 1
     assert len(gateway.admin.get("/v1/cluster").json()["recent_refusals"]) == 2
+    assert response.json()["replicas"] and not gateway.alice.get("/v1/cluster?replicas=false").json()["replicas"]
     assert status["urls"] == list(ADVERTISED_URLS)
     assert [replica["name"] for replica in status["replicas"] if not replica["is_reachable"]] == ["ledger-1-c2"]
 

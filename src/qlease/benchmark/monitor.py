@@ -59,7 +59,7 @@ class Monitor:
         return time.monotonic() - self.started_at
 
     async def read_counters(self) -> CounterSample:
-        sample = await self._gateways.call("GET", "/v1/cluster", self._token, CounterSample)
+        sample = await self._gateways.call("GET", "/v1/cluster?replicas=false", self._token, CounterSample)
         sample.elapsed_s = self.get_elapsed_s()
         return sample
 

@@ -165,7 +165,8 @@ class Connection:
         if self._has_discovered:
             return
         try:
-            response = self._http.get(f"{url}/v1/cluster", timeout=_CONNECT_TIMEOUT_S).raise_for_status()
+            status_url = f"{url}/v1/cluster?replicas=false"
+            response = self._http.get(status_url, timeout=_CONNECT_TIMEOUT_S).raise_for_status()
             advertised = msgspec.json.decode(response.content, type=_AdvertisedUrls).urls
         except (httpx.HTTPError, msgspec.DecodeError):
             return

@@ -10,6 +10,7 @@ from msgspec import Meta
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from qlease.catalog.status import ClusterStatus
+from qlease.gateway.bodies import decode_query
 from qlease.gateway.context import Call, Route
 from qlease.gateway.responses import build_json_response
 from qlease.model.catalog_api import SetDrained
@@ -20,6 +21,10 @@ from qlease.model.ledger_api import LATENCY_BUCKETS_MS, SetRetention
 SCRAPE_TIMEOUT_S = 2.0
 
 ProcessorIndex = Annotated[int, Meta(ge=0, le=10**9)]
+
+
+class ClusterQuery(msgspec.Struct, frozen=True):
+    replicas: bool = True
 
 
 class DrainRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -34,7 +39,10 @@ class RetentionRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 async def get_cluster(call: Call) -> web.Response:
     health = call.gateway.health
-    status, replicas = await asyncio.gather(health.cluster_status.get_value(), health.replicas.get_value())
+    if decode_query(call.request.query, ClusterQuery).replicas:
+        status, replicas = await asyncio.gather(health.cluster_status.get_value(), health.replicas.get_value())
+    else:
+        status, replicas = await health.cluster_status.get_value(), []
     if call.owner_filter is not None:
         status = msgspec.structs.replace(
             status,
