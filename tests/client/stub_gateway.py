@@ -74,7 +74,7 @@ class StubGateway:
     def get_response(self, request):
         if self.stopped.is_set():
             return DISCONNECT
-        if request.path in ("/v1/cluster", "/healthz"):
+        if request.path in ("/v1/cluster", "/v1/cluster?replicas=false", "/healthz"):
             return PAUSE if self.is_paused else (200, self.cluster_status)
         self.requests.append(request)
         return PAUSE if self.is_paused else self.respond(request)
