@@ -5,6 +5,11 @@ import numpy as np
 from qlease.scheduler.footprint import Footprint
 from qlease.scheduler.network import Network
 from qlease.scheduler.queueing import Contention, QueueingModel
+from qlease.scheduler.region import MAX_FULL_SEARCH_SIZE
+
+# Solving the queueing model takes time in proportion to the running programs. A large testbed therefore keeps a
+# solution until this share of them has started or ended.
+MAX_CHANGED_SHARE = 0.03
 
 
 class Load:
@@ -20,6 +25,9 @@ class Load:
         self.program_counts = np.zeros(network.resource_count, dtype=np.intp)
         self.data_qubits = np.zeros(network.processor_count, dtype=np.intp)
         self._queueing_model = QueueingModel(network)
+        self._keeps_contention = network.processor_count > MAX_FULL_SEARCH_SIZE
+        self._contention: Contention | None = None
+        self._footprint_count = self._change_count = 0
 
     def add_footprint(self, footprint: Footprint, remaining_fraction: float, sign: int = 1) -> None:
         """Add `footprint`, or remove it if `sign` is -1."""
@@ -33,6 +41,25 @@ class Load:
         self.utilization[unused] = self.backlog_s[unused] = 0
         if len(resources):
             self._queueing_model.add_footprint(footprint, sign)
+            self._footprint_count += sign
+            if self._contention is not None:
+                self._adjust_contention(self._contention, footprint, sign)
 
     def estimate_contention(self) -> Contention:
-        return self._queueing_model.update_contention()
+        if self._contention is None:
+            self._contention = self._queueing_model.update_contention()
+            self._change_count = 0
+        contention = self._contention
+        if not self._keeps_contention:
+            self._contention = None
+        return contention
+
+    def _adjust_contention(self, contention: Contention, footprint: Footprint, sign: int) -> None:
+        """Apply one change to the queues of a kept solution, so that the next programs do not choose the same links."""
+        self._change_count += 1
+        if self._change_count > MAX_CHANGED_SHARE * self._footprint_count:
+            self._contention = None
+            return
+        queue_lengths = contention.queue_lengths.copy()
+        queue_lengths[footprint.resources] *= (1 + footprint.utilization) ** sign
+        self._contention = contention._replace(queue_lengths=queue_lengths)
