@@ -31,6 +31,8 @@ TICK_NS = 250 * MILLISECOND
 MAX_TASK_COUNT = 1024
 MAX_RECENT_REFUSAL_COUNT = 256
 _FIRST_STATUS_TICK_COUNT = 8
+# With more shards, each is polled on every second tick. Polls were half of the frames at 88; see journal/scaling.md.
+_MAX_POLLS_PER_TICK = 48
 _SHARD_OUTAGE_TICK_COUNT = 12
 # Goodput is taken as the capacity once the cluster has been saturated for this many ticks.
 _SATURATED_TICK_COUNT = 8
@@ -75,7 +77,7 @@ class CatalogLeader:
         self._measured_shards: set[int] = set()
         self._tick_ns = round(TICK_NS * max(layout.testbed.time_scale, 1.0))
         self._elected_at_ns = environment.read_clock()
-        self._next_tick_ns = 0
+        self._next_tick_ns = self._tick_count = 0
         self._saturated_tick_count = 0
         self._correction_counts: tuple[int, int] | None = None
         self._sampled_at_ns = 0
@@ -186,7 +188,9 @@ class CatalogLeader:
 
     def _run_tick(self) -> None:
         keeper = self.keeper
-        for shard in keeper.shards:
+        self._tick_count += 1
+        stride = 2 if len(keeper.shards) > _MAX_POLLS_PER_TICK else 1
+        for shard in keeper.shards[self._tick_count % stride :: stride]:
             shard.poll_status()
         statuses = [
             (shard.received_at_ns, shard.status) for shard in keeper.shards if shard.status and shard.is_reachable
