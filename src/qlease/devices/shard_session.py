@@ -6,19 +6,25 @@ from itertools import islice
 
 from qlease.devices.timeline import Timeline
 from qlease.model.ledger_api import WorkerStatus
-from qlease.model.node import CLOCK_DRIFT_DIVISOR, MILLISECOND, Environment, Kind, encode_payload
+from qlease.model.node import CLOCK_DRIFT_DIVISOR, MILLISECOND, SECOND, Environment, Kind, encode_payload
 from qlease.model.report_codec import encode_report
 from qlease.model.reports import Grant, Heartbeat, Report, RunPlan
 
 HEARTBEAT_INTERVAL_NS = 100 * MILLISECOND
 # An acknowledgement comes with the next renewal, and may be this much later.
 ACKNOWLEDGEMENT_MARGIN_NS = 150 * MILLISECOND
-LEADER_TIMEOUT_NS = 600 * MILLISECOND
+MIN_LEADER_TIMEOUT_NS = 600 * MILLISECOND
+# The likely next leader gets a heartbeat this often. A new leader on one core that had to connect to all its workers at
+# once stalled for longer than the election timeout; see journal/scaling.md.
+SUCCESSOR_INTERVAL_NS = 20 * SECOND
 MAX_RESENT_REPORTS = 128
 
 
 class ShardSession:
-    """Devices append to `report`. It is sent `delay_ns` after it is sealed, and resent until it has committed."""
+    """Devices append to `report`. It is sent `delay_ns` after it is sealed, and resent until it has committed.
+
+    `replicas` are in the order in which they campaign.
+    """
 
     def __init__(
         self,
@@ -29,6 +35,7 @@ class ShardSession:
         replicas: list[str],
         delay_ns: int,
         renewal_interval_ns: int,
+        election_timeout_ns: int,
         get_status: Callable[[], WorkerStatus],
     ) -> None:
         self._environment = environment
@@ -37,6 +44,8 @@ class ShardSession:
         self._delay_ns = delay_ns
         self._renewal_interval_ns = renewal_interval_ns
         self._resend_timeout_ns = renewal_interval_ns + ACKNOWLEDGEMENT_MARGIN_NS
+        self._leader_timeout_ns = max(MIN_LEADER_TIMEOUT_NS, renewal_interval_ns + 2 * election_timeout_ns)
+        self._successor_due_ns = timeline.now_ns
         self._get_status = get_status
         self._empty_report = Report(worker, incarnation)
         self.report = Report(worker, incarnation)
@@ -103,7 +112,13 @@ class ShardSession:
     def send_heartbeat(self) -> None:
         self._heartbeat_ns = now_ns = self._timeline.now_ns
         payload = encode_payload(Kind.HEARTBEAT, Heartbeat(now_ns, sorted(self.missing_runs), self._get_status()))
-        for replica in self._replicas if now_ns - self._granted_ns > LEADER_TIMEOUT_NS else [self._leader]:
+        recipients = [self._leader]
+        if now_ns - self._granted_ns > self._leader_timeout_ns:
+            recipients = self._replicas
+        elif now_ns >= self._successor_due_ns and self.leased_runs:
+            self._successor_due_ns = now_ns + SUCCESSOR_INTERVAL_NS
+            recipients += [replica for replica in self._replicas if replica != self._leader][:1]
+        for replica in recipients:
             self._send(replica, payload)
 
     def mark_complete(self, time_ns: int) -> None:

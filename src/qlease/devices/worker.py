@@ -158,9 +158,10 @@ class Worker:
                 timeline,
                 self._index,
                 self._incarnation,
-                self._layout.list_ledger_replicas(shard),
+                self._layout.rank_ledger_replicas(shard),
                 max(self._coordinator_delay_ns, LOOKAHEAD_NS),
                 compute_renewal_interval_ns(self._layout.settings),
+                round(self._layout.settings.election_timeout_ms * MILLISECOND),
                 self.get_status,
             )
         if session.accept_grant(sender, grant):

@@ -72,7 +72,7 @@ class LedgerService(ReplicatedService):
             self.state,
             Request,
             election_timeout_ns=self.state.testbed.scale(layout.settings.election_timeout_ms * MILLISECOND),
-            preferred_leader=members[shard % len(members)],
+            preferred_leader=layout.rank_ledger_replicas(shard)[0],
             batch_interval_ns=self._choose_batch_interval(),
         )
         self._leases: LeaseService | None = None

@@ -36,6 +36,11 @@ class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def list_ledger_replicas(self, shard: int) -> list[str]:
         return [f"ledger-{shard}-c{coordinator}" for coordinator in range(self.coordinator_count)]
 
+    def rank_ledger_replicas(self, shard: int) -> list[str]:
+        """Return a shard's replicas in the order in which they campaign. The first is the preferred leader."""
+        replicas, first = self.list_ledger_replicas(shard), shard % self.coordinator_count
+        return replicas[first:] + replicas[:first]
+
     def list_gateways(self) -> list[str]:
         return self._list_per_coordinator("gateway", self.gateway_count)
 

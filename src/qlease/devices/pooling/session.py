@@ -26,10 +26,19 @@ class PoolSession(ShardSession):
         replicas: list[str],
         delay_ns: int,
         renewal_interval_ns: int,
+        election_timeout_ns: int,
         get_status: Callable[[], WorkerStatus],
     ) -> None:
         super().__init__(
-            environment, timeline, worker, incarnation, replicas, delay_ns, renewal_interval_ns, get_status
+            environment,
+            timeline,
+            worker,
+            incarnation,
+            replicas,
+            delay_ns,
+            renewal_interval_ns,
+            election_timeout_ns,
+            get_status,
         )
         self._prompt_report: Report | None = None
         self._delayed_count = 0
