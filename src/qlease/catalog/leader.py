@@ -31,8 +31,14 @@ TICK_NS = 250 * MILLISECOND
 MAX_TASK_COUNT = 1024
 MAX_RECENT_REFUSAL_COUNT = 256
 _FIRST_STATUS_TICK_COUNT = 8
-# With more shards, each is polled on every second tick. Polls were half of the frames at 88; see journal/scaling.md.
-_MAX_POLLS_PER_TICK = 48
+# With more shards, the leader polls each on every second tick, and tolerates longer stalls of its own and of theirs.
+# Each election or search for a leader opens connections, which cause more stalls; see journal/scaling.md.
+_MANY_SHARDS_COUNT = 48
+_MANY_SHARDS_TIMEOUT_FACTOR = 3
+# A backlog of tasks gets several steps per turn. With one, the retries that it causes take most of the CPU time.
+_STEPS_PER_TASK = 4
+_MAX_TURN_STEP_COUNT = 64
+_MAX_TURN_NS = 20 * MILLISECOND
 _SHARD_OUTAGE_TICK_COUNT = 12
 # Goodput is taken as the capacity once the cluster has been saturated for this many ticks.
 _SATURATED_TICK_COUNT = 8
@@ -41,6 +47,13 @@ _SATURATED_TICK_COUNT = 8
 _SATURATED_SHARE = 0.8
 
 _logger = logging.getLogger(__name__)
+
+
+def compute_election_timeout_ms(layout: Layout) -> float:
+    """Return the catalog's own election timeout."""
+    return layout.settings.election_timeout_ms * (
+        _MANY_SHARDS_TIMEOUT_FACTOR if layout.shard_count > _MANY_SHARDS_COUNT else 1
+    )
 
 
 class CatalogLeader:
@@ -58,7 +71,11 @@ class CatalogLeader:
     ) -> None:
         self.environment = environment
         self.state = state
-        self.client = RequestClient(environment, compute_probe_interval_ns(layout.settings.election_timeout_ms))
+        self.client = RequestClient(
+            environment,
+            compute_probe_interval_ns(compute_election_timeout_ms(layout)),
+            tries_first_replica=layout.shard_count > _MANY_SHARDS_COUNT,
+        )
         self.keeper = ProgramKeeper(environment, layout, replica, state, self.client, Network(model), policy)
         self.admission = Admission(self.keeper.dispatcher)
         self.workers = WorkerMonitor(environment, layout, model.testbed, self.client)
@@ -83,7 +100,7 @@ class CatalogLeader:
         self._sampled_at_ns = 0
 
     def advance(self) -> int:
-        """Run at most one step of one task and the periodic work. Return the monotonic time of the next work."""
+        """Run the periodic work and some steps of the tasks. Return the monotonic time of the next work."""
         if self._restoration:
             self._restoration.run_step()
             return self.environment.read_clock() + MICROSECOND
@@ -95,10 +112,17 @@ class CatalogLeader:
         if self.keeper.needs_dispatch and not self._is_dispatching and self.keeper.table.waiting_count:
             self._is_dispatching = True
             self._tasks.add_task(self._dispatch_programs(), is_urgent=True)
-        self._tasks.run_step()
+        self._run_tasks()
         due_ns = min(self.client.advance(), self._next_tick_ns)
         has_work = self._tasks or (self.keeper.needs_dispatch and self.keeper.table.waiting_count)
         return self.environment.read_clock() + MICROSECOND if has_work else due_ns
+
+    def _run_tasks(self) -> None:
+        end_ns = self.environment.read_clock() + _MAX_TURN_NS
+        for _ in range(min(_STEPS_PER_TASK * len(self._tasks), _MAX_TURN_STEP_COUNT)):
+            self._tasks.run_step()
+            if self.environment.read_clock() > end_ns:
+                return
 
     @property
     def is_awaiting_shards(self) -> bool:
@@ -189,7 +213,7 @@ class CatalogLeader:
     def _run_tick(self) -> None:
         keeper = self.keeper
         self._tick_count += 1
-        stride = 2 if len(keeper.shards) > _MAX_POLLS_PER_TICK else 1
+        stride = 2 if len(keeper.shards) > _MANY_SHARDS_COUNT else 1
         for shard in keeper.shards[self._tick_count % stride :: stride]:
             shard.poll_status()
         statuses = [

@@ -2,7 +2,7 @@
 
 import functools
 
-from qlease.catalog.leader import CatalogLeader
+from qlease.catalog.leader import CatalogLeader, compute_election_timeout_ms
 from qlease.catalog.state import ADMIN_NAME, BootstrapAdmin, CatalogState, encode_command
 from qlease.catalog.summary import StatusBuilder
 from qlease.consensus.service import GetReplicaStatus, ReplicatedService
@@ -77,7 +77,7 @@ class CatalogService(ReplicatedService):
             storage,
             self.state,
             _Request,
-            election_timeout_ns=self._model.testbed.scale(layout.settings.election_timeout_ms * MILLISECOND),
+            election_timeout_ns=self._model.testbed.scale(compute_election_timeout_ms(layout) * MILLISECOND),
             # Shard i prefers coordinator i, so the last coordinator has the fewest leaders.
             preferred_leader=replicas[-1],
             batch_interval_ns=round(layout.settings.catalog_batch_ms * MILLISECOND),

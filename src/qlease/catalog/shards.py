@@ -67,7 +67,7 @@ class ShardFollower:
         self._reported_workers = reported_workers
         self._own_workers: set[int] = set()
         self._returned_at_ns: int | None = None
-        self._replicas = layout.list_ledger_replicas(index)
+        self._replicas = layout.rank_ledger_replicas(index)
         self._time_scale = max(layout.testbed.time_scale, 1.0)
         self._is_polling = False
         self._wait_ms = POLL_WAIT_MS if layout.settings.long_poll_shards else 0

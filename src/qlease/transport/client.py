@@ -72,9 +72,18 @@ def _get_decoder(response_type: Any) -> msgspec.msgpack.Decoder[Any]:
 
 
 class RequestClient:
-    """Calls replica groups and single nodes, without I/O. Requests must be idempotent, because they are retried."""
+    """Calls replica groups and single nodes, without I/O. Requests must be idempotent, because they are retried.
 
-    def __init__(self, environment: Environment, probe_interval_ns: int = LEADER_PROBE_INTERVAL_NS) -> None:
+    The first call to a group probes all its replicas at once, or with `tries_first_replica` only after a silence.
+    """
+
+    def __init__(
+        self,
+        environment: Environment,
+        probe_interval_ns: int = LEADER_PROBE_INTERVAL_NS,
+        tries_first_replica: bool = False,
+    ) -> None:
+        self._tries_first_replica = tries_first_replica
         self._probe_interval_ns = probe_interval_ns
         self._environment = environment
         # A random origin keeps responses to an earlier process of the same name from matching.
@@ -99,7 +108,9 @@ class RequestClient:
         now_ns = self._environment.read_clock()
         group = self._get_group(tuple(replicas))
         if not group.calls:
-            group.probe_at_ns = now_ns + (self._probe_interval_ns if group.term is not None else 0)
+            group.probe_at_ns = now_ns + (
+                self._probe_interval_ns if group.term is not None or self._tries_first_replica else 0
+            )
         call = _Call(self._allocate_id(), group, request, response_type, callback, now_ns, timeout_ns)
         self._send_call(call, now_ns)
         self._calls[call.id] = group.calls[call.id] = call
@@ -154,7 +165,9 @@ class RequestClient:
     def _get_group(self, replicas: tuple[str, ...]) -> _Group:
         group = self._groups.get(replicas)
         if group is None:
-            group = self._groups[replicas] = _Group(replicas, replicas[0], self._allocate_id(), is_searching=True)
+            group = self._groups[replicas] = _Group(
+                replicas, replicas[0], self._allocate_id(), is_searching=not self._tries_first_replica
+            )
             if len(replicas) > 1:
                 self._probed_groups[group.probe_id] = group
         return group
