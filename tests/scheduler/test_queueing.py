@@ -38,3 +38,14 @@ def test_queues_vanish_with_their_programs():
     for _ in range(3):
         load.add_footprint(FOOTPRINT, 1.0, -1)
     assert not np.any(load.estimate_contention().queue_lengths)
+
+
+def test_large_testbed_adjusts_a_kept_solution_until_enough_programs_change(monkeypatch):
+    monkeypatch.setattr("qlease.scheduler.load.MAX_FULL_SEARCH_SIZE", 2)
+    load, kept = solve_contention(100)
+    load.add_footprint(FOOTPRINT, 1.0)
+    adjusted = load.estimate_contention()
+    assert adjusted.sensitivities is kept.sensitivities and adjusted.queue_lengths[0] > kept.queue_lengths[0]
+    for _ in range(4):
+        load.add_footprint(FOOTPRINT, 1.0)
+    assert load.estimate_contention().sensitivities is not kept.sensitivities

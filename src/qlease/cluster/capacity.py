@@ -25,7 +25,7 @@ SMALL_HOST_CPU_US_PER_OPERATION: Final = {
     "relay": 950,
     "gateway": 150,
     "sampler": 100,
-    "catalog": 6,
+    "catalog": 7,
 }
 # Five coordinators with one host for each role.
 MIN_COORDINATOR_HOST_COUNT: Final = 25

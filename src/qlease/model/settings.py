@@ -51,7 +51,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # after it. That hides part of a slow network, for 4% more goodput on one-core hosts. It is off because an urgent
     # request can no longer take a pair in that time; see journal/scaling.md.
     herald_lookahead_us: float = 0.0
-    # Nodes delay TCP acknowledgements on connections where they rarely reply, which saves 8% of a one-core worker's
+    # Nodes delay TCP acknowledgements on connections where they rarely reply, which saves up to 8% of a worker's
     # packets. It is off because a sender of over 250 small frames a second can exhaust its congestion window while it
     # waits. Turn it on with long relay holds; see journal/scaling.md.
     delay_tcp_acks: bool = False
