@@ -65,11 +65,79 @@ overwritten before its audit, through a mistake in my script.
 Machines that vanished before the nodes started left one and then two shards without a first election. Submissions whose IDs
 hashed to those shards timed out, while the catalog kept probing them.
 
+## Second attempt: what limits a link
+24 processors and 42 links on 72 to 75 machines, 3 coordinators, TLS, two copies, 64 running programs, windows of 13 to 16 s. The same
+code on the same machines gave 208 to 225/s per link, and later code 213 and 254 twenty minutes apart, because the time that the
+hypervisor took from a machine moved between 0 and 30% within minutes. Differences under 6% below are therefore not evidence.
+
+Sampled in the generators, a link generated for half of its time, waited for a slot credit for a third, and had no request for the rest.
+A median worker was 59% busy, of which its own process took 28 points; the tunnel and the kernel took the rest, for some 3,000 packets
+per second. Its event loop stopped for 6 to 30 ms with about 1 ms of CPU time, up to four times a second, and more often the more packets it
+had. Neither garbage collection nor our own work caused those stalls. They caused 50 to 80 rollbacks per second.
+
+| Change, by itself unless noted | Per link, against the run before it | Consumed | Kept |
+|---|---|---|---|
+| One slot at the end that hosts the generator and three at the other | 219 against 208 | 92% | No |
+| The same with delayed TCP acknowledgements | 214 against 225 | 91% | No |
+| Uneven slots, tick 0.5 ms | 164 against 219 | 75% | No |
+| Uneven slots, delayed acknowledgements, tick 1.5 ms | 203 against 214 | 92% | No |
+| Uneven slots, delayed acknowledgements, no real-time priority | 174 against 214 | 80% | No |
+| Uneven slots, delayed acknowledgements, no TLS, one copy | 246 against 214 | 95% | No |
+| Lookahead 8 ms, delayed acknowledgements, one copy | 252 against 264 with two | 94% | No |
+| Heralds sent 2 or 3 ms before the birth | 260 against 254; 236 against 227 | 92%; 94% | Yes |
+| Delayed acknowledgements | 201 against 225; with lookahead 255 against 236 | 86%; 96% | Yes, for 4 to 8% fewer packets |
+| Fault notices | 226 against 229 and 222 | 96% against 91% | Yes |
+| Real transit counted as part of a correction's declared delay | 224 against 229 and 222 | 93% | No |
+
+- I expected 20% from uneven slots, because the generator's own end frees a slot without a round trip. But the tick makes even that
+  take 1.1 ms, and with one slot nothing hides it.
+- A rollback discarded about 18 pairs, most of them results that other workers had not yet reported. A fault notice makes them stop and
+  report first. That halves the waste, but the program pauses 40 ms longer, so goodput is unchanged.
+- Counting transit lowered the median added latency from 5 to 2 ms. It was dropped because the declared delay is defined to come on top
+  of real latency, so it would have changed the model.
+- Real-time priority is worth a fifth here, and the systemd unit did not permit it. The unit now has `LimitRTPRIO`.
+
+## Second attempt: 320 processors
+995 machines (994 in the third run and 993 in the last), the planner's settings, ordinary program sizes. The kill was timed from the start
+of the load, and removed one coordinator and 7 workers. Every accepted program had the right answer in all four runs.
+
+| Run | Programs/s | Before the kill | After it | Refused | Audit |
+|---|---|---|---|---|---|
+| 1 | 104 | 142,489 | 94,408 for 15 s, then 95,563 and falling to 42,000 | 2,214 | P5: at least 69 pairs, up to 1.43 s |
+| 2: queueing-model placement, half the polls, successor heartbeats | 101 | 120,175 | 9,600 at worst; 104,241 over the run | 2,426 | Not run |
+| 3: run 2 with the placement of run 1 | 100 | 112,582 | 15,500 at worst; 100,612 over the run | 2,413 | Not run |
+| 4: run 2 with the catalog changes below | 100 | 138,352 | 76,503 for 17 s, then 132,646 | 639 | P5: at least 109 pairs, up to 1.96 s |
+
+The changes were tested together, so their separate gains are unknown.
+
+**New shard leaders flapped.** In run 1 all 18 orphaned shards elected within 0.8 s, and most deposed that leader a second later, repeatedly. Some
+60 workers and 24 gateways connected to it at once, and to its followers too, because workers searched after 600 ms. A leased worker now
+sends the likely successor a heartbeat every 20 s, and searches only after a renewal and two election timeouts. The logs' last lines
+show 152 changes of leadership, counting both ends, within a minute of the kill in run 1. In run 4 they show 4 of those shards with further elections.
+This doubles a worker's idle connections, which is what I had removed earlier in a wider form.
+
+**P5 still failed.** An election takes half of its second. Five of the seven shards with late pairs in run 4 had not lost their leader to
+the kill, and two of those had been deposed earlier by a stall. I did not trace the individual pairs.
+
+**The catalog leader collapsed.** I blamed the new placement for run 2, since solving its queueing model for each program had doubled the
+leader's CPU time. That was real, and a large testbed now keeps the solution until 3% of the programs have changed, but run 3 showed that it was
+not the cause. In run 3, and judging by its followers' traffic in run 2, the leader was deposed during the load. Each new leader probed all 440 replicas, and after that every former leader
+still sent 800 packets a second, apparently the tunnels' keepalives. Placement ran one step per turn of the event loop, so the retries of waiting gateways
+left it less and less time. The leader now takes up to 20 ms of steps per turn. With many shards it tries the preferred leader before it
+searches, and its timeouts are three times as long. In run 4 it lasted until the kill, and was deposed once after it.
+
+Not tried: dropping a retried admission that is already queued, a shorter placement queue, and not handing leadership back to a slow preferred host.
+
+Each request for the cluster status made its gateway probe all 445 replicas, and every new client sends one. They now pass `replicas=false`.
+A first start failed because I had left a library off most hosts, which cost the budget for a second cluster.
+
 ## What would break at 10,000
 This is reasoning, not measurement.
 
-- The catalog leader has already broken. It needs regions with their own placement, and each worker's status once.
-- Programs go to shards by hash, so each gateway, and over time each worker, connects to all of some 600 shards. Shards should own regions.
-- Some machine would always be missing at the first start, so a new group must be able to form with a majority.
-- One late correction rolls back a whole program, so slow hosts waste their neighbors' pairs. Placement should avoid them.
-- Every node loads the whole layout, and `doctor` had not finished after 20 s with 81 hosts.
+- The catalog leader is full at 320 processors. It needs regions with their own placement.
+- Programs go to shards by hash, so each gateway, and over time each worker, connects to all of some 900 shards. Placing a program near its shard's region
+  would bound both, at some cost in balance.
+- Any search for leaders opens a connection to every replica, and at 440 that already stalls a node for longer than an election timeout.
+- Up to four machines of 1,000 had a faulty network at a time, and two vanished within an hour. One late correction rolls back a whole program,
+  so such hosts waste their neighbors' pairs, and placement avoids them only once they are down. `doctor` would always find one.
+- P5 allows one second, and some shard would always be in a failover.
