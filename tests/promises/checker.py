@@ -16,6 +16,9 @@ from tests.promises.recorder import RECORD_VERSION
 
 PRINTED_VIOLATION_COUNT = 8
 REPORTED_STALL_S = 0.3
+REVOCATION_LIMIT_S = 1.0
+# The limit on a gateway that the catalog does not answer.
+TOKEN_GRACE_S = 30.0
 
 
 class Violation(NamedTuple):
@@ -46,9 +49,9 @@ def check_record(events, outages=()):
     events_by_job = collections.defaultdict(list)
     for event in events[1:]:
         events_by_job[event["job"]].append(event)
-    listings = events_by_job.pop(None, [])
+    other_events = events_by_job.pop(None, [])
     report = Report([], collections.Counter(), collections.defaultdict(float))
-    accepted_programs, pair_owners = collections.defaultdict(list), {}
+    accepted_programs, unknown_names, pair_owners = collections.defaultdict(list), set(), {}
     for name, (job, *job_events) in events_by_job.items():
         history = History(job, job_events)
         for check in PROGRAM_CHECKS:
@@ -59,22 +62,63 @@ def check_record(events, outages=()):
             report.violations.append(Violation("P1", "check_record", name, f"two programs list pair {shared_ids[0]}"))
         if history.status:
             accepted_programs[job["user"]].append((history.status["id"], name))
+        if history.is_outcome_unknown:
+            unknown_names.add(name)
         add_statistics(report, history, limits)
-    report.violations.extend(check_listings(events[0]["users"], listings, accepted_programs))
+    report.violations.extend(check_listings(events[0]["users"], other_events, accepted_programs, unknown_names))
+    report.violations.extend(check_tokens(other_events))
+    report.counts.update(f"request {event['kind']} {event['status']}" for event in other_events)
     return report
 
 
-def check_listings(users, listings, accepted_programs):
-    """Each user has exactly the accepted programs: no refused one, no duplicate, and none of another user."""
-    bodies = {event["user"]: event["body"] for event in listings if event["status"] == 200}
+def check_listings(users, events, accepted_programs, unknown_names):
+    """Each user has exactly the accepted programs: no refused one, no duplicate, and none of another user.
+
+    A job in `unknown_names` may be listed once.
+    """
+    bodies = {event["user"]: event["body"] for event in events if event["kind"] == "list" and event["status"] == 200}
     for user in users:
         listed = collections.Counter(
             (program["id"], program["name"]) for program in bodies.get(user, {}).get("programs", ())
         )
-        expected = collections.Counter(accepted_programs[user])
+        unknown_programs = {name: (program_id, name) for program_id, name in listed if name in unknown_names}
+        expected = collections.Counter([*accepted_programs[user], *unknown_programs.values()])
         if listed != expected:
             text = f"unexpected programs {list(listed - expected)}, missing programs {list(expected - listed)}"
             yield Violation("listing", "check_listings", user, text)
+
+
+def check_tokens(events):
+    """A valid token is never rejected. A replaced one is rejected at once where it was replaced, and then for good."""
+    rejections = set()
+    for event in sorted(events, key=lambda event: event["start"]):
+        user, gateway, text = event["user"], event["gateway"], None
+        if event["kind"] == "valid token" and event["status"] not in (None, 200, 503):
+            text = f"gave a valid token status {event['status']}"
+        elif event["kind"] == "old token" and event["status"] == 401:
+            rejections.add((user, gateway))
+        elif event["kind"] == "old token" and event["status"] not in (None, 503):
+            if gateway == event["changed_on"] or (user, gateway) in rejections:
+                text = "accepted a token that it had replaced or rejected"
+            elif event["start"] > event["changed_at"] + TOKEN_GRACE_S:
+                text = f"accepted a token {event['start'] - event['changed_at']:.3f} s after its replacement"
+        if text:
+            yield Violation("tokens", "check_tokens", user, f"{gateway} {text} at {event['start']:.3f}")
+
+
+def find_late_revocations(events):
+    """Describe the acceptances of a token after `REVOCATION_LIMIT_S`, which need a gateway without a catalog."""
+    last_acceptances = {
+        (event["user"], event["gateway"]): event
+        for event in events
+        if event["kind"] == "old token"
+        and event["status"] == 200
+        and event["start"] > event["changed_at"] + REVOCATION_LIMIT_S
+    }
+    return [
+        f"{event['gateway']} for {event['start'] - event['changed_at']:.2f} s from {event['changed_at']:.2f}"
+        for event in last_acceptances.values()
+    ]
 
 
 def add_statistics(report, history, limits):
@@ -83,12 +127,20 @@ def add_statistics(report, history, limits):
         f"request {event['kind']} {event['status']}{' aborted' * bool(event['error'])}" for event in history.events
     )
     counts.update(f"pairs {pair['state']} {pair['reason'] or ''}".strip() for pair in history.pairs)
-    counts[f"programs {history.status['state'] if history.status else 'refused'}"] += 1
+    outcome = history.status["state"] if history.status else "unknown" if history.is_outcome_unknown else "refused"
+    counts[f"programs {outcome}"] += 1
     counts["rollbacks"] += history.status["rollback_count"] if history.status else 0
     counts["pairs listed after their deadline"] += count_late_listings(history, limits)
     counts["pairs final before their herald"] += sum(
         pair["state"] != "live" and pair["finalized_at"] < pair["heralded_at"] for pair in history.pairs
     )
+    counts["pairs heralded before ready_at"] += sum(
+        history.pairs_by_id[pair_id]["heralded_at"] < result["ready_at"]
+        for result in history.remote_results
+        for pair_id in result["pairs"]
+        if pair_id in history.pairs_by_id
+    )
+    counts["multi-hop results"] += sum(len(result["pairs"]) > 1 for result in history.remote_results)
     counts["results"] += len(history.results)
     counts["remote results"] += len(history.remote_results)
     for result in history.remote_results:
@@ -146,11 +198,9 @@ def main():
         for name, texts in groups.items()
     }
     summary = {"counts": dict(sorted(report.counts.items())), "maximums": report.maximums, "violations": violations}
-    print(
-        json.dumps(
-            summary | {"stalls": [f"{duration} s from {start}" for start, duration in find_stalls(events)]}, indent=1
-        )
-    )
+    summary["stalls"] = [f"{duration} s from {start}" for start, duration in find_stalls(events)]
+    summary["late_revocations"] = find_late_revocations(events)
+    print(json.dumps(summary, indent=1))
     sys.exit(bool(violations))
 
 

@@ -44,6 +44,10 @@ class History:
         self.pairs = [json.loads(line) for line in last_reads.get("pairs", {}).get("lines", [])]
         self.pairs_by_id = {pair["id"]: pair for pair in self.pairs}
         self.remote_results = [result for result in self.results if len(result["processors"]) == 2]
+        # A submission without a key cannot be retried, so it may or may not have been accepted.
+        self.is_outcome_unknown = any(
+            not event["key"] and event["status"] in (None, 503) for event in self.select_events("submit")[-1:]
+        )
 
     def select_events(self, *kinds):
         return [event for event in self.events if event["kind"] in kinds]
@@ -71,7 +75,11 @@ def check_submission(history, limits):
                 yield "P6", f"a refusal lacks a reason or Retry-After: {event['body']}"
             if any(earlier["end"] < event["start"] for earlier in accepted):
                 yield "idempotency", f"an accepted key was refused: {event['body']}"
-    if not accepted and not any(event["status"] == 429 for event in submissions[-1:]):
+    if (
+        not accepted
+        and not history.is_outcome_unknown
+        and not any(event["status"] == 429 for event in submissions[-1:])
+    ):
         yield "P6", "the submission was neither accepted nor refused"
     if accepted and history.status is None:
         yield "P3", "the accepted program cannot be read"

@@ -11,9 +11,11 @@ import argparse
 import asyncio
 import contextlib
 import gzip
+import itertools
 import json
 import os
 import random
+import re
 import signal
 import ssl
 import time
@@ -30,6 +32,9 @@ READ_TIMEOUT_S = 12
 # Short timeouts abandon submissions in flight, so that a retry races with its original.
 SUBMIT_TIMEOUTS_S = (0.02, 0.1, 2, 2, 2)
 CANCEL_PROBABILITY = 0.05
+KEYLESS_PROBABILITY = 0.1
+FIRST_ATTEMPT_PROBABILITY = 0.7
+TOKEN_CHANGE_INTERVAL_S = 2
 
 
 class Recorder:
@@ -53,15 +58,17 @@ class Recorder:
         self.is_stopping = True
 
     async def send_request(
-        self, kind, user, path, *, job=None, method="GET", body=None, timeout_s=READ_TIMEOUT_S, **fields
+        self, kind, user, path, *, job=None, url=None, method="GET", body=None, timeout_s=READ_TIMEOUT_S, **fields
     ):
-        """Send one request to a random gateway and return its event. `error` is set unless the response is complete."""
-        url = self.generator.choice(self.urls)
+        """Send one request to `url` or a random gateway, and return its event. An incomplete response sets `error`."""
+        url = url or self.generator.choice(self.urls)
         event = {"kind": kind, "user": user, "job": job, "url": url + path, "start": self.read_time(), **fields}
-        event |= {"status": None, "error": None, "body": None, "lines": [], "arrivals": []}
+        event |= {"gateway": url, "status": None, "error": None, "body": None, "lines": [], "arrivals": []}
         headers = {"Authorization": f"Bearer {self.tokens[user]}"} if user else {}
-        if "key" in fields:
+        if fields.get("key"):
             headers["Idempotency-Key"] = fields["key"]
+        if fields.get("is_first_attempt"):
+            headers["Qlease-First-Attempt"] = "true"
         timeout = aiohttp.ClientTimeout(connect=timeout_s, sock_read=timeout_s)
         try:
             async with self.session.request(
@@ -71,7 +78,7 @@ class Recorder:
                     event["status"] = response.status
                     await self.read_lines(response, event)
                 else:
-                    body = await response.json()
+                    body = None if response.status == 204 else await response.json()
                     event |= {
                         "status": response.status,
                         "body": body,
@@ -115,31 +122,37 @@ class Recorder:
         return users, testbed
 
     async def submit_job(self, name, user, key, submission):
-        """Retry until the outcome is known. Return the program's ID, or None after a refusal."""
+        """Retry until the outcome is known, and return the last event. Without `key`, only a 503 provides one."""
         is_outcome_unknown = False
+        is_first_attempt = bool(key) and self.generator.random() < FIRST_ATTEMPT_PROBABILITY
         while True:
-            timeout_s = self.generator.choice(SUBMIT_TIMEOUTS_S)
+            timeout_s = self.generator.choice(SUBMIT_TIMEOUTS_S) if key else READ_TIMEOUT_S
+            options = {"key": key, "is_first_attempt": is_first_attempt, "timeout_s": timeout_s}
             event = await self.send_request(
-                "submit", user, "/v1/programs", job=name, method="POST", body=submission, key=key, timeout_s=timeout_s
+                "submit", user, "/v1/programs", job=name, method="POST", body=submission, **options
             )
-            if event["status"] == 201:
-                return event["body"]["id"]
+            is_first_attempt = False
             is_outcome_unknown |= event["status"] in (None, 503)
-            if event["status"] not in (None, 429, 503) or not is_outcome_unknown:
-                return None
+            if not key and event["status"] == 503:
+                match = re.search(r"Idempotency-Key (\S+)$", event["body"]["error"]["message"])
+                key = match and match[1]
+            if event["status"] not in (None, 429, 503) or not is_outcome_unknown or not key:
+                return event
             if event["status"] is not None or event["end"] - event["start"] < min(SUBMIT_TIMEOUTS_S):
                 await asyncio.sleep(float(event.get("retry_after") or POLL_INTERVAL_S))
 
     async def run_job(self, name, user, other_user, key, submission):
-        program_id = await self.submit_job(name, user, key, submission)
-        if program_id is None:
+        event = await self.submit_job(name, user, key, submission)
+        if event["status"] != 201:
             return
+        program_id, key = event["body"]["id"], event["key"]
         self.program_ids[name] = user, program_id
         path = f"/v1/programs/{program_id}"
         cursor = {"sequence": 0}
         async with asyncio.TaskGroup() as tasks:
             completion = tasks.create_task(self.follow_program(name, user, path, cursor))
-            tasks.create_task(self.repeat_submission(name, user, key, submission))
+            if key:
+                tasks.create_task(self.repeat_submission(name, user, key, submission))
             tasks.create_task(self.probe_access(name, other_user, path))
             if self.generator.random() < CANCEL_PROBABILITY:
                 tasks.create_task(self.cancel_program(name, user, path))
@@ -189,9 +202,44 @@ class Recorder:
         await asyncio.sleep(self.generator.random())
         await self.retry_request("cancel", user, f"{path}/cancel", job=name, method="POST")
 
+    async def change_tokens(self):
+        async with asyncio.TaskGroup() as tasks:
+            for method in itertools.cycle(("DELETE", "POST")):
+                if self.is_stopping:
+                    return
+                tasks.create_task(self.change_token(method))
+                await asyncio.sleep(TOKEN_CHANGE_INTERVAL_S)
+
+    async def change_token(self, method):
+        """Use a new user's token on every gateway, revoke (DELETE) or rotate (POST) it, and use it again."""
+        user = f"promises-{uuid.uuid4().hex[:12]}"
+        event = await self.send_request("setup", "admin", "/v1/users", method="POST", body={"name": user})
+        if event["status"] != 201:
+            return
+        self.tokens[user] = event["body"]["token"]
+        await asyncio.gather(
+            *(self.send_request("valid token", user, "/v1/me", url=url, timeout_s=1) for url in self.urls)
+        )
+        event = await self.send_request("setup", "admin", f"/v1/users/{user}/token", method=method)
+        if event["status"] in (200, 204):
+            change = {"changed_at": event["end"], "changed_on": event["gateway"]}
+            await asyncio.gather(*(self.probe_old_token(user, url, change) for url in self.urls))
+        if event["status"] == 200:
+            self.tokens[user] = event["body"]["token"]
+            await self.send_request("valid token", user, "/v1/me")
+
+    async def probe_old_token(self, user, url, change):
+        """Use a replaced token on the gateway at `url` until it has been rejected twice."""
+        rejection_count = 0
+        while rejection_count < 2:
+            event = await self.send_request("old token", user, "/v1/me", url=url, timeout_s=3, **change)
+            rejection_count += event["status"] == 401
+            await asyncio.sleep(POLL_INTERVAL_S)
+
     async def generate_load(self, users, testbed, duration_s, rate, layer_count, drain_timeout_s):
         """Start `rate` jobs a second. Every user has the same sequence of idempotency keys."""
         tasks, started_at = [], self.read_time()
+        token_changes = asyncio.create_task(self.change_tokens())
         while not self.is_stopping and len(tasks) < duration_s * rate:
             key_index, user_index = divmod(len(tasks), len(users))
             kind = KINDS[(key_index + user_index) % len(KINDS)]
@@ -199,11 +247,13 @@ class Recorder:
             job = build_job(self.generator, kind, testbed["links"], layer_count)
             job["submission"]["name"] = name
             self.write_event(kind="job", job=name, user=user, **job)
-            coroutine = self.run_job(name, user, users[user_index - 1], f"key-{key_index}", job["submission"])
+            key = None if self.generator.random() < KEYLESS_PROBABILITY else f"key-{key_index}"
+            coroutine = self.run_job(name, user, users[user_index - 1], key, job["submission"])
             tasks.append(asyncio.create_task(coroutine))
             await asyncio.sleep(started_at + len(tasks) / rate - self.read_time())
+        self.stop_arrivals()
         with contextlib.suppress(TimeoutError):  # The checker reports unfinished programs.
-            await asyncio.wait_for(asyncio.gather(*tasks), drain_timeout_s)
+            await asyncio.wait_for(asyncio.gather(*tasks, token_changes), drain_timeout_s)
 
     async def read_final_state(self, users, testbed):
         """Read every program again, after the limit for final pair states has passed."""

@@ -40,7 +40,7 @@ class AlteredRecord:
         self.append_read(source_kind, body=self.status_read["body"] | fields)
 
     def append_error(self, kind, status, message="reason", **fields):
-        self.append_read("status", kind=kind, status=status, body={"error": {"message": message}}, **fields)
+        self.append_read("status", kind=kind, status=status, body={"error": {"message": message}}, key="key", **fields)
 
     def update_results(self, result=None, **fields):
         (result or self.remote_result).update(fields)
@@ -74,6 +74,22 @@ class AlteredRecord:
     def get_listing(self):
         listings = (event for event in self.events if event["kind"] == "list" and is_complete(event))
         return next(event for event in listings if event["user"] == self.status_read["user"])["body"]["programs"]
+
+    def append_token_use(self, kind, status, **fields):
+        """Append a use of a token on a gateway other than the one that replaced it 100 s earlier."""
+        self.end += 100
+        event = {"kind": kind, "job": None, "user": "other", "status": status, "gateway": "first", "start": self.end}
+        self.events.append(event | {"changed_on": "second", "changed_at": self.end - 100} | fields)
+
+    def accept_rejected_token(self):
+        self.append_token_use("old token", 401)
+        self.append_token_use("old token", 200, changed_at=self.end + 100)
+
+    def list_keyless_job_twice(self):
+        job = self.history.job | {"job": "keyless"}
+        self.events.append(job)
+        self.append_read("submit", job="keyless", key=None, status=None, error="timeout")
+        self.get_listing().extend({"id": program_id, "name": "keyless"} for program_id in ("first", "second"))
 
     def remove_events(self, kind):
         self.events = [
@@ -158,6 +174,13 @@ ALTERATIONS = {
     "check_listings": {
         "unexpected programs [('extra'": lambda record: record.get_listing().append({"id": "extra", "name": None}),
         "missing programs [(": lambda record: record.get_listing().clear(),
+        "unexpected programs [('first', 'keyless')]": AlteredRecord.list_keyless_job_twice,
+    },
+    "check_tokens": {
+        "valid token status 401": lambda record: record.append_token_use("valid token", 401),
+        "it had replaced": lambda record: record.append_token_use("old token", 200, changed_on="first"),
+        "or rejected": AlteredRecord.accept_rejected_token,
+        "after its replacement": lambda record: record.append_token_use("old token", 200),
     },
 }
 
@@ -167,6 +190,7 @@ def test_promises_hold_through_process_faults(recorded_events):
     assert report.violations == []
     assert {event["job"].rpartition("-")[0] for event in list_completed_reads(recorded_events)} == set(KINDS)
     assert report.counts["remote results"] > 0
+    assert report.counts["request old token 401"] > 0
     assert report.counts["request submit 201"] > report.counts["programs completed"]
 
 
