@@ -29,10 +29,10 @@ python -m tests.promises.checker record.jsonl.gz [--outage START..END]
 
 Five users submit non-Clifford mirror circuits of about 180 remote operations: adjacent, pinned over 2 or 3 hops, with
 conditions across processors, and with 3 executions. Each request goes to a random gateway. Two in five submission attempts
-have a timeout of only 20 or 100 ms, and 5% of programs are cancelled. 42 tests alter a real record,
+have a timeout of only 20 or 100 ms, and 5% of programs are cancelled. Tests alter a real record,
 and each requires one particular check to reject it.
 
-Not checked: deadlines, token rotation, deletion and retention, fairness, noisy counts, and old or corrupt disks. A client
+Not checked: deadlines, deletion and retention, fairness, noisy counts, and old or corrupt disks. A client
 also cannot see a pair that the ledger never heard of; only the audit's traces can.
 
 ## Runs
@@ -151,3 +151,60 @@ became final up to 5.7 s late. Every refusal named a pinned processor that was d
   reservation. Its testbed has round trips of 1 to 10 ms, memory loss 0.2 and swap success 0.8. It is now refused; see admission.md.
 - The hold-and-wait experiment no longer counts the admission queue as starvation, which is looser: only the run's 10 s
   now limit that wait, and no limit requires all 200 programs to run at once.
+
+## Third check
+
+By a third checker who wrote none of the system, on commit be4403d. The recorder now also sends `Qlease-First-Attempt` on 70% of
+first attempts, omits the key of 10% of submissions, and every 2 s revokes or rotates a token that every gateway has cached.
+
+Two deployments shared 5 coordinator hosts with 8 cores and 12 worker hosts with 4 cores, so each fault hit both. Each had 3 shards
+and 24 workers, with TLS, fsync and `trace` on and `time_scale` 1. J was `reference` with default settings, at about 8,000 remote operations/s.
+K had 24 processors, the settings for one-core hosts, and limits of 60 running and 20 queued programs. There was one run, with 125 s of arrivals.
+
+| Seconds | Fault |
+|---|---|
+| Before | `cluster init` with two of five coordinators missing |
+| 7 | Power loss of all coordinators. One founder returned empty, with the two missing ones. `cluster init` elected nobody, as it must. Then the other founders returned |
+| 30 to 58 | Power loss of a shard leader with a worker host. A leader and a worker host cut off. Clocks at +10 s and -10 s from here on. A paused coordinator. A worker host unable to send to coordinators |
+| 60 | A coordinator returned with a 30 s old disk. Two others lost power as soon as it voted |
+| 82 | An emptied coordinator, limited to 60 Mbit/s. Its shards' leader lost power during the transfer. `cluster init` again |
+| 102 to 115 | The catalog leader's host cut off. Clocks reset. A paused worker host. 40 more programs/s on K |
+| 119 | Three replicas of one shard paused for 7 s |
+
+The intervals given as `--outage` were the first power loss (15.2 s) and the last pause (8.2 s in J, 9.2 s in K).
+
+| Run | Completed | Cancelled | Refused | Failed | Pairs | Rollbacks | Checker | Audit |
+|---|---|---|---|---|---|---|---|---|
+| J | 1,312 | 74 | 11 | 0 | 1,565,448 | 36,223 | 36 reports, all finding 6 | Clean |
+| K | 492 | 27 | At least 217 | 0 | 525,382 | 33,886 | Clean on the 320 submissions of the burst | Clean |
+
+J had 226,117 multi-hop results, and 58,375 consumed pairs that were heralded before `ready_at`. Another 16 submissions without a key
+got no answer, and none of them was stored. The checks of K's two other records had not finished when the machines were returned. A sample of J's
+record was altered in 47 ways, and the checker rejected each.
+
+6. **`finished_at` can follow `expires_at`** by more than the checker's 2 ms. The cases inspected were multi-hop results, most within 1 s of a restarted
+   worker's or shard's first results. In six of them it was 2 to 12 ms later, while `pair_age_ms` was 27 to 38 ms of 40. No `pair_age_ms` exceeded
+   the lifetime, and the audit's monotonic clocks show no late use. The likely cause is the lagging estimate of log time of finding 5. It is
+   not fixed, and the tolerance is unchanged.
+7. **Multi-hop programs roll back constantly on this network.** J's 347 had 33,386 rollbacks and its 348 adjacent ones 173. In K, six
+   made 2 remote operations/s together after all other load had ended, with 545 to 1,018 rollbacks each. Three finished, and the other three
+   were cancelled by hand. No promise bounds this. It is not fixed. The simulator shows it without faults: 24 processors with a worker each, 1.5 ms
+   of one-way latency, and four programs pinned to (3, 14), (3, 16), (0, 3) and (14, 18), with 230 remote operations in all.
+
+| Code | Settings | `latency_margin_ms` | Simulated seconds | Remote operations done | Rollbacks |
+|---|---|---|---|---|---|
+| 0.1.0 | Default | 4 | 10.1 | 230 | 155 |
+| be4403d | Default | 4 | 11.9 | 230 | 180 |
+| be4403d | Default | 8 | 8 | 201 | 61 |
+| 0.1.0 | Its own for one-core hosts | 4 | 15 | 57 | 511 |
+| be4403d | For one-core hosts | 4 | 8 | 28 | 201 |
+| be4403d | For one-core hosts | 10 | 8 | 71 | 79 |
+
+So 0.1.0 has it too. I did not find out why the earlier checks, with 8 workers and less load, had under 300 rollbacks.
+
+Not covered: the replica with the old disk had finished replaying before the second failure, so no majority depended on a voter that was still replaying.
+
+The random seeds never draw the settings for one-core hosts. With them, the audit's convergence check fails while a finished program waits
+for a worker's report, because the shard never stops writing entries. With that wait cut from 120 to 12 s, 799 of seeds 0 to 799 were clean. Seed 8
+steps log time past the shorter wait, and is clean with 120 s. In 150 simulated crashes of workers and a leader with those settings, the latest final state
+came 0.90 s after its pair's expiry.
