@@ -9,7 +9,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Cluster-wide settings. `time_scale` stretches every duration here too."""
 
     # Devices
-    # `reserve-after-herald` fills pools of pairs in advance, which up to doubles the speed of a dependent chain on
+    # `reserve-after-herald` fills pools of pairs in advance, which can speed up a dependent chain on
     # slow, idle links. It is off because each operation takes a second coordinator trip and holds its slots meanwhile;
     # turn it on when a pair takes three round trips or more to generate. See journal/reservation.md.
     policy: Literal["reserve-ahead", "reserve-after-herald", "greedy"] = "reserve-ahead"
