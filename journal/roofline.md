@@ -1,5 +1,8 @@
 # What limits goodput
 
+This is the analysis of 0.1.0. ledger-cpu.md, worker-transport.md, admission.md and long-route-limit.md follow it up: `adjacent` then took
+about 320 us per operation in all roles and reached 72,735/s, near the simulator's figure with no CPU cost.
+
 Runs of commits dad9de2 (`adjacent`) and 89ed5f4 (the rest) on an idle 32-vCPU virtual machine: 5 coordinators, 5 shards,
 16 workers, 86 processes, fsync on, `time_scale` 1, at most 200 running programs, 60 s windows. `adjacent` is the median of
 three runs, and the others are single runs. docs/performance.md has the commands.
