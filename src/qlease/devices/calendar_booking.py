@@ -20,7 +20,7 @@ from qlease.model.reports import ATTEMPT_COUNT, Outcome
 # A link is behind when its unserved bookings need this share of the pair lifetime, and number at least the minimum.
 BACKLOG_LIFETIME_SHARE = 0.2
 MIN_BACKLOG_LIMIT = 2
-# A processor with too many links is behind when it has this many unserved bookings per slot.
+# A processor is also behind when its links together have this many unserved bookings per slot.
 BACKLOG_PER_SLOT = 1.25
 # A processor closes periods until it is behind at this share of its bookings.
 BEHIND_SHARE = 0.15
