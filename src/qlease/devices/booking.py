@@ -27,8 +27,6 @@ class BookingAgent(ABC):
         self._timeline = host.timeline
         self._table = table
         self._is_sequential = host.layout.settings.swapping == "sequential"
-        # Whether `handle_half` has anything to do.
-        self.follows_halves = self._is_sequential
         self._ready_peers: set[int] = set()
         # Most attempts finish long before their cutoffs, so one timer serves them all.
         self._cutoffs: list[tuple[int, Attempt]] = []
@@ -42,7 +40,7 @@ class BookingAgent(ABC):
             self._ready_peers.remove(attempt.attempt_id)
         attempt.stop = stop = self._choose_route(attempt)
         step = -1 if stop.position else 1
-        self._start_probe(Probe(0, 0, attempt.run.number, attempt.key, stop.route, stop.position, step))
+        self._pass_probe(Probe(0, 0, attempt.run.number, attempt.key, stop.route, stop.position, step))
 
     def handle_probe(self, probe: Probe) -> None:
         if 0 < probe.position < len(probe.route) - 1:
@@ -81,9 +79,6 @@ class BookingAgent(ABC):
 
     def _choose_route(self, attempt: EndAttempt) -> RouteStop:
         return attempt.stop
-
-    def _start_probe(self, probe: Probe) -> None:
-        self._table.pass_message(probe)
 
     def _pass_probe(self, probe: Probe) -> None:
         self._table.pass_message(probe)

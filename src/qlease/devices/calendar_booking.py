@@ -61,11 +61,10 @@ class CalendarAgent(BookingAgent):
         stop.last_start_ns = max(stop.last_start_ns, self._read_network_time_ns()) + self._period_ns
         return stop
 
-    def _start_probe(self, probe: Probe) -> None:
-        probe.first_period = self._read_network_time_ns() // self._period_ns
-        self._pass_probe(probe, 1)
-
-    def _pass_probe(self, probe: Probe, link_count: int = 2) -> None:
+    def _pass_probe(self, probe: Probe) -> None:
+        link_count = 2 if 0 < probe.position < len(probe.route) - 1 else 1
+        if link_count == 1:
+            probe.first_period = self._read_network_time_ns() // self._period_ns
         position = probe.position + probe.step
         link = self._table.neighbor_ports[probe.route[position]].link
         first_period = probe.first_period

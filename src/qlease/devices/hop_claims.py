@@ -18,10 +18,6 @@ MAX_BACKOFF_FACTOR = 16
 class GreedyAgent(BookingAgent):
     """Claims nothing. Each link serves requests in order of arrival, and its pairs wait for the other links."""
 
-    def __init__(self, host: DeviceHost, table: AttemptTable) -> None:
-        super().__init__(host, table)
-        self.follows_halves = True
-
     def handle_half(self, attempt: Attempt, link: int) -> None:
         super().handle_half(attempt, link)
         if len(attempt.halves) == 1:
@@ -47,7 +43,6 @@ class HopClaimAgent(BookingAgent):
 
     def __init__(self, host: DeviceHost, table: AttemptTable) -> None:
         super().__init__(host, table)
-        self.follows_halves = True
         self._should_wait = host.layout.settings.claim_protocol == "wound-wait"
         # By link: each holder with the time since which its operation has been ready, and each waiter with its claim.
         self._holders: dict[int, dict[Attempt, int]] = {link: {} for link in table.ports}

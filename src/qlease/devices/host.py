@@ -14,9 +14,10 @@ from qlease.devices.timeline import Timeline
 from qlease.devices.trace import TraceRecord
 from qlease.model.layout import Layout
 from qlease.model.ledger_api import LATENCY_BUCKETS_MS
-from qlease.model.node import MICROSECOND, MILLISECOND
+from qlease.model.node import MICROSECOND
 from qlease.model.reports import Lease, RunPlan, format_pair_id
 from qlease.model.testbed import Testbed
+from qlease.model.timing import compute_margin_ns
 
 # An attempt's ID within a worker is `run << KEY_BITS | key`.
 KEY_BITS: Final = 40
@@ -65,10 +66,10 @@ class DeviceHost:
         self.timeline = timeline
         self.random = random
         self.relay = relay
-        self.margin_ns = self.testbed.scale(layout.settings.latency_margin_ms * MILLISECOND)
+        self.margin_ns = compute_margin_ns(self.testbed, layout.settings)
         # An idle worker's events are up to one tick late.
-        max_lag_ns = layout.settings.worker_tick_us * MICROSECOND + layout.settings.latency_margin_ms * MILLISECOND / 8
-        self.throttle = Throttle(self.testbed.scale(max_lag_ns), LAG_THROTTLE_STEP, LATE_SAMPLE_SHARE)
+        max_lag_ns = self.testbed.scale(layout.settings.worker_tick_us * MICROSECOND) + self.margin_ns // 8
+        self.throttle = Throttle(max_lag_ns, LAG_THROTTLE_STEP, LATE_SAMPLE_SHARE)
         self.is_tracing = trace is not None
         self._trace = trace
         # Stops a run here and asks its shard for a rollback.

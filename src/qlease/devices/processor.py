@@ -77,8 +77,7 @@ class Processor:
         else:
             if port.booked_priorities.pop(attempt.attempt_id, None) is not None:
                 port.request_count -= 1
-            if self.booking.follows_halves:
-                self.booking.handle_half(attempt, link)
+            self.booking.handle_half(attempt, link)
         if type(attempt) is SwapAttempt:
             if len(attempt.halves) == 2:
                 self._swap(attempt)

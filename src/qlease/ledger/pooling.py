@@ -17,6 +17,7 @@ from qlease.model.pooling import Reservation, choose_receiving_end, compute_pool
 from qlease.model.report_codec import ROW, RowKind, pack_heralds, read_herald
 from qlease.model.reports import ATTEMPT_BITS, ATTEMPT_COUNT, HeraldReport, ReadyReport
 from qlease.model.testbed import Testbed
+from qlease.model.timing import compute_margin_ns
 
 RESEND_INTERVAL_NS = 100 * MILLISECOND
 _CACHED_ROUTE_COUNT = 16_384
@@ -41,7 +42,7 @@ class PoolLedger:
         self._pool = record
         self._attempts = attempts
         self._testbed = testbed
-        self._margin_ns = testbed.scale(layout.settings.latency_margin_ms * MILLISECOND)
+        self._margin_ns = compute_margin_ns(testbed, layout.settings)
 
     def add_herald(self, herald: HeraldReport) -> None:
         pool, ordinal = self._pool, self._attempts.take_ordinals(1)

@@ -4,6 +4,8 @@ from collections.abc import Sequence
 from itertools import accumulate
 from typing import NamedTuple
 
+from qlease.model.node import MILLISECOND
+from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed
 
 # The runtime adds latency to each link message too. A cutoff allows one more latency margin per this many hops.
@@ -25,6 +27,11 @@ class RouteTiming(NamedTuple):
     generation_window_ns: int
     reaches_ns: tuple[int, ...]
     cutoffs_ns: tuple[int, ...]
+
+
+def compute_margin_ns(testbed: Testbed, settings: Settings) -> int:
+    """Return `latency_margin_ms`, stretched by `time_scale`."""
+    return testbed.scale(settings.latency_margin_ms * MILLISECOND)
 
 
 def compute_route_timing(testbed: Testbed, route: Sequence[int], latency_margin_ns: int) -> RouteTiming:

@@ -12,7 +12,7 @@ from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.pooling import compute_pool_timing
 from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed
-from qlease.model.timing import compute_route_timing
+from qlease.model.timing import compute_margin_ns, compute_route_timing
 
 Route = tuple[int, ...]
 
@@ -47,7 +47,7 @@ class RouteModel:
     def __init__(self, testbed: Testbed, settings: Settings) -> None:
         self.testbed = testbed
         self.settings = settings
-        self.margin_ns = testbed.scale(settings.latency_margin_ms * MILLISECOND)
+        self.margin_ns = compute_margin_ns(testbed, settings)
         self._generation_ns = [link.mean_generation_ns for link in testbed.links]
         self.get_profile = functools.lru_cache(_CACHED_ROUTE_COUNT)(self._compute_profile)
 
