@@ -84,3 +84,19 @@ def test_deleting_small_records_frees_their_pages():
     for key in keys:
         records.delete(key)
     assert write_and_count_pages() < full_page_count / 4
+
+
+def test_large_batch_takes_few_statements():
+    callbacks, statements = [], set()
+    storage = MemoryStorage(callbacks.append)
+    records = storage.records
+    records.writer.connection.set_trace_callback(statements.add)
+    for records.version, deleted_count in [(1, 0), (2, 600)]:
+        for index in range(1000):
+            records.put(f"item/{index}", b"%d" % records.version, order=index)
+        for index in range(deleted_count):
+            records.delete(f"item/{index}")
+        records.write()
+        finish_jobs(storage, callbacks)
+    assert len(statements) < 40
+    assert records.scan("item/", None, None, 2000, True) == [(f"item/{i}", i, b"2") for i in range(600, 1000)]

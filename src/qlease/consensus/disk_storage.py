@@ -18,6 +18,7 @@ from qlease.consensus.storage import DEFAULT_LIMITS, Channel, Limits, Storage
 RECORDS_FILE: Final = "records.sqlite"
 _CORRUPTION_MARKER_FILE: Final = "records.corrupt"
 _FORCE_RECOVERY_FILE: Final = "force-recovery"
+_READER_CACHED_STATEMENTS: Final = 32
 _WRITER_PRAGMAS: Final = """
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
@@ -115,8 +116,10 @@ class DiskStorage(Storage):
         self._connect_tables()
 
     def _connect_tables(self) -> None:
-        for _ in range(2):
-            connection = sqlite3.connect(self._directory / RECORDS_FILE, check_same_thread=False)
+        # The writer caches no statement, because a cached one keeps a copy of its parameters.
+        for cache_size in (_READER_CACHED_STATEMENTS, 0):
+            path = self._directory / RECORDS_FILE
+            connection = sqlite3.connect(path, check_same_thread=False, cached_statements=cache_size)
             self._tables.append(RecordTable(connection, self._mark_table_corrupt))
         reader, writer = self._tables
         writer.create_schema()

@@ -3,7 +3,7 @@
 import contextlib
 import errno
 import sqlite3
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Sequence
 from random import Random
 
 from qlease.consensus.record_table import RecordTable, Row
@@ -123,7 +123,7 @@ class _MemoryTable(RecordTable):
         super().__init__(disk.database)
         self._disk = disk
 
-    def write_rows(self, rows: Iterable[Row], covered_index: int = 0) -> None:
+    def write_rows(self, rows: Sequence[Row], covered_index: int = 0) -> None:
         self._disk.check_writable()
         super().write_rows(rows, covered_index)
 

@@ -3,7 +3,7 @@
 import re
 import sqlite3
 import zlib
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Final
 
@@ -29,16 +29,23 @@ PRAGMA user_version = {FORMAT_VERSION};
 COMMIT;
 """
 _SELECT_ROWS: Final = "SELECT key, owner, sort_order, version, checksum, value FROM records"
-_UPSERT_ROW: Final = """
-INSERT INTO records VALUES (?, ?, ?, ?, ?, ?, ?) ON CONFLICT (key) DO UPDATE SET
+_UPSERT_ROWS: Final = """
+INSERT INTO records VALUES {} ON CONFLICT (key) DO UPDATE SET
     owner = excluded.owner, sort_order = excluded.sort_order, version = excluded.version,
     checksum = excluded.checksum, category = excluded.category, value = excluded.value
 WHERE excluded.version >= records.version
 """
-_DELETE_ROW: Final = "DELETE FROM records WHERE key = ? AND version <= ?"
+_DELETE_ROWS: Final = """
+DELETE FROM records WHERE rowid IN (
+    SELECT records.rowid FROM (VALUES {}) CROSS JOIN records ON key = column1 AND version <= column2
+)
+"""
+# The writer thread waits for the interpreter lock several times per statement. Every SQLite accepts 999 parameters.
+_ROWS_PER_STATEMENT: Final = 140
 _CATEGORY_PATTERN: Final = re.compile(r"[^/:]*[/:]")
 _MAX_CHARACTER: Final = "\U0010ffff"
 _COMPRESSION_LEVEL: Final = 1
+_ROW_OVERHEAD_BYTES: Final = 100
 
 
 class Row(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -58,6 +65,12 @@ class Row(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def is_intact(self) -> bool:
         return isinstance(self.compressed_value, bytes | None) and self.checksum == self.compute_checksum()
 
+    def decompress_value(self) -> bytes | None:
+        return None if self.compressed_value is None else zstandard.decompress(self.compressed_value)
+
+    def estimate_size(self) -> int:
+        return _ROW_OVERHEAD_BYTES + len(self.key) + len(self.compressed_value or b"")
+
 
 def build_row(key: str, owner: str, order: int, version: int, value: bytes | None) -> Row:
     row = Row(key, owner, order, version, 0, None if value is None else zstandard.compress(value, _COMPRESSION_LEVEL))
@@ -67,6 +80,11 @@ def build_row(key: str, owner: str, order: int, version: int, value: bytes | Non
 def _get_category(key: str) -> str:
     match = _CATEGORY_PATTERN.match(key)
     return match.group() if match else ""
+
+
+def _list_columns(row: Row) -> tuple[object, ...]:
+    category = None if row.compressed_value is None else _get_category(row.key)
+    return row.key, row.owner, row.order, row.version, row.checksum, category, row.compressed_value
 
 
 class CorruptTableError(StorageError):
@@ -131,27 +149,21 @@ class RecordTable:
             results = self.connection.execute(query, (*cursor, max_version))
             for columns in results:
                 rows.append(row := Row(*columns))
-                max_bytes -= 100 + len(row.key) + len(row.compressed_value or b"")
+                max_bytes -= row.estimate_size()
                 if max_bytes <= 0:
                     break
             results.close()
         return rows
 
-    def write_rows(self, rows: Iterable[Row], covered_index: int = 0) -> None:
-        """Store `rows` in one durable transaction. A row never replaces a later version."""
-        has_tombstone = False
+    def write_rows(self, rows: Sequence[Row], covered_index: int = 0) -> None:
+        """Store `rows`, whose keys differ, in one durable transaction. A row never replaces a later version."""
+        tombstones = [(row.key, row.version) for row in rows if row.compressed_value is None]
         with self._detect_corruption(), self.connection:
-            for row in rows:
-                value = row.compressed_value
-                category = None if value is None else _get_category(row.key)
-                if value is None:
-                    # SQLite merges sparse pages after a DELETE, but not after an UPDATE that shrinks a row.
-                    self.connection.execute(_DELETE_ROW, (row.key, row.version))
-                    has_tombstone = True
-                columns = (row.key, row.owner, row.order, row.version, row.checksum, category, value)
-                self.connection.execute(_UPSERT_ROW, columns)
+            # SQLite merges sparse pages after a DELETE, but not after an UPDATE that shrinks a row.
+            self._execute_with_values(_DELETE_ROWS, tombstones)
+            self._execute_with_values(_UPSERT_ROWS, list(map(_list_columns, rows)))
             self.connection.execute("UPDATE coverage SET log_index = ?1 WHERE log_index < ?1", (covered_index,))
-        if has_tombstone:
+        if tombstones:
             with self._detect_corruption():
                 # `execute` would step this statement once, which frees one page.
                 self.connection.executescript("PRAGMA incremental_vacuum")
@@ -161,6 +173,13 @@ class RecordTable:
         with self._detect_corruption(), self.connection:
             self.connection.execute("DELETE FROM records WHERE version > ?", (index,))
             self.connection.execute("UPDATE coverage SET log_index = min(log_index, ?)", (index,))
+
+    def _execute_with_values(self, statement: str, values: Sequence[tuple[object, ...]]) -> None:
+        """Run `statement`, whose `{}` stands for a VALUES list, over all of `values`."""
+        for start in range(0, len(values), _ROWS_PER_STATEMENT):
+            batch = values[start : start + _ROWS_PER_STATEMENT]
+            placeholders = ",".join([f"({','.join('?' * len(batch[0]))})"] * len(batch))
+            self.connection.execute(statement.format(placeholders), [value for row in batch for value in row])
 
     @contextmanager
     def _detect_corruption(self) -> Iterator[None]:

@@ -1,19 +1,8 @@
 """Large, cold replicated data, kept outside memory and outside the snapshot."""
 
-from typing import NamedTuple
-
-import zstandard
-
 from qlease.consensus.job_queue import JobQueue
 from qlease.consensus.record_table import RecordTable, Row, build_row
 from qlease.model.errors import UnavailableError
-
-
-class _Write(NamedTuple):
-    owner: str
-    order: int
-    version: int
-    value: bytes | None
 
 
 class RecordStore:
@@ -31,24 +20,25 @@ class RecordStore:
         self.unwritten_bytes = 0
         self.corrupt_versions: dict[str, int] = {}
         self._jobs = jobs
-        self._unwritten: dict[str, _Write] = {}
+        self._unwritten: dict[str, Row] = {}
         self._write_count = 0
 
     def put(self, key: str, value: bytes, owner: str = "", order: int = 0) -> None:
-        self._replace_write(key, _Write(owner, order, self.version, value))
+        # If the writer thread compressed, it would wait for the interpreter lock after each row and fall behind.
+        self._replace_unwritten(key, build_row(key, owner, order, self.version, value))
 
     def delete(self, key: str) -> None:
-        self._replace_write(key, _Write("", 0, self.version, None))
+        self._replace_unwritten(key, build_row(key, "", 0, self.version, None))
 
     def get(self, key: str) -> bytes | None:
         if key in self._unwritten:
-            return self._unwritten[key].value
+            return self._unwritten[key].decompress_value()
         row = self.reader.get_row(key)
         if row is None:
             return None
         if not self.verify_row(row):
             raise UnavailableError(f"record {key!r} failed its checksum and is being repaired", retry_after_s=1.0)
-        return None if row.compressed_value is None else zstandard.decompress(row.compressed_value)
+        return row.decompress_value()
 
     def scan(
         self, prefix: str, owner: str | None, before_order: int | None, limit: int, oldest_first: bool = False
@@ -57,15 +47,15 @@ class RecordStore:
 
         The scan is indexed if `prefix` ends at the key's first `/` or `:`. Otherwise it sorts every matching key.
         """
-        unwritten = {key: write for key, write in self._unwritten.items() if key.startswith(prefix)}
+        unwritten = {key: row for key, row in self._unwritten.items() if key.startswith(prefix)}
         stored = self.reader.list_keys(prefix, owner, before_order, limit + len(unwritten), oldest_first)
         matches = [(order, key) for order, key in stored if key not in unwritten]
         matches += [
-            (write.order, key)
-            for key, write in unwritten.items()
-            if write.value is not None
-            and owner in (None, write.owner)
-            and (before_order is None or write.order < before_order)
+            (row.order, key)
+            for key, row in unwritten.items()
+            if row.compressed_value is not None
+            and owner in (None, row.owner)
+            and (before_order is None or row.order < before_order)
         ]
         matches.sort(reverse=not oldest_first)
         return [(key, order, value) for order, key in matches[:limit] if (value := self.get(key)) is not None]
@@ -84,27 +74,24 @@ class RecordStore:
 
     def write_through(self, covered_index: int) -> None:
         """Queue a write of all unwritten records, which marks the table complete up to `covered_index`."""
-        writes = dict(self._unwritten)
+        rows = list(self._unwritten.values())
 
-        def write_rows() -> None:
-            self.writer.write_rows((build_row(key, *write) for key, write in writes.items()), covered_index)
-
-        def release_writes(_: None) -> None:
+        def release_rows(_: None) -> None:
             self._write_count -= 1
-            for key, write in writes.items():
-                if self._unwritten.get(key) is write:
-                    self._replace_write(key, None)
+            for row in rows:
+                if self._unwritten.get(row.key) is row:
+                    self._replace_unwritten(row.key, None)
 
         self._write_count += 1
-        self._jobs.submit(write_rows, release_writes)
+        self._jobs.submit(lambda: self.writer.write_rows(rows, covered_index), release_rows)
 
     def import_rows(self, rows: list[Row]) -> None:
         """Store committed rows from a peer."""
         self._jobs.submit(lambda: self.writer.write_rows(rows))
 
-    def _replace_write(self, key: str, write: _Write | None) -> None:
+    def _replace_unwritten(self, key: str, row: Row | None) -> None:
         if (previous := self._unwritten.pop(key, None)) is not None:
-            self.unwritten_bytes -= len(key) + len(previous.value or b"")
-        if write is not None:
-            self._unwritten[key] = write
-            self.unwritten_bytes += len(key) + len(write.value or b"")
+            self.unwritten_bytes -= previous.estimate_size()
+        if row is not None:
+            self._unwritten[key] = row
+            self.unwritten_bytes += row.estimate_size()

@@ -33,8 +33,8 @@ class Limits:
     # A follower that needs longer than this to apply the committed entries receives a snapshot instead.
     max_replay_ns: int = SECOND
     transfer_bytes_per_second: int = 128 << 20
-    # Applying pauses while more record data than this awaits the disk.
-    unwritten_record_bytes: int = 256 << 20
+    # Applying pauses while more compressed record data than this awaits the disk.
+    unwritten_record_bytes: int = 64 << 20
 
 
 DEFAULT_LIMITS: Final = Limits()
