@@ -1,4 +1,5 @@
 import itertools
+from collections import Counter
 
 import msgspec
 import pytest
@@ -220,6 +221,7 @@ def test_quota_counts_unfinished_programs():
     [
         ("free_disk_bytes", 100 << 20, "disk"),
         ("sampler_backlogs_s", {"user": 100.0}, "sampler backlog"),
+        ("sampling_counts", Counter(user=401), "sampler backlog"),
         ("runtime_latency_ns", 38 * MILLISECOND, "worker latency"),
     ],
 )
@@ -245,6 +247,7 @@ def test_slow_commits_refuse_a_multi_hop_program_under_pooling():
 def test_sampler_backlog_of_another_user_does_not_refuse():
     scheduler = Scheduler(SMALL)
     scheduler.admission.conditions.sampler_backlogs_s = {"flooder": 35.0, "light": 1.0}
+    scheduler.admission.conditions.sampling_counts = Counter(flooder=450, light=1)
     assert scheduler.admit_program("light", build_demand(sampling_cost_s=1.0)).is_running
 
 

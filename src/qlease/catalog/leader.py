@@ -236,6 +236,7 @@ class CatalogLeader:
         conditions.sampler_backlogs_s = {
             user: cost_s / sampler_count for user, cost_s in keeper.sum_sampling_costs_s().items()
         }
+        conditions.sampling_counts = keeper.count_sampling_programs()
         conditions.runtime_latency_ns = self.workers.runtime_latency_ns
         conditions.commit_latency_ns = max((status.commit_latency_ns for status in statuses), default=0)
         # A shard's first status may rest on one commit.

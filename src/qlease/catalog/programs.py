@@ -1,6 +1,7 @@
 """Keeps the leader's program table, the replicated records and the shards in agreement."""
 
 import logging
+from collections import Counter
 
 from qlease.catalog.shards import ShardFollower
 from qlease.catalog.state import CatalogState, ProgramRecord, PutProgram, RemovePrograms, encode_command
@@ -66,6 +67,9 @@ class ProgramKeeper:
         for user, cost_s in self._sampling_costs_s.values():
             costs_s[user] = costs_s.get(user, 0.0) + cost_s
         return costs_s
+
+    def count_sampling_programs(self) -> Counter[str]:
+        return Counter(user for user, _ in self._sampling_costs_s.values())
 
     def read_time_s(self) -> float:
         return self._replica.read_log_time() / SECOND

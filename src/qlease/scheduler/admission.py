@@ -1,6 +1,8 @@
 """Accepts a program only if it can finish, and refuses the heaviest users first when a resource is exhausted."""
 
 import copy
+from collections import Counter
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -51,11 +53,12 @@ class Conditions:
     """What the catalog measures.
 
     `capacity` is the goodput while the cluster is saturated, and None otherwise. `runtime_latency_ns` is the latency
-    that workers and relays have persistently added to feed-forward. `sampler_backlogs_s` is keyed by user.
+    that workers and relays have persistently added to feed-forward. The sampling figures are keyed by user.
     """
 
     free_disk_bytes: int | None = None
     sampler_backlogs_s: dict[str, float] = field(default_factory=dict)
+    sampling_counts: Counter[str] = field(default_factory=Counter)
     capacity: float | None = None
     runtime_latency_ns: int = 0
     commit_latency_ns: int = 0
@@ -239,14 +242,24 @@ class Admission:
         return ResourceExhaustedError(resource, f"{detail}; {share}", retry_after_s)
 
     def _check_sampler_backlog(self, user: str, demand: Demand) -> None:
-        backlogs_s = self.conditions.sampler_backlogs_s
-        backlog_s = sum(backlogs_s.values())
-        if demand.sampling_cost_s <= 0 or backlog_s <= self._max_backlog_s:
+        """The count is limited too, because each such program stays in the memory of its shard."""
+        if demand.sampling_cost_s <= 0:
             return
-        shares = {name: user_s / self._table.get_user(name).weight for name, user_s in backlogs_s.items()}
-        if _is_among_heaviest(shares.get(user, 0.0), max(shares.values()), backlog_s / self._max_backlog_s - 1):
+        backlogs_s, counts = self.conditions.sampler_backlogs_s, self.conditions.sampling_counts
+        if self._is_cause_of_excess(user, backlogs_s, self._max_backlog_s):
+            backlog_s = sum(backlogs_s.values())
             detail = f"finished programs wait for {backlog_s:.0f} s of sampling (limit {self._max_backlog_s:g} s)"
             raise ResourceExhaustedError("sampler backlog", detail, backlog_s - self._max_backlog_s)
+        if self._is_cause_of_excess(user, counts, limit := self._settings.max_running_programs):
+            detail = f"{counts.total()} finished programs wait for sampling (limit {limit})"
+            raise ResourceExhaustedError("sampler backlog", detail, sum(backlogs_s.values()))
+
+    def _is_cause_of_excess(self, user: str, amounts: Mapping[str, float], limit: float) -> bool:
+        """Return whether the users' `amounts` together exceed `limit`, with that of `user` among the largest."""
+        if (total := sum(amounts.values())) <= limit:
+            return False
+        shares = {name: amount / self._table.get_user(name).weight for name, amount in amounts.items()}
+        return _is_among_heaviest(shares.get(user, 0.0), max(shares.values()), total / limit - 1)
 
     def _check_latency(self, footprint: Footprint) -> None:
         latency_ns = self.conditions.runtime_latency_ns
