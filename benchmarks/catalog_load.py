@@ -1,8 +1,9 @@
 """Measures the catalog leader's CPU time and frames per program, with real replicas and modelled shards and gateways.
 
 It runs in the simulator with the settings for one-core hosts. CPU time is the thread's, and excludes sockets and disks.
+With `--slowdown`, each replica is also delayed by that multiple of its CPU time, and for its frames and connections.
 
-Usage: python benchmarks/catalog_load.py [--rate 95] [--shards 72] [--fail] [--profile] [--set NAME=JSON ...]
+Usage: python benchmarks/catalog_load.py [--rate 100] [--slowdown 2.5] [--fail leader] [--profile] [--set NAME=JSON ...]
 """
 
 import argparse
@@ -24,14 +25,16 @@ from qlease.cluster.node import GC_THRESHOLDS
 from qlease.compiler.pipeline import compile_submission
 from qlease.consensus.memory_storage import MemoryDisk, MemoryStorage
 from qlease.consensus.service import GetReplicaStatus, ReplicaStatus
+from qlease.gateway.options import GatewayLimits
 from qlease.gateway.submission import PRECHECK_DURATION_S
 from qlease.model import catalog_api, ledger_api
 from qlease.model.errors import ProgramRefusedError
-from qlease.model.layout import get_node_index, get_role
-from qlease.model.node import MILLISECOND, SECOND
+from qlease.model.layout import get_coordinator, get_node_index, get_role
+from qlease.model.node import MICROSECOND, MILLISECOND, SECOND
 from qlease.model.settings import Settings
 from qlease.model.testbed import BUILT_IN_TESTBEDS, Testbed
 from qlease.model.tokens import hash_token
+from qlease.transport.client import compute_probe_interval_ns
 from qlease.transport.requests import decode_request
 from qlease.verify.simulated_client import SimulatedClient
 from qlease.verify.simulated_cluster import build_layout
@@ -39,7 +42,7 @@ from qlease.verify.simulator import Simulator
 
 SETTINGS = {
     "election_timeout_ms": 400,
-    "catalog_batch_ms": 100,
+    "catalog_batch_ms": 50,
     "long_poll_shards": False,
     "max_running_programs": 1333,
     "max_queued_programs": 667,
@@ -47,10 +50,15 @@ SETTINGS = {
 RUNNING_COUNT = 667
 USER_COUNT = 300
 DEMAND_COUNT = 200
-WARM_UP_S, WINDOW_S = 12, 8
+WARM_UP_S, WINDOW_S, FAILURE_WINDOW_S = 16, 8, 20
 SHARD_COMMIT_NS = 25 * MILLISECOND
 SAMPLING_NS = 100 * MILLISECOND
-STATUS_INTERVAL_NS = 250 * MILLISECOND
+STATUS_INTERVAL_NS = SECOND
+SHARD_ELECTION_NS = 600 * MILLISECOND
+WORKER_TIMEOUT_NS = 450 * MILLISECOND
+# As measured on one-core machines with TLS.
+FRAME_COST_NS = 150 * MICROSECOND
+CONNECTION_COST_NS = 5 * MILLISECOND
 
 totals = Counter()
 _decoder = msgspec.msgpack.Decoder(
@@ -62,25 +70,65 @@ _decoder = msgspec.msgpack.Decoder(
 )
 
 
+class SlowEnvironment:
+    """A simulated process whose clock also advances by the cost of its work, unless `slowdown` is 0."""
+
+    def __init__(self, process, slowdown):
+        self.name, self.random, self.read_wall_clock = process.name, process.random, process.read_wall_clock
+        self.cpu_ns = self.busy_ns = 0
+        self._process, self._slowdown = process, slowdown
+        self._peers = set()
+        self._charged_cpu_ns = self._charged_at_ns = 0
+
+    def read_clock(self):
+        # Reading the thread's CPU time is a system call.
+        if self._charged_cpu_ns and time.perf_counter_ns() - self._charged_at_ns > MILLISECOND:
+            self._charge_cpu_time()
+        return self._process.read_clock()
+
+    def send(self, destination, payload):
+        self.charge_frame(destination)
+        self._process.send(destination, payload)
+
+    def charge_frame(self, peer):
+        self._add_delay(FRAME_COST_NS + (peer not in self._peers) * CONNECTION_COST_NS)
+        self._peers.add(peer)
+
+    def measure_call(self, function, *arguments):
+        self._charged_cpu_ns, self._charged_at_ns = time.thread_time_ns(), time.perf_counter_ns()
+        result = function(*arguments)
+        self._charge_cpu_time()
+        self._charged_cpu_ns = 0
+        return result
+
+    def _charge_cpu_time(self):
+        cpu_ns = time.thread_time_ns() - self._charged_cpu_ns
+        self._charged_cpu_ns, self._charged_at_ns = self._charged_cpu_ns + cpu_ns, time.perf_counter_ns()
+        self.cpu_ns += cpu_ns
+        self._add_delay(round(self._slowdown * cpu_ns))
+
+    def _add_delay(self, delay_ns):
+        if self._slowdown:
+            self._process.local_time_ns += delay_ns
+            self.busy_ns += delay_ns
+
+
 class MeasuredCatalog(CatalogService):
-    """Adds up the CPU time of its turns as the leader."""
+    """A replica in a `SlowEnvironment`. `profile` covers the leader."""
 
     profile = None
 
     def handle_message(self, sender, payload):
+        self.environment.charge_frame(sender)
         self._measure_call(super().handle_message, sender, payload)
 
     def advance(self):
-        totals["turns"] += self.replica.is_leader
         return self._measure_call(super().advance)
 
     def _measure_call(self, function, *arguments):
-        if not self.replica.is_leader:
-            return function(*arguments)
-        start_ns = time.thread_time_ns()
-        result = self.profile.runcall(function, *arguments) if self.profile else function(*arguments)
-        totals["cpu_ns"] += time.thread_time_ns() - start_ns
-        return result
+        if self.profile and self.replica.is_leader:
+            return self.environment.measure_call(self.profile.runcall, function, *arguments)
+        return self.environment.measure_call(function, *arguments)
 
 
 class ModelProgram:
@@ -98,19 +146,21 @@ class ModelProgram:
 
 
 class ModelShard:
-    """The programs of one shard. The first of its replicas that is running answers as the leader."""
+    """The programs of one shard. The first of its replicas that is running leads, after an election."""
 
     def __init__(self, cluster, index):
         self.programs = {}
         self._cluster = cluster
         self._simulator = cluster.simulator
-        self._replicas = cluster.layout.list_ledger_replicas(index)
-        self._replicas = self._replicas[index % 5 :] + self._replicas[: index % 5]
+        self._replicas = cluster.layout.rank_ledger_replicas(index)
         self._revision = 0
         self._polls = {}
 
     def get_leader(self):
         return next(name for name in self._replicas if self._simulator.hosts[name].process)
+
+    def is_electing(self):
+        return self.get_leader() != self._replicas[0] and self._cluster.get_failure_age_ns() < SHARD_ELECTION_NS
 
     def create_program(self, program, placement):
         self.programs[program.id] = program
@@ -186,7 +236,7 @@ class ModelShard:
                 for program in self.programs.values()
             ],
             workers={worker: cluster.build_worker_status(worker) for worker in workers - request.omitted_workers},
-            silent_workers=sorted(workers & cluster.dead_workers),
+            silent_workers=sorted(workers & cluster.get_silent_workers()),
             counters={f"counter_{index}": now_ns for index in range(12)} | {"remote_operations": now_ns // 500_000},
             commit_latency_ns=SHARD_COMMIT_NS,
             last_commit_latency_ns=SHARD_COMMIT_NS,
@@ -215,7 +265,7 @@ class ModelNode:
             reply.send(self._cluster.build_worker_status(get_node_index(name)))
             return
         shard = self._cluster.shards[get_node_index(name)]
-        leader = shard.get_leader()
+        leader = None if shard.is_electing() else shard.get_leader()
         if isinstance(request, GetReplicaStatus):
             reply.send(ReplicaStatus(leader, 1, leader == name, True, 0, 1 << 40))
         elif leader == name:
@@ -230,13 +280,16 @@ class ModelNode:
 class ModelCluster:
     """The `large` testbed with a worker per processor, whose index is that processor's."""
 
-    def __init__(self, shard_count, settings):
+    def __init__(self, shard_count, settings, slowdown):
         spec = BUILT_IN_TESTBEDS["large"]
-        layout = build_layout(spec, None, shard_count=shard_count, gateway_count=5, settings=settings)
+        layout = build_layout(spec, None, shard_count=shard_count, gateway_count=6, settings=settings)
         self.layout = msgspec.structs.replace(layout, link_workers=tuple(first for first, _ in spec.links))
         self.simulator = simulator = Simulator(1, 1300_000)
         self.counts = Counter()
         self.dead_workers = set()
+        self._failed_ns = 0
+        self._slowdown = slowdown
+        self._neighbors = Testbed(spec).neighbors
         self.catalog = self.layout.list_catalog_replicas()
         self.shards = [ModelShard(self, index) for index in range(shard_count)]
         for name in self.catalog:
@@ -244,24 +297,44 @@ class ModelCluster:
         replicas = [name for index in range(shard_count) for name in self.layout.list_ledger_replicas(index)]
         for name in replicas + self.layout.list_workers():
             simulator.add_node(name, lambda process: ModelNode(process, self))
-        self.client = SimulatedClient(simulator, self.layout.list_gateways())
+        probe_interval_ns = compute_probe_interval_ns(settings.election_timeout_ms)
+        timeout_ns = round(GatewayLimits().backend_timeout_s * SECOND)
+        self.client = SimulatedClient(simulator, self.layout.list_gateways(), probe_interval_ns, timeout_ns)
         self._refused_ns = 0
         simulator.interceptor = self._count_frame
 
     def list_programs(self):
         return [program for shard in self.shards for program in shard.programs.values()]
 
+    def list_replicas(self):
+        return [node for node in map(self.simulator.get_node, self.catalog) if node]
+
+    def get_leader(self):
+        return next((node for node in self.list_replicas() if node.replica.is_leader), None)
+
+    def get_failure_age_ns(self):
+        return self.simulator.time_ns - self._failed_ns
+
+    def get_silent_workers(self):
+        return self.dead_workers if self.get_failure_age_ns() > WORKER_TIMEOUT_NS else set()
+
     def build_worker_status(self, worker):
         count = self.simulator.time_ns // (100 * MILLISECOND) * 40
         links = dict.fromkeys([2 * worker % 600, (2 * worker + 1) % 600], count)
         histogram = [count] * len(ledger_api.LATENCY_BUCKETS_MS)
-        return ledger_api.WorkerStatus(1, 300_000, 0.5, 4_000_000, [], count, 0, histogram, links, {worker: 2}, count)
+        unreachable = sorted(self.get_silent_workers().intersection(self._neighbors[worker]))
+        return ledger_api.WorkerStatus(
+            1, 300_000, 0.5, 4_000_000, unreachable, count, 0, histogram, links, {worker: 2}, count
+        )
 
-    def kill_hosts(self):
-        """Kill the coordinator of the catalog's leader, and 2% of the workers."""
+    def kill_hosts(self, kills_leader):
+        """Kill the coordinator of the catalog's leader or the next one, and 2% of the workers."""
+        coordinator = (get_coordinator(self.get_leader().environment.name) + (not kills_leader)) % len(self.catalog)
         self.dead_workers = set(Random(3).sample(range(self.layout.worker_count), 7))
+        self._failed_ns = self.simulator.time_ns
         for name in self.simulator.hosts:
-            if name.endswith("-c4") or (get_role(name) == "worker" and get_node_index(name) in self.dead_workers):
+            is_dead_worker = get_role(name) == "worker" and get_node_index(name) in self.dead_workers
+            if is_dead_worker or get_coordinator(name) == coordinator:
                 self.simulator.crash_node(name)
         for shard in self.shards:
             for program in shard.programs.values():
@@ -302,13 +375,12 @@ class ModelCluster:
         for name, peer in ((source, destination), (destination, source)):
             node = self.simulator.get_node(name) if name in self.catalog else None
             if node and node.replica.is_leader:
-                totals[f"frames with {get_role(peer)}"] += 1
-                totals["bytes"] += len(payload)
+                totals[f"{get_role(peer)} frames"] += 1
         return payload
 
     def _create_catalog(self, process):
         storage = MemoryStorage(lambda callback: process.call_later(2 * MILLISECOND, callback), MemoryDisk())
-        return MeasuredCatalog(process, self.layout, storage, b"admin")
+        return MeasuredCatalog(SlowEnvironment(process, self._slowdown), self.layout, storage, b"admin")
 
 
 def compile_demands():
@@ -333,31 +405,40 @@ async def generate_load(cluster, demands, rate, running_count):
 
 
 def measure_window(cluster, duration_s):
-    counts = cluster.counts
+    """Print the window's costs, and return the mean number of programs that made progress."""
+    counts, environments = cluster.counts, [node.environment for node in cluster.list_replicas()]
     totals.clear()
     counts.clear()
-    cluster.simulator.run_for(round(duration_s * SECOND))
-    cpu_ms, programs = totals.pop("cpu_ns") / MILLISECOND, cluster.list_programs()
-    running_count = sum(program.resumed_ns is not None for program in programs)
+    for environment in environments:
+        environment.cpu_ns = environment.busy_ns = 0
+    running_counts = []
+    for _ in range(4 * duration_s):
+        cluster.simulator.run_for(SECOND // 4)
+        running_counts.append(sum(program.resumed_ns is not None for program in cluster.list_programs()))
+    leader, programs = cluster.get_leader(), cluster.list_programs()
     stalled_count = sum(not program.workers.isdisjoint(cluster.dead_workers) for program in programs)
     print(
-        f"CPU {cpu_ms / duration_s:.0f} ms/s, {cpu_ms / max(counts['completed'], 1):.2f} ms per program; "
-        f"{running_count} of {len(programs)} running, {stalled_count} on dead workers"
+        f"{cluster.simulator.time_ns / SECOND:.0f} s, {leader.environment.name if leader else 'no leader'}: "
+        f"{running_counts[-1]} of {len(programs)} running, {stalled_count} on dead workers; CPU ms/s "
+        f"{[round(item.cpu_ns / MILLISECOND / duration_s) for item in environments]}, busy % "
+        f"{[round(100 * item.busy_ns / SECOND / duration_s) for item in environments]}; per second",
+        {name: round(count / duration_s) for name, count in sorted((totals | counts).items())},
     )
-    print("  per second:", {name: round(count / duration_s) for name, count in sorted((totals | counts).items())})
+    return statistics.mean(running_counts)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--rate", type=float, default=95, help="programs per second")
+    parser.add_argument("--rate", type=float, default=100, help="programs per second")
     parser.add_argument("--running", type=int, default=RUNNING_COUNT, help="programs that would run without a limit")
-    parser.add_argument("--shards", type=int, default=72)
-    parser.add_argument("--fail", action="store_true", help="then kill a coordinator and 2%% of the workers")
+    parser.add_argument("--shards", type=int, default=88)
+    parser.add_argument("--slowdown", type=float, default=0, help="a host's CPU time per CPU time of this machine")
+    parser.add_argument("--fail", choices=["leader", "follower"], help="then kill its coordinator and 7 workers")
     parser.add_argument("--profile", action="store_true")
     parser.add_argument("--set", action="append", default=[], metavar="NAME=JSON")
     options = parser.parse_args()
     overrides = {name: json.loads(value) for name, value in (item.split("=") for item in options.set)}
-    cluster = ModelCluster(options.shards, Settings(**SETTINGS | overrides))
+    cluster = ModelCluster(options.shards, Settings(**SETTINGS | overrides), options.slowdown)
     for rank in range(USER_COUNT):
         request = catalog_api.CreateUser(catalog_api.User(f"user-{rank}"), hash_token(f"user-{rank}"))
         cluster.client.start_task(cluster.client.call(cluster.catalog, request, catalog_api.User))
@@ -371,11 +452,11 @@ def main():
     gc.set_threshold(*GC_THRESHOLDS)
     cluster.simulator.run_for(WARM_UP_S * SECOND)
     MeasuredCatalog.profile = cProfile.Profile() if options.profile else None
-    measure_window(cluster, WINDOW_S)
+    running_count = measure_window(cluster, WINDOW_S)
     if options.fail:
-        cluster.kill_hosts()
-        for _ in range(8):
-            measure_window(cluster, 1)
+        cluster.kill_hosts(options.fail == "leader")
+        shares = [measure_window(cluster, 1) / running_count for _ in range(FAILURE_WINDOW_S)]
+        print(f"lost {sum(1 - share for share in shares):.1f} s of work; lowest second {min(shares):.0%}")
     if options.profile:
         pstats.Stats(MeasuredCatalog.profile).sort_stats("cumulative").print_stats(70)
 

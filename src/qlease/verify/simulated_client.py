@@ -7,7 +7,7 @@ from typing import Any, Final, TypeVar
 
 from qlease.model.errors import QleaseError, UnavailableError
 from qlease.model.node import MILLISECOND, SECOND
-from qlease.transport.client import RequestClient
+from qlease.transport.client import LEADER_PROBE_INTERVAL_NS, RequestClient
 from qlease.verify.simulator import Simulator
 
 CALL_TIMEOUT_NS: Final = SECOND
@@ -33,12 +33,19 @@ class _Suspension:
 class SimulatedClient:
     """Runs tasks that outlive every node. Their requests leave from a gateway node, which faults can affect."""
 
-    def __init__(self, simulator: Simulator, gateways: Sequence[str]) -> None:
+    def __init__(
+        self,
+        simulator: Simulator,
+        gateways: Sequence[str],
+        probe_interval_ns: int = LEADER_PROBE_INTERVAL_NS,
+        timeout_ns: int = CALL_TIMEOUT_NS,
+    ) -> None:
+        self._timeout_ns = timeout_ns
         self._simulator = simulator
         self._gateways = gateways
         self._random = Random(f"{simulator.seed}/client")
         for name in gateways:
-            simulator.add_node(name, RequestClient)
+            simulator.add_node(name, lambda process: RequestClient(process, probe_interval_ns))
 
     @property
     def time_ns(self) -> int:
@@ -77,7 +84,7 @@ class SimulatedClient:
         process = self._simulator.hosts[self._random.choice(self._gateways)].process
         if process is None or not isinstance(client := process.node, RequestClient):
             raise UnavailableError("the gateway is down")
-        timeout_ns = CALL_TIMEOUT_NS + getattr(request, "wait_ms", 0) * MILLISECOND
+        timeout_ns = self._timeout_ns + getattr(request, "wait_ms", 0) * MILLISECOND
 
         def start_call(resume: Resume) -> None:
             waiters = [resume]
