@@ -1,8 +1,9 @@
 """What changes with dozens of shards and hundreds of processors. All times are virtual."""
 
+from qlease.consensus.reachability import FIXED_SAMPLE_SIZE, MAX_SUSPECT_COUNT
 from qlease.model.node import SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
-from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program
+from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program, wait_for_results
 
 
 def test_catalog_follows_many_shards_through_the_loss_of_its_leader():
@@ -30,3 +31,30 @@ def test_leased_worker_contacts_only_the_leader_and_its_successor(monkeypatch):
     submit_mirror_program(cluster, gate_count=200)
     assert cluster.run_until_done()
     assert destinations == set(cluster.layout.rank_ledger_replicas(0)[:2])
+
+
+def test_new_shard_leader_probes_no_idle_workers_while_the_preferred_leader_is_dead():
+    cluster = SimulatedCluster(build_layout(build_line_testbed(80), 80, coordinator_count=3))
+    assert cluster.wait_until_ready()
+    job = submit_mirror_program(cluster)
+    wait_for_results(cluster, job, 5 * SECOND)
+    preferred, *others = cluster.layout.rank_ledger_replicas(0)
+    cluster.crash_node(preferred)
+    cluster.crash_node("worker-1")
+    cluster.simulator.run_for(4 * SECOND)
+    assert all(len(cluster.simulator.hosts[name].sent_counts) < 20 for name in others)
+
+
+def test_catalog_leader_without_one_of_many_shard_leaders_hands_over_once_with_few_probes():
+    cluster = SimulatedCluster(build_layout(build_line_testbed(4), 2, coordinator_count=3, shard_count=40))
+    assert cluster.wait_until_ready()
+    cluster.simulator.run_for(4 * SECOND)
+    catalog, shard = cluster.groups[0], cluster.groups[-1]
+    leader = cluster.find_leader(catalog)
+    term = cluster.simulator.get_node(leader).replica.term
+    cluster.simulator.partition_network([leader], [cluster.find_leader(shard)])
+    cluster.simulator.run_for(8 * SECOND)
+    successor = cluster.find_leader(catalog)
+    assert cluster.simulator.get_node(successor).replica.term == term + 1
+    (follower,) = set(catalog) - {leader, successor}
+    assert len(cluster.simulator.hosts[follower].sent_counts) <= FIXED_SAMPLE_SIZE + 2 * MAX_SUSPECT_COUNT

@@ -1,5 +1,7 @@
 """Moves leadership away from a replica that reaches its peers but not the nodes that the service depends on."""
 
+import zlib
+from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from typing import Any, Final, Protocol
@@ -15,12 +17,16 @@ _PROBE_TIMEOUT_FACTOR: Final = 1
 _PEER_TIMEOUT_FACTOR: Final = 2
 _CHECK_INTERVAL_FACTOR: Final = 1
 _SURVEY_INTERVAL_FACTOR: Final = 4
+# A probe may open a connection, and hundreds of those stall a slow host for seconds; see journal/catalog-failover.md.
+MAX_SUSPECT_COUNT: Final = 8
+FIXED_SAMPLE_SIZE: Final = 48
+_RECENT_SUSPECT_COUNT: Final = 24
 
 
 class CountReachable(msgspec.Struct, frozen=True, tag=True):
-    """Answered by any replica -> int: how many of `nodes`, or of all dependencies if None, answer its probes."""
+    """Answered by any replica -> int: how many of `nodes` answer its probes."""
 
-    nodes: list[str] | None
+    nodes: list[str]
 
 
 class Dependent(Protocol):
@@ -34,8 +40,9 @@ class Dependent(Protocol):
 class ReachabilityMonitor:
     """Hands over only to a replica that reaches more dependencies, so a dead node or a static cut causes no cycle.
 
-    A survey first covers the suspect nodes, and all dependencies only if a follower did better on those. A replica
-    that took part in one returns leadership to the preferred leader only once that reaches as many as it does.
+    A survey first covers some suspect nodes. Only if a follower did better on those, it covers the *sample*: a fixed
+    subset of the dependencies, and the suspects of recent surveys. A replica that took part in a survey returns
+    leadership to the preferred leader only once that reaches as many as it does.
     """
 
     def __init__(self, replica: Replica, service: Dependent) -> None:
@@ -44,6 +51,9 @@ class ReachabilityMonitor:
         self._service = service
         self._check_due_ns = 0
         self._is_surveying = False
+        names = sorted(service.get_probe_requests(), key=lambda name: zlib.crc32(name.encode()))
+        self._fixed_sample = names[:FIXED_SAMPLE_SIZE]
+        self._recent_suspects: deque[str] = deque(maxlen=_RECENT_SUSPECT_COUNT)
 
     def advance(self) -> int:
         replica = self._replica
@@ -52,27 +62,31 @@ class ReachabilityMonitor:
         if replica.environment.read_clock() >= self._check_due_ns:
             self._delay_check(_CHECK_INTERVAL_FACTOR)
             if suspects := self._service.list_suspect_nodes():
-                self._start_survey(replica.peers, suspects, self._confirm_successors)
+                nodes = replica.environment.random.sample(suspects, min(len(suspects), MAX_SUSPECT_COUNT))
+                self._start_survey(replica.peers, nodes, self._confirm_successors)
             elif replica.is_preference_suspended and replica.preferred_leader in replica.peers:
-                self._start_survey([replica.preferred_leader], None, self._restore_preference)
+                # The sample is probed only if the preferred leader answers.
+                self._start_survey([replica.preferred_leader], [], self._confirm_successors)
         return min(self.client.advance(), self._check_due_ns)
 
-    def count_reachable(self, nodes: list[str] | None, callback: Callable[[int], None]) -> None:
-        """Probe `nodes`, or all dependencies if None, and pass the number that answer to `callback`."""
+    def count_reachable(self, nodes: list[str], callback: Callable[[int], None]) -> None:
+        """Probe `nodes`, and pass the number that answer to `callback`."""
         self._replica.is_preference_suspended = True
         requests = self._service.get_probe_requests()
-        names = list(requests) if nodes is None else [name for name in nodes if name in requests]
+        names, sample = [name for name in nodes if name in requests], self._list_sample()
+        self._recent_suspects += (name for name in names if name not in sample)
         collect = _collect_results(names, lambda results: callback(len(results)))
         timeout_ns = _PROBE_TIMEOUT_FACTOR * self._replica.election_timeout_ns
         for name in names:
             self.client.call([name], requests[name], Any, partial(collect, name), timeout_ns)
 
+    def _list_sample(self) -> list[str]:
+        return [*self._fixed_sample, *self._recent_suspects]
+
     def _delay_check(self, factor: int) -> None:
         self._check_due_ns = self._replica.environment.read_clock() + factor * self._replica.election_timeout_ns
 
-    def _start_survey(
-        self, peers: Sequence[str], nodes: list[str] | None, callback: Callable[[dict[str, int]], None]
-    ) -> None:
+    def _start_survey(self, peers: Sequence[str], nodes: list[str], callback: Callable[[dict[str, int]], None]) -> None:
         """Pass to `callback`, for each of `peers` that answers, how many more of `nodes` it reaches than this one."""
         replica, term = self._replica, self._replica.term
 
@@ -92,9 +106,9 @@ class ReachabilityMonitor:
 
     def _confirm_successors(self, gains: dict[str, int]) -> None:
         if candidates := [peer for peer, gain in gains.items() if gain > 0]:
-            self._start_survey(candidates, None, self._hand_over)
+            self._start_survey(candidates, self._list_sample(), self._hand_over)
         elif self._replica.preferred_leader in gains:
-            self._start_survey([self._replica.preferred_leader], None, self._restore_preference)
+            self._start_survey([self._replica.preferred_leader], self._list_sample(), self._restore_preference)
 
     def _hand_over(self, gains: dict[str, int]) -> None:
         for peer in sorted(gains, key=gains.__getitem__, reverse=True):
