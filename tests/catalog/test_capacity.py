@@ -29,6 +29,45 @@ def test_program_moves_off_a_dead_worker_which_is_used_again_after_it_returns():
     assert cluster.submit_program(build_demand(pinned=(processor, (processor + 4) % 8))).placement is not None
 
 
+def test_new_leader_places_nothing_on_a_worker_that_was_down_and_notices_its_return():
+    cluster = CatalogCluster()
+    processor = cluster.submit_program().placement.processors[0]
+    cluster.simulator.crash_node(get_host_name(cluster, processor))
+    cluster.run_for(4)
+    status = cluster.get_status()
+    cluster.crash_replica(status.leader)
+    programs = [cluster.submit_program() for _ in range(8)]
+    assert all(set(status.down_processors).isdisjoint(program.placement.processors) for program in programs)
+    cluster.simulator.start_node(get_host_name(cluster, processor))
+    cluster.run_for(2)
+    assert not cluster.get_status().down_processors
+
+
+def test_neighbor_of_a_dead_worker_stays_in_service_while_only_its_shard_hears_it():
+    cluster = CatalogCluster()
+    cluster.simulator.partition_network(cluster.replicas, ["worker-1"])
+    cluster.simulator.crash_node("worker-0")
+    cluster.worker_fields[1] = {"unreachable_workers": [0]}
+    cluster.run_for(5)
+    assert [worker.index for worker in cluster.get_status().workers if worker.is_down] == [0]
+
+
+def test_worker_that_went_down_twice_gets_only_pinned_programs_for_a_minute():
+    cluster = CatalogCluster(build_line_spec(16), worker_count=16)
+    name = get_host_name(cluster, 7)
+    program = cluster.submit_program(build_demand(pinned=(7, 8)))
+    for _ in range(2):
+        cluster.simulator.crash_node(name)
+        cluster.run_for(3)
+        cluster.simulator.start_node(name)
+        cluster.run_for(2)
+    assert program.placement.processors == (7, 8)
+    cluster.finish_program(program)
+    assert not any(7 in cluster.submit_program().placement.processors for _ in range(20))
+    cluster.run_for(60)
+    assert any(7 in cluster.submit_program().placement.processors for _ in range(10))
+
+
 def test_pinned_program_is_suspended_then_resumes_or_fails_with_the_reason():
     cluster = CatalogCluster(unavailable_timeout_s=10)
     program = cluster.submit_program(build_demand(pinned=(0, 1)))

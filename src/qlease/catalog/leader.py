@@ -5,6 +5,7 @@ import statistics
 from collections import Counter, OrderedDict
 from collections.abc import Callable
 
+from qlease.catalog.hints import HINT_INTERVAL_NS, LeaderHints
 from qlease.catalog.programs import ProgramKeeper
 from qlease.catalog.state import CatalogState
 from qlease.catalog.status import Refusal
@@ -15,7 +16,7 @@ from qlease.model.catalog_api import AdmitProgram, Estimate
 from qlease.model.errors import ProgramRefusedError
 from qlease.model.layout import Layout, get_worker_name
 from qlease.model.ledger_api import ShardStatus
-from qlease.model.node import MICROSECOND, MILLISECOND, SECOND, Environment
+from qlease.model.node import MICROSECOND, MILLISECOND, SECOND, Environment, Kind, encode_payload
 from qlease.model.program import Demand
 from qlease.scheduler.admission import Admission, ResourceExhaustedError
 from qlease.scheduler.concurrency import ConcurrencyController, LoadSample
@@ -49,11 +50,13 @@ _SATURATED_SHARE = 0.8
 _logger = logging.getLogger(__name__)
 
 
+def has_many_shards(layout: Layout) -> bool:
+    return layout.shard_count > _MANY_SHARDS_COUNT
+
+
 def compute_election_timeout_ms(layout: Layout) -> float:
     """Return the catalog's own election timeout."""
-    return layout.settings.election_timeout_ms * (
-        _MANY_SHARDS_TIMEOUT_FACTOR if layout.shard_count > _MANY_SHARDS_COUNT else 1
-    )
+    return layout.settings.election_timeout_ms * (_MANY_SHARDS_TIMEOUT_FACTOR if has_many_shards(layout) else 1)
 
 
 class CatalogLeader:
@@ -68,17 +71,20 @@ class CatalogLeader:
         model: RouteModel,
         policy: PlacementPolicy,
         initial_running_limit: int | None,
+        hints: LeaderHints,
     ) -> None:
         self.environment = environment
         self.state = state
         self.client = RequestClient(
             environment,
             compute_probe_interval_ns(compute_election_timeout_ms(layout)),
-            tries_first_replica=layout.shard_count > _MANY_SHARDS_COUNT,
+            tries_first_replica=has_many_shards(layout),
         )
         self.keeper = ProgramKeeper(environment, layout, replica, state, self.client, Network(model), policy)
+        for shard in self.keeper.shards:
+            shard.prefer_replica(hints.shard_leaders)
         self.admission = Admission(self.keeper.dispatcher)
-        self.workers = WorkerMonitor(environment, layout, model.testbed, self.client)
+        self.workers = WorkerMonitor(environment, layout, model.testbed, self.client, hints.down_workers)
         self.refusal_counts: Counter[str] = Counter()
         self.recent_refusals: OrderedDict[tuple[str, str], Refusal] = OrderedDict()
         self._layout = layout
@@ -95,6 +101,8 @@ class CatalogLeader:
         self._tick_ns = round(TICK_NS * max(layout.testbed.time_scale, 1.0))
         self._elected_at_ns = environment.read_clock()
         self._next_tick_ns = self._tick_count = 0
+        # A leader that has not heard from its shards yet knows less than the hints that the followers have.
+        self._next_hints_ns = self._elected_at_ns + HINT_INTERVAL_NS
         self._saturated_tick_count = 0
         self._correction_counts: tuple[int, int] | None = None
         self._sampled_at_ns = 0
@@ -108,6 +116,9 @@ class CatalogLeader:
         if not self._next_tick_ns or now_ns >= self._next_tick_ns:
             self._next_tick_ns = now_ns + self._tick_ns
             self._run_tick()
+        if now_ns >= self._next_hints_ns:
+            self._next_hints_ns = now_ns + HINT_INTERVAL_NS
+            self._send_hints()
         self._update_network()
         if self.keeper.needs_dispatch and not self._is_dispatching and self.keeper.table.waiting_count:
             self._is_dispatching = True
@@ -213,7 +224,7 @@ class CatalogLeader:
     def _run_tick(self) -> None:
         keeper = self.keeper
         self._tick_count += 1
-        stride = 2 if len(keeper.shards) > _MANY_SHARDS_COUNT else 1
+        stride = 2 if has_many_shards(self._layout) else 1
         for shard in keeper.shards[self._tick_count % stride :: stride]:
             shard.poll_status()
         statuses = [
@@ -226,7 +237,14 @@ class CatalogLeader:
         self._update_conditions([status for _, status in statuses])
         if not self.workers.is_isolated:
             keeper.fail_unavailable_programs(self._tick_ns / SECOND)
+        keeper.dispatcher.avoided_processors = self.workers.list_unreliable_processors()
         keeper.needs_dispatch = True
+
+    def _send_hints(self) -> None:
+        leaders = frozenset(shard.status.leader for shard in self.keeper.shards if shard.status)
+        payload = encode_payload(Kind.CATALOG_HINTS, LeaderHints(frozenset(self.workers.down_workers), leaders))
+        for peer in self._replica.peers:
+            self.environment.send(peer, payload)
 
     def _update_conditions(self, statuses: list[ShardStatus]) -> None:
         keeper, conditions = self.keeper, self.admission.conditions

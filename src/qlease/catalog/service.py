@@ -2,7 +2,8 @@
 
 import functools
 
-from qlease.catalog.leader import CatalogLeader, compute_election_timeout_ms
+from qlease.catalog.hints import MAX_HINT_AGE_NS, LeaderHints, decode_hints
+from qlease.catalog.leader import CatalogLeader, compute_election_timeout_ms, has_many_shards
 from qlease.catalog.state import ADMIN_NAME, BootstrapAdmin, CatalogState, encode_command
 from qlease.catalog.summary import StatusBuilder
 from qlease.consensus.service import GetReplicaStatus, ReplicatedService
@@ -25,7 +26,7 @@ from qlease.model.catalog_api import (
 from qlease.model.errors import InvalidInputError, ProgramRefusedError
 from qlease.model.layout import Layout
 from qlease.model.ledger_api import GetWorkerStatus
-from qlease.model.node import MILLISECOND, Environment
+from qlease.model.node import MILLISECOND, Environment, Kind
 from qlease.model.ordering import GetChangeCount
 from qlease.model.testbed import Testbed
 from qlease.scheduler.planner import load_policy
@@ -70,6 +71,9 @@ class CatalogService(ReplicatedService):
         self._policy = load_policy(layout.settings.placement)
         self._leader: CatalogLeader | None = None
         self._status_builder = StatusBuilder()
+        self._hints, self._hints_expiry_ns = LeaderHints(), 0
+        # The sender and the request ID of each admission that waits for its task.
+        self._queued_calls: set[tuple[str, int]] = set()
         replicas = layout.list_catalog_replicas()
         super().__init__(
             environment,
@@ -78,13 +82,15 @@ class CatalogService(ReplicatedService):
             self.state,
             _Request,
             election_timeout_ns=self._model.testbed.scale(compute_election_timeout_ms(layout) * MILLISECOND),
-            # Shard i prefers coordinator i, so the last coordinator has the fewest leaders.
-            preferred_leader=replicas[-1],
+            # Shard i prefers coordinator i, so the last coordinator has the fewest leaders. With many shards that
+            # is not worth the pause of a handover.
+            preferred_leader=None if has_many_shards(layout) else replicas[-1],
             batch_interval_ns=round(layout.settings.catalog_batch_ms * MILLISECOND),
         )
 
     def handle_leadership_change(self, is_leader: bool) -> None:
         self._leader = None
+        self._queued_calls.clear()
         if is_leader:
             if ADMIN_NAME not in self.state.users:
                 self.replica.propose(encode_command(BootstrapAdmin(self._admin_token_hash)))
@@ -96,6 +102,7 @@ class CatalogService(ReplicatedService):
                 self._model,
                 self._policy,
                 self._initial_running_limit,
+                self._hints if self.environment.read_clock() < self._hints_expiry_ns else LeaderHints(),
             )
 
     def get_probe_requests(self) -> dict[str, object]:
@@ -109,7 +116,10 @@ class CatalogService(ReplicatedService):
         return self._leader.list_suspect_nodes() if self._leader else []
 
     def handle_payload(self, sender: str, payload: bytes) -> None:
-        if self._leader is not None:
+        if payload[0] == Kind.CATALOG_HINTS:
+            self._hints = decode_hints(payload)
+            self._hints_expiry_ns = self.environment.read_clock() + self._model.testbed.scale(MAX_HINT_AGE_NS)
+        elif self._leader is not None:
             self._leader.client.handle_message(sender, payload)
 
     def advance_leader(self) -> int:
@@ -140,7 +150,7 @@ class CatalogService(ReplicatedService):
             case AdmitProgram(program_id) if leader.is_awaiting_commit_latency(program_id):
                 self.redirect(reply)
             case AdmitProgram():
-                leader.admit_program(request, functools.partial(self._finish_admission, leader, request, reply))
+                self._queue_admission(leader, request, reply)
             case EstimateProgram(demand):
                 leader.estimate_program(demand, functools.partial(_send_estimate, reply))
             case GetClusterStatus() if leader.is_awaiting_shards:
@@ -152,9 +162,16 @@ class CatalogService(ReplicatedService):
         credentials = self.state.get_credentials()
         return None if credentials.digest == known_digest else credentials
 
+    def _queue_admission(self, leader: CatalogLeader, request: AdmitProgram, reply: Reply) -> None:
+        """Ignore the retransmission of a queued request, so that a backlog does not multiply itself."""
+        if (call := (reply.sender, reply.request_id)) not in self._queued_calls:
+            leader.admit_program(request, functools.partial(self._finish_admission, leader, request, reply))
+            self._queued_calls.add(call)
+
     def _finish_admission(
         self, leader: CatalogLeader, request: AdmitProgram, reply: Reply, error: ProgramRefusedError | None
     ) -> None:
+        self._queued_calls.discard((reply.sender, reply.request_id))
         if error is None:
             self.read(reply, lambda: leader.keeper.find_first_placement(request))
         else:

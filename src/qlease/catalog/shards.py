@@ -1,7 +1,7 @@
 """Follows one ledger shard and brings its programs to the placements that the catalog has committed."""
 
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Set
 from typing import Any, Protocol
 
 from qlease.catalog.state import ProgramRecord
@@ -84,6 +84,10 @@ class ShardFollower:
     def silence_ns(self) -> int:
         """The time since the last status or, before the first, since this follower was created."""
         return self._environment.read_clock() - (self.received_at_ns if self.status else self._created_at_ns)
+
+    def prefer_replica(self, leaders: Set[str]) -> None:
+        """Address the first request to this shard's replica among `leaders`, if there is one."""
+        self._replicas.sort(key=lambda name: name not in leaders)
 
     def has_returned_within(self, duration_s: float) -> bool:
         """Return whether the shard's last outage ended less than `duration_s` ago."""

@@ -3,7 +3,7 @@
 import functools
 import statistics
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 from dataclasses import dataclass
 
 from qlease.model.errors import QleaseError
@@ -21,6 +21,10 @@ FRESH_NS = SECOND
 LATENCY_WINDOW_NS = 5 * SECOND
 # While a worker is down, random others are probed until this many are heard, to tell that the fault is the worker's.
 _WITNESS_COUNT = 3
+# A worker that has gone down twice within this time is unreliable, until this long after the last time.
+UNRELIABLE_NS = 60 * SECOND
+# If more than this share of the processors is unreliable, the cause lies elsewhere.
+_MAX_UNRELIABLE_SHARE = 1 / 16
 
 
 @dataclass(slots=True)
@@ -34,7 +38,9 @@ class _Observation:
 class WorkerMonitor:
     """Merges the worker statuses that shards and probes deliver. Its counters survive restarts of workers."""
 
-    def __init__(self, environment: Environment, layout: Layout, testbed: Testbed, client: RequestClient) -> None:
+    def __init__(
+        self, environment: Environment, layout: Layout, testbed: Testbed, client: RequestClient, down_workers: Set[int]
+    ) -> None:
         self.down_workers: set[int] = set()
         self.down_processors: set[int] = set()
         self.down_links: set[int] = set()
@@ -52,9 +58,13 @@ class WorkerMonitor:
         self._answered_at_ns: dict[int, int] = {}
         self._probed_workers: set[int] = set()
         # A key is one worker, or the two workers of a connection. A worker that reaches no relay names itself.
-        self._suspect_since_ns: dict[frozenset[int], int] = {}
+        since_ns = environment.read_clock() - round(DOWN_AFTER_NS * self._time_scale)
+        self._suspect_since_ns = {frozenset((worker,)): since_ns for worker in down_workers}
         self._down_keys: set[frozenset[int]] = set()
         self._latency_history: deque[tuple[int, int]] = deque()
+        self._went_down_at_ns: dict[int, int] = {}
+        self._unreliable_until_ns: dict[int, float] = {}
+        self._set_down_keys(set(self._suspect_since_ns))
 
     @property
     def is_isolated(self) -> bool:
@@ -64,6 +74,13 @@ class WorkerMonitor:
         heard_workers = self.list_statuses(only_fresh=True).keys()
         has_lost_only_worker = self._worker_count == 1 and self._observations and not heard_workers
         return not has_lost_only_worker and heard_workers <= self.down_workers
+
+    def list_unreliable_processors(self) -> list[int]:
+        """Return the processors of workers that answer probes but keep failing their programs."""
+        now_ns, hosts = self._environment.read_clock(), self._layout.processor_workers
+        workers = {worker for worker, until_ns in self._unreliable_until_ns.items() if now_ns < until_ns}
+        processors = [processor for processor, worker in enumerate(hosts) if worker in workers]
+        return processors if len(processors) <= _MAX_UNRELIABLE_SHARE * len(hosts) else []
 
     def list_statuses(self, *, only_fresh: bool) -> dict[int, WorkerStatus]:
         observations, oldest_ns = self._observations.items(), self._get_oldest_fresh_ns()
@@ -101,9 +118,12 @@ class WorkerMonitor:
         cuts = {
             frozenset((worker, other)) for worker, status in statuses.items() for other in status.unreachable_workers
         }
-        doubted = self.down_workers.union(*cuts)
+        # A worker that is down explains its neighbors' cuts, and a fresh status shows that a worker is not down.
+        doubted = self.down_workers.union(*(cut for cut in cuts if cut.isdisjoint(self.down_workers)))
         unanswering = {
-            w for w in doubted if w not in self._answered_at_ns or not self._is_fresh(self._answered_at_ns[w])
+            w
+            for w in doubted - (statuses.keys() - self.down_workers)
+            if w not in self._answered_at_ns or not self._is_fresh(self._answered_at_ns[w])
         }
         suspects = cuts | {frozenset((worker,)) for worker in silent | unanswering}
         self._suspect_since_ns = {key: self._suspect_since_ns.get(key, now_ns) for key in suspects}
@@ -122,13 +142,22 @@ class WorkerMonitor:
     def _set_down_keys(self, keys: set[frozenset[int]]) -> None:
         hosts, link_hosts = self._layout.processor_workers, self._layout.link_workers
         self._down_keys = keys
-        self.down_workers = {min(key) for key in keys if len(key) == 1}
+        previous, self.down_workers = self.down_workers, {min(key) for key in keys if len(key) == 1}
+        for worker in self.down_workers - previous:
+            self._record_outage(worker)
         self.down_processors = {processor for processor, worker in enumerate(hosts) if worker in self.down_workers}
         self.down_links = {
             index
             for index, (link, worker) in enumerate(zip(self._testbed.links, link_hosts, strict=True))
-            if worker in self.down_workers or any(frozenset((worker, hosts[end])) in keys for end in link.ends)
+            if worker in self.down_workers
+            or any(end in self.down_processors or frozenset((worker, hosts[end])) in keys for end in link.ends)
         }
+
+    def _record_outage(self, worker: int) -> None:
+        now_ns, window_ns = self._environment.read_clock(), UNRELIABLE_NS * self._time_scale
+        if worker in self._went_down_at_ns and now_ns - self._went_down_at_ns[worker] < window_ns:
+            self._unreliable_until_ns[worker] = now_ns + window_ns
+        self._went_down_at_ns[worker] = now_ns
 
     def _handle_probe_result(self, worker: int, result: WorkerStatus | QleaseError) -> None:
         self._probed_workers.discard(worker)

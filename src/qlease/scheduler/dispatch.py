@@ -60,6 +60,8 @@ class Dispatcher:
         self.table = table
         self.running_limit = network.model.settings.max_running_programs
         self.saturating_count = max(MIN_PROGRAM_COUNT, PROGRAMS_PER_LINK * network.link_count)
+        # A program that is not pinned gets these only if it fits nowhere else.
+        self.avoided_processors: list[int] = []
         self._on_change = on_change
         self._time_scale = network.testbed.spec.time_scale
         self._reserving: ScheduledProgram | None = None
@@ -201,7 +203,7 @@ class Dispatcher:
         network, demand = self.network, program.demand
         load = self.table.running_load
         try:
-            return (yield from plan_program(self.policy, network, demand, load, self._get_free_qubits(program)))
+            return (yield from plan_program(self.policy, network, demand, load, self._get_preferred_qubits(program)))
         except ProgramRefusedError:
             if program.plan is not None and self._is_in_service(program.plan.footprint):
                 return program.plan
@@ -266,6 +268,15 @@ class Dispatcher:
             if reserving and reserving.plan and self.table.is_waiting(reserving) and not self._can_backfill(program):
                 free[reserving.plan.footprint.processors] -= reserving.plan.footprint.qubit_counts
         return np.where(network.is_processor_available, np.maximum(free, 0), -1)
+
+    def _get_preferred_qubits(self, program: ScheduledProgram) -> IntArray:
+        """Return the free data qubits, without those of `avoided_processors` if `program` fits elsewhere."""
+        free = self._get_free_qubits(program)
+        if not self.avoided_processors:
+            return free
+        preferred = free.copy()
+        preferred[self.avoided_processors] = -1
+        return free if describe_qubit_shortage(program.demand, preferred) else preferred
 
     def _update_reservation(self, now_s: float) -> None:
         overdue = [
