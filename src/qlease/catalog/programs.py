@@ -11,7 +11,8 @@ from qlease.model.layout import Layout
 from qlease.model.ledger_api import PlaceProgram, ProgramDemand, ProgramProgress
 from qlease.model.node import MICROSECOND, SECOND, Environment
 from qlease.scheduler.dispatch import Dispatcher
-from qlease.scheduler.network import Network
+from qlease.scheduler.homes import ShardHomes
+from qlease.scheduler.network import IntArray, Network
 from qlease.scheduler.planner import Steps, measure_placement
 from qlease.scheduler.policy import PlacementPolicy
 from qlease.scheduler.table import ProgramTable, ScheduledProgram
@@ -45,7 +46,8 @@ class ProgramKeeper:
         policy: PlacementPolicy,
     ) -> None:
         self.table = ProgramTable(network, state.users)
-        self.dispatcher = Dispatcher(network, policy, self.table, self._handle_placement_change)
+        self._homes = ShardHomes(network, layout.shard_count)
+        self.dispatcher = Dispatcher(network, policy, self.table, self._handle_placement_change, self._get_home)
         reported_workers: set[int] = set()
         self.shards = [
             ShardFollower(environment, layout, client, index, self, reported_workers)
@@ -194,6 +196,10 @@ class ProgramKeeper:
     def _track_program(self, program_id: str, version: int) -> None:
         self._versions[program_id] = version
         self._shard_ids[self._layout.get_shard(program_id)].add(program_id)
+
+    def _get_home(self, program_id: str) -> IntArray | None:
+        """Return the distances from the home of the program's shard. The program of an estimate has no ID."""
+        return self._homes.get_hop_counts(self._layout.get_shard(program_id)) if program_id else None
 
     def _get_shard(self, program_id: str) -> ShardFollower:
         return self.shards[self._layout.get_shard(program_id)]

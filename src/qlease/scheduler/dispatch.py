@@ -54,6 +54,7 @@ class Dispatcher:
         policy: PlacementPolicy,
         table: ProgramTable,
         on_change: Callable[[ScheduledProgram], None],
+        get_home_hop_counts: Callable[[str], IntArray | None] = lambda program_id: None,
     ) -> None:
         self.network = network
         self.policy = policy
@@ -63,6 +64,7 @@ class Dispatcher:
         # A program that is not pinned gets these only if it fits nowhere else.
         self.avoided_processors: list[int] = []
         self._on_change = on_change
+        self._get_home_hop_counts = get_home_hop_counts
         self._time_scale = network.testbed.spec.time_scale
         self._reserving: ScheduledProgram | None = None
         self._reservation_wait_s = 0.0
@@ -201,13 +203,14 @@ class Dispatcher:
     def _plan_program(self, program: ScheduledProgram) -> Steps[Plan]:
         """Plan with the free data qubits or, failing that, tentatively with all of them."""
         network, demand = self.network, program.demand
-        load = self.table.running_load
+        load, home = self.table.running_load, self._get_home_hop_counts(program.id)
         try:
-            return (yield from plan_program(self.policy, network, demand, load, self._get_preferred_qubits(program)))
+            free = self._get_preferred_qubits(program)
+            return (yield from plan_program(self.policy, network, demand, load, free, home))
         except ProgramRefusedError:
             if program.plan is not None and self._is_in_service(program.plan.footprint):
                 return program.plan
-        return (yield from plan_program(self.policy, network, demand, load, network.data_qubits))
+        return (yield from plan_program(self.policy, network, demand, load, network.data_qubits, home))
 
     def _is_still_blocked(self, program: ScheduledProgram) -> bool:
         """Check what needs no new plan."""

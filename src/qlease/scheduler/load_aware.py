@@ -32,7 +32,8 @@ class LoadAwarePolicy(PlacementPolicy):
     def choose_processors(self, request: PlacementRequest) -> Sequence[int]:
         network, qubit_counts = request.network, request.demand.qubit_counts
         fits = request.free_data_qubits >= max(qubit_counts)
-        region = select_region(network, len(qubit_counts), fits, request.utilization[: network.link_count])
+        link_load = request.utilization[: network.link_count]
+        region = select_region(network, len(qubit_counts), fits, link_load, request.home_hop_counts)
         distances, hop_price = self.compute_distances(request, region)
         distances.flat[region.unusable_pairs] += _UNUSABLE_PRICE * request.contention.step_s
         np.fill_diagonal(distances, 0)

@@ -62,13 +62,18 @@ def run_steps(steps: Steps[T]) -> T:
 
 
 def plan_program(
-    policy: PlacementPolicy, network: Network, demand: Demand, load: Load, free_data_qubits: IntArray
+    policy: PlacementPolicy,
+    network: Network,
+    demand: Demand,
+    load: Load,
+    free_data_qubits: IntArray,
+    home_hop_counts: IntArray | None = None,
 ) -> Steps[Plan]:
     """Place and route `demand`, or raise `ProgramRefusedError` with the numbers."""
     free = np.where(network.is_processor_available, free_data_qubits, -1)
     if shortage := describe_qubit_shortage(demand, free):
         raise ProgramRefusedError(shortage)
-    request = PlacementRequest(demand, network, load.utilization, free, load.estimate_contention())
+    request = PlacementRequest(demand, network, load.utilization, free, load.estimate_contention(), home_hop_counts)
     try:
         return (yield from _apply_policy(policy, request))
     except ProgramRefusedError:
@@ -76,7 +81,7 @@ def plan_program(
             raise
     # Avoiding load may have spread the parts further apart than the pair lifetime allows.
     yield
-    return (yield from plan_program(policy, network, demand, Load(network), free))
+    return (yield from plan_program(policy, network, demand, Load(network), free, home_hop_counts))
 
 
 def plan_on_idle_network(policy: PlacementPolicy, network: Network, demand: Demand) -> Steps[Plan]:

@@ -18,7 +18,8 @@ class PlacementRequest:
 
     `utilization` is the running programs' planned load on each resource of `network`; its first
     `network.link_count` values are the links'. `free_data_qubits` is -1 for a processor that is out of service.
-    `contention` is the queueing model's solution for the running programs.
+    `contention` is the queueing model's solution for the running programs. `home_hop_counts` is each processor's
+    distance from the home of the program's shard; on a large testbed, programs near it need fewer connections.
     """
 
     demand: Demand
@@ -26,6 +27,7 @@ class PlacementRequest:
     utilization: FloatArray
     free_data_qubits: IntArray
     contention: Contention
+    home_hop_counts: IntArray | None = None
 
     @functools.cached_property
     def link_prices(self) -> LinkPrices:

@@ -13,6 +13,8 @@ from qlease.scheduler.network import UNREACHABLE, BoolArray, FloatArray, IntArra
 # Above `MAX_FULL_SEARCH_SIZE` processors, the search covers only `REGION_SIZE` around the least loaded neighborhood.
 MAX_FULL_SEARCH_SIZE = 128
 REGION_SIZE = 40
+# A region moves one hop from its shard's home for this much less link utilization; see journal/connections.md.
+HOME_HOP_LOAD = 0.1
 _CACHED_REGION_COUNT = 512
 _MIN_EXACT_HOP_COUNT = 3
 _MAX_EXACT_HOP_COUNT = 8
@@ -88,14 +90,20 @@ class Region:
         return is_unusable if any(network.can_swap) else is_unusable | (self.hop_counts > 1)
 
 
-def select_region(network: Network, part_count: int, fits: BoolArray, link_load: FloatArray) -> Region:
+def select_region(
+    network: Network, part_count: int, fits: BoolArray, link_load: FloatArray, home_hop_counts: IntArray | None
+) -> Region:
     """Return all processors, or those nearest to the neighborhood with the least `link_load`.
 
-    `fits` marks the processors that have enough free data qubits for any of the `part_count` parts.
+    `fits` marks the processors that have enough free data qubits for any of the `part_count` parts. Each of a
+    neighborhood's `home_hop_counts` counts as `HOME_HOP_LOAD` more load.
     """
     size = max(REGION_SIZE, min(4 * part_count, 96), part_count * 3 // 2)
     if network.processor_count > max(MAX_FULL_SEARCH_SIZE, size * 4 // 3) and fits.sum() >= part_count:
-        center = _find_least_loaded_processor(network, fits, link_load)
+        loads = _compute_neighborhood_loads(network, link_load)
+        if home_hop_counts is not None:
+            loads += HOME_HOP_LOAD * home_hop_counts
+        center = int(np.where(fits & (network.degrees > 0), loads, np.inf).argmin())
         # Only small regions are worth their memory.
         region = (_get_small_region if size == REGION_SIZE else _build_region)(network, center, size)
         if fits[region.processors].sum() >= part_count:
@@ -103,15 +111,16 @@ def select_region(network: Network, part_count: int, fits: BoolArray, link_load:
     return _get_whole_region(network)
 
 
-def _find_least_loaded_processor(network: Network, fits: BoolArray, link_load: FloatArray) -> int:
+def _compute_neighborhood_loads(network: Network, link_load: FloatArray) -> FloatArray:
+    """Return, by processor, a weighted mean of the loads of the links within three hops."""
     firsts, seconds = network.link_ends.T
     count = network.processor_count
     link_load = np.where(network.is_link_available, link_load, 2.0)
     divisors = np.maximum(network.degrees, 1)
     for _ in range(3):
-        scores = (np.bincount(firsts, link_load, count) + np.bincount(seconds, link_load, count)) / divisors
+        scores: FloatArray = (np.bincount(firsts, link_load, count) + np.bincount(seconds, link_load, count)) / divisors
         link_load = (scores[firsts] + scores[seconds]) / 2
-    return int(np.where(fits & (network.degrees > 0), scores, np.inf).argmin())
+    return scores
 
 
 def _build_region(network: Network, center: int, size: int) -> Region:

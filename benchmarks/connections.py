@@ -1,0 +1,108 @@
+"""Counts each node's busy peers and open connections after a long run of a whole cluster in the simulator.
+
+The layout and the settings are the planner's for one-core hosts. Connections follow programs and not operations, so
+the programs are very short. The run starts as many as full load does before an idle connection closes.
+
+Usage: python benchmarks/connections.py PROCESSORS [--workload adjacent]
+"""
+
+import argparse
+import statistics
+from collections import Counter, defaultdict
+from random import Random
+
+import msgspec
+
+from qlease.benchmark.generation import WorkloadOptions, generate_workload
+from qlease.cluster.capacity import TARGET_LINK_UTILIZATION, compute_link_rate
+from qlease.cluster.inventory import Host
+from qlease.cluster.options import ClusterOptions
+from qlease.cluster.planner import plan_deployment
+from qlease.compiler.pipeline import compile_submission
+from qlease.model.layout import get_role
+from qlease.model.node import MICROSECOND, MILLISECOND
+from qlease.model.testbed import Testbed, TestbedSpec, build_grid_links
+from qlease.transport.network import IDLE_TIMEOUT_S
+from qlease.verify.simulated_cluster import SimulatedCluster
+
+OPERATION_COUNT = 100
+ROW_COUNT = 8
+HOSTS_PER_PROCESSOR = 3.1
+RUNNING_PER_PROCESSOR = 667 / 320
+STARTS_PER_PROCESSOR_PER_S = 100 / 320
+DISTINCT_PROGRAM_COUNT = 200
+USER_COUNT = 300
+# An idle connection closes after one to two timeouts.
+OPEN_S = 1.5 * IDLE_TIMEOUT_S
+
+
+def plan_layout(processor_count):
+    spec = TestbedSpec(processor_count=processor_count, links=build_grid_links(ROW_COUNT, processor_count // ROW_COUNT))
+    hosts = [Host(f"host-{index}", 1, 4) for index in range(round(HOSTS_PER_PROCESSOR * processor_count))]
+    options = ClusterOptions(testbed=spec)
+    return plan_deployment(hosts, options, TARGET_LINK_UTILIZATION * compute_link_rate(spec)).layout
+
+
+def compile_programs(name, spec):
+    sizes = {"min_operations": OPERATION_COUNT, "max_operations": OPERATION_COUNT}
+    options = WorkloadOptions(testbed=spec, burst=DISTINCT_PROGRAM_COUNT, duration_s=0, **sizes)
+    submissions = (msgspec.structs.replace(job.submission, shots=0) for job in generate_workload(name, options).jobs)
+    testbed = Testbed(spec)
+    return [compile_submission(submission, testbed) for submission in submissions]
+
+
+def run_load(cluster, programs):
+    """Keep a constant number of programs unfinished. Return, by pair of nodes, the time of their last frame."""
+    last_frames_ns, random, jobs = {}, Random(1), []
+
+    def record_frame(source, destination, payload):
+        last_frames_ns[(source, destination) if source < destination else (destination, source)] = cluster.time_ns
+        return payload
+
+    cluster.wait_until_ready()
+    cluster.simulator.interceptor = record_frame
+    processor_count = cluster.layout.testbed.processor_count
+    running_count = round(RUNNING_PER_PROCESSOR * processor_count)
+    while len(cluster.jobs) < STARTS_PER_PROCESSOR_PER_S * processor_count * OPEN_S:
+        jobs = [job for job in jobs if not job.is_done]
+        for _ in range(min(running_count - len(jobs), running_count // 8)):
+            jobs.append(cluster.submit(random.choice(programs), f"user-{random.randrange(USER_COUNT)}"))
+        cluster.simulator.run_for(50 * MILLISECOND)
+    return last_frames_ns
+
+
+def count_peers(last_frames_ns, since_ns):
+    """Return, by node, the peers since `since_ns`. The simulator has one client in place of gateways and samplers."""
+    pairs = (pair for pair, time_ns in last_frames_ns.items() if time_ns >= since_ns)
+    return Counter(name for pair in pairs if "gateway" not in map(get_role, pair) for name in pair)
+
+
+def print_report(cluster, last_frames_ns):
+    layout, leaders = cluster.layout, set(map(cluster.find_leader, cluster.groups))
+    counts = [count_peers(last_frames_ns, since_ns) for since_ns in (cluster.time_ns - 200 * MILLISECOND, 0)]
+    names_by_role = defaultdict(list)
+    for name in counts[1]:
+        names_by_role[get_role(name) + " leader" * (name in leaders)].append(name)
+    completed_count = sum(job.is_done and job.refusal is None for job in cluster.jobs)
+    print(f"{layout.worker_count} workers, {layout.shard_count} shards, {completed_count} programs")
+    for role, names in sorted(names_by_role.items()):
+        busy, open_ = ([peers[name] for name in names] for peers in counts)
+        print(
+            f"{role:15} busy peers: mean {statistics.mean(busy):.0f}, most {max(busy)}; "
+            f"open connections: mean {statistics.mean(open_):.0f}, most {max(open_)}"
+        )
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("processors", type=int, help=f"a multiple of {ROW_COUNT}")
+    parser.add_argument("--workload", default="adjacent")
+    arguments = parser.parse_args()
+    layout = plan_layout(arguments.processors)
+    cluster = SimulatedCluster(layout, 1, latency_ns=1300 * MICROSECOND)
+    programs = compile_programs(arguments.workload, layout.testbed)
+    print_report(cluster, run_load(cluster, programs))
+
+
+if __name__ == "__main__":
+    main()
