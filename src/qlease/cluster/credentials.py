@@ -11,6 +11,9 @@ from qlease.model.tokens import generate_token, hash_token
 from qlease.transport.network import Credentials
 
 SECRET_BYTES: Final = 32
+# The key exchange between nodes uses the certificates' curve. Where the system's default is P-384, a handshake
+# otherwise takes five times the CPU time; see journal/connections.md.
+KEY_EXCHANGE_CURVE: Final = "prime256v1"
 
 
 def create_cluster_secret(directory: ClusterDirectory) -> None:
@@ -35,7 +38,10 @@ def load_credentials(directory: ClusterDirectory, use_tls: bool) -> Credentials:
     server_context = load_server_context(directory.node_key_file)
     server_context.minimum_version = ssl.TLSVersion.TLSv1_3
     server_context.num_tickets = 0
-    return Credentials(secret, server_context, load_client_context(directory))
+    client_context = load_client_context(directory)
+    for context in (server_context, client_context):
+        context.set_ecdh_curve(KEY_EXCHANGE_CURVE)
+    return Credentials(secret, server_context, client_context)
 
 
 def load_server_context(key_file: Path) -> ssl.SSLContext:
