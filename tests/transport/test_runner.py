@@ -104,6 +104,18 @@ def test_payloads_arrive_in_order_and_a_client_gets_responses(tmp_path, use_tls)
     run_on_loopback(scenario)
 
 
+def test_end_of_a_peer_is_reported_after_its_last_payload():
+    async def scenario(loopback):
+        receiver, sender = await loopback.start_node("a"), await loopback.start_node("b")
+        receiver.runner.network.handle_disconnection = receiver.received.append
+        sender.runner.send("a", b"payload")
+        await wait_until(lambda: receiver.received)
+        sender.runner.close()
+        await wait_until(lambda: receiver.received == [("b", b"payload"), "b"])
+
+    run_on_loopback(scenario)
+
+
 @pytest.mark.parametrize("mismatch", ["secret", "authority", "plaintext"])
 def test_peer_with_other_credentials_delivers_nothing(tmp_path, mismatch):
     own, other = create_tls_credentials(tmp_path / "own"), create_tls_credentials(tmp_path / "other")

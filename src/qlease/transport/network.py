@@ -60,6 +60,8 @@ class Network:
         self.connections: set[Connection] = set()
         self.inbox: Inbox | None = None
         self.delays_acks = False
+        # Gets the name of a peer whose connection has ended, for example because its process has.
+        self.handle_disconnection: Callable[[str], None] | None = None
         self._name = name
         self._credentials = credentials
         self._resolve_address = resolve_address
@@ -126,6 +128,9 @@ class Network:
         self.connections.discard(connection)
         if self._routes.get(connection.peer_name) is connection:
             del self._routes[connection.peer_name], self._connected_at[connection.peer_name]
+            if self.handle_disconnection is not None and not self._is_closed:
+                self.handle_disconnection(connection.peer_name)
+                self.wake()
 
     def _read_inbox(self, inbox: Inbox) -> None:
         inbox.deliver_payloads()
