@@ -93,6 +93,7 @@ def build_protocol_node(
         from qlease.catalog.service import CatalogService
 
         service = CatalogService(runner, layout, storage, config.admin_token_hash, estimate_running_limit(config))
+    runner.network.handle_disconnection = service.replica.handle_disconnection
     if layout.settings.real_time_priority and config.is_local and len(os.sched_getaffinity(0)) >= MIN_LEADER_CORE_COUNT:
         runner.before_write = build_priority_updater(lambda: service.replica.leader == runner.name)
     return service

@@ -10,6 +10,8 @@ from qlease.consensus.messages import VoteReply, VoteRequest
 _MAX_BACKOFF_EXPONENT: Final = 5
 # In election timeouts. Every other replica has had its turn by then.
 _MAX_DEFERRAL_FACTOR: Final = 3
+# The election timeout divided by this is the step between two ranks.
+_RANK_STEP_DIVISOR: Final = 6
 
 
 class Election:
@@ -25,7 +27,9 @@ class Election:
         self._may_drain_inbox = True
         # Until a leader is heard, the whole group may be replaying, and deferring would only delay the election.
         self._may_defer = False
+        self._leader: str | None = None
         self._leader_valid_ns = 0
+        self._step_ns = member.election_timeout_ns // _RANK_STEP_DIVISOR
         # Timeouts increase with rank, to avoid split votes. The preferred leader has rank 0.
         first = member.members.index(member.preferred_leader or member.members[0])
         self._ranking = member.members[first:] + member.members[:first]
@@ -34,15 +38,25 @@ class Election:
 
     def record_leader_contact(self, leader: str, grace_ns: int = 0) -> None:
         now_ns = self._member.environment.read_clock()
-        self._request, self._failure_count = None, 0
+        self._request, self._failure_count, self._leader = None, 0, leader
         self._may_drain_inbox = self._may_defer = True
         self._disk_wait_start_ns = NEVER
         self._leader_valid_ns = now_ns + self._member.election_timeout_ns * 2 // 3
         self._deadline_ns = now_ns + grace_ns + self._draw_timeout(leader)
 
+    def record_departure(self, peer: str, delay_ns: int = 0) -> None:
+        """If `peer` is the leader, skip the timeout. The first rank still gives the others time to notice."""
+        if peer == self._leader:
+            self._leader, self._leader_valid_ns = None, 0
+            self._shorten_timer(delay_ns + self._step_ns // 4 + self._draw_rank_delay(peer))
+
+    def campaign_now(self) -> None:
+        """Follow a resignation. The former leader has the best log, and its pre-vote tells the others to elect."""
+        self._shorten_timer(0)
+
     def abandon_campaign(self) -> None:
         """Forget the campaign and the leader of an earlier term. The timer keeps running."""
-        self._request, self._leader_valid_ns = None, 0
+        self._request, self._leader, self._leader_valid_ns = None, None, 0
 
     def has_live_leader(self) -> bool:
         return self._member.environment.read_clock() < self._leader_valid_ns
@@ -69,9 +83,11 @@ class Election:
         if now_ns < self._deadline_ns:
             return self._deadline_ns
         was_stalled = now_ns - self._deadline_ns > member.heartbeat_interval_ns // 3
-        if (was_stalled and self._may_drain_inbox) or not member.log.jobs.is_idle:
+        if was_stalled and self._may_drain_inbox:
             self._may_drain_inbox = False
             self._deadline_ns = now_ns + member.heartbeat_interval_ns
+        elif not member.log.jobs.is_idle:
+            self._deadline_ns = now_ns + self._step_ns // 4
         elif self._may_defer and (replay_ns := member.estimate_backlog_ns()):
             # A leader serves only after it has applied its log, so a replica that has done so should win.
             self._may_defer = False
@@ -83,7 +99,7 @@ class Election:
     def start_vote(self) -> None:
         member = self._member
         member.log.save_vote(Vote(member.term + 1, member.name))
-        self._leader_valid_ns = 0
+        self._leader, self._leader_valid_ns = None, 0
         self._send_requests(member.generate_id(), is_pre_vote=False)
         self._restart_vote_timer(member.environment.read_clock())
 
@@ -92,6 +108,8 @@ class Election:
         own_log, candidate_log = (log.get_term(log.last_index), log.last_index), (request.last_term, request.last_index)
         is_eligible = request.term >= member.term and candidate_log >= own_log and not is_leading
         if request.is_pre_vote:
+            if request.term >= member.term:
+                self.record_departure(sender, self._step_ns)
             # At a cold start every vote is needed, so the preferred leader can insist on an equally good log.
             has_priority = member.name == member.preferred_leader and not (member.is_voter or request.is_voter)
             is_refused = self.has_live_leader() or (has_priority and candidate_log == own_log)
@@ -103,6 +121,9 @@ class Election:
         else:
             if request.term > member.term:
                 log.save_vote(Vote(request.term))
+            elif request.term == member.term and self._is_first_candidacy():
+                # The vote may be split. If either candidate wins, it does so long before the full timeout.
+                self._shorten_timer(self._step_ns + self._draw_rank_delay())
             self._send_reply(sender, request, False)
 
     def handle_reply(self, sender: str, reply: VoteReply) -> None:
@@ -116,7 +137,7 @@ class Election:
         # A retry keeps its ID, so that replies slower than the retry interval still count.
         is_retry = previous is not None and previous.is_pre_vote
         self._send_requests(previous.election_id if previous and is_retry else member.generate_id(), is_pre_vote=True)
-        self._deadline_ns = now_ns + self._draw_timeout() - member.election_timeout_ns + member.heartbeat_interval_ns
+        self._deadline_ns = now_ns + member.heartbeat_interval_ns + self._draw_rank_delay()
         if self._has_enough_grants():
             self.start_vote()
 
@@ -127,6 +148,12 @@ class Election:
         self.grants = {}
         for peer in member.peers:
             member.send(peer, self._request)
+
+    def _is_first_candidacy(self) -> bool:
+        return self._request is not None and not self._request.is_pre_vote and self._failure_count == 1
+
+    def _shorten_timer(self, delay_ns: int) -> None:
+        self._deadline_ns = min(self._deadline_ns, self._member.environment.read_clock() + delay_ns)
 
     def _has_enough_grants(self) -> bool:
         member = self._member
@@ -154,7 +181,9 @@ class Election:
         member.send(candidate, reply)
 
     def _draw_timeout(self, leader: str | None = None) -> int:
+        return self._member.election_timeout_ns + self._draw_rank_delay(leader)
+
+    def _draw_rank_delay(self, leader: str | None = None) -> int:
         member = self._member
         rank = [name for name in self._ranking if name != leader or name == member.name].index(member.name)
-        step_ns = member.election_timeout_ns // 6
-        return member.election_timeout_ns + rank * step_ns + member.environment.random.randrange(step_ns // 4 + 1)
+        return rank * self._step_ns + member.environment.random.randrange(self._step_ns // 4 + 1)

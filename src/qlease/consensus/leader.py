@@ -10,6 +10,7 @@ from qlease.consensus.progress import Progress
 from qlease.consensus.proposals import ProposalQueue
 from qlease.consensus.snapshots import Snapshotter
 
+NO_QUORUM: Final = "it cannot reach a majority of voters"
 # Durations as multiples of the election timeout.
 _QUORUM_TIMEOUT_FACTOR: Final = 2
 _APPLY_TIMEOUT_FACTOR: Final = 10
@@ -124,7 +125,7 @@ class Leader:
         if max(self._resumed_ns, self._stall_end_ns) >= oldest_ns:
             return None
         reachable = [peer for peer, item in self._progress.items() if item.is_counted and item.contact_ns >= oldest_ns]
-        return None if member.has_quorum([member.name, *reachable]) else "it cannot reach a majority of voters"
+        return None if member.has_quorum([member.name, *reachable]) else NO_QUORUM
 
     def request_handover(self, now_ns: int, peer: str | None = None) -> bool:
         """Start a handover to `peer`, by default the most advanced voter. Return False if none is close enough."""
@@ -167,7 +168,7 @@ class Leader:
         if self._snapshot_ns is None:
             return 0
         grace_ns = max(2 * self._snapshotter.last_duration_ns, round(_MIN_GRACE_FACTOR * timeout_ns))
-        return min(grace_ns, _MAX_GRACE_FACTOR * timeout_ns)
+        return min(grace_ns, _MAX_GRACE_FACTOR * timeout_ns, self._member.max_snapshot_grace_ns)
 
     def _has_batch(self) -> bool:
         member, log = self._member, self._member.log

@@ -3,6 +3,7 @@
 from collections.abc import Collection, Sequence
 
 from qlease.consensus.apply_cost import ApplyCost
+from qlease.consensus.job_queue import NEVER
 from qlease.consensus.log_clock import LogClock
 from qlease.consensus.messages import Message
 from qlease.consensus.state_machine import Applier, StateMachine
@@ -35,6 +36,8 @@ class Member:
         self.is_preference_suspended = False
         self.election_timeout_ns = election_timeout_ns
         self.heartbeat_interval_ns = election_timeout_ns // 5
+        # A service that cannot wait long for a new leader lowers this, and its leader is replaced in a slow snapshot.
+        self.max_snapshot_grace_ns = NEVER
         self.storage = storage
         self.limits = storage.limits
         self.log = storage.log

@@ -9,7 +9,7 @@ from qlease.consensus.election import Election
 from qlease.consensus.encoding import Vote
 from qlease.consensus.follower import Follower
 from qlease.consensus.job_queue import NEVER
-from qlease.consensus.leader import Leader
+from qlease.consensus.leader import NO_QUORUM, Leader
 from qlease.consensus.member import Member
 from qlease.consensus.proposals import Proposal
 from qlease.consensus.repair import RowRepairer
@@ -50,6 +50,7 @@ class Replica(Member):
         self._repairer = RowRepairer(self)
         self._leader: Leader | None = None
         self._follower: Follower | None = None
+        self._due_ns = NEVER
 
     @property
     def is_leader(self) -> bool:
@@ -132,8 +133,14 @@ class Replica(Member):
             assert isinstance(message, messages.AppendReply | messages.TransferReply)
             self._leader.handle_reply(sender, message)
 
+    def handle_disconnection(self, peer: str) -> None:
+        """Take a hint that the process of `peer` has ended. If it is wrong, the others refuse the pre-vote."""
+        self._election.record_departure(peer)
+
     def advance(self) -> int:
         now_ns = self.environment.read_clock()
+        if now_ns - self._due_ns > self.election_timeout_ns // 2:
+            _logger.info("%s was stalled for at least %d ms", self.name, (now_ns - self._due_ns) // MILLISECOND)
         due_ns = self.storage.advance(now_ns)
         if self._leader is not None:
             self._advance_leader(self._leader, now_ns)
@@ -150,7 +157,8 @@ class Replica(Member):
             self.finish_recovery(self._leader.first_index)
         self._advance_snapshot(now_ns)
         self.storage.records.write()
-        return min(due_ns, self.flush())
+        self._due_ns = min(due_ns, self.flush())
+        return self._due_ns
 
     def flush(self) -> int:
         """Send what has become due since `advance`, and return the time at which more will be."""
@@ -198,6 +206,8 @@ class Replica(Member):
         leader.update_commit_index()
         if (reason := leader.find_resignation_reason(now_ns)) is not None:
             self._leave_role(reason)
+            if reason == NO_QUORUM:
+                self._election.campaign_now()
         elif leader.advance_handover(now_ns):
             self._leave_role("it has handed over")
 
@@ -236,3 +246,5 @@ class Replica(Member):
                 self._leader.cancel_snapshot()
         elif self._leader is None or self._leader.prepare_snapshot(now_ns):
             self._snapshotter.create_snapshot()
+            if (duration_ns := self._snapshotter.last_duration_ns) > self.election_timeout_ns // 2:
+                _logger.info("%s took %d ms to create a snapshot", self.name, duration_ns // MILLISECOND)

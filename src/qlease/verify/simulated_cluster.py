@@ -2,6 +2,7 @@
 
 import hashlib
 from collections.abc import Callable
+from functools import partial
 from random import Random
 from types import NoneType
 from typing import Any, Final, NamedTuple
@@ -193,6 +194,14 @@ class SimulatedCluster:
         self.simulator.crash_node(name)
         if storage := self.storages.pop(name, None):
             storage.crash(self._disk_random if tear_writes else None)
+
+    def kill_node(self, name: str) -> None:
+        """Like `crash_node`, but its host closes its connections, which the other replicas of its group notice."""
+        self.crash_node(name)
+        for peer in (peer for group in self.groups if name in group for peer in group):
+            if (process := self.simulator.hosts[peer].process) and self.simulator.is_reachable(name, peer):
+                notify = partial(self.simulator.get_node(peer).replica.handle_disconnection, name)
+                self.simulator.schedule(self.time_ns + self.simulator.latency_ns, process.enqueue, None, notify)
 
     def start_node(self, name: str) -> None:
         """Start a node that is down. A replica opens `disks[name]`, which may have been replaced meanwhile."""
