@@ -11,16 +11,12 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from qlease.ledger.finality import FINALIZATION_TIMEOUT_NS
 from qlease.ledger.records import JoinRecord, OpenPair
 from qlease.ledger.tables import Mask, Table, expand_ranges, find_values
-from qlease.model.node import MILLISECOND
 from qlease.model.report_codec import ROW, ROW_FIELDS, RowKind, read_herald
 from qlease.model.reports import ATTEMPT_BITS, ATTEMPT_COUNT, NUMBER_BITS, HeraldReport, Outcome
 from qlease.model.testbed import Testbed
-
-# How long after its expiry a pair may wait for reports. It covers a leader election, and with the sweep interval and
-# one commit it stays below the promised second.
-FINALIZATION_TIMEOUT_NS = 600 * MILLISECOND
 
 # `ordinal` counts the rows in order of arrival. An attempt `is_joined` while its operation waits for predecessors.
 _OPEN_FIELDS: Final = ROW_FIELDS | {"deadline_us": "q", "ordinal": "q", "is_joined": "q"}
@@ -149,10 +145,13 @@ class AttemptTable:
             rows["run"][firsts], _pack_rows(remotes), pairs["run"], _pack_rows(hops), _pack_rows(identities + states)
         )
 
-    def remove_overdue_attempts(self, now_us: int) -> tuple[list[OpenPair], set[int]]:
-        """Return the pairs of the overdue attempts, and the runs in which one of these has touched a data qubit."""
+    def remove_overdue_attempts(self, oldest_us: int) -> tuple[list[OpenPair], set[int]]:
+        """Remove the attempts that began by `oldest_us`.
+
+        Return their pairs, and the runs in which one of them has touched a data qubit.
+        """
         rows = self._rows
-        is_overdue = rows["deadline_us"] <= now_us
+        is_overdue = rows["deadline_us"] <= oldest_us + self.timeout_us
         if not is_overdue.any():
             return [], set()
         is_start = np.ones(len(rows), np.bool_)

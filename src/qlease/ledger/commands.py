@@ -34,11 +34,18 @@ class SetIncarnation(msgspec.Struct, tag=True):
     incarnation: int
 
 
+class Sweep(msgspec.Struct, tag=True):
+    """At the end of this entry, finalize pairs older than `timeout_us` and revoke runs with reports that late."""
+
+    timeout_us: int
+
+
 Command = (
     Create
     | Delete
     | Evict
     | SetIncarnation
+    | Sweep
     | ledger_api.CancelProgram
     | ledger_api.PlaceProgram
     | ledger_api.FailProgram

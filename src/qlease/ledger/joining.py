@@ -74,9 +74,9 @@ class ReportJoiner:
             committed_ids = reorder(committed_ids)
         return self._append_results(committed_ids, self._consume_attempts(joined, committed_ids, now_us))
 
-    def remove_overdue_attempts(self, now_us: int) -> tuple[dict[int, list[OpenPair]], set[int]]:
+    def remove_overdue_attempts(self, oldest_us: int) -> tuple[dict[int, list[OpenPair]], set[int]]:
         """Return the pairs of overdue attempts by run, and the runs in which such an attempt touched a data qubit."""
-        pairs, used_runs = self.attempts.remove_overdue_attempts(now_us)
+        pairs, used_runs = self.attempts.remove_overdue_attempts(oldest_us)
         pairs_by_run = defaultdict(list)
         for pair in pairs:
             pairs_by_run[pair.herald.run].append(pair)

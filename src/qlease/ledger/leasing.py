@@ -5,7 +5,8 @@ from collections import defaultdict
 import msgspec
 
 from qlease.consensus.replica import Replica
-from qlease.ledger.commands import SetIncarnation, encode_command
+from qlease.ledger.commands import SetIncarnation, Sweep, encode_command
+from qlease.ledger.finality import compute_early_timeout_ns
 from qlease.ledger.pooling import ReservationSender
 from qlease.ledger.program import Program
 from qlease.ledger.state import LedgerState
@@ -17,6 +18,8 @@ from qlease.model.testbed import Testbed
 
 TICK_NS = 25 * MILLISECOND
 PLAN_RESEND_INTERVAL_NS = 300 * MILLISECOND
+# A leader that is new, or was stalled, allows this much longer for the reports that have waited for it.
+CATCH_UP_NS = 100 * MILLISECOND
 MAX_BACKLOG_BYTES = 64 << 20
 # A program with a deadline goes ahead of others by at least the first value, and by up to the second when it is late.
 DEADLINE_LEAD_RANGE_NS = (50 * MILLISECOND, 400 * MILLISECOND)
@@ -75,6 +78,8 @@ class LeaseService:
         self._programs_by_worker: dict[int, list[Program]] = {}
         self._heralding_neighbors = _list_heralding_neighbors(state.layout, state.testbed)
         self._ticked_ns = environment.read_clock()
+        self._early_timeout_ns = compute_early_timeout_ns(state.testbed, settings)
+        self._caught_up_ns = self._ticked_ns + CATCH_UP_NS
         self._first_run = state.next_run
         self._reservations: ReservationSender | None = None
         if settings.is_pooling:
@@ -138,9 +143,11 @@ class LeaseService:
             for worker in sorted(state.changed_workers):
                 self._send_grant(worker, now_ns)
             state.changed_workers.clear()
-        if now_ns - self._ticked_ns >= TICK_NS:
+        if (elapsed_ns := now_ns - self._ticked_ns) >= TICK_NS:
             # A stall of this process must not count as a worker's silence.
-            self._tick(now_ns, min(now_ns - self._ticked_ns, 2 * TICK_NS))
+            stall_ns = max(elapsed_ns - 2 * TICK_NS, 0)
+            self._caught_up_ns = max(self._caught_up_ns, now_ns + min(stall_ns, CATCH_UP_NS))
+            self._tick(now_ns, elapsed_ns - stall_ns)
             self._ticked_ns = now_ns
         return self._ticked_ns + (TICK_NS if state.programs else 40 * TICK_NS)
 
@@ -169,7 +176,10 @@ class LeaseService:
             if now_ns >= contact.renewal_due_ns:
                 self._send_grant(worker, now_ns)
         # Timeouts and renewals follow log time, which only an entry advances.
-        if state.programs and self._replica.read_log_time() - 1000 * state.record.time_us > TICK_NS:
+        if self._early_timeout_ns is not None and self._programs_by_worker:
+            timeout_ns = self._early_timeout_ns + (CATCH_UP_NS if now_ns < self._caught_up_ns else 0)
+            self._replica.propose(encode_command(Sweep(timeout_ns // 1000)))
+        elif state.programs and self._replica.read_log_time() - 1000 * state.record.time_us > TICK_NS:
             self._replica.read(lambda: None)
 
     def _update_report_lag(self, worker: int, contact: _Contact, elapsed_ns: int) -> None:

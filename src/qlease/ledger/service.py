@@ -10,6 +10,7 @@ from qlease.consensus.service import ReplicatedService, fail_on_error
 from qlease.consensus.storage import Storage
 from qlease.ledger import commands
 from qlease.ledger.commands import encode_command
+from qlease.ledger.finality import compute_max_snapshot_grace_ns
 from qlease.ledger.leasing import LeaseService
 from qlease.ledger.program import Program
 from qlease.ledger.queries import LedgerQueries
@@ -75,6 +76,7 @@ class LedgerService(ReplicatedService):
             preferred_leader=layout.rank_ledger_replicas(shard)[0],
             batch_interval_ns=self._choose_batch_interval(),
         )
+        self.replica.max_snapshot_grace_ns = compute_max_snapshot_grace_ns(self.state.testbed, layout.settings)
         self._leases: LeaseService | None = None
         self._long_polls: dict[tuple[str, int], _LongPoll] = {}
         self._claim_expiries_ns: dict[str, int] = {}

@@ -8,6 +8,7 @@ import msgspec
 from qlease.consensus.records import RecordStore
 from qlease.ledger import commands, format1
 from qlease.ledger.archive import Archive, ArchivedProgram, StoredCircuit
+from qlease.ledger.finality import REPORT_TIMEOUT_NS
 from qlease.ledger.intake import ReportIntake
 from qlease.ledger.joining import CommitOrder, ReportJoiner
 from qlease.ledger.program import Program
@@ -25,8 +26,6 @@ from qlease.model.testbed import Testbed
 
 SWEEP_INTERVAL_NS = 25 * MILLISECOND
 POOL_JOIN_INTERVAL_NS = 10 * MILLISECOND
-# A run is revoked when a worker's reports are this far behind, so that even its unreported heralds are final in time.
-REPORT_TIMEOUT_NS = 600 * MILLISECOND
 # A run without progress has lost a message. The timeout doubles each time, in case the run is only slow.
 STALL_TIMEOUT_NS = 5 * SECOND
 # A finished program stays in memory for late heralds, and much longer if a worker may still hold some.
@@ -55,6 +54,8 @@ class LedgerState:
         self._report_timeout_us = self._scale_to_us(REPORT_TIMEOUT_NS)
         self._stall_timeout_us = self._scale_to_us(STALL_TIMEOUT_NS)
         self._linger_us = self._scale_to_us(LINGER_NS)
+        # Set only between a `Sweep` and the end of its entry.
+        self._early_timeout_us: int | None = None
         self._load(ShardRecord())
 
     @property
@@ -93,11 +94,12 @@ class LedgerState:
     def finish_entry(self, index: int, time_ns: int) -> None:
         record = self.record
         record.time_us = now_us = time_ns // 1000
-        is_sweep_due = now_us - record.swept_us >= self._sweep_interval_us
+        early_timeout_us, self._early_timeout_us = self._early_timeout_us, None
+        is_sweep_due = now_us - record.swept_us >= self._sweep_interval_us or early_timeout_us is not None
         if is_sweep_due or record.joining.faulted_runs or now_us - record.joining.joined_us >= self._join_interval_us:
             self._join_reports()
         if is_sweep_due:
-            self._sweep_programs(now_us)
+            self._sweep_programs(now_us, early_timeout_us)
 
     def _load(self, record: ShardRecord) -> None:
         self.record = record
@@ -128,6 +130,8 @@ class LedgerState:
             case commands.SetIncarnation():
                 self._join_reports()
                 self._set_incarnation(command.worker, command.incarnation)
+            case commands.Sweep():
+                self._early_timeout_us = min(command.timeout_us, self._report_timeout_us)
             case ledger_api.SetRetention():
                 if not self.record.changes.is_superseded("retention", command.seen_change_count):
                     self.record.changes.record_change("retention")
@@ -250,10 +254,11 @@ class LedgerState:
             if not program.compiled.shots:
                 self._finish_program(program, "completed")
 
-    def _sweep_programs(self, now_us: int) -> None:
-        self.record.swept_us, oldest_us = now_us, now_us - self._report_timeout_us
+    def _sweep_programs(self, now_us: int, early_timeout_us: int | None) -> None:
+        self.record.swept_us, oldest_us = now_us, now_us - (early_timeout_us or self._report_timeout_us)
         late_workers = {index for index, worker in self.record.workers.items() if worker.complete_us < oldest_us}
-        overdue_pairs, used_runs = self._joiner.remove_overdue_attempts(now_us)
+        attempt_timeout_us = early_timeout_us or self._joiner.attempts.timeout_us
+        overdue_pairs, used_runs = self._joiner.remove_overdue_attempts(now_us - attempt_timeout_us)
         for program in list(self.programs.values()):
             record = program.record
             if (run := record.run) is not None:
