@@ -186,7 +186,7 @@ def _finish_audit(report: "AuditReport", extra_fields: dict[str, object], as_jso
             (promise, f"VIOLATED {count:,} times" if count else "holds", _PROMISE_TITLES.get(promise, ""))
             for promise, count in counts.items()
         )
-        for violation in report.violations:
-            print(violation)
+        for finding in (*report.violations, *report.late_intervals):
+            print(finding)
     if not report.is_clean:
         raise QleaseError(f"the audit found {sum(report.violation_counts.values()):,} violations")

@@ -28,9 +28,10 @@ from qlease.model.errors import InvalidInputError, QleaseError
 from qlease.model.layout import Layout, get_node_index
 from qlease.model.node import SECOND
 from qlease.model.testbed import Testbed
-from qlease.verify.audit_records import read_client_records, read_outages
-from qlease.verify.evidence import AuditReport, DeviceEvent, Outage, ShardContext, Violation
+from qlease.verify.audit_records import read_client_records, read_consensus_events, read_outages
+from qlease.verify.evidence import AuditReport, DeviceEvent, Outage, ShardContext, StoredProgram, Violation
 from qlease.verify.history import ClientRecord
+from qlease.verify.late_intervals import FinalTimes, build_late_intervals, collect_final_times
 from qlease.verify.lines import decode_trace
 from qlease.verify.parallel import open_executor
 from qlease.verify.program_audit import ProgramEvidence, audit_program
@@ -133,11 +134,22 @@ class _Auditor:
             for shard, group in groups.items()
             for task in self._list_tasks(shard, {name: exports[name] for name in group if name in exports})
         ]
-        for report in self._executor.map(_audit_task, tasks):
+        late_shards = set()
+        for task, report in zip(tasks, self._executor.map(_audit_task, tasks), strict=True):
             self._report.merge(report)
+            if "P5" in report.violation_counts:
+                late_shards.add(self._layout.get_shard(task.program_id))
+        for shard in sorted(late_shards):
+            self._add_late_intervals(shard, tasks)
         self._report.add_count("replicas", len(exports))
         self._report.add_count("unreadable_replicas", sum(map(len, groups.values())) - len(exports))
         return self._report
+
+    def _add_late_intervals(self, shard: int, tasks: list[_ProgramTask]) -> None:
+        shard_tasks = [task for task in tasks if self._layout.get_shard(task.program_id) == shard]
+        programs = list(self._executor.map(_read_final_times, shard_tasks))
+        events = read_consensus_events(self._cluster.directory, self._layout.list_ledger_replicas(shard))
+        self._report.late_intervals += build_late_intervals(shard, programs, events)
 
     def _export_replicas(self, names: list[str], committed_only: bool) -> dict[str, ReplicaExport]:
         futures = {
@@ -260,9 +272,18 @@ def _read_events(task: _ProgramTask, source: _TraceSource) -> Iterator[DeviceEve
         yield DeviceEvent(record, record.clock_ns, source.number, record.clock_ns >= source.unreported_from_ns)
 
 
+def _read_program(task: _ProgramTask, digest: bytes) -> StoredProgram:
+    return decode_program((task.work_directory / digest.hex()).read_bytes())
+
+
+def _read_final_times(task: _ProgramTask) -> FinalTimes:
+    digest = task.copies[task.context.newest_replica]
+    return collect_final_times(_read_program(task, digest), task.context) if digest else FinalTimes([], set())
+
+
 def _audit_task(task: _ProgramTask) -> AuditReport:
     digests = {digest for digest in (*task.copies.values(), *task.committed_copies.values()) if digest}
-    programs = {digest: decode_program((task.work_directory / digest.hex()).read_bytes()) for digest in digests}
+    programs = {digest: _read_program(task, digest) for digest in digests}
     copies, committed_copies = (
         {name: programs[digest] if digest else None for name, digest in digests_by_replica.items()}
         for digests_by_replica in (task.copies, task.committed_copies)

@@ -28,6 +28,7 @@ class _LogLine(msgspec.Struct):
     time: float
     message: str
     node_name: str | None = None
+    logger: str = ""
 
 
 def get_audit_directory(directory: ClusterDirectory) -> Path:
@@ -65,6 +66,12 @@ def read_outages(directory: ClusterDirectory, shard: int, replicas: list[str]) -
             outages.append(Outage(start, time))
             start = None
     return outages if start is None else [*outages, Outage(start, math.inf)]
+
+
+def read_consensus_events(directory: ClusterDirectory, replicas: list[str]) -> list[tuple[float, str]]:
+    """Return the time and the text of what `replicas` logged about elections, stalls and their disks."""
+    lines = (line for name in replicas for line in _read_log(directory.get_log_file(name)))
+    return sorted((line.time, line.message) for line in lines if line.logger.startswith("qlease.consensus."))
 
 
 def _list_process_changes(directory: ClusterDirectory, name: str) -> Iterator[tuple[float, int]]:

@@ -29,12 +29,40 @@ class Violation(msgspec.Struct, frozen=True):
         return f"{self.promise} {self.subject}: {self.message}"
 
 
+class LateInterval(msgspec.Struct):
+    """Overlapping lives of one shard's pairs that were final too late. Times are Unix seconds of log time.
+
+    `longest_gap` is the longest period within it in which no pair of the shard became final. `events` are the lines of
+    the replicas' logs about elections and stalls around it.
+    """
+
+    shard: int
+    start: float
+    end: float
+    max_age_s: float
+    state_counts: dict[str, int]
+    program_ids: list[str]
+    longest_gap: tuple[float, float]
+    events: list[str]
+
+    def __str__(self) -> str:
+        states = ", ".join(f"{count:,} {state}" for state, count in self.state_counts.items())
+        gap_start, gap_end = self.longest_gap
+        lines = [
+            f"P5 shard {self.shard}, {self.start:.3f} to {self.end:.3f}: {states}, after up to {self.max_age_s:.3f} s",
+            f"programs {', '.join(self.program_ids)}",
+            f"no pair of the shard became final for {gap_end - gap_start:.3f} s from {gap_start:.3f}",
+        ]
+        return "\n    ".join(lines + self.events)
+
+
 class AuditReport(msgspec.Struct):
     """`counts` says how much was checked. `violations` lists the first `MAX_LISTED_VIOLATIONS` of each promise."""
 
     counts: dict[str, int] = {}
     violation_counts: dict[str, int] = {}
     violations: list[Violation] = []
+    late_intervals: list[LateInterval] = []
 
     @property
     def is_clean(self) -> bool:
@@ -53,6 +81,7 @@ class AuditReport(msgspec.Struct):
         for violation in other.violations:
             self.add_violation(violation)
         self.violation_counts = dict(totals)
+        self.late_intervals += other.late_intervals
         for name, amount in other.counts.items():
             self.add_count(name, amount)
 

@@ -79,10 +79,27 @@ def check_final_states(
             yield Violation("P5", f"pair {pair.id}", f"it is {pair.state} with finalized_at={pair.finalized_at}")
         elif pair.state in ("expired", "discarded") and not pair.reason:
             yield Violation("P5", f"pair {pair.id}", f"it is {pair.state} without a reason")
-        end = now if pair.finalized_at is None else pair.finalized_at
-        if end > pair.heralded_at + limit_s and end > extend_deadline(pair.heralded_at, limit_s, outages):
-            message = f"it was live for {end - pair.heralded_at:.3f} s and is {pair.state}; the limit is {limit_s} s"
-            yield Violation("P5", f"pair {pair.id}", message)
+    for pair, end in list_late_pairs(program, testbed, now, outages):
+        period = f"{end - pair.heralded_at:.3f} s from {pair.heralded_at:.3f}"
+        message = f"it was live for {period} and is {describe_state(pair)}; the limit is {limit_s} s"
+        yield Violation("P5", f"pair {pair.id}", message)
+
+
+def list_late_pairs(
+    program: StoredProgram, testbed: Testbed, now: float, outages: Sequence[Outage]
+) -> list[tuple[PairRecord, float]]:
+    """Return each pair that was not final in time, with the time of its final state or `now`."""
+    limit_s = get_finalization_limit_s(testbed)
+    ends = ((pair, now if pair.finalized_at is None else pair.finalized_at) for pair in program.pairs)
+    return [
+        (pair, end)
+        for pair, end in ends
+        if end > pair.heralded_at + limit_s and end > extend_deadline(pair.heralded_at, limit_s, outages)
+    ]
+
+
+def describe_state(pair: PairRecord) -> str:
+    return f"{pair.state} ({pair.reason})" if pair.reason else pair.state
 
 
 def extend_deadline(start: float, limit_s: float, outages: Sequence[Outage]) -> float:
