@@ -12,7 +12,7 @@ from qlease.cluster.queries import query_nodes
 from qlease.model.layout import Layout, get_node_index, get_role
 from qlease.model.node import MILLISECOND
 from qlease.model.testbed import Testbed
-from qlease.model.timing import compute_route_timing
+from qlease.model.timing import RuntimeDelays, compute_route_timing
 from qlease.transport.runner import PROBE_PREFIX
 
 PING_TIMEOUT_S: Final = 5.0
@@ -63,7 +63,8 @@ def judge_measurements(
         problems.append(f"no connection from {_format_names(broken_paths)}")
     testbed, warnings = Testbed(layout.testbed), _check_replicas(layout, measurements)
     windows_ms = [
-        compute_route_timing(testbed, link.ends, 0).generation_window_ns / MILLISECOND for link in testbed.links
+        compute_route_timing(testbed, link.ends, RuntimeDelays(0)).generation_window_ns / MILLISECOND
+        for link in testbed.links
     ]
     latencies_ms = _compute_added_latencies(layout, measurements)
     added_ms = max(latencies_ms.values(), default=None)

@@ -18,7 +18,8 @@ class Attempt:
 
     `halves` are the heralds whose slots it holds, by link. `birth_ns` is a lower bound on the birth of the oldest pair
     that it knows of. A booked attempt starts at network time `start_ns`, in calendar `period`; its booking travelled
-    in the direction `booking_step`. It has a `priority` once it has started.
+    in the direction `booking_step`. It has a `priority` once it has started. `transit_ns` and `relay_ns` are
+    those of the route's `MeasuringMessage`.
     """
 
     __slots__ = (
@@ -31,12 +32,16 @@ class Attempt:
         "key",
         "period",
         "priority",
+        "relay_ns",
         "run",
         "start_ns",
         "stop",
+        "transit_ns",
     )
     booking_step: int
+    relay_ns: int
     start_ns: int
+    transit_ns: int
 
     def __init__(self, run: Run, key: int, stop: RouteStop) -> None:
         self.run = run

@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from qlease.devices.attempt import Attempt, EndAttempt
 from qlease.devices.host import KEY_BITS, DeviceHost
-from qlease.devices.messages import Abort, Cancel, Request, RouteMessage
+from qlease.devices.messages import Abort, Cancel, MeasuringMessage, Request, RouteMessage
 from qlease.devices.route_stop import RouteStops
 from qlease.devices.slots import Port, SlotPool
 from qlease.model.reports import ATTEMPT_COUNT
@@ -28,7 +28,7 @@ class AttemptTable:
         self._handle_closed = handle_closed
         self.ports = ports
         self.neighbor_ports = {neighbor: ports[link] for neighbor, link in host.testbed.neighbors[processor].items()}
-        self.stops = RouteStops(host.testbed, processor, self.neighbor_ports, host.margin_ns)
+        self.stops = RouteStops(host.testbed, processor, self.neighbor_ports, host.delays)
         self.slots = SlotPool(host.testbed, host.timeline, processor, ports)
         self.attempts: dict[int, Attempt] = {}
 
@@ -43,6 +43,13 @@ class AttemptTable:
             message.link = port.link
             message.side = 1 - port.side
             port.send_to_neighbor(wait_ns + port.delay_ns, message)
+
+    def add_latency(self, message: MeasuringMessage) -> None:
+        """Add this worker's relays and the next hop, if there is one, to the latency in `message`."""
+        if (relay_ns := self._host.relay.latency.round_trip_ns) > message.relay_ns:
+            message.relay_ns = relay_ns
+        if 0 <= (position := message.position + message.step) < len(message.route):
+            message.transit_ns += self._host.get_transit_ns(self.neighbor_ports[message.route[position]].link)
 
     def request_one_hop_pair(self, attempt: Attempt, wait_ns: int, is_early: bool) -> None:
         assert attempt.priority is not None

@@ -27,6 +27,7 @@ class BookingAgent(ABC):
         self._timeline = host.timeline
         self._table = table
         self._is_sequential = host.layout.settings.swapping == "sequential"
+        self._spare_ns = host.delays.spare_ns
         self._ready_peers: set[int] = set()
         # Most attempts finish long before their cutoffs, so one timer serves them all.
         self._cutoffs: list[tuple[int, Attempt]] = []
@@ -40,13 +41,17 @@ class BookingAgent(ABC):
             self._ready_peers.remove(attempt.attempt_id)
         attempt.stop = stop = self._choose_route(attempt)
         step = -1 if stop.position else 1
-        self._pass_probe(Probe(0, 0, attempt.run.number, attempt.key, stop.route, stop.position, step))
+        probe = Probe(0, 0, attempt.run.number, attempt.key, stop.route, stop.position, step, 0, 0)
+        self._table.add_latency(probe)
+        self._pass_probe(probe)
 
     def handle_probe(self, probe: Probe) -> None:
+        self._table.add_latency(probe)
         if 0 < probe.position < len(probe.route) - 1:
             self._pass_probe(probe)
         elif isinstance(attempt := self._table.get_attempt(probe), EndAttempt):
             attempt.stop = self._table.stops[probe.route]
+            attempt.transit_ns, attempt.relay_ns = probe.transit_ns, probe.relay_ns
             self._claim_route(attempt, probe)
         elif probe.run not in self._host.runs:
             self._host.defer(probe.run, partial(self.handle_probe, probe))
@@ -98,15 +103,21 @@ class BookingAgent(ABC):
     def _read_network_time_ns(self) -> int:
         return self._timeline.now_ns + self._timeline.network_offset_ns
 
+    def _compute_earliest_start_ns(self, attempt: Attempt) -> int:
+        """Return the network time by which a booking reaches the whole route. Earlier pairs would wait for the rest."""
+        lead_ns = attempt.transit_ns + attempt.stop.timer_lag_ns - self._host.margin_ns // 2
+        return self._read_network_time_ns() + (lead_ns if lead_ns > 0 else 0)
+
     def _start_booking(self, attempt: Attempt, start_ns: int, period: int = 0, is_refusable: bool = False) -> None:
         run, stop = attempt.run.number, attempt.stop
         step = -1 if stop.position else 1
-        booking = Booking(0, 0, run, attempt.key, stop.route, stop.position, step, period, start_ns, is_refusable)
-        self._accept_booking(attempt, booking)
+        header = (0, 0, run, attempt.key, stop.route, stop.position, step, attempt.transit_ns, attempt.relay_ns)
+        self._accept_booking(attempt, Booking(*header, period, start_ns, is_refusable))
 
     def _accept_booking(self, attempt: Attempt, booking: Booking) -> None:
         attempt.start_ns = booking.start_ns
         attempt.booking_step = booking.step
+        attempt.transit_ns, attempt.relay_ns = booking.transit_ns, booking.relay_ns
         self._schedule_start(attempt)
         self._table.pass_message(booking)
 
@@ -133,7 +144,15 @@ class BookingAgent(ABC):
         """Set the priority and the cutoff, once."""
         if attempt.priority is None:
             attempt.priority = attempt.start_ns + attempt.stop.priority_offset_ns
-            self._add_cutoff(attempt.start_ns - self._timeline.network_offset_ns + attempt.stop.cutoff_ns, attempt)
+            self._add_first_cutoff(attempt.start_ns - self._timeline.network_offset_ns, attempt)
+
+    def _compute_excess_ns(self, attempt: Attempt) -> int:
+        """Return the network latency of an attempt's route that the margin does not cover."""
+        excess_ns = attempt.transit_ns + attempt.relay_ns - self._spare_ns
+        return excess_ns if excess_ns > 0 else 0
+
+    def _add_first_cutoff(self, start_ns: int, attempt: Attempt) -> None:
+        self._add_cutoff(start_ns + attempt.stop.cutoff_ns - self._compute_excess_ns(attempt), attempt)
 
     def _add_cutoff(self, cutoff_ns: int, attempt: Attempt) -> None:
         self._cutoffs.append((cutoff_ns, attempt))
@@ -167,4 +186,5 @@ class BookingAgent(ABC):
         if attempt.halves and attempt.joined_births:
             start_ns = min(attempt.birth_ns, *attempt.joined_births.values())
         cutoffs_ns = attempt.stop.hop_cutoffs_ns
-        return start_ns + min(cutoffs_ns[link] for link in cutoffs_ns if link not in attempt.halves)
+        cutoff_ns = min(cutoffs_ns[link] for link in cutoffs_ns if link not in attempt.halves)
+        return start_ns + cutoff_ns - self._compute_excess_ns(attempt)

@@ -78,8 +78,8 @@ class CalendarAgent(BookingAgent):
         self._table.pass_message(probe)
 
     def _claim_route(self, attempt: EndAttempt, probe: Probe) -> None:
-        now_ns, stop = self._read_network_time_ns(), attempt.stop
-        period, port = max(now_ns // self._period_ns, probe.first_period), stop.ports[0]
+        earliest_ns, stop = self._compute_earliest_start_ns(attempt), attempt.stop
+        period, port = max(earliest_ns // self._period_ns, probe.first_period), stop.ports[0]
         busy_mask = self._calendar.get_busy_mask(port.link, period + self._stride * stop.get_hop(port), 1)
         busy_mask |= int.from_bytes(probe.busy_mask) >> (period - probe.first_period)
         if level := max(probe.throttle_level, self._throttle.level, self._host.throttle.level):
@@ -88,9 +88,9 @@ class CalendarAgent(BookingAgent):
         retry_count = attempt.key % ATTEMPT_COUNT
         skipped_count = retry_count and self._host.random.randrange(min(retry_count, MAX_SKIPPED_PERIODS) + 1)
         period += find_free_period(busy_mask, skipped_count)
-        start_ns = max(period * self._period_ns, now_ns)
+        start_ns = max(period * self._period_ns, earliest_ns)
         # A refusal must reach every processor before any of them requests a pair.
-        is_refusable = start_ns - now_ns > 3 * stop.propagation_ns + self._host.margin_ns
+        is_refusable = start_ns - earliest_ns > 3 * stop.propagation_ns + 2 * attempt.transit_ns + self._host.margin_ns
         self._start_booking(attempt, start_ns, period, is_refusable)
 
     def _accept_booking(self, attempt: Attempt, booking: Booking) -> None:
@@ -110,7 +110,7 @@ class CalendarAgent(BookingAgent):
 
     def _schedule_start(self, attempt: Attempt) -> None:
         timeline = self._timeline
-        check_ns = attempt.start_ns - timeline.network_offset_ns - attempt.stop.release_lead_ns
+        check_ns = attempt.start_ns - timeline.network_offset_ns - attempt.stop.release_lead_ns - attempt.transit_ns
         if self._should_release and check_ns > timeline.now_ns:
             timeline.schedule(check_ns, self._check_backlog, attempt)
         else:

@@ -5,6 +5,7 @@ from collections.abc import Callable, Mapping
 from itertools import islice
 from typing import Any
 
+from qlease.devices.latency import RoundTripEstimator
 from qlease.devices.messages import Booking, Frame, Herald, Joined, LinkMessage, Probe, Request
 from qlease.devices.timeline import Timeline
 from qlease.model.node import CLOCK_DRIFT_DIVISOR, MILLISECOND, Environment, Kind, encode_payload
@@ -13,6 +14,7 @@ KEEPALIVE_INTERVAL_NS = 250 * MILLISECOND
 ACKNOWLEDGEMENT_DELAY_NS = 20 * MILLISECOND
 RESEND_TIMEOUT_NS = 80 * MILLISECOND
 MAX_RESENT_FRAMES = 256
+LATENCY_SAMPLE_INTERVAL_NS = 20 * MILLISECOND
 # No pair ages while a probe or a booking waits, so they may share a frame that leaves this long after the previous one.
 MAX_FRAME_INTERVAL_NS = MILLISECOND
 _DEFERRABLE_TYPES = (Probe, Booking)
@@ -49,9 +51,10 @@ class Channel:
         self.received_heralds: defaultdict[tuple[int, int], list[Herald]] = defaultdict(list)
         self.heard_ns = timeline.now_ns
         self.sent_frame_count = 0
+        self.latency = RoundTripEstimator()
         self._peer_incarnation = 0
         self._sent_ns = timeline.now_ns - KEEPALIVE_INTERVAL_NS
-        self._resend_ns = self._departure_ns = timeline.now_ns
+        self._resend_ns = self._departure_ns = self._next_sample_ns = timeline.now_ns
         self._reset_sequences()
 
     def _reset_sequences(self) -> None:
@@ -110,6 +113,10 @@ class Channel:
         if frame.sent_ns - now_ns > self._peer_offset_ns:
             self._peer_offset_ns = frame.sent_ns - now_ns
         self.heard_ns = now_ns
+        if now_ns >= self._next_sample_ns:
+            self._next_sample_ns = now_ns + LATENCY_SAMPLE_INTERVAL_NS
+            # The echo lags by a round trip, and by the drift that the peer allowed for since our last frame.
+            self.latency.add_sample(now_ns - frame.echo_ns - (now_ns - self._sent_ns) // CLOCK_DRIFT_DIVISOR)
         if frame.network_time_ns - now_ns > timeline.network_offset_ns:
             timeline.network_offset_ns = frame.network_time_ns - now_ns
         unacknowledged = self._unacknowledged
@@ -148,8 +155,15 @@ class Channel:
                 message.birth_ns = frame.echo_ns - age_ns - abs(age_ns) // CLOCK_DRIFT_DIVISOR
                 if type(message) is Herald and message.report_sequence:
                     self.received_heralds[frame.incarnation, message.run].append(message)
+            elif type(message) is Booking:
+                message.start_ns -= self._estimate_network_lead_ns(frame)
             self._dispatchers[2 * message.link + message.side](delay_ns - elapsed_ns, message)
         self._departure_ns = now_ns - elapsed_ns
+
+    def _estimate_network_lead_ns(self, frame: Frame) -> int:
+        """Return by how much the peer's network time is ahead of ours, if both directions have equal latency."""
+        peer_offset_ns = (self._peer_offset_ns + frame.sent_ns - frame.echo_ns) // 2
+        return frame.network_time_ns - frame.sent_ns + peer_offset_ns - self._timeline.network_offset_ns
 
     def _send_frame(self, sequence: int, messages: DelayedMessages) -> None:
         self._sent_ns = now_ns = self._timeline.now_ns

@@ -21,7 +21,7 @@ class GreedyAgent(BookingAgent):
     def handle_half(self, attempt: Attempt, link: int) -> None:
         super().handle_half(attempt, link)
         if len(attempt.halves) == 1:
-            self._add_cutoff(attempt.birth_ns + attempt.stop.cutoff_ns, attempt)
+            self._add_first_cutoff(attempt.birth_ns, attempt)
 
     def release_booking(self, attempt: Attempt) -> None:
         """An attempt has no claim to free."""
@@ -35,7 +35,7 @@ class GreedyAgent(BookingAgent):
 
 
 class HopClaimAgent(BookingAgent):
-    """A `Claim` takes the links one at a time, and the far end books an immediate start.
+    """A `Claim` takes the links one at a time, and the far end books the earliest start.
 
     The processor at side 0 of a link keeps its claims, each until its herald. At a full link, `try-release` aborts and
     backs off. `wound-wait` aborts a younger holder that has not been booked yet, and otherwise waits.
@@ -71,7 +71,8 @@ class HopClaimAgent(BookingAgent):
     def _claim_route(self, attempt: EndAttempt, probe: Probe) -> None:
         timeline = self._timeline
         ready_ns = attempt.ready_ns + timeline.network_offset_ns
-        claim = Claim(0, 0, probe.run, probe.key, probe.route, probe.position, -probe.step, ready_ns)
+        header = (0, 0, probe.run, probe.key, probe.route, probe.position, -probe.step)
+        claim = Claim(*header, probe.transit_ns, probe.relay_ns, ready_ns)
         factor = 0 if self._should_wait else min(attempt.key % ATTEMPT_COUNT, MAX_BACKOFF_FACTOR)
         generation_ns = self._host.testbed.links[attempt.stop.ports[0].link].mean_generation_ns
         backoff_ns = round(self._host.random.random() * factor * generation_ns)
@@ -87,7 +88,8 @@ class HopClaimAgent(BookingAgent):
         if 0 <= claim.position + claim.step < len(claim.route):
             self._table.pass_message(claim)
         else:
-            self._start_booking(attempt, self._read_network_time_ns())
+            attempt.transit_ns, attempt.relay_ns = claim.transit_ns, claim.relay_ns
+            self._start_booking(attempt, self._compute_earliest_start_ns(attempt))
 
     def _acquire_link(self, attempt: Attempt, claim: Claim, link: int) -> bool:
         holders = self._holders[link]

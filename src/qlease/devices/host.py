@@ -6,6 +6,7 @@ from typing import Final
 
 import msgspec
 
+from qlease.devices.latency import RoundTripEstimator
 from qlease.devices.messages import LinkMessage
 from qlease.devices.relay_client import RelayClient
 from qlease.devices.shard_session import ShardSession
@@ -17,7 +18,7 @@ from qlease.model.ledger_api import LATENCY_BUCKETS_MS
 from qlease.model.node import MICROSECOND
 from qlease.model.reports import Lease, RunPlan, format_pair_id
 from qlease.model.testbed import Testbed
-from qlease.model.timing import compute_margin_ns
+from qlease.model.timing import compute_runtime_delays
 
 # An attempt's ID within a worker is `run << KEY_BITS | key`.
 KEY_BITS: Final = 40
@@ -66,7 +67,10 @@ class DeviceHost:
         self.timeline = timeline
         self.random = random
         self.relay = relay
-        self.margin_ns = compute_margin_ns(self.testbed, layout.settings)
+        self.delays = compute_runtime_delays(self.testbed, layout.settings)
+        self.margin_ns = self.delays.margin_ns
+        # By link, for the links whose other end is on another worker.
+        self.link_latencies: dict[int, RoundTripEstimator] = {}
         # An idle worker's events are up to one tick late.
         max_lag_ns = self.testbed.scale(layout.settings.worker_tick_us * MICROSECOND) + self.margin_ns // 8
         self.throttle = Throttle(max_lag_ns, LAG_THROTTLE_STEP, LATE_SAMPLE_SHARE)
@@ -79,6 +83,11 @@ class DeviceHost:
         self.deferred: dict[int, list[Callable[[], None]]] = {}
         self.on_time_count = self.late_count = 0
         self.added_latency_counts = [0] * len(LATENCY_BUCKETS_MS)
+
+    def get_transit_ns(self, link: int) -> int:
+        """Return the measured time that the network adds to a message from one end of `link` to the other."""
+        latency = self.link_latencies.get(link)
+        return latency.round_trip_ns >> 1 if latency else 0
 
     def is_run_over(self, run: int) -> bool:
         session = self.sessions.get(run % self.layout.shard_count)

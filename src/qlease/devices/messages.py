@@ -77,7 +77,17 @@ class RouteMessage(LinkMessage):
     step: int
 
 
-class Probe(RouteMessage, tag=6):
+class MeasuringMessage(RouteMessage):
+    """Carries the network's measured latency, for the part of the route that is known so far.
+
+    `transit_ns` is the sum over the hops, one way. `relay_ns` is the longest round trip from a worker to its relays.
+    """
+
+    transit_ns: int
+    relay_ns: int
+
+
+class Probe(MeasuringMessage, tag=6):
     """The sending end is ready. Bit i of `busy_mask` is set if a link so far is booked at `first_period + i`.
 
     `throttle_level` is the highest of the processors and workers so far.
@@ -88,8 +98,8 @@ class Probe(RouteMessage, tag=6):
     throttle_level: int = 0
 
 
-class Booking(RouteMessage, tag=7):
-    """Every link is to generate from `start_ns`, in network time."""
+class Booking(MeasuringMessage, tag=7):
+    """Every link is to generate from `start_ns`, in the receiver's network time."""
 
     period: int
     start_ns: int
@@ -108,7 +118,7 @@ class Abort(RouteMessage, tag=9):
     outcome: int
 
 
-class Claim(RouteMessage, tag=10):
+class Claim(MeasuringMessage, tag=10):
     """The attempt holds every link behind the sender. Its operation has been ready since network time `ready_ns`."""
 
     ready_ns: int
@@ -120,7 +130,7 @@ class PairDemand(RouteMessage, tag=20):
     priority: int
 
 
-class Assignment(RouteMessage, tag=21):
+class Assignment(MeasuringMessage, tag=21):
     """Under `reserve-after-herald`: the shard has reserved the pool pairs `sequences`, one per hop."""
 
     sequences: list[int]

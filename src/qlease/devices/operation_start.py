@@ -85,7 +85,20 @@ class OperationStarter:
         if attempt.is_open:
             execution = attempt.execution
             for index, number, kind in execution.list_next_remote_operations(attempt.index):
-                self.start_operation(execution, index, number, kind, NOT_READY_NS, execution.compute_deadline(index))
+                stops = self._route_choices[attempt.run.number][kind][0]
+                if all(self._can_wait_for(attempt, stop) for stop in stops if stop.is_one_hop):
+                    deadline_ns = execution.compute_deadline(index)
+                    self.start_operation(execution, index, number, kind, NOT_READY_NS, deadline_ns)
+
+    def _can_wait_for(self, predecessor: EndAttempt, stop: RouteStop) -> bool:
+        """Return whether an early pair of one-hop `stop` outlasts the network's delay of two corrections in a row.
+
+        Its ends exchange no `Joined`, so they cannot agree to abandon a pair that has waited too long.
+        """
+        host = self._host
+        latency_ns = 2 * host.get_transit_ns(stop.ports[0].link) + host.relay.latency.round_trip_ns
+        transit_ns = 0 if predecessor.stop.is_one_hop else predecessor.transit_ns
+        return self._lead_ns + transit_ns + 2 * latency_ns <= stop.join_cutoff_ns
 
     def _send_ready(self, attempt: EndAttempt, ready_ns: int) -> None:
         run, port = attempt.run.number, attempt.stop.ports[0]

@@ -92,10 +92,10 @@ class Processor:
     def handle_joined(self, joined: Joined) -> None:
         attempt = self._attempts.get(joined.run << KEY_BITS | joined.key)
         if type(attempt) is SwapAttempt:
-            if attempt.is_measured:
-                self._pass_joined(attempt, joined.step, joined.birth_ns, 0)
-            else:
+            if not attempt.is_measured:
                 attempt.joined_births[joined.step] = joined.birth_ns
+            elif attempt.forwarded_count or self._check_join(attempt, joined.step, joined.birth_ns):
+                self._pass_joined(attempt, joined.step, joined.birth_ns, 0)
         elif isinstance(attempt, EndAttempt):
             attempt.is_joined = True
             if joined.birth_ns < attempt.birth_ns:
@@ -127,9 +127,26 @@ class Processor:
 
     def _join_end(self, attempt: EndAttempt) -> None:
         """Tell the route that this end is ready and has its half."""
-        self._send_joined(attempt, -1 if attempt.stop.position else 1, attempt.birth_ns, 0)
-        if attempt.is_joined:
-            self._measure_end(attempt)
+        step = -1 if attempt.stop.position else 1
+        if self._check_join(attempt, step, attempt.birth_ns):
+            self._send_joined(attempt, step, attempt.birth_ns, 0)
+            if attempt.is_joined:
+                self._measure_end(attempt)
+
+    def _check_join(self, attempt: Attempt, step: int, birth_ns: int) -> bool:
+        """Return whether the corrections can still arrive in time, and abort the attempt otherwise.
+
+        Neither end can measure until this processor has sent its first `Joined`, so that is its last chance. If the
+        opposite `Joined` is crossing the next hop, it covers the pairs beyond, and this check those behind. Each hop
+        between workers delays the message and loosens its bound on the birth, which adds up to the whole route's transit.
+        """
+        stop = attempt.stop
+        crossing_ns = self._host.get_transit_ns(stop.ports[-1 if step > 0 else 0].link)
+        age_ns = self._timeline.now_ns - (birth_ns if birth_ns < attempt.birth_ns else attempt.birth_ns)
+        if age_ns + attempt.transit_ns + crossing_ns + attempt.relay_ns <= stop.join_cutoff_ns:
+            return True
+        self.table.abort(attempt, Outcome.ROUTE_TIMEOUT)
+        return False
 
     def _is_expired(self, attempt: Attempt, time_ns: int) -> bool:
         return time_ns - attempt.birth_ns >= self._max_age_ns
@@ -140,6 +157,9 @@ class Processor:
         if self._is_expired(attempt, measured_ns):
             self.table.abort(attempt, Outcome.TOO_OLD)
             return
+        for step, birth_ns in attempt.joined_births.items():
+            if not self._check_join(attempt, step, birth_ns):
+                return
         if self._host.random.random() >= self._spec.swap_success_probability:
             self.table.abort(attempt, Outcome.SWAP_FAILURE)
             return

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterable
 
+from qlease.devices.latency import RoundTripEstimator
 from qlease.devices.messages import Correction, FaultNotice, Ping, RelayMessage, Signal
 from qlease.devices.timeline import Timeline
 from qlease.model.forwarding import compute_hold_times_ns
@@ -39,7 +40,7 @@ class RelayClient:
         self._unanswered_since_ns: dict[int, int] = {}
         self.outbox: defaultdict[int, list[RelayMessage]] = defaultdict(list)
         self.next_flush_ns = timeline.now_ns
-        self.round_trip_ns = 0
+        self.latency = RoundTripEstimator()
         self.sent_frame_count = 0
 
     def send_message(self, worker: int, message: Correction | Signal | FaultNotice) -> None:
@@ -64,8 +65,7 @@ class RelayClient:
         if ping.relay >= 0:
             self._unanswered_since_ns.pop(ping.relay, None)
             if self._relays[ping.relay] in self._selected:
-                sample_ns = min(max(self._timeline.now_ns - ping.sent_ns - held_ns, 0), self._ping_timeout_ns)
-                self.round_trip_ns += (sample_ns - self.round_trip_ns) // 16
+                self.latency.add_sample(min(self._timeline.now_ns - ping.sent_ns - held_ns, self._ping_timeout_ns))
 
     def is_cut_off(self, since_ns: int) -> bool:
         """Return whether every relay has left a ping from before `since_ns` unanswered."""

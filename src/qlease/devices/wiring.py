@@ -65,7 +65,10 @@ class Wiring:
         spec = self._host.testbed.links[link]
         side = spec.ends.index(processor)
         to_generator = self._connect(self._host.layout.link_workers[link], link, side)
-        return Port(link, side, spec.delay_ns, to_generator, self._connect_end(link, 1 - side))
+        to_neighbor = self._connect_end(link, 1 - side)
+        if (channel := self.channels.get(self._get_end_worker(link, 1 - side))) is not None:
+            self._host.link_latencies[link] = channel.latency
+        return Port(link, side, spec.delay_ns, to_generator, to_neighbor)
 
     def _connect_end(self, link: int, side: int) -> Sender:
         return self._connect(self._get_end_worker(link, side), link, side)

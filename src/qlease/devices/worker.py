@@ -114,7 +114,7 @@ class Worker:
             incarnation=self._incarnation,
             lag_ns=self._lag_ns,
             busy_fraction=self._busy_fraction,
-            relay_round_trip_ns=self._relay.round_trip_ns,
+            relay_round_trip_ns=self._relay.latency.round_trip_ns,
             unreachable_workers=unreachable_workers,
             on_time_count=host.on_time_count,
             late_count=host.late_count,
@@ -124,6 +124,7 @@ class Worker:
                 index: processor.table.slots.count_occupied() for index, processor in self._processors.items()
             },
             sent_frame_count=sum(sender.sent_frame_count for sender in senders),
+            peer_round_trips_ns={peer: channel.latency.round_trip_ns for peer, channel in wiring.channels.items()},
         )
 
     def _handle_relayed(self, batches: list[tuple[int, list[RelayMessage]]]) -> None:

@@ -6,7 +6,7 @@ from typing import NamedTuple
 import msgspec
 
 from qlease.model.testbed import Testbed
-from qlease.model.timing import compute_route_timing
+from qlease.model.timing import RuntimeDelays, compute_route_timing
 
 
 class Reservation(msgspec.Struct, array_like=True, gc=False):
@@ -39,7 +39,9 @@ def get_herald_delay_ns(testbed: Testbed, link: int) -> int:
 
 def compute_holding_ns(testbed: Testbed, link: int, latency_margin_ns: int) -> int:
     """Return the age at which a processor frees the slot of an unreserved pair of `link`."""
-    return compute_route_timing(testbed, testbed.links[link].ends, latency_margin_ns).generation_window_ns
+    return compute_route_timing(
+        testbed, testbed.links[link].ends, RuntimeDelays(latency_margin_ns)
+    ).generation_window_ns
 
 
 def choose_receiving_end(testbed: Testbed, route: Sequence[int]) -> int:
@@ -50,7 +52,7 @@ def choose_receiving_end(testbed: Testbed, route: Sequence[int]) -> int:
 def compute_pool_timing(testbed: Testbed, route: Sequence[int], latency_margin_ns: int) -> PoolTiming:
     """Return the timing of `route`. Half of the coordinator's margin is for the report, and half for the commit."""
     links = testbed.list_route_links(route)
-    timing = compute_route_timing(testbed, route, latency_margin_ns)
+    timing = compute_route_timing(testbed, route, RuntimeDelays(latency_margin_ns))
     holding_ns = min(compute_holding_ns(testbed, link, latency_margin_ns) for link in links)
     max_assignment_age_ns = min(timing.generation_window_ns, holding_ns)
     receiver = testbed.processors[choose_receiving_end(testbed, route)]

@@ -12,7 +12,7 @@ from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.pooling import compute_pool_timing
 from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed
-from qlease.model.timing import compute_margin_ns, compute_route_timing
+from qlease.model.timing import compute_route_timing, compute_runtime_delays
 
 Route = tuple[int, ...]
 
@@ -47,13 +47,14 @@ class RouteModel:
     def __init__(self, testbed: Testbed, settings: Settings) -> None:
         self.testbed = testbed
         self.settings = settings
-        self.margin_ns = compute_margin_ns(testbed, settings)
+        self.delays = compute_runtime_delays(testbed, settings)
+        self.margin_ns = self.delays.margin_ns
         self._generation_ns = [link.mean_generation_ns for link in testbed.links]
         self.get_profile = functools.lru_cache(_CACHED_ROUTE_COUNT)(self._compute_profile)
 
     def describe_defect(self, route: Route) -> str:
         """Return why `route` is not usable, with the numbers."""
-        timing = compute_route_timing(self.testbed, route, self.margin_ns)
+        timing = compute_route_timing(self.testbed, route, self.delays)
         profile = self.get_profile(route)
         budget = (
             f"on the {len(route) - 1}-hop route from processor {route[0]} to processor {route[-1]}, feed-forward takes "
@@ -79,7 +80,7 @@ class RouteModel:
     def _compute_profile(self, route: Route) -> RouteProfile:
         testbed = self.testbed
         links = tuple(testbed.list_route_links(route))
-        timing = compute_route_timing(testbed, route, self.margin_ns)
+        timing = compute_route_timing(testbed, route, self.delays)
         trip_ns = 0
         if self.settings.is_pooling:
             pool_timing = compute_pool_timing(testbed, route, self.margin_ns)

@@ -67,7 +67,7 @@ def build_layout(testbed: TestbedSpec, worker_count: int | None = 1, **fields: A
 class SimulatedCluster:
     """Runs `layout` on a virtual clock, and plays its users, gateways and samplers. Computation takes no time.
 
-    `latency_ns` is the one-way network latency, and `sync_ns` the range of the duration of a disk write.
+    `latency_ns` and `jitter_ns` are those of `Simulator`, and `sync_ns` is the range of the duration of a disk write.
     The `get_*` and `read_*` methods send real requests, so they advance the clock; `job.status` does not.
     """
 
@@ -77,13 +77,14 @@ class SimulatedCluster:
         seed: int = 0,
         *,
         latency_ns: int = 100 * MICROSECOND,
+        jitter_ns: int = 0,
         sync_ns: tuple[int, int] = (MILLISECOND, MILLISECOND),
         storage_limits: Limits = DEFAULT_LIMITS,
         node_types: NodeTypes | None = None,
     ) -> None:
         self.layout = layout
         self.testbed = Testbed(layout.testbed)
-        self.simulator = Simulator(seed, latency_ns)
+        self.simulator = Simulator(seed, latency_ns, jitter_ns)
         self.jobs: list[SimulatedJob] = []
         self.traces: list[TracedRecord] = []
         self.groups = [layout.list_catalog_replicas(), *map(layout.list_ledger_replicas, range(layout.shard_count))]

@@ -149,11 +149,15 @@ class Process:
 
 
 class Simulator:
-    """Runs nodes on a virtual clock. `time_ns` starts at 0, which is `START_UNIX_NS` on a correct wall clock."""
+    """Runs nodes on a virtual clock. `time_ns` starts at 0, which is `START_UNIX_NS` on a correct wall clock.
 
-    def __init__(self, seed: int = 0, latency_ns: int = 100 * MICROSECOND) -> None:
+    A message takes `latency_ns` plus an exponential time with mean `jitter_ns`, and stays in order on its path.
+    """
+
+    def __init__(self, seed: int = 0, latency_ns: int = 100 * MICROSECOND, jitter_ns: int = 0) -> None:
         self.seed = seed
         self.latency_ns = latency_ns
+        self.jitter_ns = jitter_ns
         self.time_ns = 0
         self.event_count = 0
         self.hosts: dict[str, Host] = {}
@@ -162,6 +166,7 @@ class Simulator:
         self._random = Random(f"{seed}/network")
         self._events: list[tuple[int, int, Callable[..., None], tuple[Any, ...]]] = []
         self._sequence = itertools.count()
+        self._last_arrivals_ns: dict[tuple[str, str], int] = {}
         self._blocked_paths: Counter[tuple[str, str]] = Counter()
 
     def schedule(self, time_ns: int, callback: Callable[..., None], *arguments: Any) -> None:
@@ -262,6 +267,10 @@ class Simulator:
                 return
             payload = replacement
         arrival_ns = self.time_ns + self.latency_ns
+        if self.jitter_ns:
+            arrival_ns += round(self._random.expovariate(1 / self.jitter_ns))
+            arrival_ns = max(arrival_ns, self._last_arrivals_ns.get((source, destination), 0))
+            self._last_arrivals_ns[source, destination] = arrival_ns
         if self.network_faults is None:
             self.schedule(arrival_ns, self._deliver, source, destination, payload)
             return

@@ -61,6 +61,7 @@ class PoolProcessor(Processor):
     def handle_assignment(self, assignment: Assignment) -> None:
         table, route, position = self.table, assignment.route, assignment.position
         number, key = assignment.run, assignment.key
+        table.add_latency(assignment)
         if (onward := self._find_onward_port(assignment)) is not None:
             sequence = assignment.sequences[min(position, position + assignment.step)]
             withdrawal = Withdrawal(onward.link, onward.side, number, key, sequence)
@@ -106,9 +107,10 @@ class PoolProcessor(Processor):
         # A repeated reservation finds its attempt closed, or holding its half.
         if attempt is not None and not attempt.halves:
             route, position, step = attempt.stop.route, attempt.stop.position, _get_step(attempt)
-            self.handle_assignment(Assignment(0, 0, run, key, route, position, step, reservation.sequences))
+            self.handle_assignment(Assignment(0, 0, run, key, route, position, step, 0, 0, reservation.sequences))
 
     def _use_halves(self, attempt: Attempt, assignment: Assignment) -> None:
+        attempt.transit_ns, attempt.relay_ns = assignment.transit_ns, assignment.relay_ns
         for port in attempt.stop.ports:
             half = self._halves.pop((assignment.run, assignment.sequences[attempt.stop.get_hop(port)]), None)
             if half is not None:
@@ -121,8 +123,8 @@ class PoolProcessor(Processor):
             self.table.abort(attempt, Outcome.TOO_OLD)
         elif isinstance(attempt, SwapAttempt):
             self._swap(attempt)
-        else:
-            self._send_joined(attempt, _get_step(attempt), attempt.birth_ns, 0)
+        elif isinstance(attempt, EndAttempt):
+            self._join_end(attempt)
 
     def _find_onward_port(self, message: RouteMessage) -> Port | None:
         position = message.position + message.step
