@@ -6,6 +6,7 @@ from collections import Counter, OrderedDict
 from collections.abc import Callable
 
 from qlease.catalog.hints import HINT_INTERVAL_NS, LeaderHints
+from qlease.catalog.latency import LatencyMonitor
 from qlease.catalog.programs import ProgramKeeper
 from qlease.catalog.state import CatalogState
 from qlease.catalog.status import Refusal
@@ -91,6 +92,7 @@ class CatalogLeader:
         self._replica = replica
         self._model = model
         self._controller = ConcurrencyController(model, initial_running_limit)
+        self._latency = LatencyMonitor(environment, layout, model, self.client)
         self._tasks = TaskQueue()
         # No other task runs until the table is restored.
         self._restoration = TaskQueue()
@@ -231,6 +233,8 @@ class CatalogLeader:
             (shard.received_at_ns, shard.status) for shard in keeper.shards if shard.status and shard.is_reachable
         ]
         self.workers.update_workers(statuses)
+        if self._latency.update_latency(self.workers.list_statuses(only_fresh=True)):
+            self._tasks.add_task(keeper.dispatcher.review_routes())
         self._update_running_limit(statuses)
         keeper.dispatcher.update_reserve(keeper.read_time_s())
         keeper.dispatcher.update_allowances()

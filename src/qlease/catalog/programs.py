@@ -102,11 +102,11 @@ class ProgramKeeper:
         return record.build_request()
 
     def fail_unavailable_programs(self, elapsed_s: float) -> None:
-        """Add `elapsed_s` to the wait of each program that lacks a device, while its shard is reachable."""
+        """Add `elapsed_s` to the wait of each program that lacks a device or a route, while its shard is reachable."""
         timeout_s = self._layout.settings.unavailable_timeout_s * self._layout.testbed.time_scale
         previous_s, self._unavailable_s = self._unavailable_s, {}
         for program in self.table.list_waiting():
-            if program.blocker is None or program.blocker.resource != "devices":
+            if program.blocker is None or program.blocker.resource not in ("devices", "worker latency"):
                 continue
             if not (shard := self._get_shard(program.id)).is_reachable:
                 continue

@@ -138,7 +138,7 @@ class Processor:
 
         Neither end can measure until this processor has sent its first `Joined`, so that is its last chance. If the
         opposite `Joined` is crossing the next hop, it covers the pairs beyond, and this check those behind. Each hop
-        between workers delays the message and loosens its bound on the birth, which adds up to the whole route's transit.
+        between workers delays the message and loosens its bound on the birth, by the route's transit in all.
         """
         stop = attempt.stop
         crossing_ns = self._host.get_transit_ns(stop.ports[-1 if step > 0 else 0].link)

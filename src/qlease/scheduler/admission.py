@@ -105,6 +105,8 @@ class Admission:
         plan, blocker = yield from self._dispatcher.plan_start(program)
         if plan is None:
             assert blocker is not None
+            if blocker.resource == "worker latency":
+                raise ResourceExhaustedError(blocker.resource, blocker.message, _MAX_RETRY_AFTER_S)
             if self._dispatcher.network.is_complete:
                 raise ProgramRefusedError(blocker.message)
             yield from plan_on_idle_network(self._dispatcher.policy, self._complete_network, program.demand)

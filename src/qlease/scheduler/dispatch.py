@@ -11,7 +11,7 @@ from qlease.model.errors import ProgramRefusedError
 from qlease.scheduler.allowance import compute_allowance_ns, find_changed_allowance_ns
 from qlease.scheduler.footprint import Footprint, estimate_nominal_times
 from qlease.scheduler.network import IntArray, Network
-from qlease.scheduler.planner import Plan, Steps, describe_qubit_shortage, plan_program
+from qlease.scheduler.planner import NetworkLatencyError, Plan, Steps, describe_qubit_shortage, plan_program
 from qlease.scheduler.policy import PlacementPolicy
 from qlease.scheduler.table import Blocker, ProgramTable, ScheduledProgram
 
@@ -90,6 +90,18 @@ class Dispatcher:
             if program.plan is not None and not self._is_in_service(program.plan.footprint):
                 self._suspend_program(program)
 
+    def review_routes(self) -> Steps[None]:
+        """Plan again the programs with a route that the measured latency has made unusable."""
+        model = self.network.model
+        for program in list(self.table.programs.values()):
+            routes = program.plan.placement.routes if program.plan else ()
+            if not all(model.is_usable_at(route, 1) for alternatives in routes for route in alternatives):
+                if self.table.is_running(program):
+                    self._suspend_program(program)
+                elif self.table.is_waiting(program):
+                    self.table.set_plan(program, None, is_running=False)
+            yield
+
     def record_finish(self, now_s: float) -> None:
         self._finish_times_s.append(now_s)
 
@@ -157,7 +169,8 @@ class Dispatcher:
                 plan = yield from self._plan_program(program)
             except ProgramRefusedError as error:
                 if network is self.network:
-                    return None, Blocker("devices", error.message)
+                    is_latency = isinstance(error, NetworkLatencyError)
+                    return None, Blocker("worker latency" if is_latency else "devices", error.message)
             else:
                 if network is self.network:
                     return plan, self._find_blocker(program, plan.footprint)

@@ -1,4 +1,4 @@
-"""The expected cost of one remote operation on a route, from declared parameters alone."""
+"""The expected cost of one remote operation on a route, from declared parameters and the measured network."""
 
 import functools
 import math
@@ -12,7 +12,8 @@ from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.pooling import compute_pool_timing
 from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed
-from qlease.model.timing import compute_route_timing, compute_runtime_delays
+from qlease.model.timing import RouteTiming, compute_route_timing, compute_runtime_delays
+from qlease.scheduler.network_latency import NetworkLatency, RouteLatency
 
 Route = tuple[int, ...]
 
@@ -21,13 +22,16 @@ MIN_WINDOW_PROBABILITY = 0.05
 MIN_SUCCESS_PROBABILITY = 0.001
 # The runtime's own latency per dependent remote operation: worker ticks, relay batching and sockets.
 RUNTIME_LATENCY_NS = MILLISECOND
+# A new route must tolerate this multiple of the measured latency, so that a slight rise does not stop its program.
+LATENCY_HEADROOM = 1.1
 _CACHED_ROUTE_COUNT = 16_384
 
 
 class RouteProfile(NamedTuple):
     """Expected values for one remote operation.
 
-    `window_probability` is the probability that all hops herald within `window_ns` of the booked start.
+    `window_probability` is the probability that all hops herald within `window_ns` of the booked start, less the
+    latency that the margin does not cover.
     `attempt_count` also counts the attempts lost to failed swaps.
     `latency_s` is the time until a dependent operation can start on an idle testbed.
     """
@@ -49,12 +53,21 @@ class RouteModel:
         self.settings = settings
         self.delays = compute_runtime_delays(testbed, settings)
         self.margin_ns = self.delays.margin_ns
+        self.latency: NetworkLatency | None = None
         self._generation_ns = [link.mean_generation_ns for link in testbed.links]
         self.get_profile = functools.lru_cache(_CACHED_ROUTE_COUNT)(self._compute_profile)
 
+    def set_latency(self, latency: NetworkLatency) -> None:
+        self.latency = latency
+        self.get_profile.cache_clear()
+
+    def is_usable_at(self, route: Route, latency_factor: float) -> bool:
+        """Return whether `route` would be usable at `latency_factor` times the measured latency."""
+        return self.get_profile(route).is_usable or self._compute_profile(route, latency_factor).is_usable
+
     def describe_defect(self, route: Route) -> str:
         """Return why `route` is not usable, with the numbers."""
-        timing = compute_route_timing(self.testbed, route, self.delays)
+        timing, trip_ns = self._compute_timing(route)
         profile = self.get_profile(route)
         budget = (
             f"on the {len(route) - 1}-hop route from processor {route[0]} to processor {route[-1]}, feed-forward takes "
@@ -62,14 +75,16 @@ class RouteModel:
             f"and the latency margin {self.margin_ns / MILLISECOND:.2f} ms"
         )
         if self.settings.is_pooling:
-            trip_ms = compute_pool_timing(self.testbed, route, self.margin_ns).trip_ns / MILLISECOND
-            budget += f", after {trip_ms:.2f} ms from herald to reservation under reserve-after-herald"
+            budget += f", after {trip_ns / MILLISECOND:.2f} ms from herald to reservation under reserve-after-herald"
         lifetime = f"the pair lifetime of {self.testbed.lifetime_ns / MILLISECOND:g} ms"
-        if profile.window_ns < 0:
+        if excess_ns := self._compute_excess_ns(route, timing, trip_ns, LATENCY_HEADROOM):
+            budget += f", and the network and the workers add {excess_ns / MILLISECOND:.2f} ms more"
+        window_ns = profile.window_ns - excess_ns
+        if window_ns < 0:
             return f"{budget}, which exceeds {lifetime}"
         if profile.window_probability < MIN_WINDOW_PROBABILITY:
             return (
-                f"{budget}; that leaves {profile.window_ns / MILLISECOND:.2f} ms of {lifetime}, in which all hops "
+                f"{budget}; that leaves {window_ns / MILLISECOND:.2f} ms of {lifetime}, in which all hops "
                 f"succeed with probability {profile.window_probability:.2g} (minimum {MIN_WINDOW_PROBABILITY})"
             )
         return (
@@ -77,18 +92,45 @@ class RouteModel:
             f"probability {1 / profile.attempt_count:.2g} (minimum {MIN_SUCCESS_PROBABILITY})"
         )
 
-    def _compute_profile(self, route: Route) -> RouteProfile:
+    def _compute_timing(self, route: Route) -> tuple[RouteTiming, int]:
+        """Return the timing of `route` under the policy, and the time from a herald to its reservation."""
+        timing = compute_route_timing(self.testbed, route, self.delays)
+        if not self.settings.is_pooling:
+            return timing, 0
+        pool_timing = compute_pool_timing(self.testbed, route, self.margin_ns)
+        return timing._replace(generation_window_ns=pool_timing.window_ns), pool_timing.trip_ns
+
+    def _compute_excess_ns(self, route: Route, timing: RouteTiming, trip_ns: int, latency_factor: float) -> int:
+        """Return by how much the network and the workers' timers shorten the generation window.
+
+        A message between workers costs a whole round trip: half to arrive, and half as the uncertainty of the clocks.
+        """
+        links, delays = self.testbed.list_route_links(route), self.delays
+        latency = self.latency.compute_route_latency(route, links, latency_factor) if self.latency else RouteLatency()
+        if len(links) == 1 and not self.settings.is_pooling:
+            # Its ends have no cutoff and measure at once, so the whole margin is available.
+            return max(latency.max_herald_ns + latency.relay_ns - delays.spare_ns - delays.margin_ns // 2, 0)
+        shared_ns = latency.transit_ns + latency.relay_ns
+        if self.settings.is_pooling:
+            # A report and its reservation cross the network, and so does the log entry between them.
+            shared_ns += latency.transit_ns + max(2 * latency.relay_ns - delays.margin_ns, 0)
+        elif self.settings.swapping == "sequential":
+            shared_ns += latency.transit_ns + len(links) * delays.timer_lag_ns
+        # The first cutoff also counts the time of a request to its generator, and of the herald back.
+        cutoff_excess_ns = shared_ns + max(latency.max_herald_ns, 2 * latency.crossing_ns) - delays.spare_ns
+        join_ns = trip_ns + shared_ns + latency.transit_ns + latency.crossing_ns + latency.mean_herald_ns
+        return max(cutoff_excess_ns, join_ns - timing.join_cutoffs_ns[0] + timing.generation_window_ns, 0)
+
+    def _compute_profile(self, route: Route, latency_factor: float = LATENCY_HEADROOM) -> RouteProfile:
         testbed = self.testbed
         links = tuple(testbed.list_route_links(route))
-        timing = compute_route_timing(testbed, route, self.delays)
-        trip_ns = 0
-        if self.settings.is_pooling:
-            pool_timing = compute_pool_timing(testbed, route, self.margin_ns)
-            timing, trip_ns = timing._replace(generation_window_ns=pool_timing.window_ns), pool_timing.trip_ns
+        timing, trip_ns = self._compute_timing(route)
         generation_ns = [self._generation_ns[link] for link in links]
-        window_probability = self._compute_window_probability(generation_ns, timing.generation_window_ns)
+        excess_ns = self._compute_excess_ns(route, timing, trip_ns, latency_factor)
+        window_probability = self._compute_window_probability(generation_ns, timing.generation_window_ns - excess_ns)
         swap_probability = math.prod(testbed.processors[index].swap_success_probability for index in route[1:-1])
-        success_probability = max(window_probability * swap_probability, 1e-300)
+        # A running program's route may have become unusable, and its cost must not swamp the sums of the load.
+        success_probability = max(max(window_probability, MIN_WINDOW_PROBABILITY) * swap_probability, 1e-300)
         completion_ns = self._compute_completion_ns(generation_ns)
         attempt_ns = 2 * timing.propagation_ns + completion_ns
         if len(links) > 1:
@@ -97,6 +139,7 @@ class RouteModel:
         if trip_ns:
             # A pool generates during the trips of the operation before.
             attempt_ns = max(completion_ns - timing.feed_forward_ns, trip_ns)
+        attempt_ns += excess_ns
         latency_ns = attempt_ns / success_probability + timing.feed_forward_ns + testbed.scale(RUNTIME_LATENCY_NS)
         return RouteProfile(
             links,
