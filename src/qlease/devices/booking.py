@@ -103,10 +103,13 @@ class BookingAgent(ABC):
     def _read_network_time_ns(self) -> int:
         return self._timeline.now_ns + self._timeline.network_offset_ns
 
-    def _compute_earliest_start_ns(self, attempt: Attempt) -> int:
-        """Return the network time by which a booking reaches the whole route. Earlier pairs would wait for the rest."""
+    def _compute_lead_ns(self, attempt: Attempt) -> int:
+        """Return how much longer a message takes along the route than the declared delays and the margin allow.
+
+        A booking starts that much later, or the pairs near its sender would wait for the rest.
+        """
         lead_ns = attempt.transit_ns + attempt.stop.timer_lag_ns - self._host.margin_ns // 2
-        return self._read_network_time_ns() + (lead_ns if lead_ns > 0 else 0)
+        return lead_ns if lead_ns > 0 else 0
 
     def _start_booking(self, attempt: Attempt, start_ns: int, period: int = 0, is_refusable: bool = False) -> None:
         run, stop = attempt.run.number, attempt.stop

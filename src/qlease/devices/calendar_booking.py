@@ -78,7 +78,8 @@ class CalendarAgent(BookingAgent):
         self._table.pass_message(probe)
 
     def _claim_route(self, attempt: EndAttempt, probe: Probe) -> None:
-        earliest_ns, stop = self._compute_earliest_start_ns(attempt), attempt.stop
+        lead_ns, stop = self._compute_lead_ns(attempt), attempt.stop
+        earliest_ns = self._read_network_time_ns() + lead_ns
         period, port = max(earliest_ns // self._period_ns, probe.first_period), stop.ports[0]
         busy_mask = self._calendar.get_busy_mask(port.link, period + self._stride * stop.get_hop(port), 1)
         busy_mask |= int.from_bytes(probe.busy_mask) >> (period - probe.first_period)
@@ -90,7 +91,7 @@ class CalendarAgent(BookingAgent):
         period += find_free_period(busy_mask, skipped_count)
         start_ns = max(period * self._period_ns, earliest_ns)
         # A refusal must reach every processor before any of them requests a pair.
-        is_refusable = start_ns - earliest_ns > 3 * stop.propagation_ns + 2 * attempt.transit_ns + self._host.margin_ns
+        is_refusable = start_ns - earliest_ns > 3 * stop.propagation_ns + 2 * lead_ns + self._host.margin_ns
         self._start_booking(attempt, start_ns, period, is_refusable)
 
     def _accept_booking(self, attempt: Attempt, booking: Booking) -> None:
@@ -110,7 +111,8 @@ class CalendarAgent(BookingAgent):
 
     def _schedule_start(self, attempt: Attempt) -> None:
         timeline = self._timeline
-        check_ns = attempt.start_ns - timeline.network_offset_ns - attempt.stop.release_lead_ns - attempt.transit_ns
+        lead_ns = attempt.stop.release_lead_ns + self._compute_lead_ns(attempt)
+        check_ns = attempt.start_ns - timeline.network_offset_ns - lead_ns
         if self._should_release and check_ns > timeline.now_ns:
             timeline.schedule(check_ns, self._check_backlog, attempt)
         else:

@@ -15,6 +15,8 @@ ACKNOWLEDGEMENT_DELAY_NS = 20 * MILLISECOND
 RESEND_TIMEOUT_NS = 80 * MILLISECOND
 MAX_RESENT_FRAMES = 256
 LATENCY_SAMPLE_INTERVAL_NS = 20 * MILLISECOND
+# Network times differ by up to half a round trip. Beyond this one, a booking's start is converted to the receiver's.
+MAX_UNSKEWED_ROUND_TRIP_NS = MILLISECOND // 2
 # No pair ages while a probe or a booking waits, so they may share a frame that leaves this long after the previous one.
 MAX_FRAME_INTERVAL_NS = MILLISECOND
 _DEFERRABLE_TYPES = (Probe, Booking)
@@ -155,7 +157,7 @@ class Channel:
                 message.birth_ns = frame.echo_ns - age_ns - abs(age_ns) // CLOCK_DRIFT_DIVISOR
                 if type(message) is Herald and message.report_sequence:
                     self.received_heralds[frame.incarnation, message.run].append(message)
-            elif type(message) is Booking:
+            elif type(message) is Booking and self.latency.round_trip_ns > MAX_UNSKEWED_ROUND_TRIP_NS:
                 message.start_ns -= self._estimate_network_lead_ns(frame)
             self._dispatchers[2 * message.link + message.side](delay_ns - elapsed_ns, message)
         self._departure_ns = now_ns - elapsed_ns

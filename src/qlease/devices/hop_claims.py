@@ -89,7 +89,7 @@ class HopClaimAgent(BookingAgent):
             self._table.pass_message(claim)
         else:
             attempt.transit_ns, attempt.relay_ns = claim.transit_ns, claim.relay_ns
-            self._start_booking(attempt, self._compute_earliest_start_ns(attempt))
+            self._start_booking(attempt, self._read_network_time_ns() + self._compute_lead_ns(attempt))
 
     def _acquire_link(self, attempt: Attempt, claim: Claim, link: int) -> bool:
         holders = self._holders[link]
