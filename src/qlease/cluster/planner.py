@@ -75,7 +75,7 @@ def plan_deployment(
         relay_count=options.relay_count or role_cores["relay"],
         sampler_count=sampler_count,
         settings=options.resolve_settings(
-            _build_small_host_settings(spec) if has_small_hosts else build_default_settings(spec)
+            build_small_host_settings(spec) if has_small_hosts else build_default_settings(spec)
         ),
     )
     return ClusterConfig(
@@ -90,7 +90,7 @@ def plan_deployment(
     )
 
 
-def _build_small_host_settings(spec: TestbedSpec) -> Settings:
+def build_small_host_settings(spec: TestbedSpec) -> Settings:
     """Return settings that accept longer delays for fewer frames and wake-ups."""
     max_delay_us = 500 * spec.coordinator_round_trip_ms[1]
     return msgspec.structs.replace(
