@@ -54,7 +54,7 @@ def test_crossing_routes_finish_and_leave_no_state(protocol, swapping):
     for processor in list_processors(cluster):
         ports = processor.table.ports.values()
         assert not processor.table.attempts
-        assert not any(port.held_count or port.request_count or port.booked_priorities for port in ports)
+        assert not any(port.held_count or port.booked_priorities for port in ports)
         assert min(port.lent_count for port in ports) >= 1
         assert sum(port.lent_count for port in ports) + processor.table.slots._free_count == 8
 

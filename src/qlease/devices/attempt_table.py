@@ -56,9 +56,6 @@ class AttemptTable:
         port = attempt.stop.ports[0]
         request = Request(port.link, port.side, attempt.run.number, attempt.key, 0, attempt.priority, True, is_early)
         port.send_to_generator(wait_ns + port.delay_ns, request)
-        port.request_count += 1
-        if port.booked_priorities or port.lent_count < port.dedicated_count:
-            self.slots.top_up(port)
 
     def expect_booked_pair(self, attempt: Attempt, port: Port, should_request: bool) -> None:
         """Provide slots for the pair of `port`. Only one of the link's ends requests it."""
@@ -68,7 +65,6 @@ class AttemptTable:
             request = Request(port.link, port.side, attempt.run.number, attempt.key, hop, attempt.priority)
             port.send_to_generator(port.delay_ns, request)
         port.booked_priorities[attempt.attempt_id] = attempt.priority
-        port.request_count += 1
         self.slots.top_up(port)
 
     def abort(self, attempt: Attempt, outcome: int) -> None:
@@ -99,7 +95,6 @@ class AttemptTable:
             if port.link in attempt.halves:
                 self.slots.release_booked(port, 0)
             elif is_one_hop or port.booked_priorities.pop(attempt.attempt_id, None) is not None:
-                port.request_count -= 1
                 port.send_to_generator(port.delay_ns, Cancel(port.link, port.side, attempt.run.number, attempt.key))
 
     def _close_and_retry(self, attempt: Attempt) -> None:

@@ -145,19 +145,27 @@ class LinkGenerator:
 
     def _exchange_shared_slots(self) -> None:
         for side in self._sharing_sides:
-            dedicated_count = self._dedicated_counts[side]
-            # An end with dedicated slots can afford one in advance of the next pair.
-            needed_count = min(len(self._queue), 2 if dedicated_count and self._is_generating else 1)
-            if self._credit_counts[side] > max(dedicated_count, needed_count):
+            needed_count = self._count_needed_credits(side)
+            if self._credit_counts[side] > max(self._dedicated_counts[side], needed_count):
                 self._credit_counts[side] -= 1
                 self._senders[side](self._spec.delay_ns, SlotReturn(self._link, side))
-            elif self._credit_counts[side] < needed_count and (
-                side != self._last_side or self._credit_counts[1 - side]
-            ):
-                priority = self._queue[0][0]
+            elif self._credit_counts[side] < needed_count:
+                # A second credit serves the second request, which is a child of the heap's root.
+                priority = min(self._queue[1:3])[0] if self._credit_counts[side] else self._queue[0][0]
                 if priority < self._demand_priorities[side] - DEMAND_UPDATE_NS:
                     self._demand_priorities[side] = priority
                     self._senders[side](self._spec.delay_ns, SlotDemand(self._link, side, priority))
+
+    def _count_needed_credits(self, side: int) -> int:
+        """Return one credit for the next pair, and while that is being generated, one for the pair after it."""
+        needed_count = min(len(self._queue), CREDIT_TARGET if self._is_generating else 1)
+        if side != self._last_side:
+            return needed_count
+        other_count = self._credit_counts[1 - side]
+        if not self._dedicated_counts[1 - side]:
+            return min(needed_count, other_count)
+        # A dedicated slot always comes back, so a credit may wait for it.
+        return needed_count if other_count else min(needed_count, self._credit_counts[side])
 
     def _pop_leased_entry(self) -> _Entry | None:
         while self._queue:
@@ -189,9 +197,9 @@ class LinkGenerator:
                 del self._requests[attempt_id]
                 credit_counts[0] -= 1
                 credit_counts[1] -= 1
-                report_sequence = run.session.next_sequence
-                first = Herald(link, 0, run.number, key, sequence, birth_ns, hop, report_sequence)
-                second = Herald(link, 1, run.number, key, sequence, birth_ns, hop, report_sequence)
+                report_sequence, backlog = run.session.next_sequence, len(self._queue)
+                first = Herald(link, 0, run.number, key, sequence, birth_ns, hop, report_sequence, backlog)
+                second = Herald(link, 1, run.number, key, sequence, birth_ns, hop, report_sequence, backlog)
                 if attempt_id in self._unready_masks:
                     self._withheld_heralds[attempt_id] = (first, second)
                 else:

@@ -47,6 +47,7 @@ class Herald(LinkMessage, tag=3):
     """To a processor: a slot now holds half of a pair. Across workers, `birth_ns` becomes a lower bound.
 
     `report_sequence` names the generator's report that lists the pair, or is 0 if that is not known yet.
+    `backlog` requests still wait at the generator.
     """
 
     run: int
@@ -55,6 +56,7 @@ class Herald(LinkMessage, tag=3):
     birth_ns: int
     hop: int = 0
     report_sequence: int = 0
+    backlog: int = 0
 
 
 class SlotDemand(LinkMessage, tag=4):

@@ -65,6 +65,7 @@ class Processor:
         link = herald.link
         port = self.table.ports[link]
         port.held_count += 1
+        port.backlog = herald.backlog
         attempt = self._attempts.get(herald.run << KEY_BITS | herald.key)
         if attempt is None:
             self.table.slots.release(port, 0)
@@ -72,11 +73,8 @@ class Processor:
         attempt.halves[link] = herald
         if herald.birth_ns < attempt.birth_ns:
             attempt.birth_ns = herald.birth_ns
-        if attempt.stop.is_one_hop:
-            port.request_count -= 1
-        else:
-            if port.booked_priorities.pop(attempt.attempt_id, None) is not None:
-                port.request_count -= 1
+        if not attempt.stop.is_one_hop:
+            port.booked_priorities.pop(attempt.attempt_id, None)
             self.booking.handle_half(attempt, link)
         if type(attempt) is SwapAttempt:
             if len(attempt.halves) == 2:
@@ -86,7 +84,7 @@ class Processor:
                 self._measure_end(attempt)
             elif attempt.ready_ns != NOT_READY_NS:
                 self._join_end(attempt)
-        if port.booked_priorities:
+        if port.lent_count - port.held_count < port.credit_target:
             self.table.slots.top_up(port)
 
     def handle_joined(self, joined: Joined) -> None:

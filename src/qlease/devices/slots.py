@@ -1,8 +1,8 @@
 """A processor's communication qubits, lent to its links as credits.
 
 Each link is entitled to an equal number of *dedicated* slots. The remainder is *shared*, and lent on demand by
-priority. A half of a multi-hop attempt can wait several generation times for its swap, so the slot that it frees joins
-the shared ones, and a link with booked requests borrows from them. A link always keeps one of its dedicated slots.
+priority. A half of a multi-hop attempt can wait several generation times for its swap, which leaves its link short of
+credits. A freed slot then goes to the link that needs it most, although a link always keeps one of its dedicated slots.
 A slot belongs to a link and never to a waiting operation, so an operation holds nothing before its pair exists.
 """
 
@@ -13,10 +13,15 @@ from qlease.model.testbed import Testbed
 
 # One credit for the next pair, and one that covers the time until a used credit is replaced.
 CREDIT_TARGET = 2
+# Many links are seldom busy at once, so with fewer slots than this for each, a processor shares all of its slots.
+MIN_HUB_LINK_COUNT = 6
+MIN_HUB_SLOTS_PER_LINK = 1.5
 
 
 def count_dedicated_slots(testbed: Testbed, processor: int) -> int:
-    return testbed.processors[processor].communication_qubits // max(len(testbed.neighbors[processor]), 1)
+    link_count = len(testbed.neighbors[processor])
+    slots_per_link = testbed.processors[processor].communication_qubits / max(link_count, 1)
+    return 0 if link_count >= MIN_HUB_LINK_COUNT and slots_per_link < MIN_HUB_SLOTS_PER_LINK else int(slots_per_link)
 
 
 def count_shared_slots(testbed: Testbed, processor: int) -> int:
@@ -27,10 +32,12 @@ def count_shared_slots(testbed: Testbed, processor: int) -> int:
 class Port:
     """A processor's end of one link. `lent_count` slots serve the link, of which `held_count` hold a pair's half.
 
-    `request_count` requests are unserved. `booked_priorities` has those of multi-hop attempts, by attempt ID.
+    The generator had `backlog` requests left at its last herald. `booked_priorities` has the unserved requests of
+    multi-hop attempts, by attempt ID.
     """
 
     __slots__ = (
+        "backlog",
         "booked_priorities",
         "credit",
         "credit_target",
@@ -40,7 +47,6 @@ class Port:
         "kept_count",
         "lent_count",
         "link",
-        "request_count",
         "send_to_generator",
         "send_to_neighbor",
         "side",
@@ -54,15 +60,15 @@ class Port:
         self.send_to_neighbor = to_neighbor
         self.credit = Credit(link, side)
         self.dedicated_count = self.kept_count = self.credit_target = 0
-        self.lent_count = self.held_count = self.request_count = 0
+        self.lent_count = self.held_count = self.backlog = 0
         self.booked_priorities: dict[int, int] = {}
 
     def needs_credit(self) -> bool:
         """Return whether the processor should lend a free slot without waiting for the generator's demand."""
         credit_count = self.lent_count - self.held_count
-        if credit_count >= self.credit_target or credit_count >= self.request_count:
+        if credit_count >= self.credit_target:
             return False
-        return self.lent_count < self.dedicated_count or bool(self.booked_priorities)
+        return not credit_count or credit_count < self.backlog or credit_count < len(self.booked_priorities)
 
 
 class SlotPool:
@@ -97,7 +103,7 @@ class SlotPool:
         port.lent_count = kept_count
         for _ in range(kept_count - port.held_count):
             port.send_to_generator(port.delay_ns, port.credit)
-        self._waiting_ports[link] = port
+        self.top_up(port)
         self._lend_free_slots()
 
     def top_up(self, port: Port) -> None:
@@ -111,7 +117,7 @@ class SlotPool:
     def release(self, port: Port, wait_ns: int) -> None:
         """Free a slot that holds a half, once `wait_ns` has passed."""
         port.held_count -= 1
-        self._reclaim(port, wait_ns, port.dedicated_count)
+        self._reclaim(port, wait_ns, port.kept_count if self._waiting_ports else port.dedicated_count)
 
     def release_booked(self, port: Port, wait_ns: int) -> None:
         """Like `release`, for the half of a multi-hop attempt. The slot goes to the link that needs it most."""
@@ -136,7 +142,7 @@ class SlotPool:
         self._free_count += 1
         if (available_ns := self._timeline.now_ns + wait_ns) > self._available_ns:
             self._available_ns = available_ns
-        if port.request_count:
+        if port.needs_credit():
             self._waiting_ports[port.link] = port
         if self._waiting_ports or self._demands:
             self._lend_free_slots()
@@ -150,17 +156,22 @@ class SlotPool:
             self._demands.pop(port.link, None)
         self._free_count -= 1
         port.lent_count += 1
+        if not port.needs_credit():
+            self._waiting_ports.pop(port.link, None)
         wait_ns = self._available_ns - self._timeline.now_ns
         port.send_to_generator(port.delay_ns + wait_ns if wait_ns > 0 else port.delay_ns, port.credit)
 
     def _choose_borrower(self) -> Port | None:
-        """Return the port with the fewest credits and then the most urgent booking, or else the most urgent demand."""
-        ports = [port for port in self._waiting_ports.values() if port.needs_credit()]
-        if ports:
-            return ports[0] if len(ports) == 1 else min(ports, key=_rank_borrower)
-        self._waiting_ports.clear()
-        return self._ports[min(self._demands, key=self._demands.__getitem__)] if self._demands else None
+        ports = self._waiting_ports = {link: port for link, port in self._waiting_ports.items() if port.needs_credit()}
+        links = [*ports, *self._demands]
+        if len(links) > 1:
+            return self._ports[min(links, key=self._rank_borrower)]
+        return self._ports[links[0]] if links else None
 
-
-def _rank_borrower(port: Port) -> tuple[int, int]:
-    return port.lent_count - port.held_count, min(port.booked_priorities.values(), default=0)
+    def _rank_borrower(self, link: int) -> tuple[int, int]:
+        """Order links by their credits, and then by their most urgent request or else by their backlog."""
+        port = self._ports[link]
+        priority = self._demands.get(link)
+        if priority is None:
+            priority = min(port.booked_priorities.values()) if port.booked_priorities else -port.backlog
+        return port.lent_count - port.held_count, priority

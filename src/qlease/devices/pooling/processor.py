@@ -34,6 +34,8 @@ class PoolProcessor(Processor):
     def __init__(self, host: DeviceHost, index: int, ports: dict[int, Port]) -> None:
         super().__init__(host, index, ports)
         self.table.slots = _DedicatedSlotPool(host.testbed, host.timeline, index, ports)
+        for port in ports.values():
+            port.credit_target = 0
         self._holding_ns = {link: compute_holding_ns(host.testbed, link, host.margin_ns) for link in ports}
         self._halves: dict[tuple[int, int], Herald] = {}
 
