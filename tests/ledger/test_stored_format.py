@@ -17,13 +17,16 @@ import shutil
 import sqlite3
 from functools import partial
 from pathlib import Path
+from unittest.mock import Mock
 
 import msgspec
 import pytest
 
 from qlease.catalog.state import CatalogState
 from qlease.consensus.disk_storage import RECORDS_FILE
+from qlease.consensus.encoding import Entry
 from qlease.consensus.inspection import load_replica
+from qlease.consensus.state_machine import Applier
 from qlease.ledger.pages import PairPage, ResultPage, format_pairs, format_results
 from qlease.ledger.queries import LedgerQueries
 from qlease.ledger.state import LedgerState
@@ -31,7 +34,7 @@ from qlease.model import ledger_api as api
 from qlease.model.catalog_api import User
 from qlease.model.errors import QleaseError
 from qlease.model.layout import Layout
-from qlease.model.node import SECOND
+from qlease.model.node import SECOND, Kind, encode_payload
 from qlease.model.program import ProgramStatus
 from qlease.model.tokens import hash_token
 from qlease.verify.replica_reader import decode_program, export_replica
@@ -130,6 +133,19 @@ def test_later_version_is_refused(directory, layout):
     state.record.format_version += 1
     with pytest.raises(QleaseError, match="format version 3"):
         state.restore_snapshot(state.create_snapshot())
+
+
+def test_later_version_with_other_fields_is_refused(layout):
+    snapshot = msgspec.msgpack.encode({"programs": [], "format_version": 99})
+    with pytest.raises(QleaseError, match=r"format version 99.*downgrades are not supported"):
+        LedgerState(layout, 0, Mock()).restore_snapshot(snapshot)
+
+
+@pytest.mark.parametrize("command", [encode_payload(Kind.REQUEST, {"type": "Later"}), encode_payload(99, [1, 2])])
+def test_command_of_a_later_release_is_refused(layout, command):
+    applier = Applier(LedgerState(layout, 0, Mock()), Mock())
+    with pytest.raises(QleaseError, match=r"log entry 1 cannot be decoded.*downgrades are not supported"):
+        applier.apply_entry(Entry(1, 0, [command], False))
 
 
 def test_running_programs_resume_and_give_the_right_answer(directory, layout, programs):

@@ -7,7 +7,7 @@ from typing import Final
 import msgspec
 
 from qlease.cluster.directory import write_file_atomically
-from qlease.model.errors import InvalidInputError
+from qlease.model.errors import DOWNGRADE_HINT, InvalidInputError
 from qlease.model.layout import Layout
 
 CLUSTER_FILE_VERSION: Final = 1
@@ -83,7 +83,8 @@ def read_config(path: Path) -> ClusterConfig:
     except (FileNotFoundError, NotADirectoryError):
         raise InvalidInputError(f"{path.parent} contains no cluster: {path.name} is missing") from None
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise InvalidInputError(f"{path} is not a valid cluster file: {error}") from None
+        hint = f". {DOWNGRADE_HINT}" if "unknown field" in str(error) else ""
+        raise InvalidInputError(f"{path} is not a valid cluster file: {error}{hint}") from None
     if missing_names := [name for name in list_node_names(config.layout) if name not in config.addresses]:
         raise InvalidInputError(f"{path} has no address for {missing_names[0]}")
     return config

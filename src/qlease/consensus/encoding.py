@@ -7,7 +7,7 @@ from typing import Final
 
 import msgspec
 
-from qlease.model.errors import QleaseError
+from qlease.model.errors import DOWNGRADE_HINT, QleaseError
 
 FORMAT_VERSION: Final = 1
 
@@ -18,6 +18,10 @@ _COMMAND_OVERHEAD_BYTES: Final = 40
 
 class StorageError(QleaseError):
     """A replica's directory cannot be used as it is."""
+
+
+class NewerFormatError(StorageError):
+    """Data whose checksum is right, and which this release cannot read."""
 
 
 class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -80,9 +84,13 @@ def encode_frame(value: object) -> bytes:
 FILE_HEADER: Final = encode_frame(("qlease", FORMAT_VERSION))
 
 
+def build_newer_format_error(problem: str) -> NewerFormatError:
+    return NewerFormatError(f"{problem}. {DOWNGRADE_HINT}")
+
+
 def check_version(version: int, file_name: str) -> None:
     if version != FORMAT_VERSION:
-        raise StorageError(f"{file_name} has format version {version}; this release reads version {FORMAT_VERSION}")
+        raise build_newer_format_error(f"{file_name} has format version {version}, expected {FORMAT_VERSION}")
 
 
 def iterate_frames(content: bytes, file_name: str) -> Iterator[tuple[memoryview, int]]:

@@ -2,7 +2,9 @@
 
 from typing import Protocol
 
-from qlease.consensus.encoding import Entry, Position, Snapshot
+import msgspec
+
+from qlease.consensus.encoding import Entry, Position, Snapshot, build_newer_format_error
 from qlease.consensus.records import RecordStore
 
 
@@ -44,7 +46,10 @@ class Applier:
 
     def restore_snapshot(self, snapshot: Snapshot) -> None:
         position = snapshot.position
-        self.state_machine.restore_snapshot(snapshot.state[position.partial_bytes :])
+        try:
+            self.state_machine.restore_snapshot(snapshot.state[position.partial_bytes :])
+        except msgspec.DecodeError as error:
+            raise build_newer_format_error(f"the snapshot cannot be decoded: {error}") from error
         self.applied_index, self._term = position.index, position.term
         self._fragments = [snapshot.state[: position.partial_bytes]] if position.partial_bytes else []
 
@@ -59,7 +64,10 @@ class Applier:
             self._fragments = []
         if entry.is_partial:
             self._fragments.append(entry.commands[-1])
-        results = [self.state_machine.apply(command, entry.time_ns) for command in commands]
+        try:
+            results = [self.state_machine.apply(command, entry.time_ns) for command in commands]
+        except msgspec.DecodeError as error:
+            raise build_newer_format_error(f"log entry {index} cannot be decoded: {error}") from error
         self.state_machine.finish_entry(index, entry.time_ns)
         self.applied_index = index
         return results

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 
 import msgspec
 
+from qlease.consensus.encoding import build_newer_format_error
 from qlease.consensus.records import RecordStore
 from qlease.ledger import commands, format1
 from qlease.ledger.archive import Archive, ArchivedProgram, StoredCircuit
@@ -35,6 +36,10 @@ REMEMBERED_INCARNATION_COUNT = 8
 REMEMBERED_ARCHIVE_COUNT = 1024
 # A follower never takes its new reservations, and a leader resends any that it missed.
 MAX_NEW_RESERVATIONS = 4096
+
+
+class _SnapshotHeader(msgspec.Struct):
+    format_version: int
 
 
 class LedgerState:
@@ -73,11 +78,11 @@ class LedgerState:
         return msgspec.msgpack.encode(self.record)
 
     def restore_snapshot(self, data: bytes) -> None:
+        if (version := msgspec.msgpack.decode(data, type=_SnapshotHeader).format_version) > FORMAT_VERSION:
+            raise build_newer_format_error(f"ledger snapshot has format version {version}, expected {FORMAT_VERSION}")
         record = msgspec.msgpack.decode(data, type=ShardRecord)
-        if record.format_version == 1:
+        if version == 1:
             format1.migrate_snapshot(record, data)
-        if record.format_version != FORMAT_VERSION:
-            raise QleaseError(f"ledger snapshot has format version {record.format_version}, expected {FORMAT_VERSION}")
         self._load(record)
 
     def apply(self, command: bytes, time_ns: int) -> object:

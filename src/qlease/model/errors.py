@@ -2,6 +2,8 @@
 
 import msgspec
 
+DOWNGRADE_HINT = "If a later release of qlease wrote it, install that release again; downgrades are not supported"
+
 
 class ErrorDetail(msgspec.Struct, frozen=True, omit_defaults=True):
     """The serialized form of a `QleaseError`."""

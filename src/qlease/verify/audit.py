@@ -23,6 +23,7 @@ from qlease.cluster.handle import ClusterHandle
 from qlease.cluster.launcher import open_cluster
 from qlease.cluster.options import count_usable_cores
 from qlease.cluster.trace_file import is_trace_closed, list_trace_files, read_trace_records
+from qlease.consensus.encoding import NewerFormatError
 from qlease.devices.trace import AnyTrace
 from qlease.model.errors import InvalidInputError, QleaseError
 from qlease.model.layout import Layout, get_node_index
@@ -241,6 +242,8 @@ def _export_to_files(
 
     try:
         return export_replica(directory, layout, committed_only, store_program)
+    except NewerFormatError as error:
+        raise NewerFormatError(f"{directory}: {error.message}") from None
     except (QleaseError, msgspec.DecodeError):
         return None
 
