@@ -3,19 +3,22 @@
 from random import Random
 from unittest.mock import Mock
 
+import numpy as np
 import pytest
 
 from qlease.compiler.pipeline import compile_submission
 from qlease.ledger import commands
+from qlease.ledger.attempts import AttemptTable
 from qlease.ledger.pages import iterate_pairs, iterate_results
 from qlease.ledger.queries import LedgerQueries
+from qlease.ledger.records import JoinRecord
 from qlease.ledger.state import LedgerState
 from qlease.model import ledger_api as api
 from qlease.model.node import MILLISECOND
 from qlease.model.program import Placement, Submission
 from qlease.model.program_codec import encode_program
-from qlease.model.report_codec import encode_report
-from qlease.model.reports import ATTEMPT_BITS, EndReport, HeraldReport, Outcome, Report, SwapReport
+from qlease.model.report_codec import encode_report, pack_report
+from qlease.model.reports import ATTEMPT_BITS, NUMBER_BITS, EndReport, HeraldReport, Outcome, Report, SwapReport
 from qlease.model.testbed import Testbed
 from qlease.verify.simulated_cluster import build_layout
 from tests.verify.harness import build_line_testbed
@@ -105,6 +108,32 @@ def test_result_needs_every_participant_and_has_their_values(shard, last_index):
     assert (result.pair_age_ms, result.storage_ms) == (40, 0.123)
     assert (result.ready_at, result.measured_at, result.finished_at) == (11e-6, 30e-6, 900e-6)
     assert shard.list_pair_states("a") == ["consumed"] * 2
+
+
+def test_result_is_dated_from_its_pair_if_the_estimates_of_log_time_disagree(shard):
+    items = list_attempt_items(shard.start_program("a"), 0, age_us=30_000, finished_us=52_000)
+    items[0].age_us, items[0].measured_us, items[3].birth_us = 29_000, 40_000, 3000
+    shard.send_items(*items)
+    (result,) = shard.list_results("a")
+    assert (result.pair_age_ms, result.measured_at, result.finished_at) == (30, 17_020e-6, 30_020e-6)
+
+
+def test_released_report_keeps_its_times(shard, monkeypatch):
+    monkeypatch.setattr("qlease.model.report_codec.pack_report", lambda report, is_correctable: pack_report(report))
+    shard.send_items(*list_attempt_items(shard.start_program("a"), 0, finished_us=52_000))
+    assert [result.finished_at for result in shard.list_results("a")] == [52_000e-6]
+
+
+def test_attempts_join_when_runs_times_hops_exceed_the_bits_of_a_sort_key():
+    table, hop_count = AttemptTable(JoinRecord(), Testbed(LAYOUT.testbed)), 2100
+    runs = [0, 998, 999, 1998]
+    for run in runs:
+        ends = [EndReport(run, 0, side, hop_count, 0, 0, 0, 0, 0, 0, 0) for side in (0, 1)]
+        heralds = [HeraldReport(run, 0, hop, 0, 0, 0, False) for hop in range(hop_count)]
+        swaps = [SwapReport(run, 0, position, 0, 0, 0) for position in range(1, hop_count)]
+        table.add_rows(pack_report(Report(0, 1, heralds=heralds, ends=ends, swaps=swaps)).rows)
+    assert table.merge_rows(np.arange(2000), 0) == []
+    assert (table.list_complete_attempts().operation_ids >> NUMBER_BITS).tolist() == runs
 
 
 @pytest.mark.parametrize("defect", ["late", "mixed attempts", "repeated herald"])

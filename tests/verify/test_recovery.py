@@ -143,13 +143,7 @@ def test_heralds_of_a_worker_that_was_paused_when_its_program_ended_are_recorded
     assert job.status.state == "cancelled"
 
 
-# With default options the last pair is heralded during the outage, and is dated after its final state.
-HERALD_DURING_OUTAGE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/early-requests.md")
-
-
-@pytest.mark.parametrize(
-    "options", [pytest.param({}, marks=HERALD_DURING_OUTAGE), {"request_lead": 0}, {"gate_count": 240}]
-)
+@pytest.mark.parametrize("options", [{}, {"request_lead": 0}, {"gate_count": 240}])
 def test_herald_times_stay_right_after_log_time_stood_still(options):
     cluster, auditor, job = start_program(**options)
     wait_for_results(cluster, job, TIMEOUT_NS)

@@ -45,8 +45,9 @@ class HeraldWitness:
             session = self._host.sessions[shard]
             revoked_runs = {batch.run for batch in batches if batch.run < session.next_run} - session.leased_runs
             if revoked_runs:
+                log_time_ns = self._host.timeline.now_ns + session.log_offset_ns
                 for batch in batches:
-                    session.report.witnessed += _build_reports(batch) if batch.run in revoked_runs else []
+                    session.report.witnessed += _build_reports(batch, log_time_ns) if batch.run in revoked_runs else []
                 batches[:] = [batch for batch in batches if batch.run not in revoked_runs]
 
     def _collect_batches(self) -> None:
@@ -59,10 +60,10 @@ class HeraldWitness:
                     self._batches_by_shard.setdefault(shard, []).append(batch)
 
 
-def _build_reports(batch: _Batch) -> list[WitnessReport]:
+def _build_reports(batch: _Batch, log_time_ns: int) -> list[WitnessReport]:
     reports = []
     for item in batch.heralds:
-        birth_us = (item.birth_ns + batch.log_offset_ns) // 1000
+        birth_us = min(item.birth_ns + batch.log_offset_ns, log_time_ns) // 1000
         herald = HeraldReport(item.run, item.key, item.hop, item.sequence, item.link, birth_us, False)
         reports.append(WitnessReport(batch.worker, batch.incarnation, item.report_sequence, herald))
     return reports

@@ -9,11 +9,11 @@ from struct import calcsize
 from typing import Final, NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
+from qlease.ledger.dating import correct_end_times, find_oldest_births
 from qlease.ledger.finality import FINALIZATION_TIMEOUT_NS
 from qlease.ledger.records import JoinRecord, OpenPair
-from qlease.ledger.tables import Mask, Table, expand_ranges, find_values
+from qlease.ledger.tables import REPORT_ROW, Mask, Rows, Table, expand_ranges, find_values
 from qlease.model.report_codec import ROW, ROW_FIELDS, RowKind, read_herald
 from qlease.model.reports import ATTEMPT_BITS, ATTEMPT_COUNT, NUMBER_BITS, HeraldReport, Outcome
 from qlease.model.testbed import Testbed
@@ -21,9 +21,6 @@ from qlease.model.testbed import Testbed
 # `ordinal` counts the rows in order of arrival. An attempt `is_joined` while its operation waits for predecessors.
 _OPEN_FIELDS: Final = ROW_FIELDS | {"deadline_us": "q", "ordinal": "q", "is_joined": "q"}
 OPEN_ROW: Final = np.dtype([(name, f"<i{calcsize(code)}") for name, code in _OPEN_FIELDS.items()])
-_REPORT_ROW: Final = np.dtype(OPEN_ROW.descr[: len(ROW_FIELDS)])
-
-Rows = NDArray[np.void]
 
 
 class Discard(NamedTuple):
@@ -85,8 +82,7 @@ class AttemptTable:
         rows = self._append_new_rows(now_us)
         slots, is_live = find_values(live_runs, rows["run"])
         attempt_ids = (slots << NUMBER_BITS + ATTEMPT_BITS | rows["key"]) << 1 | rows["is_joined"]
-        # Only neighbors on the route of one attempt have consecutive keys.
-        sort_keys = attempt_ids * (int(rows["position"].max(initial=0)) + 3) + rows["position"]
+        sort_keys = _compute_sort_keys(attempt_ids, len(live_runs), rows["position"])
         order = sort_keys.argsort(kind="stable")
         is_open, discards = is_live & (rows["kind"] != RowKind.LOST_HERALD), []
         if not is_open.all():
@@ -106,7 +102,10 @@ class AttemptTable:
         firsts, lasts = boundaries[:-1], boundaries[1:] - 1
         is_valid_end = (rows["kind"] == RowKind.END) & self._is_on_time(rows["age_us"])
         is_complete = is_valid_end[firsts] & is_valid_end[lasts] & (lasts > firsts)
+        births_us = find_oldest_births(rows, firsts)[is_complete]
         firsts, lasts = firsts[is_complete], lasts[is_complete]
+        for ends in (firsts, lasts):
+            correct_end_times(rows, ends, births_us, self._lifetime_us)
         return Attempts(rows["run"][firsts] << NUMBER_BITS | rows["key"][firsts] >> ATTEMPT_BITS, firsts, lasts)
 
     def compute_finish_times(self, attempts: Attempts) -> Table:
@@ -178,7 +177,7 @@ class AttemptTable:
         return self._pair_counts[run]
 
     def _list_tables(self) -> tuple[Rows, Rows]:
-        return self._rows, np.frombuffer(b"".join(self._record.new_rows), _REPORT_ROW)
+        return self._rows, np.frombuffer(b"".join(self._record.new_rows), REPORT_ROW)
 
     def _set_rows(self, rows: Rows) -> None:
         self._rows, self._pair_counts = rows, None
@@ -238,6 +237,15 @@ class AttemptTable:
         for run, key, *_, ordinal, _ in removed.tolist():
             first_ordinals[run, key] = min(ordinal, first_ordinals.get((run, key), ordinal))
         return [OpenPair(first_ordinals[row[:2]], row[-2], read_herald(row)) for row in pairs]
+
+
+def _compute_sort_keys(attempt_ids: Table, slot_count: int, positions: Table) -> Table:
+    """Return keys that are consecutive only for neighbors on the route of one attempt."""
+    stride = int(positions.max(initial=0)) + 3
+    if (slot_count * stride << NUMBER_BITS + ATTEMPT_BITS + 1).bit_length() > 63:
+        # Ranks cannot overflow, but take a sort of their own.
+        attempt_ids = np.unique(attempt_ids, return_inverse=True)[1]
+    return attempt_ids * stride + positions
 
 
 def _pack_rows(columns: tuple[Table | int, ...]) -> bytes:

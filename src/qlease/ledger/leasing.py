@@ -6,6 +6,7 @@ import msgspec
 
 from qlease.consensus.replica import Replica
 from qlease.ledger.commands import SetIncarnation, Sweep, encode_command
+from qlease.ledger.dating import limit_report_times
 from qlease.ledger.finality import compute_early_timeout_ns
 from qlease.ledger.pooling import ReservationSender
 from qlease.ledger.program import Program
@@ -30,6 +31,7 @@ class _ReportHeader(msgspec.Struct, array_like=True):
     incarnation: int
     sequence: int
     acknowledged_sequence: int
+    offset_us: int
 
 
 _header_decoder = msgspec.msgpack.Decoder(_ReportHeader)
@@ -51,6 +53,12 @@ class _Contact:
         self.plans_sent_ns: dict[int, int] = {}
         # The run and the placement version of each program in the last grant.
         self.granted_runs: dict[str, tuple[int, int]] = {}
+
+    def is_offset_possible(self, header: _ReportHeader) -> bool:
+        """Return whether the last heartbeat is of the report's process and admits its estimate of log time."""
+        worker_ns, sampled_ns = self.clock_sample
+        is_sampled = self.status is not None and self.status.incarnation == header.incarnation
+        return is_sampled and 1000 * header.offset_us <= sampled_ns - worker_ns
 
 
 def _list_heralding_neighbors(layout: Layout, testbed: Testbed) -> defaultdict[int, list[int]]:
@@ -118,6 +126,8 @@ class LeaseService:
         is_next = header.sequence == max(last_sequence, header.acknowledged_sequence) + 1
         if is_next and self._replica.backlog_bytes < MAX_BACKLOG_BYTES:
             contact.proposed_sequences[header.incarnation] = header.sequence
+            if not contact.is_offset_possible(header):
+                payload = limit_report_times(payload, self._replica.read_log_time() // 1000)
             self._replica.propose(payload)
 
     def handle_heartbeat(self, worker: int, payload: bytes) -> None:

@@ -5,9 +5,13 @@ from struct import Struct
 import numpy as np
 from numpy.typing import NDArray
 
+from qlease.model.report_codec import ROW_FIELDS
+
 Table = NDArray[np.int64]
 Mask = NDArray[np.bool_]
+Rows = NDArray[np.void]
 
+REPORT_ROW = np.dtype([(name, f"<{code}") for name, code in ROW_FIELDS.items()])
 # Hop count, attempt, pair age, storage time, corrections (first end + 2 * second end), ready time, measurement time.
 REMOTE_ROW = Struct("<7q")
 # Link, sequence, measured bits (Z basis at the hop's start + 2 * X basis at its end).

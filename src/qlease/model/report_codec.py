@@ -26,7 +26,8 @@ class RowKind:
 
 # `time_us` is the birth of a pair or the finish of an end. `value` is an abort's `Outcome`. For a swap or an end, its
 # bit 0 is the Z-basis bit of the next hop and bit 1 the X-basis bit of the previous hop; bits 2 and 3 are the
-# corrections of the first and the second end.
+# corrections of the first and the second end. An end's `link` is 1 if the join may correct its times, and 0 in logs of
+# version 0.2.0 and earlier, whose results clients have read.
 ROW_FIELDS: Final = {
     "run": "q",
     "key": "q",
@@ -68,14 +69,14 @@ _decoder = msgspec.msgpack.Decoder(PackedReport)
 
 
 def encode_report(report: Report) -> bytes:
-    return encode_payload(Kind.REPORT, pack_report(report))
+    return encode_payload(Kind.REPORT, pack_report(report, is_correctable=True))
 
 
 def decode_report(payload: bytes) -> PackedReport:
     return _decoder.decode(memoryview(payload)[1:])
 
 
-def pack_report(report: Report) -> PackedReport:
+def pack_report(report: Report, is_correctable: bool = False) -> PackedReport:
     return PackedReport(
         report.worker,
         report.incarnation,
@@ -83,7 +84,7 @@ def pack_report(report: Report) -> PackedReport:
         report.acknowledged_sequence,
         report.offset_us,
         report.complete_us,
-        _pack_rows(report),
+        _pack_rows(report, is_correctable),
         *_pack_local_operations(report),
         report.faulted_runs,
         report.stopped_runs,
@@ -107,7 +108,7 @@ def read_herald(row: tuple[int, ...]) -> HeraldReport:
     return HeraldReport(run, key, position // 2, sequence, link, birth_us, kind == RowKind.LOST_HERALD)
 
 
-def _pack_rows(report: Report) -> bytes:
+def _pack_rows(report: Report, is_correctable: bool) -> bytes:
     pack, offset_us = ROW.pack, report.offset_us
     rows = pack_heralds(report.heralds, offset_us)
     for swap in report.swaps:
@@ -120,7 +121,7 @@ def _pack_rows(report: Report) -> bytes:
             RowKind.END,
             (end.measured_bit | end.correction << 2) << end.side,
             2 * end.hop_count * end.side,
-            0,
+            is_correctable,
             0,
             end.finished_us + offset_us,
             end.storage_us,

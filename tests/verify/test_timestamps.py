@@ -1,0 +1,30 @@
+"""The times that users see, when a worker's estimate of log time is wrong. All times are virtual."""
+
+from qlease.model.node import MILLISECOND, Kind
+from qlease.verify.simulated_audit import SimulatedAuditor
+from tests.verify.harness import create_cluster, submit_mirror_program
+
+
+def delay_grants(cluster, worker, delay_ns):
+    """Make the estimate of `worker` lag by `delay_ns`."""
+    simulator = cluster.simulator
+
+    def intercept(source, destination, payload):
+        if destination != worker or payload[0] != Kind.GRANT:
+            return payload
+        simulator.schedule(simulator.time_ns + delay_ns, simulator.hosts[worker].process.enqueue, source, payload)
+        return None
+
+    simulator.interceptor = intercept
+
+
+def test_no_result_is_dated_after_its_expiry_when_the_generator_lags():
+    cluster = create_cluster(worker_count=None)
+    auditor, job = SimulatedAuditor(cluster), submit_mirror_program(cluster)
+    delay_grants(cluster, f"worker-{cluster.layout.link_workers[1]}", 30 * MILLISECOND)
+    assert auditor.audit_after_recovery().violations == []
+    expiries = {pair.id: pair.expires_at for pair in cluster.read_pairs(job)}
+    results = [result for result in cluster.read_results(job) if result.pairs]
+    assert results
+    for result in results:
+        assert result.ready_at <= result.measured_at <= result.finished_at <= min(map(expiries.get, result.pairs))
