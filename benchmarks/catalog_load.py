@@ -427,6 +427,13 @@ def measure_window(cluster, duration_s):
     return statistics.mean(running_counts)
 
 
+def print_placement_quality(leader):
+    table = leader._leader.keeper.table
+    loads = table.running_load.utilization[: len(BUILT_IN_TESTBEDS["large"].links)]
+    hop_count = statistics.mean(program.plan.footprint.mean_hop_count for program in table.list_running())
+    print(f"{hop_count:.3f} hops; link load {loads.mean():.2f}, deviation {loads.std():.3f}, highest {loads.max():.2f}")
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rate", type=float, default=100, help="programs per second")
@@ -453,6 +460,7 @@ def main():
     cluster.simulator.run_for(WARM_UP_S * SECOND)
     MeasuredCatalog.profile = cProfile.Profile() if options.profile else None
     running_count = measure_window(cluster, WINDOW_S)
+    print_placement_quality(cluster.get_leader())
     if options.fail:
         cluster.kill_hosts(options.fail == "leader")
         shares = [measure_window(cluster, 1) / running_count for _ in range(FAILURE_WINDOW_S)]

@@ -5,9 +5,11 @@ import statistics
 from collections import Counter, OrderedDict
 from collections.abc import Callable
 
-from qlease.catalog.hints import HINT_INTERVAL_NS, LeaderHints
+from qlease.catalog.delegation import BATCH_SIZE, PlanDelegator
 from qlease.catalog.latency import LatencyMonitor
+from qlease.catalog.messages import HINT_INTERVAL_NS, LeaderHints, PlanItem, send_message
 from qlease.catalog.programs import ProgramKeeper
+from qlease.catalog.standby import Standby
 from qlease.catalog.state import CatalogState
 from qlease.catalog.status import Refusal
 from qlease.catalog.tasks import TaskQueue
@@ -17,16 +19,16 @@ from qlease.model.catalog_api import AdmitProgram, Estimate
 from qlease.model.errors import ProgramRefusedError
 from qlease.model.layout import Layout, get_worker_name
 from qlease.model.ledger_api import ShardStatus
-from qlease.model.node import MICROSECOND, MILLISECOND, SECOND, Environment, Kind, encode_payload
+from qlease.model.node import MICROSECOND, MILLISECOND, SECOND, Environment
 from qlease.model.program import Demand
 from qlease.scheduler.admission import Admission, ResourceExhaustedError
 from qlease.scheduler.concurrency import ConcurrencyController, LoadSample
 from qlease.scheduler.estimate import build_estimate
 from qlease.scheduler.network import Network
-from qlease.scheduler.planner import Steps
+from qlease.scheduler.planner import Plan, Steps
 from qlease.scheduler.policy import PlacementPolicy
 from qlease.scheduler.route_model import RouteModel
-from qlease.scheduler.table import ScheduledProgram
+from qlease.scheduler.table import Proposal, ScheduledProgram
 from qlease.transport.client import RequestClient, compute_probe_interval_ns
 
 TICK_NS = 250 * MILLISECOND
@@ -41,6 +43,8 @@ _MANY_SHARDS_TIMEOUT_FACTOR = 3
 _STEPS_PER_TASK = 4
 _MAX_TURN_STEP_COUNT = 64
 _MAX_TURN_NS = 20 * MILLISECOND
+# Beyond this many tasks no further proposals are requested, because they would expire in the queue.
+_MAX_PROPOSED_TASK_COUNT = 2 * BATCH_SIZE
 _SHARD_OUTAGE_TICK_COUNT = 12
 # Goodput is taken as the capacity once the cluster has been saturated for this many ticks.
 _SATURATED_TICK_COUNT = 8
@@ -72,8 +76,9 @@ class CatalogLeader:
         model: RouteModel,
         policy: PlacementPolicy,
         initial_running_limit: int | None,
-        hints: LeaderHints,
+        standby: Standby,
     ) -> None:
+        hints = standby.get_hints()
         self.environment = environment
         self.state = state
         self.client = RequestClient(
@@ -85,6 +90,8 @@ class CatalogLeader:
         for shard in self.keeper.shards:
             shard.prefer_replica(hints.shard_leaders)
         self.admission = Admission(self.keeper.dispatcher)
+        self.delegator = PlanDelegator(replica, self.keeper.dispatcher)
+        self.keeper.dispatcher.request_proposal = self._request_start_proposal
         self.workers = WorkerMonitor(environment, layout, model.testbed, self.client, hints.down_workers)
         self.refusal_counts: Counter[str] = Counter()
         self.recent_refusals: OrderedDict[tuple[str, str], Refusal] = OrderedDict()
@@ -96,39 +103,43 @@ class CatalogLeader:
         self._tasks = TaskQueue()
         # No other task runs until the table is restored.
         self._restoration = TaskQueue()
-        self._restoration.add_task(self._restore_programs())
+        self._restoration.add_task(self._restore_programs(standby))
         self._exclusions: tuple[set[int], set[int], set[tuple[int, int]]] = (set(), set(), set())
         self._is_dispatching = False
         self._measured_shards: set[int] = set()
         self._tick_ns = round(TICK_NS * max(layout.testbed.time_scale, 1.0))
         self._elected_at_ns = environment.read_clock()
-        self._next_tick_ns = self._tick_count = 0
-        # A leader that has not heard from its shards yet knows less than the hints that the followers have.
-        self._next_hints_ns = self._elected_at_ns + HINT_INTERVAL_NS
+        self._next_tick_ns = self._next_hints_ns = self._tick_count = 0
         self._saturated_tick_count = 0
         self._correction_counts: tuple[int, int] | None = None
         self._sampled_at_ns = 0
 
     def advance(self) -> int:
         """Run the periodic work and some steps of the tasks. Return the monotonic time of the next work."""
+        now_ns = self.environment.read_clock()
+        if not self._next_hints_ns or now_ns >= self._next_hints_ns:
+            self._next_hints_ns = now_ns + HINT_INTERVAL_NS
+            self._send_hints()
         if self._restoration:
             self._restoration.run_step()
             return self.environment.read_clock() + MICROSECOND
-        now_ns = self.environment.read_clock()
         if not self._next_tick_ns or now_ns >= self._next_tick_ns:
             self._next_tick_ns = now_ns + self._tick_ns
             self._run_tick()
-        if now_ns >= self._next_hints_ns:
-            self._next_hints_ns = now_ns + HINT_INTERVAL_NS
-            self._send_hints()
         self._update_network()
         if self.keeper.needs_dispatch and not self._is_dispatching and self.keeper.table.waiting_count:
             self._is_dispatching = True
             self._tasks.add_task(self._dispatch_programs(), is_urgent=True)
+        self._send_batches()
         self._run_tasks()
+        self._send_batches()
         due_ns = min(self.client.advance(), self._next_tick_ns)
         has_work = self._tasks or (self.keeper.needs_dispatch and self.keeper.table.waiting_count)
         return self.environment.read_clock() + MICROSECOND if has_work else due_ns
+
+    def _send_batches(self) -> None:
+        if len(self._tasks) <= _MAX_PROPOSED_TASK_COUNT:
+            self.delegator.send_batches()
 
     def _run_tasks(self) -> None:
         end_ns = self.environment.read_clock() + _MAX_TURN_NS
@@ -170,36 +181,50 @@ class CatalogLeader:
 
     def admit_program(self, request: AdmitProgram, callback: Callable[[ProgramRefusedError | None], None]) -> None:
         """Decide `request` in a task. If it is admitted, its record has been proposed when `callback` runs."""
-        self._add_task(self._admit_program(request, callback))
+        self._check_task_count()
+        program = ScheduledProgram(request.program_id, request.user, request.demand, 0.0)
+
+        def add_task() -> None:
+            self._tasks.add_task(self._admit_program(program, callback))
+
+        will_wait = self.keeper.dispatcher.check_running_limit(program.user) is not None
+        if program.id in self.keeper.table.programs or not self._request_proposal(program, will_wait, add_task):
+            add_task()
 
     def estimate_program(self, demand: Demand, callback: Callable[[Estimate | ProgramRefusedError], None]) -> None:
-        self._add_task(self._estimate_program(demand, callback))
+        self._check_task_count()
+        self._tasks.add_task(self._estimate_program(demand, callback))
 
-    def sum_rates(self) -> dict[str, float]:
-        rates: dict[str, float] = {}
-        for shard in self.keeper.shards:
-            for name, rate in shard.compute_rates().items():
-                rates[name] = rates.get(name, 0.0) + rate
-        return rates
+    def sum_rate(self, counter: str) -> float:
+        return sum(shard.compute_rate(counter) for shard in self.keeper.shards)
 
-    def _restore_programs(self) -> Steps[None]:
-        yield from self.keeper.restore_programs()
+    def _restore_programs(self, standby: Standby) -> Steps[None]:
+        yield from self.keeper.restore_programs(standby.find_plan)
         self._controller.accept_running_count(self.keeper.table.running_count)
         self.keeper.dispatcher.running_limit = self._controller.running_limit
 
-    def _add_task(self, task: Steps[None]) -> None:
-        if len(self._tasks) >= MAX_TASK_COUNT:
-            raise ResourceExhaustedError("queue", f"{len(self._tasks)} programs are waiting to be placed", 1.0)
-        self._tasks.add_task(task)
+    def _check_task_count(self) -> None:
+        if (count := len(self._tasks) + self.delegator.queued_count) >= MAX_TASK_COUNT:
+            raise ResourceExhaustedError("queue", f"{count} programs are waiting to be placed", 1.0)
+
+    def _request_proposal(self, program: ScheduledProgram, is_tentative: bool, on_proposal: Callable[[], None]) -> bool:
+        def accept_plan(plan: Plan | None) -> None:
+            self.keeper.dispatcher.accept_proposal(program, Proposal(plan, self.keeper.read_time_s()))
+            on_proposal()
+
+        return self.delegator.request_plan(PlanItem(program.id, program.demand, is_tentative), accept_plan)
+
+    def _request_start_proposal(self, program: ScheduledProgram) -> bool:
+        return self._request_proposal(program, False, self.keeper.request_dispatch)
 
     def _admit_program(
-        self, request: AdmitProgram, callback: Callable[[ProgramRefusedError | None], None]
+        self, program: ScheduledProgram, callback: Callable[[ProgramRefusedError | None], None]
     ) -> Steps[None]:
-        program = ScheduledProgram(request.program_id, request.user, request.demand, self.keeper.read_time_s())
+        program.admitted_at_s = self.keeper.read_time_s()
         try:
             yield from self.admission.admit_program(program)
         except ProgramRefusedError as error:
-            self._record_refusal(request.user, error)
+            self._record_refusal(program.user, error)
             callback(error)
         else:
             self.keeper.commit_admission(program)
@@ -226,6 +251,7 @@ class CatalogLeader:
     def _run_tick(self) -> None:
         keeper = self.keeper
         self._tick_count += 1
+        self.delegator.expire_calls()
         stride = 2 if has_many_shards(self._layout) else 1
         for shard in keeper.shards[self._tick_count % stride :: stride]:
             shard.poll_status()
@@ -245,10 +271,10 @@ class CatalogLeader:
         keeper.needs_dispatch = True
 
     def _send_hints(self) -> None:
-        leaders = frozenset(shard.status.leader for shard in self.keeper.shards if shard.status)
-        payload = encode_payload(Kind.CATALOG_HINTS, LeaderHints(frozenset(self.workers.down_workers), leaders))
+        leaders = frozenset(shard.get_leader() for shard in self.keeper.shards)
+        hints = LeaderHints(self._replica.applied_index, frozenset(self.workers.down_workers), leaders)
         for peer in self._replica.peers:
-            self.environment.send(peer, payload)
+            send_message(self.environment, peer, hints)
 
     def _update_conditions(self, statuses: list[ShardStatus]) -> None:
         keeper, conditions = self.keeper, self.admission.conditions
@@ -297,7 +323,7 @@ class CatalogLeader:
         self._saturated_tick_count = self._saturated_tick_count + 1 if is_saturated else 0
         if self._saturated_tick_count < _SATURATED_TICK_COUNT:
             return None
-        goodput = self.sum_rates().get("remote_operations", 0.0)
+        goodput = self.sum_rate("remote_operations")
         return 0.8 * (self.admission.conditions.capacity or goodput) + 0.2 * goodput
 
     def _update_network(self) -> None:

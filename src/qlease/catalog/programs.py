@@ -2,6 +2,7 @@
 
 import logging
 from collections import Counter
+from collections.abc import Callable
 
 from qlease.catalog.shards import ShardFollower
 from qlease.catalog.state import CatalogState, ProgramRecord, PutProgram, RemovePrograms, encode_command
@@ -13,7 +14,7 @@ from qlease.model.node import MICROSECOND, SECOND, Environment
 from qlease.scheduler.dispatch import Dispatcher
 from qlease.scheduler.homes import ShardHomes
 from qlease.scheduler.network import IntArray, Network
-from qlease.scheduler.planner import Steps, measure_placement
+from qlease.scheduler.planner import Plan, Steps, measure_placement
 from qlease.scheduler.policy import PlacementPolicy
 from qlease.scheduler.table import ProgramTable, ScheduledProgram
 from qlease.transport.client import RequestClient
@@ -21,7 +22,10 @@ from qlease.transport.client import RequestClient
 # An admission whose program has not appeared in its shard by then is released. If it appears later, it is adopted.
 ADMISSION_LAPSE_S = 3.0
 # Backlogs need no finer resolution of a program's progress, and each step costs an update of the loads.
-_PROGRESS_STEP = 0.05
+# The step therefore grows with the number of running programs.
+_MIN_PROGRESS_STEP = 0.05
+_MAX_PROGRESS_STEP = 0.2
+_PROGRESS_STEP_PER_PROGRAM = 0.00025
 
 _logger = logging.getLogger(__name__)
 
@@ -73,16 +77,21 @@ class ProgramKeeper:
     def count_sampling_programs(self) -> Counter[str]:
         return Counter(user for user, _ in self._sampling_costs_s.values())
 
+    def request_dispatch(self) -> None:
+        self.needs_dispatch = True
+
     def read_time_s(self) -> float:
         return self._replica.read_log_time() / SECOND
 
-    def restore_programs(self) -> Steps[None]:
-        """Fill the table from the replicated records."""
+    def restore_programs(self, find_plan: Callable[[ProgramRecord], Plan | None]) -> Steps[None]:
+        """Fill the table from the replicated records. `find_plan` may know a record's plan."""
         for index, record in enumerate(list(self._state.programs.values())):
             program = ScheduledProgram(record.program_id, record.user, record.demand, record.admitted_at_s)
             program.has_started, program.delay_allowance_ns = record.version > 0, record.delay_allowance_ns
             if record.placement is not None:
-                program.plan = yield from measure_placement(self.dispatcher.network, record.demand, record.placement)
+                program.plan = find_plan(record) or (
+                    yield from measure_placement(self.dispatcher.network, record.demand, record.placement)
+                )
                 program.is_running = True
             self.table.add_program(program)
             self._track_program(program.id, record.version)
@@ -122,6 +131,7 @@ class ProgramKeeper:
         lapsed_before_s = self.read_time_s() - self._lapse_s
         # A gateway may still be retrying the creation of a program that it could not store during an outage.
         can_lapse = not shard.has_returned_within(self._lapse_s)
+        step = min(max(_PROGRESS_STEP_PER_PROGRAM * self.table.running_count, _MIN_PROGRESS_STEP), _MAX_PROGRESS_STEP)
         released = []
         for program_id in sorted(self._shard_ids[shard.index]):
             program, progress = self.table.programs[program_id], shard.programs.get(program_id)
@@ -132,7 +142,7 @@ class ProgramKeeper:
                 self._sampling_costs_s[program_id] = (program.user, program.demand.sampling_cost_s)
                 released.append(program)
             else:
-                self._update_progress(program, progress)
+                self._update_progress(program, progress, step)
         for program_id in shard.departed_ids:
             self._sampling_costs_s.pop(program_id, None)
         if released:
@@ -153,9 +163,9 @@ class ProgramKeeper:
         self._commit_program(program, self._choose_version(version) if version else 0)
         self.needs_dispatch = True
 
-    def _update_progress(self, program: ScheduledProgram, progress: ProgramProgress) -> None:
+    def _update_progress(self, program: ScheduledProgram, progress: ProgramProgress, step: float) -> None:
         fraction = 1 - progress.acknowledged_operation_count / max(program.demand.operation_count, 1)
-        if abs(fraction - program.remaining_fraction) >= _PROGRESS_STEP:
+        if abs(fraction - program.remaining_fraction) >= step:
             self.table.set_remaining_fraction(program, max(fraction, 0.0))
         if progress.placement_version > self._versions[program.id]:
             self._commit_program(program, self._choose_version(progress.placement_version))

@@ -2,8 +2,9 @@
 
 import functools
 
-from qlease.catalog.hints import MAX_HINT_AGE_NS, LeaderHints, decode_hints
 from qlease.catalog.leader import CatalogLeader, compute_election_timeout_ms, has_many_shards
+from qlease.catalog.messages import LeaderHints, Message, PlanRequest, PlanResponse, StandbyReady, decode_message
+from qlease.catalog.standby import Standby
 from qlease.catalog.state import ADMIN_NAME, BootstrapAdmin, CatalogState, encode_command
 from qlease.catalog.summary import StatusBuilder
 from qlease.consensus.service import GetReplicaStatus, ReplicatedService
@@ -26,9 +27,10 @@ from qlease.model.catalog_api import (
 from qlease.model.errors import InvalidInputError, ProgramRefusedError
 from qlease.model.layout import Layout
 from qlease.model.ledger_api import GetWorkerStatus
-from qlease.model.node import MILLISECOND, Environment, Kind
+from qlease.model.node import MICROSECOND, MILLISECOND, Environment, Kind
 from qlease.model.ordering import GetChangeCount
 from qlease.model.testbed import Testbed
+from qlease.scheduler.network import Network
 from qlease.scheduler.planner import load_policy
 from qlease.scheduler.route_model import RouteModel
 from qlease.transport.requests import Reply
@@ -71,7 +73,6 @@ class CatalogService(ReplicatedService):
         self._policy = load_policy(layout.settings.placement)
         self._leader: CatalogLeader | None = None
         self._status_builder = StatusBuilder()
-        self._hints, self._hints_expiry_ns = LeaderHints(), 0
         # The sender and the request ID of each admission that waits for its task.
         self._queued_calls: set[tuple[str, int]] = set()
         replicas = layout.list_catalog_replicas()
@@ -87,6 +88,7 @@ class CatalogService(ReplicatedService):
             preferred_leader=None if has_many_shards(layout) else replicas[-1],
             batch_interval_ns=round(layout.settings.catalog_batch_ms * MILLISECOND),
         )
+        self._standby = Standby(self.replica, self.state, layout, Network(self._model), self._policy)
 
     def handle_leadership_change(self, is_leader: bool) -> None:
         self._leader = None
@@ -102,7 +104,7 @@ class CatalogService(ReplicatedService):
                 self._model,
                 self._policy,
                 self._initial_running_limit,
-                self._hints if self.environment.read_clock() < self._hints_expiry_ns else LeaderHints(),
+                self._standby,
             )
 
     def get_probe_requests(self) -> dict[str, object]:
@@ -116,11 +118,15 @@ class CatalogService(ReplicatedService):
         return self._leader.list_suspect_nodes() if self._leader else []
 
     def handle_payload(self, sender: str, payload: bytes) -> None:
-        if payload[0] == Kind.CATALOG_HINTS:
-            self._hints = decode_hints(payload)
-            self._hints_expiry_ns = self.environment.read_clock() + self._model.testbed.scale(MAX_HINT_AGE_NS)
+        if payload[0] == Kind.CATALOG:
+            self._handle_peer_message(sender, decode_message(payload))
         elif self._leader is not None:
             self._leader.client.handle_message(sender, payload)
+
+    def advance(self) -> int:
+        has_work = self._standby.run_step()
+        due_ns = super().advance()
+        return self.environment.read_clock() + MICROSECOND if has_work else due_ns
 
     def advance_leader(self) -> int:
         return super().advance_leader() if self._leader is None else self._leader.advance()
@@ -157,6 +163,17 @@ class CatalogService(ReplicatedService):
                 self.redirect(reply)
             case GetClusterStatus():
                 reply.send(self._status_builder.build_status(leader))
+
+    def _handle_peer_message(self, sender: str, message: Message) -> None:
+        match message:
+            case LeaderHints():
+                self._standby.handle_hints(sender, message)
+            case PlanRequest():
+                self._standby.handle_request(sender, message)
+            case StandbyReady() if self._leader is not None:
+                self._leader.delegator.handle_ready(sender)
+            case PlanResponse() if self._leader is not None:
+                self._leader.delegator.handle_response(sender, message)
 
     def _get_changed_credentials(self, known_digest: bytes) -> Credentials | None:
         credentials = self.state.get_credentials()

@@ -85,6 +85,9 @@ class ShardFollower:
         """The time since the last status or, before the first, since this follower was created."""
         return self._environment.read_clock() - (self.received_at_ns if self.status else self._created_at_ns)
 
+    def get_leader(self) -> str:
+        return self._client.get_leader(self._replicas)
+
     def prefer_replica(self, leaders: Set[str]) -> None:
         """Address the first request to this shard's replica among `leaders`, if there is one."""
         self._replicas.sort(key=lambda name: name not in leaders)
@@ -94,13 +97,13 @@ class ShardFollower:
         now_ns = self._environment.read_clock()
         return self._returned_at_ns is not None and now_ns - self._returned_at_ns < duration_s * SECOND
 
-    def compute_rates(self) -> dict[str, float]:
-        """Return each counter's increase per second over about the last second."""
-        if self.status is None or not self.is_reachable or self.status.time_ns <= self._history[0][0]:
-            return {}
+    def compute_rate(self, counter: str) -> float:
+        """Return the increase of `counter` per second over about the last second."""
+        status = self.status
+        if status is None or not self.is_reachable or status.time_ns <= self._history[0][0]:
+            return 0.0
         time_ns, counters = self._history[0]
-        elapsed_s = (self.status.time_ns - time_ns) / SECOND
-        return {name: max(count - counters.get(name, 0), 0) / elapsed_s for name, count in self.status.counters.items()}
+        return max(status.counters.get(counter, 0) - counters.get(counter, 0), 0) * SECOND / (status.time_ns - time_ns)
 
     def poll_status(self) -> None:
         if self.silence_ns > _REPORTING_TIMEOUT_NS * self._time_scale:

@@ -48,7 +48,7 @@ def _build_status(leader: CatalogLeader, devices: _DeviceSummaries) -> ClusterSt
     counters: Counter[str] = Counter()
     for shard in shards:
         counters.update(shard.counters)
-    rates = leader.sum_rates()
+    rates = {name: leader.sum_rate(name) for name in counters}
     suspended_count = sum(p.blocker is not None and p.blocker.resource == "devices" for p in table.list_waiting())
     return ClusterStatus(
         leader=leader.environment.name,

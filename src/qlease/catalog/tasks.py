@@ -30,11 +30,11 @@ class TaskQueue:
     def run_step(self) -> None:
         self._is_slow_turn = not self._is_slow_turn
         if self._slow and (self._is_slow_turn or not self._fast):
-            if not _advance_task(self._slow[0]):
+            if not advance_task(self._slow[0]):
                 self._slow.popleft()
         elif self._fast:
             self._fast_step_count += 1
-            is_unfinished = _advance_task(self._fast[0])
+            is_unfinished = advance_task(self._fast[0])
             if not is_unfinished or self._fast_step_count >= _FAST_STEP_COUNT:
                 task = self._fast.popleft()
                 self._fast_step_count = 0
@@ -42,7 +42,7 @@ class TaskQueue:
                     self._slow.append(task)
 
 
-def _advance_task(task: Steps[None]) -> bool:
+def advance_task(task: Steps[None]) -> bool:
     """Run one step and return whether more follow."""
     try:
         next(task)

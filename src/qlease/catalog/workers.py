@@ -62,6 +62,7 @@ class WorkerMonitor:
         self._suspect_since_ns = {frozenset((worker,)): since_ns for worker in down_workers}
         self._down_keys: set[frozenset[int]] = set()
         self._latency_history: deque[tuple[int, int]] = deque()
+        self._updated_at_ns = environment.read_clock()
         self._went_down_at_ns: dict[int, int] = {}
         self._unreliable_until_ns: dict[int, float] = {}
         self._set_down_keys(set(self._suspect_since_ns))
@@ -106,8 +107,10 @@ class WorkerMonitor:
         silent: set[int] = set()
         for received_at_ns, shard_status in shard_statuses:
             silent.update(shard_status.silent_workers)
-            for worker in shard_status.workers.keys() - set(shard_status.silent_workers):
-                self._record_status(worker, shard_status.workers[worker], received_at_ns)
+            if received_at_ns >= self._updated_at_ns:
+                for worker in shard_status.workers.keys() - set(shard_status.silent_workers):
+                    self._record_status(worker, shard_status.workers[worker], received_at_ns)
+        self._updated_at_ns = self._environment.read_clock()
         statuses = self.list_statuses(only_fresh=True)
         self._update_suspects(silent, statuses)
         self._record_latency(statuses)

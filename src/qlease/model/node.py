@@ -27,7 +27,7 @@ class Kind:
     HEARTBEAT: Final = 8
     RESERVATION: Final = 9
     INBOX_ADDRESS: Final = 10
-    CATALOG_HINTS: Final = 14
+    CATALOG: Final = 14
     REPORT: Final = 16
 
 

@@ -34,6 +34,8 @@ _SMALL_BACKLOG_SHARE = 1 / 3
 _RESERVE_EXPONENT = 3
 # Sums over all programs are reused until this share of the programs has been added or removed.
 _MAX_STALE_SHARE = 1 / 64
+# The same while the backlog is below half of its limit.
+_MAX_STALE_SHARE_BELOW_LIMIT = 1 / 8
 _MIN_RETRY_AFTER_S = 1.0
 _MAX_RETRY_AFTER_S = 60.0
 _MIB = 1 << 20
@@ -149,9 +151,9 @@ class Admission:
         queued_share = (self._table.waiting_count + 1) / (len(self._table.programs) + 1)
         return queued_share * max(summary.backlog_s, summary.mean_remaining_s)
 
-    def _get_work_summary(self) -> _WorkSummary:
+    def _get_work_summary(self, max_stale_share: float = _MAX_STALE_SHARE) -> _WorkSummary:
         table, summary = self._table, self._work_summary
-        if summary is None or table.change_count - summary.change_count > _MAX_STALE_SHARE * len(table.programs):
+        if summary is None or table.change_count - summary.change_count > max_stale_share * len(table.programs):
             summary = self._work_summary = _WorkSummary(
                 table.change_count,
                 self._sum_backlog_s(),
@@ -189,6 +191,8 @@ class Admission:
         count = len(self._table.programs)
         if count < self._dispatcher.saturating_count:
             return
+        if self._get_work_summary(_MAX_STALE_SHARE_BELOW_LIMIT).backlog_s < self._max_backlog_s / 2:
+            return
         backlog_s = self.estimate_backlog_s()
         if self._exceeds_fair_share(user, backlog_s / self._max_backlog_s - 1):
             blocker = self._dispatcher.check_running_limit(user)
@@ -217,9 +221,9 @@ class Admission:
     def _check_resource_backlog(self, user: str, footprint: Footprint) -> None:
         """Refuse what would add to a link that is far busier than the rest."""
         network, load = self._complete_network, self._table.committed_load
-        if not len(footprint.resources):
-            return
         links = footprint.resources[footprint.resources < network.link_count]
+        if load.program_counts[links].max(initial=0) < MIN_RESOURCE_PROGRAM_COUNT:
+            return
         excess_counts = load.program_counts[links] - HOT_FACTOR * load.program_counts[: network.link_count].mean()
         if excess_counts.max(initial=0) < MIN_RESOURCE_PROGRAM_COUNT:
             return

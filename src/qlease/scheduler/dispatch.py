@@ -13,7 +13,7 @@ from qlease.scheduler.footprint import Footprint, estimate_nominal_times
 from qlease.scheduler.network import IntArray, Network
 from qlease.scheduler.planner import NetworkLatencyError, Plan, Steps, describe_qubit_shortage, plan_program
 from qlease.scheduler.policy import PlacementPolicy
-from qlease.scheduler.table import Blocker, ProgramTable, ScheduledProgram
+from qlease.scheduler.table import Blocker, ProgramTable, Proposal, ScheduledProgram
 
 # A user with this many running programs per unit of weight is heavy, and may not take the last 1 / RESERVE_DIVISOR
 # of the running limit, or of the data qubits of a processor of which they hold over 1 / HEAVY_QUBIT_DIVISOR.
@@ -40,6 +40,9 @@ RESERVATION_WAIT_S = 5.0
 # A program may use reserved data qubits if it is this many times shorter than the wait for the reservation.
 _BACKFILL_FACTOR = 4.0
 _REPLAN_INTERVAL_S = 1.0
+# An older proposal no longer reflects the load. Proposals are requested for at most this many queued programs at once.
+PROPOSAL_LIFETIME_S = 0.5
+_MAX_AWAITING_COUNT = 12
 # One call of `update_allowances` reviews, and changes, the allowances of at most this many programs.
 _MAX_ALLOWANCE_REVIEW_COUNT = 100
 _MAX_ALLOWANCE_UPDATE_COUNT = 16
@@ -63,6 +66,9 @@ class Dispatcher:
         self.saturating_count = max(MIN_PROGRAM_COUNT, PROGRAMS_PER_LINK * network.link_count)
         # A program that is not pinned gets these only if it fits nowhere else.
         self.avoided_processors: list[int] = []
+        # Returns whether another process will plan a queued program, and then call `accept_proposal`.
+        self.request_proposal: Callable[[ScheduledProgram], bool] = lambda program: False
+        self._awaiting_proposal: set[ScheduledProgram] = set()
         self._on_change = on_change
         self._get_home_hop_counts = get_home_hop_counts
         self._time_scale = network.testbed.spec.time_scale
@@ -148,6 +154,10 @@ class Dispatcher:
                 continue
             if now_s < program.next_attempt_at_s or self._is_still_blocked(program):
                 continue
+            if self._await_proposal(program, now_s):
+                if len(self._awaiting_proposal) >= _MAX_AWAITING_COUNT:
+                    return
+                continue
             plan, blocker = yield from self.plan_start(program)
             if not table.is_waiting(program):
                 continue
@@ -160,6 +170,11 @@ class Dispatcher:
                 if self.check_running_limit(program.user) is None or plan is None:
                     program.next_attempt_at_s = now_s + _REPLAN_INTERVAL_S * self._time_scale
             yield
+
+    def accept_proposal(self, program: ScheduledProgram, proposal: Proposal) -> None:
+        """Make `proposal` the next plan of `program`, provided that it then fits."""
+        self._awaiting_proposal.discard(program)
+        program.proposal = proposal
 
     def plan_start(self, program: ScheduledProgram) -> Steps[tuple[Plan | None, Blocker | None]]:
         """Return a plan and what keeps it from starting now. The plan is None if the devices in service cannot do."""
@@ -181,16 +196,26 @@ class Dispatcher:
         self.table.set_plan(program, plan, is_running=True)
         self._on_change(program)
 
-    def check_running_limit(self, user: str) -> Blocker | None:
+    def check_running_limit(self, user: str, starting_count: int = 0) -> Blocker | None:
+        """Return what keeps another program of `user` from running, once `starting_count` more have started."""
         is_reserved = not self._is_reserve_lent and self._is_heavy(user)
         limit = self.running_limit - (self.running_limit // RESERVE_DIVISOR if is_reserved else 0)
-        if self.table.running_count < limit:
-            return self._check_saturation(user)
+        if (count := self.table.running_count + starting_count) < limit:
+            return self._check_saturation(user, count)
         if self.running_limit < self.network.model.settings.max_running_programs:
             return Blocker(
                 "worker CPU", f"the hosts' CPU time limits the cluster to {self.running_limit} running programs"
             )
         return Blocker("queue", f"{self.table.running_count} programs are running")
+
+    def _await_proposal(self, program: ScheduledProgram, now_s: float) -> bool:
+        """Request a proposal unless `program` has a recent one. Return whether one is on its way."""
+        if program.proposal and now_s - program.proposal.received_at_s < PROPOSAL_LIFETIME_S * self._time_scale:
+            return False
+        program.proposal = None
+        if program not in self._awaiting_proposal and self.request_proposal(program):
+            self._awaiting_proposal.add(program)
+        return program in self._awaiting_proposal
 
     def _build_limit_filter(self) -> Callable[[ScheduledProgram], bool]:
         """Return a test of whether the present running count holds back a program.
@@ -202,19 +227,16 @@ class Dispatcher:
         check_user = functools.cache(self.check_running_limit)
         return lambda program: program.plan is not None and check_user(program.user) is not None
 
-    def _check_saturation(self, user: str) -> Blocker | None:
+    def _check_saturation(self, user: str, count: int) -> Blocker | None:
         factor = 1.0 if self._is_heavy(user) else LIGHT_LIMIT_FACTOR
-        count = self.table.running_count
-        if count < factor * self.saturating_count or self._compute_mean_utilization() < factor * SATURATED_UTILIZATION:
+        if count < factor * self.saturating_count or self.table.get_mean_utilization() < factor * SATURATED_UTILIZATION:
             return None
         return Blocker("link", f"{count} running programs saturate the links")
 
-    def _compute_mean_utilization(self) -> float:
-        link_count = self.network.link_count
-        return float(self.table.running_load.utilization[:link_count].sum()) / max(link_count, 1)
-
     def _plan_program(self, program: ScheduledProgram) -> Steps[Plan]:
-        """Plan with the free data qubits or, failing that, tentatively with all of them."""
+        """Take the proposal, or plan with the free data qubits or, failing that, tentatively with all of them."""
+        if (plan := self._take_proposal(program)) is not None:
+            return plan
         network, demand = self.network, program.demand
         load, home = self.table.running_load, self._get_home_hop_counts(program.id)
         try:
@@ -224,6 +246,15 @@ class Dispatcher:
             if program.plan is not None and self._is_in_service(program.plan.footprint):
                 return program.plan
         return (yield from plan_program(self.policy, network, demand, load, network.data_qubits, home))
+
+    def _take_proposal(self, program: ScheduledProgram) -> Plan | None:
+        """Return the proposed plan if its devices are in service and its data qubits are free."""
+        proposal, program.proposal = program.proposal, None
+        if proposal is None or proposal.plan is None:
+            return None
+        footprint = proposal.plan.footprint
+        fits = (self._get_free_qubits(program)[footprint.processors] >= footprint.qubit_counts).all()
+        return proposal.plan if fits and self._is_in_service(footprint) else None
 
     def _is_still_blocked(self, program: ScheduledProgram) -> bool:
         """Check what needs no new plan."""
@@ -244,7 +275,9 @@ class Dispatcher:
         return blocker is not None
 
     def _find_blocker(self, program: ScheduledProgram, footprint: Footprint) -> Blocker | None:
-        if blocker := self.check_running_limit(program.user):
+        # A new program must not take the turn of the queued ones that only wait for their proposals.
+        starting_count = 0 if self.table.is_waiting(program) else len(self._awaiting_proposal)
+        if blocker := self.check_running_limit(program.user, starting_count):
             return blocker
         free = self._get_free_qubits(program)[footprint.processors]
         if (free < footprint.qubit_counts).any():
@@ -261,7 +294,7 @@ class Dispatcher:
         if not len(footprint.resources):
             return None
         utilization = self.table.running_load.utilization
-        limit = HOT_UTILIZATION + HOT_FACTOR * self._compute_mean_utilization()
+        limit = HOT_UTILIZATION + HOT_FACTOR * self.table.get_mean_utilization()
         if not self._is_heavy(program.user):
             limit *= 2
         resource = int(footprint.resources[utilization[footprint.resources].argmax()])
@@ -330,6 +363,8 @@ class Dispatcher:
 
     def _is_in_service(self, footprint: Footprint) -> bool:
         network = self.network
+        if network.is_complete:
+            return True
         links = footprint.resources[footprint.resources < network.link_count]
         return bool(
             network.is_processor_available[footprint.processors].all() and network.is_link_available[links].all()

@@ -40,6 +40,7 @@ class Network:
         self.processor_count = len(testbed.processors)
         self.link_count = len(testbed.links)
         self.resource_count = self.link_count + self.processor_count
+        self.excluded_processors, self.excluded_links = frozenset(excluded_processors), frozenset(excluded_links)
         self.is_complete = not excluded_processors and not excluded_links
 
         self.is_processor_available = np.array([i not in excluded_processors for i in range(self.processor_count)])

@@ -9,7 +9,7 @@ from qlease.model.catalog_api import User
 from qlease.model.program import Demand
 from qlease.scheduler.footprint import Footprint
 from qlease.scheduler.load import Load
-from qlease.scheduler.network import Network
+from qlease.scheduler.network import Network, compute_mean
 from qlease.scheduler.planner import Plan
 
 Resource = Literal[
@@ -34,6 +34,13 @@ class Blocker(NamedTuple):
     device: int | None = None
 
 
+class Proposal(NamedTuple):
+    """A plan that another process chose at log time `received_at_s`, or None if it found none."""
+
+    plan: Plan | None
+    received_at_s: float
+
+
 @dataclass(eq=False, slots=True)
 class ScheduledProgram:
     """An admitted program. While it waits, `plan` is tentative or None. Times are log time in seconds."""
@@ -49,6 +56,7 @@ class ScheduledProgram:
     remaining_fraction: float = 1.0
     blocker: Blocker | None = None
     next_attempt_at_s: float = 0.0
+    proposal: Proposal | None = None
 
     @property
     def remaining_s(self) -> float:
@@ -72,6 +80,7 @@ class ProgramTable:
         self.active_counts: Counter[str] = Counter()
         self.running_counts: Counter[str] = Counter()
         self._network = network
+        self._mean_utilization: float | None = None
         self._users = users
         self._running: dict[str, ScheduledProgram] = {}
         self._running_with_deadline: dict[str, ScheduledProgram] = {}
@@ -91,6 +100,12 @@ class ProgramTable:
     def get_weighted_count(self, user: str) -> float:
         """Return the user's queued and running programs per unit of weight."""
         return self.active_counts[user] / self.get_user(user).weight
+
+    def get_mean_utilization(self) -> float:
+        """Return the running programs' mean load on a link."""
+        if self._mean_utilization is None:
+            self._mean_utilization = compute_mean(self.running_load.utilization[: self._network.link_count])
+        return self._mean_utilization
 
     def list_running(self) -> list[ScheduledProgram]:
         return list(self._running.values())
@@ -153,6 +168,7 @@ class ProgramTable:
             for load in self._list_loads(program):
                 load.add_footprint(program.plan.footprint, program.remaining_fraction, sign)
             if program.is_running:
+                self._mean_utilization = None
                 self._add_user_load(program.user, program.plan.footprint, sign)
 
     def _add_user_load(self, user: str, footprint: Footprint, sign: int) -> None:

@@ -1,0 +1,98 @@
+"""The leader's side of planning on followers. See journal/catalog-failover.md."""
+
+from collections import deque
+from collections.abc import Callable
+from typing import NamedTuple
+
+from qlease.catalog.messages import HINT_INTERVAL_NS, PlanItem, PlanRequest, PlanResponse, send_message
+from qlease.consensus.replica import Replica
+from qlease.model.node import MILLISECOND
+from qlease.scheduler.dispatch import Dispatcher
+from qlease.scheduler.planner import Plan
+
+BATCH_SIZE = 8
+CALL_TIMEOUT_NS = 400 * MILLISECOND
+# A larger program could take longer than the timeout, and would delay its batch.
+MAX_EDGE_COUNT = 64
+_READY_DURATION_NS = 3 * HINT_INTERVAL_NS
+
+
+class _Job(NamedTuple):
+    item: PlanItem
+    callback: Callable[[Plan | None], None]
+
+
+class _Call(NamedTuple):
+    id: int
+    jobs: list[_Job]
+    deadline_ns: int
+
+
+class PlanDelegator:
+    """Sends batches to the first ready follower, which sees the load of all its earlier proposals.
+
+    Followers that plan at the same time do not see each other's, so a further one gets only a full batch.
+    """
+
+    def __init__(self, replica: Replica, dispatcher: Dispatcher) -> None:
+        self._environment = replica.environment
+        self._dispatcher = dispatcher
+        self._ready_until_ns = dict.fromkeys(replica.peers, 0)
+        self._jobs: deque[_Job] = deque()
+        self._calls: dict[str, _Call] = {}
+        self._last_id = replica.generate_id()
+
+    @property
+    def queued_count(self) -> int:
+        return len(self._jobs)
+
+    def request_plan(self, item: PlanItem, callback: Callable[[Plan | None], None]) -> bool:
+        """Return False if the leader must plan `item`. Otherwise `callback` runs later, with None on any failure."""
+        if len(item.demand.edges) > MAX_EDGE_COUNT or not self._list_ready_followers():
+            return False
+        self._jobs.append(_Job(item, callback))
+        return True
+
+    def handle_ready(self, follower: str) -> None:
+        self._ready_until_ns[follower] = self._environment.read_clock() + _READY_DURATION_NS
+
+    def handle_response(self, follower: str, response: PlanResponse) -> None:
+        if follower in self._calls and self._calls[follower].id == response.id:
+            for job, plan in zip(self._calls.pop(follower).jobs, response.plans, strict=True):
+                job.callback(plan)
+
+    def expire_calls(self) -> None:
+        """Take back the jobs of followers that do not answer. The leader's tick calls this."""
+        now_ns = self._environment.read_clock()
+        for follower in [name for name, call in self._calls.items() if call.deadline_ns < now_ns]:
+            self._ready_until_ns[follower] = 0
+            self._jobs.extendleft(reversed(self._calls.pop(follower).jobs))
+
+    def send_batches(self) -> None:
+        if not self._jobs:
+            return
+        followers = self._list_ready_followers()
+        while self._jobs and not followers:
+            self._jobs.popleft().callback(None)
+        for follower in followers:
+            if follower not in self._calls and len(self._jobs) >= (BATCH_SIZE if self._calls else 1):
+                self._send_batch(follower)
+
+    def _list_ready_followers(self) -> list[str]:
+        now_ns = self._environment.read_clock()
+        return [name for name, until_ns in self._ready_until_ns.items() if now_ns < until_ns]
+
+    def _send_batch(self, follower: str) -> None:
+        network = self._dispatcher.network
+        jobs = [self._jobs.popleft() for _ in range(min(len(self._jobs), BATCH_SIZE))]
+        self._last_id += 1
+        deadline_ns = self._environment.read_clock() + network.testbed.scale(CALL_TIMEOUT_NS)
+        self._calls[follower] = _Call(self._last_id, jobs, deadline_ns)
+        request = PlanRequest(
+            self._last_id,
+            [job.item for job in jobs],
+            network.excluded_processors,
+            network.excluded_links,
+            self._dispatcher.avoided_processors,
+        )
+        send_message(self._environment, follower, request)
