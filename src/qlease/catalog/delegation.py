@@ -8,13 +8,20 @@ from qlease.catalog.messages import HINT_INTERVAL_NS, PlanItem, PlanRequest, Pla
 from qlease.consensus.replica import Replica
 from qlease.model.node import MILLISECOND
 from qlease.scheduler.dispatch import Dispatcher
+from qlease.scheduler.network import Network
 from qlease.scheduler.planner import Plan
+from qlease.scheduler.region import MAX_FULL_SEARCH_SIZE
 
 BATCH_SIZE = 8
 CALL_TIMEOUT_NS = 400 * MILLISECOND
 # A larger program could take longer than the timeout, and would delay its batch.
 MAX_EDGE_COUNT = 64
 _READY_DURATION_NS = 3 * HINT_INTERVAL_NS
+
+
+def is_planning_delegated(network: Network) -> bool:
+    """Return whether the testbed takes more programs than one slow core can plan."""
+    return network.processor_count > MAX_FULL_SEARCH_SIZE
 
 
 class _Job(NamedTuple):
@@ -41,6 +48,9 @@ class PlanDelegator:
         self._jobs: deque[_Job] = deque()
         self._calls: dict[str, _Call] = {}
         self._last_id = replica.generate_id()
+        # The backlog of an election reaches a new leader before its followers have answered its first hints.
+        has_followers = replica.peers and is_planning_delegated(dispatcher.network)
+        self._grace_end_ns = self._environment.read_clock() + (HINT_INTERVAL_NS if has_followers else 0)
 
     @property
     def queued_count(self) -> int:
@@ -48,7 +58,7 @@ class PlanDelegator:
 
     def request_plan(self, item: PlanItem, callback: Callable[[Plan | None], None]) -> bool:
         """Return False if the leader must plan `item`. Otherwise `callback` runs later, with None on any failure."""
-        if len(item.demand.edges) > MAX_EDGE_COUNT or not self._list_ready_followers():
+        if len(item.demand.edges) > MAX_EDGE_COUNT or not self._is_available():
             return False
         self._jobs.append(_Job(item, callback))
         return True
@@ -69,14 +79,14 @@ class PlanDelegator:
             self._jobs.extendleft(reversed(self._calls.pop(follower).jobs))
 
     def send_batches(self) -> None:
-        if not self._jobs:
-            return
-        followers = self._list_ready_followers()
-        while self._jobs and not followers:
+        while self._jobs and not self._is_available():
             self._jobs.popleft().callback(None)
-        for follower in followers:
+        for follower in self._list_ready_followers() if self._jobs else ():
             if follower not in self._calls and len(self._jobs) >= (BATCH_SIZE if self._calls else 1):
                 self._send_batch(follower)
+
+    def _is_available(self) -> bool:
+        return self._environment.read_clock() < max([self._grace_end_ns, *self._ready_until_ns.values()])
 
     def _list_ready_followers(self) -> list[str]:
         now_ns = self._environment.read_clock()

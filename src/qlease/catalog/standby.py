@@ -3,6 +3,7 @@
 from collections import deque
 from typing import NamedTuple
 
+from qlease.catalog.delegation import is_planning_delegated
 from qlease.catalog.messages import (
     MAX_HINT_AGE_NS,
     LeaderHints,
@@ -15,6 +16,7 @@ from qlease.catalog.messages import (
 from qlease.catalog.state import CatalogState, ProgramRecord
 from qlease.catalog.tasks import advance_task
 from qlease.consensus.replica import Replica
+from qlease.consensus.service import GetReplicaStatus
 from qlease.model.errors import ProgramRefusedError
 from qlease.model.layout import Layout
 from qlease.model.node import SECOND
@@ -25,11 +27,13 @@ from qlease.scheduler.load import Load
 from qlease.scheduler.network import Network
 from qlease.scheduler.planner import Plan, Steps, measure_placement, plan_program
 from qlease.scheduler.policy import PlacementPolicy
-from qlease.scheduler.region import MAX_FULL_SEARCH_SIZE
+from qlease.transport.requests import encode_request
 
 # A follower that has applied this many entries fewer than the leader is not ready.
 _MAX_LAG_ENTRY_COUNT = 100
 _RECORDS_PER_STEP = 16
+# A follower contacts each shard leader once per this many hints, which is well within a connection's idle timeout.
+_CONTACT_CYCLE_LENGTH = 30
 
 
 class _RunningProgram(NamedTuple):
@@ -59,7 +63,7 @@ class Standby:
         self._load = Load(network)
         self._running: dict[str, _RunningProgram] = {}
         self._proposals: dict[str, _OwnProposal] = {}
-        self._applied_index = 0
+        self._applied_index = self._hint_count = 0
         self._tasks: deque[Steps[None]] = deque()
         self._hints, self._hints_expiry_ns = LeaderHints(), 0
 
@@ -74,11 +78,13 @@ class Standby:
         return known.plan
 
     def handle_hints(self, leader: str, hints: LeaderHints) -> None:
-        """Keep `hints`. On a small testbed one core plans fast enough, so the follower does nothing else."""
+        """Keep `hints`. On a large testbed, also prepare to plan and to take over."""
         self._hints = hints
         self._hints_expiry_ns = self._environment.read_clock() + self._network.testbed.scale(MAX_HINT_AGE_NS)
-        is_large = self._network.processor_count > MAX_FULL_SEARCH_SIZE
-        if is_large and self._replica.applied_index + _MAX_LAG_ENTRY_COUNT >= hints.applied_index:
+        if not is_planning_delegated(self._network):
+            return
+        self._contact_shard_leaders(sorted(hints.shard_leaders))
+        if self._replica.applied_index + _MAX_LAG_ENTRY_COUNT >= hints.applied_index:
             self._tasks.append(self._report_ready(leader))
 
     def handle_request(self, leader: str, request: PlanRequest) -> None:
@@ -90,6 +96,12 @@ class Standby:
             self._tasks.popleft()
         return bool(self._tasks)
 
+    def _contact_shard_leaders(self, leaders: list[str]) -> None:
+        """Keep connections open, so that a takeover does not start with a handshake per shard."""
+        self._hint_count += 1
+        for name in leaders[self._hint_count % _CONTACT_CYCLE_LENGTH :: _CONTACT_CYCLE_LENGTH]:
+            self._environment.send(name, encode_request(0, GetReplicaStatus()))
+
     def _report_ready(self, leader: str) -> Steps[None]:
         yield from self._update_load()
         send_message(self._environment, leader, StandbyReady())
@@ -99,7 +111,7 @@ class Standby:
         if exclusions != (self._network.excluded_processors, self._network.excluded_links):
             self._network = Network(self._network.model, *exclusions)
         yield from self._update_load()
-        plans = []
+        plans: list[Plan | None] = []
         for item in request.items:
             if plans:
                 yield
