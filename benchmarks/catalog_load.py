@@ -300,7 +300,7 @@ class ModelCluster:
         probe_interval_ns = compute_probe_interval_ns(settings.election_timeout_ms)
         timeout_ns = round(GatewayLimits().backend_timeout_s * SECOND)
         self.client = SimulatedClient(simulator, self.layout.list_gateways(), probe_interval_ns, timeout_ns)
-        self._refused_ns = 0
+        self._refused_ns = self.refused_count = 0
         simulator.interceptor = self._count_frame
 
     def list_programs(self):
@@ -361,6 +361,7 @@ class ModelCluster:
             placement = await self.client.call(self.catalog, request, ledger_api.PlaceProgram | None)
         except ProgramRefusedError as error:
             self._refused_ns = self.simulator.time_ns
+            self.refused_count += 1
             self.counts["refused: " + error.message.partition(":")[0]] += 1
             return
         await self.client.sleep(SHARD_COMMIT_NS)
@@ -464,7 +465,11 @@ def main():
     if options.fail:
         cluster.kill_hosts(options.fail == "leader")
         shares = [measure_window(cluster, 1) / running_count for _ in range(FAILURE_WINDOW_S)]
-        print(f"lost {sum(1 - share for share in shares):.1f} s of work; lowest second {min(shares):.0%}")
+        lost_s = sum(max(1 - share, 0) for share in shares)
+        print(
+            f"lost {lost_s:.1f} s of work and {cluster.refused_count} programs; by second:",
+            *map("{:.0%}".format, shares),
+        )
     if options.profile:
         pstats.Stats(MeasuredCatalog.profile).sort_stats("cumulative").print_stats(70)
 

@@ -105,18 +105,24 @@ class WorkerMonitor:
     def update_workers(self, shard_statuses: Iterable[tuple[int, ShardStatus]]) -> None:
         """Take one sample from each reachable shard's (time of receipt, status), and probe the suspect workers."""
         silent: set[int] = set()
+        reported: set[int] = set()
         for received_at_ns, shard_status in shard_statuses:
             silent.update(shard_status.silent_workers)
+            reported.update(shard_status.workers)
             if received_at_ns >= self._updated_at_ns:
                 for worker in shard_status.workers.keys() - set(shard_status.silent_workers):
                     self._record_status(worker, shard_status.workers[worker], received_at_ns)
         self._updated_at_ns = self._environment.read_clock()
         statuses = self.list_statuses(only_fresh=True)
-        self._update_suspects(silent, statuses)
+        doubted = self._update_suspects(silent, statuses)
+        self._probe_workers(silent | (doubted - ((reported & statuses.keys()) - self.down_workers)))
         self._record_latency(statuses)
 
-    def _update_suspects(self, silent: set[int], statuses: dict[int, WorkerStatus]) -> None:
-        """A neighbor's word alone takes down only their shared links, because either of the two may be at fault."""
+    def _update_suspects(self, silent: set[int], statuses: dict[int, WorkerStatus]) -> set[int]:
+        """Return the workers whose status must be kept fresh.
+
+        A neighbor's word alone takes down only their shared links, because either of the two may be at fault.
+        """
         now_ns = self._environment.read_clock()
         cuts = {
             frozenset((worker, other)) for worker, status in statuses.items() for other in status.unreachable_workers
@@ -136,7 +142,10 @@ class WorkerMonitor:
             self._set_down_keys(down_keys)
         if self.down_workers and len(statuses.keys() - self.down_workers) < _WITNESS_COUNT:
             doubted.add(self._environment.random.randrange(self._worker_count))
-        for worker in sorted((doubted | silent) - self._probed_workers):
+        return doubted
+
+    def _probe_workers(self, workers: set[int]) -> None:
+        for worker in sorted(workers - self._probed_workers):
             self._probed_workers.add(worker)
             callback = functools.partial(self._handle_probe_result, worker)
             timeout_ns = round(FRESH_NS * self._time_scale)
