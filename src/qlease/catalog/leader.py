@@ -272,7 +272,8 @@ class CatalogLeader:
 
     def _send_hints(self) -> None:
         leaders = frozenset(shard.get_leader() for shard in self.keeper.shards)
-        hints = LeaderHints(self._replica.applied_index, frozenset(self.workers.down_workers), leaders)
+        round_trips_ns = self._model.latency.round_trips_ns if self._model.latency else {}
+        hints = LeaderHints(self._replica.applied_index, frozenset(self.workers.down_workers), leaders, round_trips_ns)
         for peer in self._replica.peers:
             send_message(self.environment, peer, hints)
 

@@ -98,10 +98,8 @@ class Dispatcher:
 
     def review_routes(self) -> Steps[None]:
         """Plan again the programs with a route that the measured latency has made unusable."""
-        model = self.network.model
         for program in list(self.table.programs.values()):
-            routes = program.plan.placement.routes if program.plan else ()
-            if not all(model.is_usable_at(route, 1) for alternatives in routes for route in alternatives):
+            if program.plan is not None and not self._has_usable_routes(program.plan):
                 if self.table.is_running(program):
                     self._suspend_program(program)
                 elif self.table.is_waiting(program):
@@ -248,13 +246,17 @@ class Dispatcher:
         return (yield from plan_program(self.policy, network, demand, load, network.data_qubits, home))
 
     def _take_proposal(self, program: ScheduledProgram) -> Plan | None:
-        """Return the proposed plan if its devices are in service and its data qubits are free."""
+        """Return the proposed plan if its data qubits are free, its devices in service and its routes usable."""
         proposal, program.proposal = program.proposal, None
         if proposal is None or proposal.plan is None:
             return None
         footprint = proposal.plan.footprint
         fits = (self._get_free_qubits(program)[footprint.processors] >= footprint.qubit_counts).all()
-        return proposal.plan if fits and self._is_in_service(footprint) else None
+        return (
+            proposal.plan
+            if fits and self._is_in_service(footprint) and self._has_usable_routes(proposal.plan)
+            else None
+        )
 
     def _is_still_blocked(self, program: ScheduledProgram) -> bool:
         """Check what needs no new plan."""
@@ -360,6 +362,9 @@ class Dispatcher:
 
     def _is_heavy(self, user: str) -> bool:
         return self.table.running_counts[user] >= HEAVY_PROGRAM_COUNT * self.table.get_user(user).weight
+
+    def _has_usable_routes(self, plan: Plan) -> bool:
+        return all(self.network.model.is_usable_at(route, 1) for routes in plan.placement.routes for route in routes)
 
     def _is_in_service(self, footprint: Footprint) -> bool:
         network = self.network
