@@ -91,3 +91,15 @@ With these and cheaper frames (worker-latency.md), `pinned` on real processes is
 
 The throttle on worker lag is still needed. With 6 workers, single 8 s runs gave 4,979/s with its limit of 0.75 ms, 4,352/s with
 2.25 ms, and 2,623/s without it. With 16 workers and 9% of every core taken in bursts of 1.5 ms, they gave 7,054, 6,270 and 6,745/s.
+
+## Routing by slots, and better packing
+
+No link is more than 68% busy under calendars, although operations wait about 80 ms for a period. So I tried two more ideas in the model, against
+6,682/s at slack 1.05.
+
+| Idea | Result |
+|---|---|
+| Price a route by the total load of each processor on it, so that routes turn away from the middle (three weights) | 6,577 to 6,682; central 7,609 to 7,656 against 7,578 |
+| Take the earliest period of 16 routes, with 32 slots so that only packing matters (diagnosis only) | 7,292, against 6,969 for the present choice |
+
+Packing and slots each stop the calendars near two thirds of the bound, so removing one gains little.

@@ -40,6 +40,7 @@ def test_reads_merge_written_and_unwritten_records(seed):
                 (order, key, value)
                 for key, (value, row_owner, order) in expected.items()
                 if key.startswith(prefix) and owner in (None, row_owner) and order < (before_order or 20)
+                if order or prefix not in ("status/", "source:")
             ),
             reverse=not oldest_first,
         )

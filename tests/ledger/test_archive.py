@@ -26,9 +26,7 @@ def get_service(cluster):
 
 
 def list_record_keys(cluster):
-    records = get_service(cluster).storage.records
-    kinds = ("program", "counts", "circuit", "results", "pairs")
-    return [key for kind in kinds for key, _, _ in records.scan(f"{kind}/", None, None, 100)]
+    return [key for key, _, _ in get_service(cluster).storage.records.scan("", None, None, 100)]
 
 
 def test_a_program_reads_the_same_in_memory_and_archived(cluster):

@@ -19,9 +19,12 @@ RECORDS_FILE: Final = "records.sqlite"
 _CORRUPTION_MARKER_FILE: Final = "records.corrupt"
 _FORCE_RECOVERY_FILE: Final = "force-recovery"
 _READER_CACHED_STATEMENTS: Final = 32
+# With a longer write-ahead log, a checkpoint writes each index page once for more rows; see
+# journal/ledger-memory-growth.md.
 _WRITER_PRAGMAS: Final = """
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
+PRAGMA wal_autocheckpoint = 8000;
 PRAGMA journal_size_limit = 67108864;
 """
 

@@ -13,6 +13,7 @@ import zstandard
 from qlease.consensus.encoding import FORMAT_VERSION, StorageError, check_version
 
 # `value` is last, so that reading the other columns loads no overflow page. It is NULL in a tombstone.
+# `category` is NULL in a tombstone and at order 0, which spares two writes to random index pages.
 _SCHEMA: Final = f"""
 PRAGMA auto_vacuum = INCREMENTAL;
 BEGIN;
@@ -82,8 +83,13 @@ def _get_category(key: str) -> str:
     return match.group() if match else ""
 
 
+def is_category(prefix: str) -> bool:
+    """Return whether `prefix` ends at its first `/` or `:`."""
+    return _CATEGORY_PATTERN.fullmatch(prefix) is not None
+
+
 def _list_columns(row: Row) -> tuple[object, ...]:
-    category = None if row.compressed_value is None else _get_category(row.key)
+    category = _get_category(row.key) if row.order and row.compressed_value is not None else None
     return row.key, row.owner, row.order, row.version, row.checksum, category, row.compressed_value
 
 
@@ -125,10 +131,10 @@ class RecordTable:
     ) -> list[tuple[int, str]]:
         """Return the (order, key) of live rows, sorted."""
         conditions: list[tuple[str, object]]
-        if prefix and prefix == _get_category(prefix):
-            conditions = [("category = ?", prefix)]
+        if is_category(prefix):
+            conditions = [("sort_order != 0 AND category = ?", prefix)]
         else:
-            conditions = [("+category IS NOT NULL AND key >= ?", prefix), ("key < ?", prefix + _MAX_CHARACTER)]
+            conditions = [("typeof(value) != 'null' AND key >= ?", prefix), ("key < ?", prefix + _MAX_CHARACTER)]
         if owner is not None:
             conditions.append(("owner = ?", owner))
         if before_order is not None:

@@ -1,7 +1,7 @@
 """Large, cold replicated data, kept outside memory and outside the snapshot."""
 
 from qlease.consensus.job_queue import JobQueue
-from qlease.consensus.record_table import RecordTable, Row, build_row
+from qlease.consensus.record_table import RecordTable, Row, build_row, is_category
 from qlease.model.errors import UnavailableError
 
 
@@ -45,7 +45,8 @@ class RecordStore:
     ) -> list[tuple[str, int, bytes]]:
         """Return up to `limit` (key, order, value) with order below `before_order`, by order and then key.
 
-        The scan is indexed if `prefix` ends at the key's first `/` or `:`. Otherwise it sorts every matching key.
+        If `prefix` ends at the key's first `/` or `:`, the scan uses an index, which omits the records of order 0.
+        Otherwise it sorts every matching key.
         """
         unwritten = {key: row for key, row in self._unwritten.items() if key.startswith(prefix)}
         stored = self.reader.list_keys(prefix, owner, before_order, limit + len(unwritten), oldest_first)
@@ -54,6 +55,7 @@ class RecordStore:
             (row.order, key)
             for key, row in unwritten.items()
             if row.compressed_value is not None
+            and (row.order or not is_category(prefix))
             and owner in (None, row.owner)
             and (before_order is None or row.order < before_order)
         ]
