@@ -5,7 +5,7 @@ import pytest
 from qlease.cluster.capacity import assess_capacity
 from qlease.cluster.config import AddressBook, list_node_names, read_config
 from qlease.cluster.deployment import replace_host, write_deployment
-from qlease.cluster.doctor import judge_measurements
+from qlease.cluster.doctor import collect_measurements, judge_measurements
 from qlease.cluster.inventory import Host, load_inventory
 from qlease.cluster.options import ClusterOptions
 from qlease.cluster.planner import plan_deployment
@@ -115,9 +115,28 @@ def test_plan_keeps_secrets_private_and_running_nodes_see_a_replaced_host(tmp_pa
         write_deployment(read_config(tmp_path / "cluster.json"), tmp_path)
 
 
+def build_measurement(*round_trips_ms):
+    fast = Latency(0.1, 0.1)
+    round_trips = {f"relay-0-c{index}": Latency(0.1, p99_ms) for index, p99_ms in enumerate(round_trips_ms)}
+    return HostMeasurement(1, 100, fast, fast, round_trips)
+
+
 @pytest.mark.parametrize(("round_trip_ms", "is_met", "warning_count"), [(0.5, True, 0), (8, True, 1), (20, False, 0)])
 def test_doctor_judges_the_lifetime_by_measured_latency(round_trip_ms, is_met, warning_count):
-    fast = Latency(0.1, 0.1)
-    measurements = {"worker-0": HostMeasurement(1, 100, fast, fast, {"relay-0-c0": Latency(0.1, round_trip_ms)})}
+    measurements = {"worker-0": build_measurement(round_trip_ms)}
     report = judge_measurements(build_plan(build_hosts(3)).layout, measurements, [])
     assert (report.can_meet_lifetime, not report.problems, len(report.warnings)) == (is_met, is_met, warning_count)
+
+
+def test_doctor_repeats_a_stalled_measurement_and_names_only_a_persistently_slow_host():
+    layout = build_plan(build_hosts(330)).layout
+    pending = {
+        "worker-0": [build_measurement(0.5, 90)],
+        "worker-1": [build_measurement(90, 90), build_measurement(0.5, 0.5)],
+        "worker-2": [build_measurement(90, 90)] * 3,
+    }
+    measurements = collect_measurements(layout, list(pending), lambda names: {n: pending[n].pop(0) for n in names})
+    assert not any(pending.values())
+    (problem,) = judge_measurements(layout, measurements, []).problems
+    link_count = sum(layout.processor_workers.index(2) in ends for ends in layout.testbed.links)
+    assert problem.endswith(f"on {link_count} links of worker-2")

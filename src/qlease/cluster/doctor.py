@@ -1,6 +1,8 @@
 """Collects the nodes' measurements of their hosts, and judges whether the declared pair lifetime can be met."""
 
-from collections.abc import Iterable, Mapping
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Mapping
+from functools import partial
 from typing import Final
 
 import msgspec
@@ -9,7 +11,7 @@ from qlease.cluster.config import ClusterConfig, list_node_names, list_replica_g
 from qlease.cluster.handle import ClusterHandle
 from qlease.cluster.probe import HostMeasurement, MeasureHost
 from qlease.cluster.queries import query_nodes
-from qlease.model.layout import Layout, get_node_index, get_role
+from qlease.model.layout import Layout, get_node_index, get_role, get_worker_name
 from qlease.model.node import MILLISECOND
 from qlease.model.testbed import Testbed
 from qlease.model.timing import RuntimeDelays, compute_route_timing
@@ -17,6 +19,7 @@ from qlease.transport.runner import PROBE_PREFIX
 
 PING_TIMEOUT_S: Final = 5.0
 MEASUREMENT_TIMEOUT_S: Final = 60.0
+MAX_MEASUREMENT_COUNT: Final = 3
 PEER_COUNT: Final = 2
 # More concurrent probes would queue at a relay and inflate the round trips.
 PROBES_PER_RELAY: Final = 4
@@ -38,15 +41,32 @@ class DoctorReport(msgspec.Struct, frozen=True):
 
 def examine_cluster(cluster: ClusterHandle) -> DoctorReport:
     names = list_node_names(cluster.layout)
-    reachable = cluster.query_statistics(names, PING_TIMEOUT_S)
+    reachable = set(cluster.query_statistics(names, PING_TIMEOUT_S))
+    if unanswered := [name for name in names if name not in reachable]:
+        reachable.update(cluster.query_statistics(unanswered, PING_TIMEOUT_S))
     chosen_names = _choose_nodes(cluster.config, reachable)
-    workers = [name for name in chosen_names if get_role(name) == "worker"]
-    other_names = [name for name in chosen_names if get_role(name) != "worker"]
-    measurements = _measure_hosts(cluster, other_names, len(other_names))
-    measurements |= _measure_hosts(cluster, workers, PROBES_PER_RELAY * len(cluster.layout.list_relays()))
+    measurements = collect_measurements(cluster.layout, chosen_names, partial(_measure_hosts, cluster))
     silent_names = [name for name in names if name not in reachable]
     silent_names += [name for name in chosen_names if name not in measurements]
     return judge_measurements(cluster.layout, measurements, silent_names)
+
+
+def collect_measurements(
+    layout: Layout, names: list[str], measure_hosts: Callable[[list[str]], dict[str, HostMeasurement]]
+) -> dict[str, HostMeasurement]:
+    """Measure the hosts of `names`, and repeat each that would fail, since among hundreds some host always stalls."""
+    measurements: dict[str, HostMeasurement] = {}
+    for _ in range(MAX_MEASUREMENT_COUNT):
+        measurements |= measure_hosts(names)
+        late_links = _find_late_links(layout, _compute_added_latencies(layout, measurements))
+        names = [
+            name
+            for name in names
+            if name in late_links or (name in measurements and None in measurements[name].round_trips.values())
+        ]
+        if not names:
+            break
+    return measurements
 
 
 def judge_measurements(
@@ -61,27 +81,47 @@ def judge_measurements(
     ]
     if broken_paths:
         problems.append(f"no connection from {_format_names(broken_paths)}")
-    testbed, warnings = Testbed(layout.testbed), _check_replicas(layout, measurements)
-    windows_ms = [
-        compute_route_timing(testbed, link.ends, RuntimeDelays(0)).generation_window_ns / MILLISECOND
-        for link in testbed.links
-    ]
+    warnings = _check_replicas(layout, measurements)
     latencies_ms = _compute_added_latencies(layout, measurements)
+    late_links = _find_late_links(layout, latencies_ms)
     added_ms = max(latencies_ms.values(), default=None)
-    late_link_count = 0
     if added_ms is None:
         problems.append("no worker measured a round trip to a relay")
     else:
         cause = f"{max(latencies_ms, key=latencies_ms.__getitem__)} adds {added_ms:.1f} ms to the coordinator path"
-        if late_link_count := sum(window_ms < added_ms for window_ms in windows_ms):
-            problems.append(f"{cause}, so pairs expire before their corrections on {late_link_count} links")
+        if late_links:
+            links = f"{len(set().union(*late_links.values()))} links of {_format_names(list(late_links))}"
+            problems.append(f"{cause}; pairs expire before their corrections on {links}")
         elif added_ms > layout.settings.latency_margin_ms * layout.testbed.time_scale:
             warnings.append(f"{cause}, which is more than the setting latency_margin_ms")
-    can_meet_lifetime = added_ms is not None and not late_link_count
-    return DoctorReport(can_meet_lifetime, added_ms, min(windows_ms, default=None), problems, warnings, measurements)
+    budget_ms = min(_list_link_budgets_ms(layout), default=None)
+    return DoctorReport(added_ms is not None and not late_links, added_ms, budget_ms, problems, warnings, measurements)
 
 
-def _measure_hosts(cluster: ClusterHandle, names: list[str], concurrency: int) -> dict[str, HostMeasurement]:
+def _list_link_budgets_ms(layout: Layout) -> list[float]:
+    testbed = Testbed(layout.testbed)
+    return [compute_route_timing(testbed, link.ends, 0).generation_window_ns / MILLISECOND for link in testbed.links]
+
+
+def _find_late_links(layout: Layout, latencies_ms: Mapping[str, float]) -> dict[str, set[int]]:
+    """Return, by worker, the links of its processors whose budget is below its added latency."""
+    late_links = defaultdict(set)
+    for link, budget_ms in enumerate(_list_link_budgets_ms(layout)):
+        for end in layout.testbed.links[link]:
+            worker = get_worker_name(layout.processor_workers[end])
+            if latencies_ms.get(worker, 0) > budget_ms:
+                late_links[worker].add(link)
+    return dict(late_links)
+
+
+def _measure_hosts(cluster: ClusterHandle, names: list[str]) -> dict[str, HostMeasurement]:
+    workers = [name for name in names if get_role(name) == "worker"]
+    other_names = [name for name in names if get_role(name) != "worker"]
+    measurements = _query_hosts(cluster, other_names, len(other_names))
+    return measurements | _query_hosts(cluster, workers, PROBES_PER_RELAY * len(cluster.layout.list_relays()))
+
+
+def _query_hosts(cluster: ClusterHandle, names: list[str], concurrency: int) -> dict[str, HostMeasurement]:
     requests = {name: MeasureHost(_choose_peers(cluster.layout, name)) for name in names}
     return query_nodes(cluster.directory, requests, HostMeasurement, MEASUREMENT_TIMEOUT_S, PROBE_PREFIX, concurrency)
 
@@ -110,10 +150,11 @@ def _list_round_trips_ms(measurement: HostMeasurement) -> list[float]:
 
 
 def _compute_added_latencies(layout: Layout, measurements: Mapping[str, HostMeasurement]) -> dict[str, float]:
-    """A correction waits for a tick, crosses a relay, and waits for a timer at each end."""
+    """A correction waits for a tick, crosses a relay, and waits for a timer at each end. Its first copy counts."""
+    choose_round_trip = min if layout.settings.relay_copy_count >= PEER_COUNT else max
     tick_ms = layout.settings.worker_tick_us * layout.testbed.time_scale / 1000
     return {
-        name: tick_ms + max(round_trips_ms) + 2 * measurement.timer_error.p99_ms
+        name: tick_ms + choose_round_trip(round_trips_ms) + 2 * measurement.timer_error.p99_ms
         for name, measurement in measurements.items()
         if get_role(name) == "worker" and (round_trips_ms := _list_round_trips_ms(measurement))
     }
