@@ -3,7 +3,7 @@ from itertools import pairwise
 
 import pytest
 
-from qlease.model.node import SECOND
+from qlease.model.node import MICROSECOND, SECOND
 from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program
 
 
@@ -28,6 +28,35 @@ def test_corrections_take_at_least_the_declared_path_delay(lookahead_us):
     assert cluster.run_until_done()
     ages_ms = [result.pair_age_ms for result in cluster.read_results(job) if result.pairs]
     assert 20.36 <= min(ages_ms) <= max(ages_ms) < 23
+
+
+def run_saturated_remote_link(latency_us=1400, success_probability=0.05, **settings):
+    """Return the mean milliseconds and the workers' frames per pair of a link whose ends are on two workers."""
+    testbed = build_line_testbed(2, communication_qubits=2, success_probability=success_probability)
+    cluster = create_cluster(testbed, coordinator_count=1, **settings)
+    cluster.simulator.latency_ns = latency_us * MICROSECOND
+    job = submit_mirror_program(cluster, (0, 1) * 100, 1500)
+    assert cluster.run_until_done()
+    times = sorted(pair.heralded_at for pair in cluster.read_pairs(job))
+    traffic = cluster.get_traffic()
+    frame_count = sum(traffic[name].message_count for name in cluster.layout.list_workers())
+    return 1e3 * (times[-100] - times[100]) / (len(times) - 200), frame_count / len(times)
+
+
+def test_counting_transit_speeds_up_a_remote_link_and_held_credits_share_frames():
+    settings = {"herald_lookahead_us": 10_000.0, "request_hold_us": 6000.0}
+    plain_ms, _ = run_saturated_remote_link(**settings)
+    counted_ms, frame_count = run_saturated_remote_link(**settings, link_transit_us=1500.0)
+    held_ms, held_frame_count = run_saturated_remote_link(**settings, link_transit_us=1500.0, credit_hold_us=6000.0)
+    assert 2.0 < counted_ms < held_ms < 0.9 * plain_ms
+    assert held_frame_count < 0.9 * frame_count
+
+
+def test_counting_transit_keeps_the_declared_time_until_a_slot_is_reused():
+    settings = {"herald_lookahead_us": 10_000.0, "link_transit_us": 1500.0, "worker_tick_us": 0.0}
+    pair_ms, _ = run_saturated_remote_link(latency_us=100, success_probability=1.0, **settings)
+    # Two slots each take an attempt, a herald, a gate, a measurement and a credit.
+    assert 2 * pair_ms >= 0.1 + 0.25 + 0.11 + 0.25 - 1e-3
 
 
 def test_generation_stops_when_leases_run_out():

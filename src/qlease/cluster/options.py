@@ -35,6 +35,8 @@ MUTABLE_SETTINGS: Final = frozenset(
         "request_hold_us",
         "request_lead",
         "herald_lookahead_us",
+        "link_transit_us",
+        "credit_hold_us",
         "delay_tcp_acks",
         "catalog_batch_ms",
         "long_poll_shards",

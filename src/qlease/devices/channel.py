@@ -6,7 +6,7 @@ from itertools import islice
 from typing import Any
 
 from qlease.devices.latency import RoundTripEstimator
-from qlease.devices.messages import Booking, Frame, Herald, Joined, LinkMessage, Probe, Request
+from qlease.devices.messages import Booking, Credit, Frame, Herald, Joined, LinkMessage, Probe, Request
 from qlease.devices.timeline import Timeline
 from qlease.model.node import CLOCK_DRIFT_DIVISOR, MILLISECOND, Environment, Kind, encode_payload
 
@@ -40,6 +40,8 @@ class Channel:
         dispatchers: Mapping[int, Callable[[int, LinkMessage], None]],
         handle_reset: Callable[[], None],
         request_hold_ns: int = 0,
+        max_transit_ns: int = 0,
+        credit_hold_ns: int = 0,
     ) -> None:
         self._environment = environment
         self._timeline = timeline
@@ -48,6 +50,10 @@ class Channel:
         self._dispatchers = dispatchers
         self._handle_reset = handle_reset
         self._request_hold_ns = request_hold_ns
+        self._max_transit_ns = max_transit_ns
+        self._credit_hold_ns = credit_hold_ns
+        # When the last herald from the peer takes effect.
+        self._herald_due_ns = timeline.now_ns
         self.outbox: DelayedMessages = []
         # For the `HeraldWitness`, by the peer's incarnation and run.
         self.received_heralds: defaultdict[tuple[int, int], list[Herald]] = defaultdict(list)
@@ -71,6 +77,12 @@ class Channel:
         """Return whether the outbox, which must not be empty, can wait for the worker's turn at `next_turn_ns`."""
         if next_turn_ns < self._sent_ns + self._request_hold_ns and all(
             type(message) is Request and message.is_one_hop for _, message, _ in self.outbox
+        ):
+            return True
+        # That herald frees a second slot, and two credits in one frame bring the next two heralds in one frame.
+        if next_turn_ns <= self._herald_due_ns < self.outbox[0][2] + self._credit_hold_ns and all(
+            type(message) is Credit or (type(message) is Request and message.is_one_hop)
+            for _, message, _ in self.outbox
         ):
             return True
         return (
@@ -144,10 +156,16 @@ class Channel:
         self._handle_reset()
 
     def _deliver_frame(self, frame: Frame) -> None:
-        """Start each message's delay at an upper bound on when it was sent, so waits for a turn are part of it."""
+        """Start each message's delay at an upper bound on when it was sent, so waits for a turn are part of it.
+
+        Half of the shortest round trip, up to `max_transit_ns`, is part of it too. Expiry never uses that estimate.
+        """
         self._received_sequence = frame.sequence
         now_ns = self._timeline.now_ns
         peer_now_ns, elapsed_ns = now_ns + self._peer_offset_ns, now_ns - self._departure_ns
+        if self._max_transit_ns:
+            round_trip_ns = frame.sent_ns - frame.echo_ns - self._peer_offset_ns
+            peer_now_ns += min(round_trip_ns // 2, self._max_transit_ns)
         for delay_ns, message, sent_ns in frame.messages:
             # The bound tightens over time, which must not reorder messages.
             if peer_now_ns - sent_ns < elapsed_ns:
@@ -155,8 +173,10 @@ class Channel:
             if type(message) is Herald or type(message) is Joined:
                 age_ns = frame.sent_ns - message.birth_ns
                 message.birth_ns = frame.echo_ns - age_ns - abs(age_ns) // CLOCK_DRIFT_DIVISOR
-                if type(message) is Herald and message.report_sequence:
-                    self.received_heralds[frame.incarnation, message.run].append(message)
+                if type(message) is Herald:
+                    self._herald_due_ns = now_ns + delay_ns - elapsed_ns
+                    if message.report_sequence:
+                        self.received_heralds[frame.incarnation, message.run].append(message)
             elif type(message) is Booking and self.latency.round_trip_ns > MAX_UNSKEWED_ROUND_TRIP_NS:
                 message.start_ns -= self._estimate_network_lead_ns(frame)
             self._dispatchers[2 * message.link + message.side](delay_ns - elapsed_ns, message)

@@ -51,7 +51,8 @@ class LinkGenerator:
         self._is_generating = False
         self._input_ns = host.timeline.now_ns
         self._lookahead_ns = host.testbed.scale(host.layout.settings.herald_lookahead_us * MICROSECOND)
-        self._max_lateness_ns = host.testbed.lifetime_ns // 40
+        transit_ns = host.testbed.scale(host.layout.settings.link_transit_us * MICROSECOND)
+        self._max_lateness_ns = host.testbed.lifetime_ns // 40 + transit_ns
         self.herald_count = 0
 
     def handle_request(self, request: Request) -> None:

@@ -78,9 +78,11 @@ class Wiring:
             return self._dispatchers[2 * link + side]
         if worker not in self.channels:
             name, reset = get_worker_name(worker), partial(self._reset_links, worker)
-            hold_ns = self._host.testbed.scale(self._host.layout.settings.request_hold_us * MICROSECOND)
+            testbed, settings = self._host.testbed, self._host.layout.settings
+            durations_us = (settings.request_hold_us, settings.link_transit_us, settings.credit_hold_us)
+            durations_ns = [testbed.scale(duration_us * MICROSECOND) for duration_us in durations_us]
             self.channels[worker] = Channel(
-                self._environment, self._timeline, self._incarnation, name, self._dispatchers, reset, hold_ns
+                self._environment, self._timeline, self._incarnation, name, self._dispatchers, reset, *durations_ns
             )
         outbox, timeline = self.channels[worker].outbox, self._timeline
         return lambda delay_ns, message: outbox.append((delay_ns, message, timeline.now_ns))

@@ -51,6 +51,15 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # after it. That hides part of a slow network, for 4% more goodput on one-core hosts. It is off because an urgent
     # request can no longer take a pair in that time; see journal/scaling.md.
     herald_lookahead_us: float = 0.0
+    # Up to this much of the one-way latency between two workers counts as part of a link's declared delay, and not on
+    # top of it. That gains 10% on one-core hosts. It is off because it takes half of the round trip for that latency,
+    # which moves delay from one direction of an asymmetric path to the other. Turn it on between hosts; see
+    # journal/slot-credits.md.
+    link_transit_us: float = 0.0
+    # A credit waits up to this long for the next one, if that pair's herald has already arrived. With a long
+    # `herald_lookahead_us` it saves a third of the link frames. It is off because it lowers a link's peak rate; turn it
+    # on where hosts are limited by packets. See journal/slot-credits.md.
+    credit_hold_us: float = 0.0
     # Nodes delay TCP acknowledgements on connections where they rarely reply, which saves up to 8% of a worker's
     # packets. It is off because a sender of over 250 small frames a second can exhaust its congestion window while it
     # waits. Turn it on with long relay holds; see journal/scaling.md.
