@@ -81,7 +81,7 @@ def judge_measurements(
     ]
     if broken_paths:
         problems.append(f"no connection from {_format_names(broken_paths)}")
-    warnings = _check_replicas(layout, measurements)
+    warnings = _check_replicas(layout, measurements) + _check_priorities(layout, measurements)
     latencies_ms = _compute_added_latencies(layout, measurements)
     late_links = _find_late_links(layout, latencies_ms)
     added_ms = max(latencies_ms.values(), default=None)
@@ -171,6 +171,17 @@ def _check_replicas(layout: Layout, measurements: Mapping[str, HostMeasurement])
     if not slow_names:
         return []
     return [f"an fsync and a round trip take more than half of election_timeout_ms on {_format_names(slow_names)}"]
+
+
+def _check_priorities(layout: Layout, measurements: Mapping[str, HostMeasurement]) -> list[str]:
+    names = [
+        name
+        for name, measurement in measurements.items()
+        if get_role(name) == "worker" and not measurement.has_real_time_priority
+    ]
+    if not names or not layout.settings.real_time_priority:
+        return []
+    return [f"no real-time priority on {_format_names(names)}; it needs root, or an rtprio limit of 2"]
 
 
 def _format_names(names: list[str]) -> str:

@@ -58,6 +58,7 @@ class HostMeasurement(msgspec.Struct, frozen=True):
     timer_error: Latency
     fsync: Latency
     round_trips: dict[str, Latency | None]
+    has_real_time_priority: bool
 
 
 _decoder: msgspec.msgpack.Decoder[GetNodeStatistics | MeasureHost] = msgspec.msgpack.Decoder(
@@ -103,7 +104,8 @@ class ProbeService:
                 round_trips = {peer: await _measure_round_trip(client, peer) for peer in peers}
             fsync = summarize_latencies(await asyncio.to_thread(_measure_fsyncs, self._data_directory))
             core_count = len(os.sched_getaffinity(0))
-            reply.send(HostMeasurement(core_count, await _measure_cpu(), timer_error, fsync, round_trips))
+            is_real_time = os.sched_getparam(0).sched_priority > 0
+            reply.send(HostMeasurement(core_count, await _measure_cpu(), timer_error, fsync, round_trips, is_real_time))
         except OSError as error:
             reply.fail(QleaseError(f"{self._runner.name} cannot measure its host: {error}"))
 
