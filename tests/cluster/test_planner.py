@@ -1,8 +1,9 @@
 import collections
 
+import msgspec
 import pytest
 
-from qlease.cluster.capacity import assess_capacity
+from qlease.cluster.capacity import assess_capacity, list_followers
 from qlease.cluster.config import AddressBook, list_node_names, read_config
 from qlease.cluster.deployment import replace_host, write_deployment
 from qlease.cluster.doctor import collect_measurements, judge_measurements
@@ -11,7 +12,7 @@ from qlease.cluster.options import ClusterOptions
 from qlease.cluster.planner import plan_deployment
 from qlease.cluster.probe import HostMeasurement, Latency
 from qlease.model.errors import InvalidInputError
-from qlease.model.layout import get_coordinator, get_role
+from qlease.model.layout import get_coordinator, get_role, get_worker_name
 from qlease.model.testbed import BUILT_IN_TESTBEDS
 
 
@@ -78,6 +79,19 @@ def test_thousand_one_core_hosts_get_one_processor_each_and_relays_run_alone():
     assert config.layout.shard_count > build_plan(build_hosts(330)).layout.shard_count > 1
 
 
+@pytest.mark.parametrize(("host_count", "worker_count"), [(260, None), (330, "per-device")])
+def test_with_few_one_core_hosts_only_light_nodes_share(host_count, worker_count):
+    config = build_plan(build_hosts(host_count), worker_count=worker_count)
+    layout = config.layout
+    assert layout.shard_count == build_plan(build_hosts(1000)).layout.shard_count
+    link_workers = {get_worker_name(index) for index in set(layout.link_workers) - set(layout.processor_workers)}
+    light_names = {*list_followers(layout), *layout.list_relays(), *layout.list_samplers(), *link_workers}
+    for names in config.group_nodes_by_host().values():
+        assert len(names) == 1 or set(names) <= light_names
+        assert len(set(map(get_coordinator, names)) - {None}) <= 1
+        assert sum(get_role(name) == "worker" for name in names) <= 1
+
+
 def test_inventory_can_assign_hosts_to_coordinators():
     hosts = [Host(f"site{index % 3}-{index}", coordinator=index % 3) for index in range(6)] + build_hosts(20)
     for name, address in build_plan(hosts).addresses.items():
@@ -95,7 +109,7 @@ def test_verdict_names_the_exhausted_resource():
         return assess_capacity(build_plan(hosts), hosts, 50_000).problems
 
     assert list_problems(build_hosts(5, 32)) == []
-    assert "limits goodput" in list_problems(build_hosts(400))[-1]
+    assert "limits goodput" in list_problems(build_hosts(150))[-1]
     assert "limits goodput" in list_problems(build_hosts(3))[-1]
     assert "GiB of memory" in list_problems([host._replace(memory_gib=0.2) for host in build_hosts(400)])[0]
 
@@ -118,7 +132,7 @@ def test_plan_keeps_secrets_private_and_running_nodes_see_a_replaced_host(tmp_pa
 def build_measurement(*round_trips_ms):
     fast = Latency(0.1, 0.1)
     round_trips = {f"relay-0-c{index}": Latency(0.1, p99_ms) for index, p99_ms in enumerate(round_trips_ms)}
-    return HostMeasurement(1, 100, fast, fast, round_trips)
+    return HostMeasurement(1, 100, fast, fast, round_trips, has_real_time_priority=True)
 
 
 @pytest.mark.parametrize(("round_trip_ms", "is_met", "warning_count"), [(0.5, True, 0), (8, True, 1), (20, False, 0)])
@@ -126,6 +140,12 @@ def test_doctor_judges_the_lifetime_by_measured_latency(round_trip_ms, is_met, w
     measurements = {"worker-0": build_measurement(round_trip_ms)}
     report = judge_measurements(build_plan(build_hosts(3)).layout, measurements, [])
     assert (report.can_meet_lifetime, not report.problems, len(report.warnings)) == (is_met, is_met, warning_count)
+
+
+def test_doctor_warns_of_a_worker_that_was_denied_real_time_priority():
+    measurements = {"worker-0": msgspec.structs.replace(build_measurement(0.5), has_real_time_priority=False)}
+    (warning,) = judge_measurements(build_plan(build_hosts(3)).layout, measurements, []).warnings
+    assert "real-time priority" in warning and "worker-0" in warning
 
 
 def test_doctor_repeats_a_stalled_measurement_and_names_only_a_persistently_slow_host():

@@ -1,14 +1,14 @@
 """The planner's cost model, and its verdict on a set of hosts. `qlease doctor` and `qlease bench` measure instead."""
 
 import collections
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from typing import Final
 
 import msgspec
 
 from qlease.cluster.config import ClusterConfig, list_node_names
 from qlease.cluster.inventory import Host
-from qlease.model.layout import Layout, get_role
+from qlease.model.layout import Layout, get_role, get_worker_name
 from qlease.model.node import SECOND
 from qlease.model.testbed import Testbed, TestbedSpec
 
@@ -20,13 +20,16 @@ CPU_US_PER_OPERATION: Final = {"worker": 370, "ledger": 65, "relay": 110, "gatew
 # The same with a one-core host per processor, where frames cost far more than operations. These are the cores per
 # operation of the measured deployments, and `worker` counts the processors' hosts only; see journal/scaling.md.
 SMALL_HOST_CPU_US_PER_OPERATION: Final = {
-    "worker": 2100,
+    "worker": 1900,
     "ledger": 585,
     "relay": 950,
     "gateway": 150,
     "sampler": 100,
     "catalog": 7,
 }
+# On such hosts, the cost of a follower relative to its leader, and of a link's worker relative to a processor's.
+FOLLOWER_COST_SHARE: Final = 0.3
+LINK_WORKER_COST_SHARE: Final = 0.4
 # Five coordinators with one host for each role.
 MIN_COORDINATOR_HOST_COUNT: Final = 25
 NODE_MEMORY_GIB: Final = {"worker": 0.15, "ledger": 0.5, "relay": 0.05, "gateway": 0.3, "sampler": 0.1, "catalog": 0.3}
@@ -59,19 +62,31 @@ def estimate_role_cores(hosts: Sequence[Host], spec: TestbedSpec, goodput: float
     return {role: cost_us * goodput / 1e6 for role, cost_us in costs_us.items()}
 
 
-def estimate_node_cores(layout: Layout, role_cores: Mapping[str, float]) -> dict[str, float]:
-    """Return the cores that each node needs, given those of each role."""
+def estimate_node_cores(layout: Layout, hosts: Sequence[Host], goodput: float) -> dict[str, float]:
+    """Return the cores that each node needs at `goodput`, while the preferred leaders lead."""
+    role_cores = estimate_role_cores(hosts, layout.testbed, goodput)
     names = list_node_names(layout)
     counts = collections.Counter(map(get_role, names))
     # Every coordinator applies every log entry.
     counts["ledger"], counts["catalog"] = layout.shard_count, 1
     counts["worker"] = len(set(layout.processor_workers))
-    return {name: role_cores[get_role(name)] / counts[get_role(name)] for name in names}
+    node_cores = {name: role_cores[get_role(name)] / counts[get_role(name)] for name in names}
+    if has_small_host_per_processor(hosts, layout.testbed):
+        for name in list_followers(layout):
+            node_cores[name] *= FOLLOWER_COST_SHARE
+        for worker in set(layout.link_workers) - set(layout.processor_workers):
+            node_cores[get_worker_name(worker)] *= LINK_WORKER_COST_SHARE
+    return node_cores
+
+
+def list_followers(layout: Layout) -> list[str]:
+    """Return the ledger replicas that are not their shard's preferred leader."""
+    return [name for shard in range(layout.shard_count) for name in layout.rank_ledger_replicas(shard)[1:]]
 
 
 def assess_capacity(config: ClusterConfig, hosts: Sequence[Host], target_goodput: float) -> CapacityReport:
     nodes_by_host = config.group_nodes_by_host()
-    unit_cores = estimate_node_cores(config.layout, estimate_role_cores(hosts, config.layout.testbed, 1))
+    unit_cores = estimate_node_cores(config.layout, hosts, 1)
     goodputs, memory_problems = {}, []
     for host in (host for host in hosts if host.name in nodes_by_host):
         names = nodes_by_host[host.name]

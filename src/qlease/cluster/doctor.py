@@ -100,7 +100,10 @@ def judge_measurements(
 
 def _list_link_budgets_ms(layout: Layout) -> list[float]:
     testbed = Testbed(layout.testbed)
-    return [compute_route_timing(testbed, link.ends, 0).generation_window_ns / MILLISECOND for link in testbed.links]
+    return [
+        compute_route_timing(testbed, link.ends, RuntimeDelays(0)).generation_window_ns / MILLISECOND
+        for link in testbed.links
+    ]
 
 
 def _find_late_links(layout: Layout, latencies_ms: Mapping[str, float]) -> dict[str, set[int]]:

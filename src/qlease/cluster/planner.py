@@ -4,14 +4,19 @@ A host serves at most one coordinator, so two replicas of a group never share a 
 """
 
 import collections
-import heapq
 import math
 from collections.abc import Mapping, Sequence
-from typing import Final
+from typing import Final, Literal, NamedTuple
 
 import msgspec
 
-from qlease.cluster.capacity import estimate_node_cores, estimate_role_cores, has_small_host_per_processor
+from qlease.cluster.capacity import (
+    FOLLOWER_COST_SHARE,
+    estimate_node_cores,
+    estimate_role_cores,
+    has_small_host_per_processor,
+    list_followers,
+)
 from qlease.cluster.config import Address, ClusterConfig, list_node_names
 from qlease.cluster.inventory import Host
 from qlease.cluster.options import (
@@ -33,26 +38,66 @@ SCALED_ROLES: Final = ("ledger", "relay", "gateway", "sampler")
 MAX_POOL_SIZE: Final = 4
 
 
+class _Allocation(NamedTuple):
+    """`role_cores` has the cores of each scaled role on one coordinator; for `ledger`, the shard count."""
+
+    coordinator_hosts: list[list[Host]]
+    worker_hosts: list[Host]
+    worker_count: int | Literal["per-device"]
+    role_cores: dict[str, int]
+
+
 def plan_deployment(
     hosts: Sequence[Host], options: ClusterOptions, target_goodput: float, base_port: int = DEFAULT_BASE_PORT
 ) -> ClusterConfig:
     """Return the configuration of a deployment, without credentials. Sizes in `options` override the planner's."""
-    spec = options.testbed or TestbedSpec()
-    coordinator_count = _choose_coordinator_count(hosts, options)
-    needed_cores = estimate_role_cores(hosts, spec, max(target_goodput, 1))
-    role_cores = _estimate_coordinator_cores(options, coordinator_count, needed_cores)
+    spec, target_goodput = options.testbed or TestbedSpec(), max(target_goodput, 1)
     has_small_hosts = has_small_host_per_processor(hosts, spec)
-    worker_cores = spec.processor_count if has_small_hosts else math.ceil(needed_cores["worker"])
+    allocate_hosts = _allocate_small_hosts if has_small_hosts else _allocate_hosts
+    allocation = allocate_hosts(hosts, options, spec, estimate_role_cores(hosts, spec, target_goodput))
+    coordinator_hosts, role_cores = allocation.coordinator_hosts, allocation.role_cores
+    pool_limit = min(MAX_POOL_SIZE, *(host.core_count for group in coordinator_hosts for host in group))
+    gateway_count = options.gateway_count or math.ceil(role_cores["gateway"] / pool_limit)
+    sampler_count = math.ceil(role_cores["sampler"] / pool_limit)
+    layout = Layout(
+        spec,
+        *assign_workers(spec, allocation.worker_count),
+        coordinator_count=len(coordinator_hosts),
+        shard_count=options.shard_count or role_cores["ledger"],
+        gateway_count=gateway_count,
+        relay_count=options.relay_count or role_cores["relay"],
+        sampler_count=sampler_count,
+        settings=options.resolve_settings(
+            build_small_host_settings(spec) if has_small_hosts else build_default_settings(spec)
+        ),
+    )
+    assign_hosts = _assign_small_hosts if has_small_hosts else _assign_hosts
+    assignment = assign_hosts(layout, allocation, estimate_node_cores(layout, hosts, target_goodput))
+    return ClusterConfig(
+        is_local=False,
+        use_tls=options.use_tls is not False,
+        admin_token_hash=b"",
+        # With two compilers, one user cannot occupy a whole gateway.
+        compiler_process_count=options.compiler_process_count or max(2, min(pool_limit, role_cores["gateway"])),
+        sampler_process_count=math.ceil((options.sampler_process_count or role_cores["sampler"]) / sampler_count),
+        layout=layout,
+        addresses=_assign_ports({name: assignment[name] for name in list_node_names(layout)}, base_port),
+    )
+
+
+def _allocate_hosts(
+    hosts: Sequence[Host], options: ClusterOptions, spec: TestbedSpec, needed_cores: Mapping[str, float]
+) -> _Allocation:
+    """Divide the hosts between workers and coordinators in proportion to `needed_cores`."""
+    coordinator_count = _choose_coordinator_count(hosts, options)
+    role_cores = _estimate_coordinator_cores(options, coordinator_count, needed_cores)
+    worker_cores, full_core_count = math.ceil(needed_cores["worker"]), 1 + sum(role_cores.values())
     device_count = spec.processor_count + len(spec.links)
-    full_core_count = 1 + sum(role_cores.values())
     has_host_per_device = len(hosts) >= device_count + coordinator_count * full_core_count
-    worker_count = options.worker_count or (PER_DEVICE if has_host_per_device and not has_small_hosts else None)
+    worker_count = options.worker_count or (PER_DEVICE if has_host_per_device else None)
     worker_share = worker_cores / (worker_cores + coordinator_count * full_core_count)
     worker_host_count = device_count if worker_count == PER_DEVICE else round(worker_share * len(hosts))
-    if has_small_hosts and worker_count != PER_DEVICE:
-        worker_host_count = spec.processor_count
     coordinator_hosts, worker_hosts = _split_hosts(hosts, coordinator_count, full_core_count, worker_host_count)
-
     core_count = min(map(_count_cores, coordinator_hosts))
     if _count_cores(worker_hosts) < worker_cores and (not worker_hosts or core_count > full_core_count):
         # Workers share the coordinators' hosts.
@@ -62,32 +107,30 @@ def plan_deployment(
     else:
         available_worker_cores = _count_cores(worker_hosts)
     _shrink_roles(role_cores, core_count - 1, coordinator_count, needed_cores)
+    return _Allocation(coordinator_hosts, worker_hosts, worker_count or max(1, available_worker_cores), role_cores)
 
-    pool_limit = min(MAX_POOL_SIZE, *(host.core_count for group in coordinator_hosts for host in group))
-    gateway_count = options.gateway_count or math.ceil(role_cores["gateway"] / pool_limit)
-    sampler_count = math.ceil(role_cores["sampler"] / pool_limit)
-    layout = Layout(
-        spec,
-        *assign_workers(spec, worker_count or max(1, available_worker_cores)),
-        coordinator_count=coordinator_count,
-        shard_count=options.shard_count or role_cores["ledger"],
-        gateway_count=gateway_count,
-        relay_count=options.relay_count or role_cores["relay"],
-        sampler_count=sampler_count,
-        settings=options.resolve_settings(
-            build_small_host_settings(spec) if has_small_hosts else build_default_settings(spec)
-        ),
-    )
-    return ClusterConfig(
-        is_local=False,
-        use_tls=options.use_tls is not False,
-        admin_token_hash=b"",
-        # With two compilers, one user cannot occupy a whole gateway.
-        compiler_process_count=options.compiler_process_count or max(2, min(pool_limit, role_cores["gateway"])),
-        sampler_process_count=math.ceil((options.sampler_process_count or role_cores["sampler"]) / sampler_count),
-        layout=layout,
-        addresses=_assign_ports(_assign_hosts(layout, coordinator_hosts, worker_hosts, needed_cores), base_port),
-    )
+
+def _allocate_small_hosts(
+    hosts: Sequence[Host], options: ClusterOptions, spec: TestbedSpec, needed_cores: Mapping[str, float]
+) -> _Allocation:
+    """Give each worker a host. Coordinators that lack hosts also use those of links, and then pack their followers."""
+    coordinator_count = _choose_coordinator_count(hosts, options)
+    role_cores = _estimate_coordinator_cores(options, coordinator_count, needed_cores)
+    shard_count, full_core_count = role_cores["ledger"], 1 + sum(role_cores.values())
+    is_per_device = options.worker_count == PER_DEVICE
+    worker_host_count = spec.processor_count + is_per_device * len(spec.links)
+    coordinator_hosts, worker_hosts = _split_hosts(hosts, coordinator_count, full_core_count, worker_host_count)
+    if is_per_device and all(host.coordinator is None for host in hosts):
+        link_hosts = worker_hosts[spec.processor_count :][::-1]
+        for index, group in enumerate(coordinator_hosts):
+            group += link_hosts[index::coordinator_count][: full_core_count - len(group)]
+    replica_share = (1 + (coordinator_count - 1) * FOLLOWER_COST_SHARE) / coordinator_count
+    packed_cores = {**needed_cores, "ledger": replica_share * needed_cores["ledger"]}
+    _shrink_roles(role_cores, min(map(len, coordinator_hosts)) - 1, coordinator_count, packed_cores)
+    role_cores["ledger"] = min(shard_count, math.floor(role_cores["ledger"] / replica_share))
+    worker_hosts = worker_hosts or list(hosts)
+    worker_count = options.worker_count or min(len(worker_hosts), spec.processor_count)
+    return _Allocation(coordinator_hosts, worker_hosts, worker_count, role_cores)
 
 
 def build_small_host_settings(spec: TestbedSpec) -> Settings:
@@ -98,7 +141,6 @@ def build_small_host_settings(spec: TestbedSpec) -> Settings:
         worker_tick_us=min(1000.0, 25 * spec.pair_lifetime_ms),
         relay_batch_us=max_delay_us,
         relay_hold_us=max_delay_us,
-        relay_min_hold_us=5000.0,
         request_hold_us=6000.0,
         herald_lookahead_us=10_000.0,
         link_transit_us=1500.0,
@@ -172,25 +214,33 @@ def _count_cores(hosts: Sequence[Host]) -> int:
     return sum(host.core_count for host in hosts)
 
 
-def _assign_hosts(
-    layout: Layout, coordinator_hosts: list[list[Host]], worker_hosts: list[Host], needed_cores: Mapping[str, float]
-) -> dict[str, str]:
-    """Put each node, largest first, on the least loaded host that may take it. A relay counts as a whole core."""
-    node_cores = estimate_node_cores(layout, needed_cores)
-    node_cores |= {name: max(1, node_cores[name]) for name in layout.list_relays()}
-    names_by_coordinator = collections.defaultdict(list)
-    for name in sorted(node_cores, key=lambda name: -node_cores[name]):
-        names_by_coordinator[get_coordinator(name)].append(name)
+def _assign_hosts(layout: Layout, allocation: _Allocation, node_cores: Mapping[str, float]) -> dict[str, str]:
+    """Assign the coordinators' nodes and then the workers, largest first. A relay counts as a whole core."""
+    cores = {**node_cores, **{name: max(1, node_cores[name]) for name in layout.list_relays()}}
+    names = sorted(cores, key=lambda name: (get_role(name) == "worker", -cores[name]))
+    return _assign_in_order({name: cores[name] for name in names}, allocation)
+
+
+def _assign_small_hosts(layout: Layout, allocation: _Allocation, node_cores: Mapping[str, float]) -> dict[str, str]:
+    """Assign the workers, then the nodes that need a whole host, and last the relays and followers, which can share."""
+    workers, light_names = layout.list_workers(), [*layout.list_relays(), *list_followers(layout)]
+    other_names = sorted(node_cores.keys() - {*workers, *light_names})
+    cores = {name: node_cores[name] for name in sorted(workers, key=lambda name: -node_cores[name])}
+    cores |= {name: max(1, node_cores[name]) for name in other_names}
+    return _assign_in_order(cores | {name: node_cores[name] for name in light_names}, allocation)
+
+
+def _assign_in_order(node_cores: Mapping[str, float], allocation: _Allocation) -> dict[str, str]:
+    """Return the host of each node, which is the least loaded one that may take it."""
     assignment: dict[str, str] = {}
     loads: dict[str, float] = collections.defaultdict(float)
-    for coordinator, hosts in (*enumerate(coordinator_hosts), (None, worker_hosts)):
-        heap = sorted((loads[host.name], index, host) for index, host in enumerate(hosts))
-        for name in names_by_coordinator[coordinator]:
-            _, index, host = heap[0]
-            assignment[name] = host.name
-            loads[host.name] += node_cores[name] / host.core_count
-            heapq.heapreplace(heap, (loads[host.name], index, host))
-    return {name: assignment[name] for name in list_node_names(layout)}
+    for name, cores in node_cores.items():
+        coordinator = get_coordinator(name)
+        hosts = allocation.worker_hosts if coordinator is None else allocation.coordinator_hosts[coordinator]
+        host = min(hosts, key=lambda host: loads[host.name])
+        assignment[name] = host.name
+        loads[host.name] += cores / host.core_count
+    return assignment
 
 
 def _assign_ports(assignment: dict[str, str], base_port: int) -> dict[str, Address]:
