@@ -103,3 +103,8 @@ No link is more than 68% busy under calendars, although operations wait about 80
 | Take the earliest period of 16 routes, with 32 slots so that only packing matters (diagnosis only) | 7,292, against 6,969 for the present choice |
 
 Packing and slots each stop the calendars near two thirds of the bound, so removing one gains little.
+
+Starting an operation at once, without a booking, when no link of its route has three unserved or imminent requests gave 6,851/s with 95.5% consumed, against
+6,609/s and 97.0% at slack 1.1. With two requests as the limit it gave 6,689/s and 96.8%. That is about 2% more than a smaller slack buys for the same waste, and real
+processes have under one point of waste to spare. In the simulator, letting every two-hop operation skip the calendar took `all-pairs` from 40,077/s to 40,250/s.
+Neither is kept.
