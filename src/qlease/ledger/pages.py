@@ -130,21 +130,29 @@ def _find_remote_results(page: ResultPage, results: Table) -> Mask:
 
 def _list_common_columns(page: ResultPage, results: Table, is_selected: Mask) -> list[Iterable[Any]]:
     """Return the fields of the selected `OperationResult`s, up to `condition_clbits`."""
-    numbers, finish_times_us, *columns = results[:, is_selected]
-    gates, firsts, seconds, clbits, conditions = (column.tolist() for column in columns)
-    qubits = [(first,) if second < 0 else (first, second) for first, second in zip(firsts, seconds, strict=True)]
-    processors = {key: tuple(dict.fromkeys(page.qubit_processors[qubit] for qubit in key)) for key in set(qubits)}
+    numbers, finish_times_us, gates, firsts, seconds, clbits, conditions = results[:, is_selected]
+    # A line's tuples are built once for each distinct value in the page.
+    qubit_count, processors = len(page.qubit_processors), page.qubit_processors
+    codes = (firsts + qubit_count * (seconds + 1)).tolist()
+    qubits = {code: _decode_qubits(code, qubit_count) for code in set(codes)}
+    hosts = {code: tuple(dict.fromkeys(map(processors.__getitem__, value))) for code, value in qubits.items()}
+    written_bits = {clbit: () if clbit < 0 else (clbit,) for clbit in np.unique(clbits).tolist()}
     return [
         (page.first + np.flatnonzero(is_selected)).tolist(),
         *(column.tolist() for column in np.divmod(numbers, page.operation_count)),
-        map(GATE_NAMES.__getitem__, gates),
-        qubits,
-        [() if clbit < 0 else (clbit,) for clbit in clbits],
-        map(processors.__getitem__, qubits),
+        map(GATE_NAMES.__getitem__, gates.tolist()),
+        map(qubits.__getitem__, codes),
+        map(written_bits.__getitem__, clbits.tolist()),
+        map(hosts.__getitem__, codes),
         (finish_times_us / 1e6).tolist(),
         repeat(page.epoch),
-        map(page.condition_clbits.get, conditions),
+        map(page.condition_clbits.get, conditions.tolist()) if page.condition_clbits else repeat(None),
     ]
+
+
+def _decode_qubits(code: int, qubit_count: int) -> tuple[int, ...]:
+    second, first = divmod(code, qubit_count)
+    return (first, second - 1) if second else (first,)
 
 
 def _list_remote_columns(page: ResultPage, results: Table) -> list[Iterable[Any]]:
