@@ -1,4 +1,4 @@
-"""P5 through a change of leader, with the settings for one-core hosts. All times are virtual."""
+"""P5 through a change of leader, mostly with the settings for one-core hosts. All times are virtual."""
 
 import json
 
@@ -15,8 +15,8 @@ ONE_CORE_SETTINGS = {"election_timeout_ms": 400.0, "report_interval_ms": 100.0, 
 LEADER, SUCCESSOR = "ledger-0-c0", "ledger-0-c1"
 
 
-def start_program():
-    cluster = create_cluster(coordinator_count=5, **ONE_CORE_SETTINGS)
+def start_program(settings=ONE_CORE_SETTINGS):
+    cluster = create_cluster(coordinator_count=5, **settings)
     auditor, job = SimulatedAuditor(cluster), submit_mirror_program(cluster, (0, 1, 2, 3) * 2, gate_count=200)
     wait_for_results(cluster, job, 5 * SECOND)
     return cluster, auditor, job
@@ -29,12 +29,16 @@ def drop_reports(cluster, worker):
     )
 
 
-@pytest.mark.parametrize("delay_ms", range(0, 700, 100))
-def test_leader_loses_power_while_pairs_wait_for_a_worker_and_its_successor_is_down(delay_ms):
-    cluster, auditor, _ = start_program()
+@pytest.mark.parametrize("settings", [ONE_CORE_SETTINGS, {}])
+@pytest.mark.parametrize("delay_ms", [0, 300, 400, 500, 575])
+def test_leader_loses_power_in_a_snapshot_while_pairs_wait_for_a_worker(settings, delay_ms):
+    cluster, auditor, _ = start_program(settings)
     cluster.crash_node(SUCCESSOR)
     drop_reports(cluster, "worker-1")
     cluster.simulator.run_for(delay_ms * MILLISECOND)
+    cluster.simulator.get_node(LEADER).replica._snapshotter.request_snapshot()
+    cluster.simulator.hosts[LEADER].process.request_turn(cluster.time_ns)
+    cluster.simulator.run_for(MILLISECOND)
     cluster.crash_node(LEADER)
     cluster.simulator.run_for(2 * SECOND)
     cluster.simulator.interceptor = None
