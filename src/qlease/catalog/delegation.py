@@ -48,9 +48,9 @@ class PlanDelegator:
         self._jobs: deque[_Job] = deque()
         self._calls: dict[str, _Call] = {}
         self._last_id = replica.generate_id()
+        self._is_enabled = bool(replica.peers) and is_planning_delegated(dispatcher.network)
         # The backlog of an election reaches a new leader before its followers have answered its first hints.
-        has_followers = replica.peers and is_planning_delegated(dispatcher.network)
-        self._grace_end_ns = self._environment.read_clock() + (HINT_INTERVAL_NS if has_followers else 0)
+        self._grace_end_ns = self._environment.read_clock() + HINT_INTERVAL_NS
 
     @property
     def queued_count(self) -> int:
@@ -58,7 +58,7 @@ class PlanDelegator:
 
     def request_plan(self, item: PlanItem, callback: Callable[[Plan | None], None]) -> bool:
         """Return False if the leader must plan `item`. Otherwise `callback` runs later, with None on any failure."""
-        if len(item.demand.edges) > MAX_EDGE_COUNT or not self._is_available():
+        if not self._is_enabled or len(item.demand.edges) > MAX_EDGE_COUNT:
             return False
         self._jobs.append(_Job(item, callback))
         return True
@@ -67,6 +67,7 @@ class PlanDelegator:
         self._ready_until_ns[follower] = self._environment.read_clock() + _READY_DURATION_NS
 
     def handle_response(self, follower: str, response: PlanResponse) -> None:
+        self.handle_ready(follower)
         if follower in self._calls and self._calls[follower].id == response.id:
             for job, plan in zip(self._calls.pop(follower).jobs, response.plans, strict=True):
                 job.callback(plan)
@@ -79,22 +80,26 @@ class PlanDelegator:
             self._jobs.extendleft(reversed(self._calls.pop(follower).jobs))
 
     def send_batches(self) -> None:
-        while self._jobs and not self._is_available():
-            self._jobs.popleft().callback(None)
-        for follower in self._list_ready_followers() if self._jobs else ():
+        """Without a follower, return one batch to the leader. The rest stays, in case a follower becomes ready."""
+        if not self._jobs:
+            return
+        followers = self._list_ready_followers()
+        if not followers and self._environment.read_clock() >= self._grace_end_ns:
+            for job in self._take_batch():
+                job.callback(None)
+        for follower in followers:
             if follower not in self._calls and len(self._jobs) >= (BATCH_SIZE if self._calls else 1):
                 self._send_batch(follower)
 
-    def _is_available(self) -> bool:
-        return self._environment.read_clock() < max([self._grace_end_ns, *self._ready_until_ns.values()])
+    def _take_batch(self) -> list[_Job]:
+        return [self._jobs.popleft() for _ in range(min(len(self._jobs), BATCH_SIZE))]
 
     def _list_ready_followers(self) -> list[str]:
         now_ns = self._environment.read_clock()
         return [name for name, until_ns in self._ready_until_ns.items() if now_ns < until_ns]
 
     def _send_batch(self, follower: str) -> None:
-        network = self._dispatcher.network
-        jobs = [self._jobs.popleft() for _ in range(min(len(self._jobs), BATCH_SIZE))]
+        network, jobs = self._dispatcher.network, self._take_batch()
         self._last_id += 1
         deadline_ns = self._environment.read_clock() + network.testbed.scale(CALL_TIMEOUT_NS)
         self._calls[follower] = _Call(self._last_id, jobs, deadline_ns)
