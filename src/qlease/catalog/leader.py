@@ -2,49 +2,33 @@
 
 import logging
 import statistics
-from collections import Counter, OrderedDict
-from collections.abc import Callable
 
-from qlease.catalog.delegation import BATCH_SIZE, PlanDelegator
+from qlease.catalog.decisions import DecisionQueue
 from qlease.catalog.latency import LatencyMonitor
-from qlease.catalog.messages import HINT_INTERVAL_NS, LeaderHints, PlanItem, send_message
+from qlease.catalog.messages import HINT_INTERVAL_NS, LeaderHints, send_message
 from qlease.catalog.programs import ProgramKeeper
 from qlease.catalog.standby import Standby
 from qlease.catalog.state import CatalogState
-from qlease.catalog.status import Refusal
 from qlease.catalog.tasks import TaskQueue
 from qlease.catalog.workers import WorkerMonitor
 from qlease.consensus.replica import Replica
-from qlease.model.catalog_api import AdmitProgram, Estimate
-from qlease.model.errors import ProgramRefusedError
 from qlease.model.layout import Layout, get_worker_name
 from qlease.model.ledger_api import ShardStatus
 from qlease.model.node import MICROSECOND, MILLISECOND, SECOND, Environment
-from qlease.model.program import Demand
-from qlease.scheduler.admission import Admission, ResourceExhaustedError
+from qlease.scheduler.admission import Admission
 from qlease.scheduler.concurrency import ConcurrencyController, LoadSample
-from qlease.scheduler.estimate import build_estimate
 from qlease.scheduler.network import Network
-from qlease.scheduler.planner import Plan, Steps
+from qlease.scheduler.planner import Steps
 from qlease.scheduler.policy import PlacementPolicy
 from qlease.scheduler.route_model import RouteModel
-from qlease.scheduler.table import Proposal, ScheduledProgram
 from qlease.transport.client import RequestClient, compute_probe_interval_ns
 
 TICK_NS = 250 * MILLISECOND
-MAX_TASK_COUNT = 1024
-MAX_RECENT_REFUSAL_COUNT = 256
 _FIRST_STATUS_TICK_COUNT = 8
 # With more shards, the leader polls each on every second tick, and tolerates longer stalls of its own and of theirs.
 # Each election or search for a leader opens connections, which cause more stalls; see journal/scaling.md.
 _MANY_SHARDS_COUNT = 48
 _MANY_SHARDS_TIMEOUT_FACTOR = 3
-# A backlog of tasks gets several steps per turn. With one, the retries that it causes take most of the CPU time.
-_STEPS_PER_TASK = 4
-_MAX_TURN_STEP_COUNT = 64
-_MAX_TURN_NS = 20 * MILLISECOND
-# Beyond this many tasks no further proposals are requested, because they would expire in the queue.
-_MAX_PROPOSED_TASK_COUNT = 2 * BATCH_SIZE
 _SHARD_OUTAGE_TICK_COUNT = 12
 # Goodput is taken as the capacity once the cluster has been saturated for this many ticks.
 _SATURATED_TICK_COUNT = 8
@@ -65,7 +49,7 @@ def compute_election_timeout_ms(layout: Layout) -> float:
 
 
 class CatalogLeader:
-    """Admits, places and follows programs, and feeds measurements back into admission."""
+    """Follows the shards and the workers, and feeds their measurements into `decisions`."""
 
     def __init__(
         self,
@@ -90,22 +74,17 @@ class CatalogLeader:
         for shard in self.keeper.shards:
             shard.prefer_replica(hints.shard_leaders)
         self.admission = Admission(self.keeper.dispatcher)
-        self.delegator = PlanDelegator(replica, self.keeper.dispatcher)
-        self.keeper.dispatcher.request_proposal = self._request_start_proposal
+        self.decisions = DecisionQueue(replica, self.keeper, self.admission)
         self.workers = WorkerMonitor(environment, layout, model.testbed, self.client, hints.down_workers)
-        self.refusal_counts: Counter[str] = Counter()
-        self.recent_refusals: OrderedDict[tuple[str, str], Refusal] = OrderedDict()
         self._layout = layout
         self._replica = replica
         self._model = model
         self._controller = ConcurrencyController(model, initial_running_limit)
         self._latency = LatencyMonitor(environment, layout, model, self.client)
-        self._tasks = TaskQueue()
         # No other task runs until the table is restored.
         self._restoration = TaskQueue()
         self._restoration.add_task(self._restore_programs(standby))
         self._exclusions: tuple[set[int], set[int], set[tuple[int, int]]] = (set(), set(), set())
-        self._is_dispatching = False
         self._measured_shards: set[int] = set()
         self._tick_ns = round(TICK_NS * max(layout.testbed.time_scale, 1.0))
         self._elected_at_ns = environment.read_clock()
@@ -127,26 +106,9 @@ class CatalogLeader:
             self._next_tick_ns = now_ns + self._tick_ns
             self._run_tick()
         self._update_network()
-        if self.keeper.needs_dispatch and not self._is_dispatching and self.keeper.table.waiting_count:
-            self._is_dispatching = True
-            self._tasks.add_task(self._dispatch_programs(), is_urgent=True)
-        self._send_batches()
-        self._run_tasks()
-        self._send_batches()
+        self.decisions.run_tasks()
         due_ns = min(self.client.advance(), self._next_tick_ns)
-        has_work = self._tasks or (self.keeper.needs_dispatch and self.keeper.table.waiting_count)
-        return self.environment.read_clock() + MICROSECOND if has_work else due_ns
-
-    def _send_batches(self) -> None:
-        if len(self._tasks) <= _MAX_PROPOSED_TASK_COUNT:
-            self.delegator.send_batches()
-
-    def _run_tasks(self) -> None:
-        end_ns = self.environment.read_clock() + _MAX_TURN_NS
-        for _ in range(min(_STEPS_PER_TASK * len(self._tasks), _MAX_TURN_STEP_COUNT)):
-            self._tasks.run_step()
-            if self.environment.read_clock() > end_ns:
-                return
+        return self.environment.read_clock() + MICROSECOND if self.decisions.has_work else due_ns
 
     @property
     def is_awaiting_shards(self) -> bool:
@@ -172,29 +134,6 @@ class CatalogLeader:
             nodes += [name for shard in shards for name in self._layout.list_ledger_replicas(shard)]
         return nodes
 
-    def check_admission(self, user: str) -> None:
-        try:
-            self.admission.check_user(user)
-        except ProgramRefusedError as error:
-            self._record_refusal(user, error)
-            raise
-
-    def admit_program(self, request: AdmitProgram, callback: Callable[[ProgramRefusedError | None], None]) -> None:
-        """Decide `request` in a task. If it is admitted, its record has been proposed when `callback` runs."""
-        self._check_task_count()
-        program = ScheduledProgram(request.program_id, request.user, request.demand, 0.0)
-
-        def add_task() -> None:
-            self._tasks.add_task(self._admit_program(program, callback))
-
-        will_wait = self.keeper.dispatcher.check_running_limit(program.user) is not None
-        if program.id in self.keeper.table.programs or not self._request_proposal(program, will_wait, add_task):
-            add_task()
-
-    def estimate_program(self, demand: Demand, callback: Callable[[Estimate | ProgramRefusedError], None]) -> None:
-        self._check_task_count()
-        self._tasks.add_task(self._estimate_program(demand, callback))
-
     def sum_rate(self, counter: str) -> float:
         return sum(shard.compute_rate(counter) for shard in self.keeper.shards)
 
@@ -203,55 +142,10 @@ class CatalogLeader:
         self._controller.accept_running_count(self.keeper.table.running_count)
         self.keeper.dispatcher.running_limit = self._controller.running_limit
 
-    def _check_task_count(self) -> None:
-        if (count := len(self._tasks) + self.delegator.queued_count) >= MAX_TASK_COUNT:
-            raise ResourceExhaustedError("queue", f"{count} programs are waiting to be placed", 1.0)
-
-    def _request_proposal(self, program: ScheduledProgram, is_tentative: bool, on_proposal: Callable[[], None]) -> bool:
-        def accept_plan(plan: Plan | None) -> None:
-            self.keeper.dispatcher.accept_proposal(program, Proposal(plan, self.keeper.read_time_s()))
-            on_proposal()
-
-        return self.delegator.request_plan(PlanItem(program.id, program.demand, is_tentative), accept_plan)
-
-    def _request_start_proposal(self, program: ScheduledProgram) -> bool:
-        return self._request_proposal(program, False, self.keeper.request_dispatch)
-
-    def _admit_program(
-        self, program: ScheduledProgram, callback: Callable[[ProgramRefusedError | None], None]
-    ) -> Steps[None]:
-        program.admitted_at_s = self.keeper.read_time_s()
-        try:
-            yield from self.admission.admit_program(program)
-        except ProgramRefusedError as error:
-            self._record_refusal(program.user, error)
-            callback(error)
-        else:
-            self.keeper.commit_admission(program)
-            callback(None)
-
-    def _estimate_program(
-        self, demand: Demand, callback: Callable[[Estimate | ProgramRefusedError], None]
-    ) -> Steps[None]:
-        try:
-            plan, blocker = yield from self.admission.plan_admission(ScheduledProgram("", "", demand, 0.0))
-        except ProgramRefusedError as error:
-            callback(error)
-        else:
-            wait_s = 0.0 if blocker is None else self.admission.estimate_queue_wait_s()
-            callback(
-                build_estimate(self.keeper.dispatcher.network, demand, plan, self.keeper.table.running_load, wait_s)
-            )
-
-    def _dispatch_programs(self) -> Steps[None]:
-        self.keeper.needs_dispatch = False
-        yield from self.keeper.dispatcher.dispatch_programs(self.keeper.read_time_s())
-        self._is_dispatching = False
-
     def _run_tick(self) -> None:
         keeper = self.keeper
         self._tick_count += 1
-        self.delegator.expire_calls()
+        self.decisions.delegator.expire_calls()
         stride = 2 if has_many_shards(self._layout) else 1
         for shard in keeper.shards[self._tick_count % stride :: stride]:
             shard.poll_status()
@@ -260,7 +154,7 @@ class CatalogLeader:
         ]
         self.workers.update_workers(statuses)
         if self._latency.update_latency(self.workers.list_statuses(only_fresh=True)):
-            self._tasks.add_task(keeper.dispatcher.review_routes())
+            self.decisions.tasks.add_task(keeper.dispatcher.review_routes())
         self._update_running_limit(statuses)
         keeper.dispatcher.update_reserve(keeper.read_time_s())
         keeper.dispatcher.update_allowances()
@@ -336,17 +230,3 @@ class CatalogLeader:
             _logger.warning("out of service: processors %s and %d links", sorted(processors), len(links))
             self.keeper.dispatcher.set_network(Network(self._model, processors, links))
             self.keeper.needs_dispatch = True
-
-    def _record_refusal(self, user: str, error: ProgramRefusedError) -> None:
-        resource = error.resource if isinstance(error, ResourceExhaustedError) else "infeasible"
-        self.refusal_counts[resource] += 1
-        previous = self.recent_refusals.pop((user, resource), None)
-        self.recent_refusals[user, resource] = Refusal(
-            user=user,
-            resource=resource,
-            count=previous.count + 1 if previous else 1,
-            refused_at=self.keeper.read_time_s(),
-            message=error.message,
-        )
-        if len(self.recent_refusals) > MAX_RECENT_REFUSAL_COUNT:
-            self.recent_refusals.popitem(last=False)

@@ -151,14 +151,14 @@ class CatalogService(ReplicatedService):
             case ListUnreachableShards():
                 reply.send(leader.list_unreachable_shards())
             case CheckAdmission(user):
-                leader.check_admission(user)
+                leader.decisions.check_admission(user)
                 reply.send(None)
             case AdmitProgram(program_id) if leader.is_awaiting_commit_latency(program_id):
                 self.redirect(reply)
             case AdmitProgram():
                 self._queue_admission(leader, request, reply)
             case EstimateProgram(demand):
-                leader.estimate_program(demand, functools.partial(_send_estimate, reply))
+                leader.decisions.estimate_program(demand, functools.partial(_send_estimate, reply))
             case GetClusterStatus() if leader.is_awaiting_shards:
                 self.redirect(reply)
             case GetClusterStatus():
@@ -171,9 +171,9 @@ class CatalogService(ReplicatedService):
             case PlanRequest():
                 self._standby.handle_request(sender, message)
             case StandbyReady() if self._leader is not None:
-                self._leader.delegator.handle_ready(sender)
+                self._leader.decisions.delegator.handle_ready(sender)
             case PlanResponse() if self._leader is not None:
-                self._leader.delegator.handle_response(sender, message)
+                self._leader.decisions.delegator.handle_response(sender, message)
 
     def _get_changed_credentials(self, known_digest: bytes) -> Credentials | None:
         credentials = self.state.get_credentials()
@@ -182,7 +182,7 @@ class CatalogService(ReplicatedService):
     def _queue_admission(self, leader: CatalogLeader, request: AdmitProgram, reply: Reply) -> None:
         """Ignore the retransmission of a queued request, so that a backlog does not multiply itself."""
         if (call := (reply.sender, reply.request_id)) not in self._queued_calls:
-            leader.admit_program(request, functools.partial(self._finish_admission, leader, request, reply))
+            leader.decisions.admit_program(request, functools.partial(self._finish_admission, leader, request, reply))
             self._queued_calls.add(call)
 
     def _finish_admission(

@@ -80,8 +80,8 @@ def _build_status(leader: CatalogLeader, devices: _DeviceSummaries) -> ClusterSt
             )
             for name, count in table.active_counts.most_common()
         ],
-        refusal_counts=dict(leader.refusal_counts),
-        recent_refusals=list(reversed(leader.recent_refusals.values())),
+        refusal_counts=dict(leader.decisions.refusal_counts),
+        recent_refusals=list(reversed(leader.decisions.recent_refusals.values())),
     )
 
 

@@ -1,0 +1,158 @@
+"""The leader's queue of admissions, estimates and starts of waiting programs."""
+
+import contextlib
+from collections import Counter, OrderedDict
+from collections.abc import Callable, Iterator
+
+from qlease.catalog.delegation import BATCH_SIZE, PlanDelegator
+from qlease.catalog.messages import PlanItem
+from qlease.catalog.programs import ProgramKeeper
+from qlease.catalog.status import Refusal
+from qlease.catalog.tasks import TaskQueue
+from qlease.consensus.replica import Replica
+from qlease.model.catalog_api import AdmitProgram, Estimate
+from qlease.model.errors import ProgramRefusedError
+from qlease.model.node import MILLISECOND
+from qlease.model.program import Demand
+from qlease.scheduler.admission import Admission, ResourceExhaustedError
+from qlease.scheduler.estimate import build_estimate
+from qlease.scheduler.planner import Plan, Steps
+from qlease.scheduler.table import Proposal, ScheduledProgram
+
+MAX_TASK_COUNT = 1024
+MAX_RECENT_REFUSAL_COUNT = 256
+# A backlog of tasks gets several steps per turn. With one, the retries that it causes take most of the CPU time.
+_STEPS_PER_TASK = 4
+_MAX_TURN_STEP_COUNT = 64
+_MAX_TURN_NS = 20 * MILLISECOND
+# Beyond this many tasks no further proposals are requested, because they would expire in the queue.
+_MAX_PROPOSED_TASK_COUNT = 2 * BATCH_SIZE
+
+
+class DecisionQueue:
+    """Each decision is a task. One that needs a plan first waits for a follower's proposal, where followers plan."""
+
+    def __init__(self, replica: Replica, keeper: ProgramKeeper, admission: Admission) -> None:
+        self.tasks = TaskQueue()
+        self.delegator = PlanDelegator(replica, keeper.dispatcher)
+        self.refusal_counts: Counter[str] = Counter()
+        self.recent_refusals: OrderedDict[tuple[str, str], Refusal] = OrderedDict()
+        self._environment = replica.environment
+        self._keeper = keeper
+        self._admission = admission
+        self._is_dispatching = False
+        keeper.dispatcher.request_proposal = self._request_start_proposal
+
+    @property
+    def has_work(self) -> bool:
+        return bool(self.tasks) or self._is_dispatch_due
+
+    @property
+    def _is_dispatch_due(self) -> bool:
+        return self._keeper.needs_dispatch and not self._is_dispatching and self._keeper.table.waiting_count > 0
+
+    def run_tasks(self) -> None:
+        """Run one turn's steps. Followers get their batches before and after, so that they plan meanwhile."""
+        if self._is_dispatch_due:
+            self._is_dispatching = True
+            self.tasks.add_task(self._dispatch_programs(), is_urgent=True)
+        self._send_batches()
+        self._run_steps()
+        self._send_batches()
+
+    def check_admission(self, user: str) -> None:
+        with self._record_refusals(user):
+            self._check_task_count()
+            self._admission.check_user(user)
+
+    def admit_program(self, request: AdmitProgram, callback: Callable[[ProgramRefusedError | None], None]) -> None:
+        """Decide `request` in a task. If it is admitted, its record has been proposed when `callback` runs."""
+        with self._record_refusals(request.user):
+            self._check_task_count()
+        program = ScheduledProgram(request.program_id, request.user, request.demand, 0.0)
+
+        def add_task() -> None:
+            self.tasks.add_task(self._admit_program(program, callback))
+
+        will_wait = self._keeper.dispatcher.check_running_limit(program.user) is not None
+        if program.id in self._keeper.table.programs or not self._request_proposal(program, will_wait, add_task):
+            add_task()
+
+    def estimate_program(self, demand: Demand, callback: Callable[[Estimate | ProgramRefusedError], None]) -> None:
+        self._check_task_count()
+        self.tasks.add_task(self._estimate_program(demand, callback))
+
+    def _send_batches(self) -> None:
+        if len(self.tasks) <= _MAX_PROPOSED_TASK_COUNT:
+            self.delegator.send_batches()
+
+    def _run_steps(self) -> None:
+        end_ns = self._environment.read_clock() + _MAX_TURN_NS
+        for _ in range(min(_STEPS_PER_TASK * len(self.tasks), _MAX_TURN_STEP_COUNT)):
+            self.tasks.run_step()
+            if self._environment.read_clock() > end_ns:
+                return
+
+    def _check_task_count(self) -> None:
+        if (count := len(self.tasks) + self.delegator.queued_count) >= MAX_TASK_COUNT:
+            raise ResourceExhaustedError("queue", f"{count} programs are waiting to be placed", 1.0)
+
+    def _request_proposal(self, program: ScheduledProgram, is_tentative: bool, on_proposal: Callable[[], None]) -> bool:
+        def accept_plan(plan: Plan | None) -> None:
+            self._keeper.dispatcher.accept_proposal(program, Proposal(plan, self._keeper.read_time_s()))
+            on_proposal()
+
+        return self.delegator.request_plan(PlanItem(program.id, program.demand, is_tentative), accept_plan)
+
+    def _request_start_proposal(self, program: ScheduledProgram) -> bool:
+        return self._request_proposal(program, False, self._keeper.request_dispatch)
+
+    def _admit_program(
+        self, program: ScheduledProgram, callback: Callable[[ProgramRefusedError | None], None]
+    ) -> Steps[None]:
+        program.admitted_at_s = self._keeper.read_time_s()
+        try:
+            with self._record_refusals(program.user):
+                yield from self._admission.admit_program(program)
+        except ProgramRefusedError as error:
+            callback(error)
+        else:
+            self._keeper.commit_admission(program)
+            callback(None)
+
+    def _estimate_program(
+        self, demand: Demand, callback: Callable[[Estimate | ProgramRefusedError], None]
+    ) -> Steps[None]:
+        try:
+            plan, blocker = yield from self._admission.plan_admission(ScheduledProgram("", "", demand, 0.0))
+        except ProgramRefusedError as error:
+            callback(error)
+        else:
+            wait_s = 0.0 if blocker is None else self._admission.estimate_queue_wait_s()
+            callback(
+                build_estimate(self._keeper.dispatcher.network, demand, plan, self._keeper.table.running_load, wait_s)
+            )
+
+    def _dispatch_programs(self) -> Steps[None]:
+        self._keeper.needs_dispatch = False
+        yield from self._keeper.dispatcher.dispatch_programs(self._keeper.read_time_s())
+        self._is_dispatching = False
+
+    @contextlib.contextmanager
+    def _record_refusals(self, user: str) -> Iterator[None]:
+        try:
+            yield
+        except ProgramRefusedError as error:
+            resource = error.resource if isinstance(error, ResourceExhaustedError) else "infeasible"
+            self.refusal_counts[resource] += 1
+            previous = self.recent_refusals.pop((user, resource), None)
+            self.recent_refusals[user, resource] = Refusal(
+                user=user,
+                resource=resource,
+                count=previous.count + 1 if previous else 1,
+                refused_at=self._keeper.read_time_s(),
+                message=error.message,
+            )
+            if len(self.recent_refusals) > MAX_RECENT_REFUSAL_COUNT:
+                self.recent_refusals.popitem(last=False)
+            raise
