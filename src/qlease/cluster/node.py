@@ -11,12 +11,13 @@ import math
 import os
 import signal
 import sys
-from collections.abc import Callable, Coroutine
+from collections.abc import Coroutine
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Final
 
 import uvloop
 
+from qlease.cluster import priorities
 from qlease.cluster.config import AddressBook, ClusterConfig
 from qlease.cluster.credentials import load_credentials, load_server_context
 from qlease.cluster.directory import ClusterDirectory
@@ -27,17 +28,12 @@ from qlease.model.layout import get_role
 from qlease.model.node import MICROSECOND, Node
 from qlease.transport.client import AsyncRequestClient, compute_probe_interval_ns
 from qlease.transport.logs import configure_logging
-from qlease.transport.process import release_free_memory, request_real_time_priority
+from qlease.transport.process import release_free_memory
 from qlease.transport.runner import SocketRunner
 
 if TYPE_CHECKING:
     from qlease.consensus.service import ReplicatedService
 
-# Raising a priority needs privileges, so the roles off the feed-forward path lower theirs.
-NICENESS_BY_ROLE: Final = {"worker": 0, "relay": 0, "ledger": 2, "catalog": 3, "gateway": 4, "sampler": 4}
-# Below that of workers and relays. With fewer cores, real-time leaders could starve their own followers.
-LEADER_PRIORITY: Final = 1
-MIN_LEADER_CORE_COUNT: Final = 8
 # The catalog's snapshots are small, and its many small entries take three times their size in memory.
 CATALOG_SNAPSHOT_INTERVAL_BYTES: Final = 1 << 20
 # Until it has measured its capacity, a local cluster runs this many programs for each core but one; see
@@ -58,10 +54,8 @@ def build_protocol_node(
     runner: SocketRunner, config: ClusterConfig, data_directory: Path, cleanup: contextlib.ExitStack
 ) -> Node:
     role, layout = get_role(runner.name), config.layout
-    # More real-time workers than cores would leave no CPU time to the replicas, and nothing would commit.
-    is_crowded = role == "worker" and config.is_local and layout.worker_count > len(os.sched_getaffinity(0))
-    if role in ("worker", "relay") and layout.settings.real_time_priority and not is_crowded:
-        request_real_time_priority()
+    if priorities.is_latency_critical(config, runner.name):
+        priorities.request_low_latency(config)
     if role in ("worker", "relay") and not config.use_tls:
         runner.network.create_inbox()
     if role == "worker":
@@ -94,8 +88,8 @@ def build_protocol_node(
 
         service = CatalogService(runner, layout, storage, config.admin_token_hash, estimate_running_limit(config))
     runner.network.handle_disconnection = service.replica.handle_disconnection
-    if layout.settings.real_time_priority and config.is_local and len(os.sched_getaffinity(0)) >= MIN_LEADER_CORE_COUNT:
-        runner.before_write = build_priority_updater(lambda: service.replica.leader == runner.name)
+    if priorities.has_real_time_leaders(config):
+        runner.before_write = priorities.build_priority_updater(lambda: service.replica.leader == runner.name)
     return service
 
 
@@ -106,23 +100,6 @@ def estimate_running_limit(config: ClusterConfig) -> int | None:
     core_count = count_usable_cores()
     per_core = PROGRAMS_PER_CROWDED_CORE if config.layout.worker_count > core_count else PROGRAMS_PER_CORE
     return math.ceil(per_core * max(core_count - 1, 1) * config.layout.testbed.time_scale)
-
-
-def build_priority_updater(is_leading: Callable[[], bool]) -> Callable[[], None]:
-    """Return a function that keeps this thread at `LEADER_PRIORITY` exactly while `is_leading()` holds.
-
-    An ordinary thread can wait behind a busy real-time worker for longer than the election timeout, even while other
-    cores are idle. See journal/failover.md.
-    """
-    was_leading = False
-
-    def update_priority() -> None:
-        nonlocal was_leading
-        if is_leading() != was_leading:
-            was_leading = not was_leading
-            request_real_time_priority(LEADER_PRIORITY if was_leading else 0)
-
-    return update_priority
 
 
 def build_service(
@@ -202,7 +179,7 @@ def run_node(name: str, directory: ClusterDirectory) -> int:
     gc.set_threshold(*GC_THRESHOLDS)
     sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
     configure_logging(name)
-    os.nice(NICENESS_BY_ROLE[get_role(name)])
+    os.nice(priorities.NICENESS_BY_ROLE[get_role(name)])
     with contextlib.suppress(OSError):
         Path("/proc/self/comm").write_text(name[:15])
     try:

@@ -35,6 +35,7 @@ from qlease.cluster.control import (
 )
 from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.node import run_node
+from qlease.cluster.priorities import is_latency_critical
 from qlease.model.errors import InvalidInputError, QleaseError
 from qlease.model.layout import get_role
 from qlease.transport.handshake import PROTOCOL_VERSION
@@ -56,7 +57,10 @@ logger = logging.getLogger("qlease.cluster.supervisor")
 
 @dataclass
 class NodeProcess:
+    """Where the kernel shares the CPU by session, a node that `leads_session` has the weight of all others together."""
+
     name: str
+    leads_session: bool
     pid: int | None = None
     crash_count: int = 0
     is_stopping: bool = False
@@ -73,7 +77,7 @@ class Supervisor:
         if config.layout.settings.real_time_priority:
             request_session_weight()
         names = config.group_nodes_by_host()[options.host] if options.host else list_node_names(config.layout)
-        self._nodes = {name: NodeProcess(name) for name in names}
+        self._nodes = {name: NodeProcess(name, is_latency_critical(config, name)) for name in names}
         self._is_stop_requested = False
         self._signal_reader, self._signal_writer = socket.socketpair()
         self._listener = socket.socket(socket.AF_UNIX)
@@ -189,18 +193,22 @@ class Supervisor:
         try:
             pid = os.fork()
             if pid == 0:
-                self._run_child(node.name, supervisor_pid, is_first_start)
+                self._run_child(node, supervisor_pid, is_first_start)
         finally:
             signal.pthread_sigmask(signal.SIG_UNBLOCK, STOP_SIGNALS)
-        with contextlib.suppress(OSError):
-            os.setpgid(pid, pid)
+        if not node.leads_session:
+            with contextlib.suppress(OSError):
+                os.setpgid(pid, pid)
         node.pid, node.started_at, node.restart_at, node.is_stopping = pid, time.monotonic(), None, False
 
-    def _run_child(self, name: str, supervisor_pid: int, is_first_start: bool) -> NoReturn:
+    def _run_child(self, node: NodeProcess, supervisor_pid: int, is_first_start: bool) -> NoReturn:
         """A first start reuses the supervisor's imports. A restart runs a new interpreter, which loads an upgrade."""
-        exit_status = 1
+        name, exit_status = node.name, 1
         try:
-            os.setpgid(0, 0)
+            if node.leads_session:
+                os.setsid()
+            else:
+                os.setpgid(0, 0)
             exit_with_parent(supervisor_pid)
             signal.set_wakeup_fd(-1)
             for signal_number in (*STOP_SIGNALS, signal.SIGCHLD):

@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import os
 import signal
+import struct
 import sys
 from pathlib import Path
 from typing import Final
@@ -12,6 +13,12 @@ _PR_SET_PDEATHSIG: Final = 1
 _PR_SET_CHILD_SUBREAPER: Final = 36
 # About nine times the default weight.
 _SESSION_NICENESS: Final = -10
+# The kernel's minimum.
+SHORT_TIME_SLICE_NS: Final = 100_000
+# glibc has no wrapper of `sched_setattr` before version 2.41.
+_SCHED_SETATTR_NUMBERS: Final = {"x86_64": 314, "aarch64": 274, "riscv64": 274}
+# struct sched_attr: size, policy, flags, niceness, priority, runtime, deadline and period.
+_SCHED_ATTR: Final = struct.Struct("IIQiIQQQ")
 
 # Numerical libraries otherwise start one thread per core in every process.
 _SINGLE_THREAD_ENVIRONMENT: Final = dict.fromkeys(
@@ -33,14 +40,27 @@ def exit_with_parent(parent_pid: int) -> None:
         os._exit(1)
 
 
-def request_real_time_priority(priority: int = 2) -> None:
-    """Let this thread preempt ordinary processes as soon as it wakes, if the user's limits permit that.
+def request_real_time_priority(priority: int = 2) -> bool:
+    """Let this thread preempt ordinary processes as soon as it wakes. Return whether the user's limits permit that.
 
     A `priority` of 0 makes it an ordinary thread again.
     """
     policy = os.SCHED_RR if priority else os.SCHED_OTHER
     with contextlib.suppress(PermissionError):
         os.sched_setscheduler(0, policy | os.SCHED_RESET_ON_FORK, os.sched_param(priority))
+        return True
+    return False
+
+
+def request_short_time_slice() -> None:
+    """Let this thread preempt those with the default time slice when it wakes, within its fair share of the CPU.
+
+    This needs no privilege. It has no effect before Linux 6.12, or on an architecture without a known call number.
+    """
+    if (call_number := _SCHED_SETATTR_NUMBERS.get(os.uname().machine)) is not None:
+        policy, flags, niceness = os.sched_getscheduler(0) & ~os.SCHED_RESET_ON_FORK, 0, os.nice(0)
+        attributes = _SCHED_ATTR.pack(_SCHED_ATTR.size, policy, flags, niceness, 0, SHORT_TIME_SLICE_NS, 0, 0)
+        libc.syscall(ctypes.c_long(call_number), ctypes.c_long(0), attributes, ctypes.c_long(0))
 
 
 def release_free_memory() -> None:

@@ -1,0 +1,60 @@
+"""The scheduling that each role requests, with and without privileges."""
+
+import os
+import platform
+import re
+import subprocess
+import sys
+
+import pytest
+
+from qlease.cluster import priorities
+from qlease.cluster.options import ClusterOptions, build_local_config
+from qlease.model.testbed import BUILT_IN_TESTBEDS
+from qlease.transport.process import SHORT_TIME_SLICE_NS
+
+
+def build_config(worker_count=2, **overrides):
+    options = ClusterOptions(testbed=BUILT_IN_TESTBEDS["small"], worker_count=worker_count, setting_overrides=overrides)
+    return build_local_config(options, 4)
+
+
+def test_priority_changes_only_with_leadership(monkeypatch):
+    requested = []
+    monkeypatch.setattr(priorities, "request_real_time_priority", requested.append)
+    is_leading = False
+    update_priority = priorities.build_priority_updater(lambda: is_leading)
+    for is_leading in (False, True, True, False, False, True):  # noqa: B007
+        update_priority()
+    assert requested == [priorities.LEADER_PRIORITY, 0, priorities.LEADER_PRIORITY]
+
+
+@pytest.mark.parametrize(("worker_count", "expected"), [(4, ["worker-0", "relay-0-c0"]), (5, ["relay-0-c0"])])
+def test_workers_are_latency_critical_until_they_outnumber_the_cores(monkeypatch, worker_count, expected):
+    monkeypatch.setattr(os, "sched_getaffinity", lambda pid: {0, 1, 2, 3})
+    config, names = build_config(worker_count), ["worker-0", "relay-0-c0", "ledger-0-c0", "gateway-0-c0"]
+    assert [name for name in names if priorities.is_latency_critical(config, name)] == expected
+
+
+@pytest.mark.parametrize(
+    ("is_enabled", "is_permitted", "expected"),
+    [(True, True, ["real time"]), (True, False, ["real time", "short slice"]), (False, True, ["short slice"])],
+)
+def test_a_short_time_slice_replaces_real_time_priority(monkeypatch, is_enabled, is_permitted, expected):
+    calls = []
+    monkeypatch.setattr(priorities, "request_real_time_priority", lambda: calls.append("real time") or is_permitted)
+    monkeypatch.setattr(priorities, "request_short_time_slice", lambda: calls.append("short slice"))
+    priorities.request_low_latency(build_config(real_time_priority=is_enabled))
+    assert calls == expected
+
+
+def test_the_kernel_grants_a_short_time_slice_and_keeps_the_niceness():
+    script = (
+        "import os; from qlease.transport.process import request_short_time_slice; niceness = os.nice(1);"
+        "request_short_time_slice(); assert os.nice(0) == niceness; print(open('/proc/self/sched').read())"
+    )
+    version = tuple(map(int, re.findall(r"\d+", platform.release())[:2]))
+    if version < (6, 12) or not os.path.exists("/proc/self/sched") or os.sched_getscheduler(0) != os.SCHED_OTHER:
+        pytest.skip("time slices are shown only for an ordinary process on Linux 6.12 or later")
+    statistics = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, check=True).stdout
+    assert re.search(rf"se\.slice\s*:\s*{SHORT_TIME_SLICE_NS}\n", statistics)
