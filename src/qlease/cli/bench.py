@@ -1,19 +1,36 @@
 """The `bench` command."""
 
-import dataclasses
-import sys
-from contextlib import ExitStack
+from collections.abc import Iterable
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any
+from typing import Annotated, Any, Final
 
 import typer
 
-from qlease.cli import cluster_options, options, output
-from qlease.model.errors import InvalidInputError, QleaseError
+from qlease.cli import cluster_options, options
+from qlease.model.errors import InvalidInputError
 
-if TYPE_CHECKING:
-    from qlease.benchmark.workload import Workload
-    from qlease.model.testbed import TestbedSpec
+# The parameters of `run_benchmark` that are fields of `WorkloadOptions`, and of `ClusterOptions`.
+GENERATION_PARAMETERS: Final = (
+    "seed",
+    "duration_s",
+    "rate",
+    "load",
+    "burst",
+    "testbed",
+    "topology",
+    "user_count",
+    "min_operations",
+    "max_operations",
+)
+CLUSTER_PARAMETERS: Final = (
+    "coordinator_count",
+    "shard_count",
+    "relay_count",
+    "gateway_count",
+    "compiler_process_count",
+    "sampler_process_count",
+    "use_tls",
+)
 
 
 def _define_option(name: str, metavar: str, description: str, minimum: float | None = 0, **limits: Any) -> Any:
@@ -53,6 +70,7 @@ def register_commands(app: typer.Typer) -> None:
 
 
 def run_benchmark(
+    context: typer.Context,
     name: WorkloadArgument,
     url: options.UrlOption = None,
     as_json: options.JsonOption = False,
@@ -90,38 +108,14 @@ def run_benchmark(
     so that the workload's users can be created. Exits with status 1 on a wrong answer or a failed program.
     """
     from qlease.benchmark.load import LoadOptions
-    from qlease.benchmark.runner import Benchmark, BenchmarkOptions, open_local_cluster
-    from qlease.benchmark.workload import write_workload
-    from qlease.cli.bench_report import format_bound, print_report
-    from qlease.cli.submission import interrupt_on_termination
-    from qlease.client.client import Client
+    from qlease.benchmark.runner import BenchmarkOptions
+    from qlease.cli import bench_execution as execution
 
-    generation = _select_given(
-        seed=seed,
-        duration_s=duration_s,
-        rate=rate,
-        load=load,
-        burst=burst,
-        testbed=testbed,
-        topology=topology,
-        user_count=user_count,
-        min_operations=min_operations,
-        max_operations=max_operations,
-    )
+    source = execution.WorkloadSource(name, _select_given(context, GENERATION_PARAMETERS), concurrency)
     if output_directory is not None:
-        workload = _load_workload(name, generation, concurrency, None)
-        write_workload(workload, output_directory)
-        _print_progress(f"Wrote {len(workload.jobs):,} jobs to {output_directory}")
+        execution.save_workload(source, output_directory)
         return
-    sizes = _select_given(
-        coordinator_count=coordinator_count,
-        shard_count=shard_count,
-        relay_count=relay_count,
-        gateway_count=gateway_count,
-        compiler_process_count=compiler_process_count,
-        sampler_process_count=sampler_process_count,
-        use_tls=use_tls,
-    )
+    sizes = _select_given(context, CLUSTER_PARAMETERS)
     if url and (sizes or workers or settings or data_directory):
         raise InvalidInputError(f"--data-dir, --set, --tls and cluster sizes cannot change the cluster at {url}")
     local_options = cluster_options.build_cluster_options(None, workers, settings, is_owned=True, **sizes)
@@ -130,57 +124,13 @@ def run_benchmark(
         drain_timeout_s=0.0 if no_drain else drain_timeout_s,
         allows_unfinished=no_drain,
     )
-    with interrupt_on_termination(), ExitStack() as stack:
-        client = stack.enter_context(Client(url)) if url else None
-        workload = _load_workload(name, generation, concurrency, client.get_testbed() if client else None)
-        benchmark = Benchmark(
-            workload,
-            BenchmarkOptions(
-                warm_up_s=warm_up_s, concurrency=concurrency, stream_share=stream_share, load=load_options
-            ),
-        )
-        _print_progress(f"{len(workload.jobs):,} jobs; the bound is {format_bound(benchmark.bound)}")
-        handle = None
-        if client is None:
-            local_options = dataclasses.replace(local_options, testbed=workload.testbed)
-            handle = stack.enter_context(open_local_cluster(local_options, data_directory))
-            client = stack.enter_context(Client(handle.urls, handle.admin_token, ca_file=handle.ca_file))
-        report = benchmark.run(client, handle, _print_progress)
-    (output.print_json if as_json else print_report)(report)
-    if not report.is_correct:
-        raise QleaseError("the run failed its checks:\n  " + "\n  ".join(report.checks.messages))
+    report = execution.run_workload(
+        source,
+        url or execution.LocalTarget(local_options, data_directory),
+        BenchmarkOptions(warm_up_s=warm_up_s, concurrency=concurrency, stream_share=stream_share, load=load_options),
+    )
+    execution.print_checked_report(report, as_json)
 
 
-def _select_given(**values: object) -> dict[str, Any]:
-    return {name: value for name, value in values.items() if value is not None}
-
-
-def _load_workload(
-    name: str, generation: dict[str, Any], concurrency: int, cluster_testbed: "TestbedSpec | None"
-) -> "Workload":
-    """Return the workload on `cluster_testbed`, or on its own testbed if no cluster runs yet."""
-    from qlease.benchmark.generation import RECIPES, WorkloadOptions, generate_workload
-    from qlease.benchmark.workload import read_workload
-    from qlease.model.testbed_file import load_testbed
-
-    if name not in RECIPES and Path(name).is_dir():
-        if generation:
-            raise InvalidInputError(f"a workload directory already fixes {', '.join(generation)}")
-        workload = read_workload(Path(name))
-        if cluster_testbed not in (None, workload.testbed):
-            _print_progress("warning: the cluster's testbed differs from the workload's; the bound uses the cluster's")
-        return workload._replace(testbed=cluster_testbed or workload.testbed)
-    if "rate" in generation and "load" in generation:
-        raise InvalidInputError("--rate and --load exclude each other")
-    if "testbed" in generation:
-        generation["testbed"] = load_testbed(generation["testbed"])
-    elif cluster_testbed is not None:
-        generation["testbed"] = cluster_testbed
-    workload = generate_workload(name, WorkloadOptions(**generation, concurrency=concurrency))
-    if cluster_testbed not in (None, workload.testbed):
-        raise InvalidInputError("the running cluster has another testbed than --testbed and --topology describe")
-    return workload
-
-
-def _print_progress(line: str) -> None:
-    print(line, file=sys.stderr, flush=True)
+def _select_given(context: typer.Context, names: Iterable[str]) -> dict[str, Any]:
+    return {name: context.params[name] for name in names if context.params[name] is not None}
