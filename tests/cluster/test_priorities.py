@@ -1,5 +1,6 @@
 """The scheduling that each role requests, with and without privileges."""
 
+import asyncio
 import os
 import platform
 import re
@@ -46,6 +47,26 @@ def test_a_short_time_slice_replaces_real_time_priority(monkeypatch, is_enabled,
     monkeypatch.setattr(priorities, "request_short_time_slice", lambda: calls.append("short slice"))
     priorities.request_low_latency(build_config(real_time_priority=is_enabled))
     assert calls == expected
+
+
+@pytest.mark.parametrize(
+    ("is_enabled", "is_permitted", "worker_count", "expected"),
+    [(True, True, 4, False), (True, False, 4, True), (False, True, 4, True), (True, False, 5, False)],
+)
+def test_nodes_lead_sessions_without_a_larger_share(monkeypatch, is_enabled, is_permitted, worker_count, expected):
+    monkeypatch.setattr(os, "sched_getaffinity", lambda pid: {0, 1, 2, 3})
+    monkeypatch.setattr(priorities, "set_session_niceness", lambda niceness: is_permitted)
+    assert priorities.request_cluster_share(build_config(worker_count, real_time_priority=is_enabled)) == expected
+
+
+def test_a_session_niceness_is_retried_until_the_kernel_accepts_it(monkeypatch):
+    requested = []
+    monkeypatch.setattr(priorities, "SESSION_RETRY_INTERVAL_S", 0)
+    monkeypatch.setattr(priorities, "can_set_session_niceness", lambda: True)
+    monkeypatch.setattr(priorities, "set_session_niceness", lambda value: requested.append(value) or len(requested) > 2)
+    for name in ("worker-0", "ledger-0-c0"):
+        asyncio.run(priorities.lower_session_share(name))
+    assert requested == [4, 4, 4]
 
 
 def test_the_kernel_grants_a_short_time_slice_and_keeps_the_niceness():

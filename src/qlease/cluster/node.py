@@ -150,6 +150,7 @@ async def serve_node(name: str, directory: ClusterDirectory, cleanup: contextlib
     gc.enable()
     await runner.network.listen(config.addresses[name].listen_host, config.addresses[name].port)
     logger.info("started", extra={"pid": os.getpid()})
+    cleanup.callback(asyncio.create_task(priorities.lower_session_share(name)).cancel)
     await _run_until_signal(coroutines)
 
 

@@ -1,27 +1,57 @@
 """How the kernel schedules each role. See journal/worker-latency.md."""
 
+import asyncio
 import os
 from collections.abc import Callable
 from typing import Final
 
 from qlease.cluster.config import ClusterConfig
 from qlease.model.layout import get_role
-from qlease.transport.process import request_real_time_priority, request_short_time_slice
+from qlease.transport.process import (
+    can_set_session_niceness,
+    request_real_time_priority,
+    request_short_time_slice,
+    set_session_niceness,
+)
 
 # Raising a priority needs privileges, so the roles off the feed-forward path lower theirs.
 NICENESS_BY_ROLE: Final = {"worker": 0, "relay": 0, "ledger": 2, "catalog": 3, "gateway": 4, "sampler": 4}
+# About nine times the default weight.
+CLUSTER_NICENESS: Final = -10
+SESSION_NICENESS_FACTOR: Final = 2
+# Without privileges, the kernel accepts one change of a session's niceness in this time on the whole machine.
+SESSION_RETRY_INTERVAL_S: Final = 0.1
+SESSION_ATTEMPT_COUNT: Final = 300
 # Below that of workers and relays. With fewer cores, real-time leaders could starve their own followers.
 LEADER_PRIORITY: Final = 1
 MIN_LEADER_CORE_COUNT: Final = 8
 
 
-def is_latency_critical(config: ClusterConfig, name: str) -> bool:
-    """Return whether the node should preempt the others.
+def is_crowded(config: ClusterConfig) -> bool:
+    """Return whether workers outnumber the cores. With a higher priority they would then starve the replicas."""
+    return config.is_local and config.layout.worker_count > len(os.sched_getaffinity(0))
 
-    Workers that outnumber the cores would then leave no CPU time to the replicas, and nothing would commit.
+
+def is_latency_critical(config: ClusterConfig, name: str) -> bool:
+    return get_role(name) == "relay" or (get_role(name) == "worker" and not is_crowded(config))
+
+
+def request_cluster_share(config: ClusterConfig) -> bool:
+    """Raise the supervisor's CPU share if permitted. Return whether each node should instead lead its own session.
+
+    A kernel that shares the CPU by session gives a whole cluster in one session the weight of any one other job.
     """
-    is_crowded = config.is_local and config.layout.worker_count > len(os.sched_getaffinity(0))
-    return get_role(name) == "relay" or (get_role(name) == "worker" and not is_crowded)
+    has_weight = config.layout.settings.real_time_priority and set_session_niceness(CLUSTER_NICENESS)
+    return config.is_local and not has_weight and not is_crowded(config)
+
+
+async def lower_session_share(name: str) -> None:
+    """Rank the node's own session, if it has one, by its role. A process's niceness counts only within its session."""
+    if niceness := SESSION_NICENESS_FACTOR * NICENESS_BY_ROLE[get_role(name)]:
+        for _ in range(SESSION_ATTEMPT_COUNT):
+            if not can_set_session_niceness() or set_session_niceness(niceness):
+                return
+            await asyncio.sleep(SESSION_RETRY_INTERVAL_S)
 
 
 def request_low_latency(config: ClusterConfig) -> None:

@@ -35,12 +35,12 @@ from qlease.cluster.control import (
 )
 from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.node import run_node
-from qlease.cluster.priorities import is_latency_critical
+from qlease.cluster.priorities import request_cluster_share
 from qlease.model.errors import InvalidInputError, QleaseError
 from qlease.model.layout import get_role
 from qlease.transport.handshake import PROTOCOL_VERSION
 from qlease.transport.logs import configure_logging
-from qlease.transport.process import adopt_orphans, exit_with_parent, request_session_weight
+from qlease.transport.process import adopt_orphans, exit_with_parent
 
 STOP_TIMEOUT_S: Final = 3.0
 POLL_INTERVAL_S: Final = 0.25
@@ -57,10 +57,7 @@ logger = logging.getLogger("qlease.cluster.supervisor")
 
 @dataclass
 class NodeProcess:
-    """Where the kernel shares the CPU by session, a node that `leads_session` has the weight of all others together."""
-
     name: str
-    leads_session: bool
     pid: int | None = None
     crash_count: int = 0
     is_stopping: bool = False
@@ -74,10 +71,9 @@ class Supervisor:
         self._options = options
         self._directory = ClusterDirectory(options.data_directory)
         config = read_config(self._directory.cluster_file)
-        if config.layout.settings.real_time_priority:
-            request_session_weight()
+        self._has_node_sessions = request_cluster_share(config)
         names = config.group_nodes_by_host()[options.host] if options.host else list_node_names(config.layout)
-        self._nodes = {name: NodeProcess(name, is_latency_critical(config, name)) for name in names}
+        self._nodes = {name: NodeProcess(name) for name in names}
         self._is_stop_requested = False
         self._signal_reader, self._signal_writer = socket.socketpair()
         self._listener = socket.socket(socket.AF_UNIX)
@@ -193,19 +189,19 @@ class Supervisor:
         try:
             pid = os.fork()
             if pid == 0:
-                self._run_child(node, supervisor_pid, is_first_start)
+                self._run_child(node.name, supervisor_pid, is_first_start)
         finally:
             signal.pthread_sigmask(signal.SIG_UNBLOCK, STOP_SIGNALS)
-        if not node.leads_session:
+        if not self._has_node_sessions:
             with contextlib.suppress(OSError):
                 os.setpgid(pid, pid)
         node.pid, node.started_at, node.restart_at, node.is_stopping = pid, time.monotonic(), None, False
 
-    def _run_child(self, node: NodeProcess, supervisor_pid: int, is_first_start: bool) -> NoReturn:
+    def _run_child(self, name: str, supervisor_pid: int, is_first_start: bool) -> NoReturn:
         """A first start reuses the supervisor's imports. A restart runs a new interpreter, which loads an upgrade."""
-        name, exit_status = node.name, 1
+        exit_status = 1
         try:
-            if node.leads_session:
+            if self._has_node_sessions:
                 os.setsid()
             else:
                 os.setpgid(0, 0)

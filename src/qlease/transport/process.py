@@ -11,8 +11,7 @@ from typing import Final
 
 _PR_SET_PDEATHSIG: Final = 1
 _PR_SET_CHILD_SUBREAPER: Final = 36
-# About nine times the default weight.
-_SESSION_NICENESS: Final = -10
+_AUTOGROUP_FILE: Final = Path("/proc/self/autogroup")
 # The kernel's minimum.
 SHORT_TIME_SLICE_NS: Final = 100_000
 # glibc has no wrapper of `sched_setattr` before version 2.41.
@@ -69,14 +68,18 @@ def release_free_memory() -> None:
         libc.malloc_trim(ctypes.c_size_t(0))
 
 
-def request_session_weight() -> None:
-    """Raise the CPU share of the session that this process leads, if the user's limits permit that.
+def can_set_session_niceness() -> bool:
+    """Return whether this process leads a session, and the kernel can share the CPU by session."""
+    return os.getsid(0) == os.getpid() and _AUTOGROUP_FILE.exists()
 
-    Desktop kernels share the CPU by session, which gives a whole cluster the weight of any one other job.
-    """
-    if os.getsid(0) == os.getpid():
+
+def set_session_niceness(niceness: int) -> bool:
+    """Set the CPU share of the session that this process leads. Return whether the kernel accepted it."""
+    if can_set_session_niceness():
         with contextlib.suppress(OSError):
-            Path("/proc/self/autogroup").write_text(str(_SESSION_NICENESS))
+            _AUTOGROUP_FILE.write_bytes(b"%d" % niceness)
+            return True
+    return False
 
 
 def adopt_orphans() -> None:
