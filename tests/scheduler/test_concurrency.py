@@ -7,9 +7,8 @@ from qlease.scheduler.concurrency import ConcurrencyController, LoadSample
 from tests.scheduler.demands import build_network
 
 
-def build_sample(running_count, lag_ms=0.2, late_share=0.0, commit_ms=30, busy_fraction=0.9):
-    lags_ns = [round(lag_ms * MILLISECOND)] * 4
-    return LoadSample(lags_ns, late_share, commit_ms * MILLISECOND, running_count, busy_fraction)
+def build_sample(running_count, lag_ms=0.2, late_share=0.0, commit_ms=30):
+    return LoadSample([round(lag_ms * MILLISECOND)] * 4, late_share, commit_ms * MILLISECOND, running_count)
 
 
 def build_controller(initial_limit=None):
@@ -52,13 +51,6 @@ def test_limit_reaches_the_maximum_if_load_is_not_the_cause(fields):
 def test_slow_disk_leaves_a_share_of_the_initial_limit():
     counts = run_overloaded_hosts(build_controller(100), lambda count: build_sample(count, commit_ms=500))
     assert min(counts) > 30 and max(counts[40:]) < 50
-
-
-def test_lateness_from_other_jobs_leaves_a_share_of_the_initial_limit():
-    def measure_sample(count):
-        return build_sample(count, lag_ms=3, late_share=0.02, busy_fraction=count / 400)
-
-    assert set(run_overloaded_hosts(build_controller(200), measure_sample)[20:]) == {80}
 
 
 def test_brief_stall_leaves_the_limit_unchanged():

@@ -195,13 +195,11 @@ class CatalogLeader:
         counts = (self.workers.on_time_count, self.workers.late_count)
         previous, self._correction_counts = self._correction_counts or counts, counts
         on_time_count, late_count = counts[0] - previous[0], counts[1] - previous[1]
-        workers = self.workers.list_statuses(only_fresh=True).values()
         sample = LoadSample(
-            [status.lag_ns for status in workers],
+            [status.lag_ns for status in self.workers.list_statuses(only_fresh=True).values()],
             late_count / max(on_time_count + late_count, 1),
             statistics.median_low(latencies_ns),
             self.keeper.table.running_count,
-            statistics.median_low([status.busy_fraction for status in workers] or [0.0]),
         )
         self._controller.update_limit(sample)
         self.keeper.dispatcher.running_limit = self._controller.running_limit

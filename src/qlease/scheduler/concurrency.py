@@ -20,8 +20,6 @@ _MAX_COMMIT_DELAY_NS = 300 * MILLISECOND
 # Compilations and slow disks delay commits too, so delay is ignored below this share of the initial limit.
 _MIN_SHARE_UNDER_DELAY = 0.4
 _MIN_COUNT_UNDER_DELAY = 8
-# Workers that are less busy than this lag because of other jobs, so the limit keeps the same share of its estimate.
-_MIN_LOADED_BUSY_FRACTION = 0.6
 
 # A stall or a failover spoils fewer samples in a row than this.
 _OVERLOADED_SAMPLE_COUNT = 3
@@ -44,16 +42,12 @@ _MAX_UNTESTED_FACTOR = 1.5
 
 
 class LoadSample(NamedTuple):
-    """`commit_latency_ns` is the median over the shards that have reported since the last sample.
-
-    `worker_busy_fraction` is the median over the workers.
-    """
+    """`commit_latency_ns` is the median over the shards that have reported since the last sample."""
 
     worker_lags_ns: Sequence[int]
     late_share: float
     commit_latency_ns: int
     running_count: int
-    worker_busy_fraction: float
 
 
 class _Level(Enum):
@@ -76,7 +70,6 @@ class ConcurrencyController:
         self._max_limit = settings.max_running_programs
         self._initial_limit = min(initial_limit or self._max_limit, self._max_limit)
         self._limit = float(self._initial_limit)
-        self._min_unloaded_limit = _MIN_SHARE_UNDER_DELAY * self._initial_limit if initial_limit else 0.0
         self._max_late_share = settings.max_late_share
         tick_ns = settings.worker_tick_us * MICROSECOND
         self._normal_lag_ns = scale(tick_ns / 2 + _NORMAL_LAG_NS)
@@ -135,8 +128,7 @@ class ConcurrencyController:
         has_not_drained = sample.running_count > self.running_limit
         self.should_shed = is_severe or (has_not_drained and sample.late_share > self._max_late_share)
         factor = _SHEDDING_FACTOR if is_severe else _DECREASE_FACTOR
-        min_limit = self._min_unloaded_limit if sample.worker_busy_fraction < _MIN_LOADED_BUSY_FRACTION else 0.0
-        self._limit = min(self._limit, max(sample.running_count * factor, min_limit, MIN_RUNNING_LIMIT))
+        self._limit = min(self._limit, max(sample.running_count * factor, MIN_RUNNING_LIMIT))
         self._overloaded_count = self._count_since_decrease = 0
         self._increase = _MIN_INCREASE
 
