@@ -93,11 +93,16 @@ def test_heavy_user_fills_the_limit_only_while_programs_end_frequently():
     assert scheduler.table.running_count == 28
 
 
-def test_program_with_a_deadline_restores_the_reserve():
+def test_program_with_a_deadline_reserves_a_small_part_of_the_limit_for_later_ones():
     scheduler, demand = start_flood_with_turnover(), build_demand(deadline_s=100.0)
     with pytest.raises(OverloadedError, match="never queued"):
         scheduler.admit_program("light", demand)
     scheduler.finish_programs(scheduler.table.list_running()[0], elapsed_s=0.1)
+    scheduler.finish_programs(*scheduler.table.list_running()[:2], elapsed_s=0.1)
+    assert scheduler.table.running_count == 31
+    assert not scheduler.admit_program("light").is_running
+    with pytest.raises(OverloadedError, match="never queued"):
+        scheduler.admit_program("flooder", demand)
     assert scheduler.admit_program("light", demand).is_running
 
 

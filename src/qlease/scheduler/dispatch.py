@@ -21,10 +21,12 @@ HEAVY_PROGRAM_COUNT = 4
 HEAVY_QUBIT_DIVISOR = 4
 RESERVE_DIVISOR = 8
 # While this many programs end within the window, the next free slot serves a light user as well as a reserve would,
-# so heavy users may fill the running limit. A program with a deadline cannot wait, so it restores the reserve.
+# so heavy users may fill the running limit. A program with a deadline cannot wait, so for DEADLINE_RESERVE_S after one
+# has arrived, the last 1 / DEADLINE_RESERVE_DIVISOR of the limit is kept for light users' programs with deadlines.
 LENDING_FINISH_COUNT = 8
 LENDING_WINDOW_S = 2.0
 DEADLINE_RESERVE_S = 10.0
+DEADLINE_RESERVE_DIVISOR = 100
 # Fewer programs than this could not keep every link busy, so link load never limits the testbed to fewer.
 PROGRAMS_PER_LINK = 1.25
 MIN_PROGRAM_COUNT = 32
@@ -77,7 +79,7 @@ class Dispatcher:
         self._unreviewed: list[ScheduledProgram] = []
         self._finish_times_s = deque([-math.inf] * LENDING_FINISH_COUNT, LENDING_FINISH_COUNT)
         self._reserve_kept_until_s = -math.inf
-        self._is_reserve_lent = False
+        self._is_reserve_lent = self._expects_deadlines = False
 
     @property
     def is_full(self) -> bool:
@@ -110,13 +112,13 @@ class Dispatcher:
         self._finish_times_s.append(now_s)
 
     def keep_reserve(self, now_s: float) -> None:
-        """Stop lending the reserve of the running limit, because programs with deadlines are arriving."""
+        """Keep a part of the running limit for programs with deadlines, because they are arriving."""
         self._reserve_kept_until_s = now_s + DEADLINE_RESERVE_S * self._time_scale
-        self._is_reserve_lent = False
+        self._expects_deadlines = True
 
     def update_reserve(self, now_s: float) -> None:
-        has_turnover = now_s - self._finish_times_s[0] <= LENDING_WINDOW_S * self._time_scale
-        self._is_reserve_lent = has_turnover and now_s >= self._reserve_kept_until_s
+        self._is_reserve_lent = now_s - self._finish_times_s[0] <= LENDING_WINDOW_S * self._time_scale
+        self._expects_deadlines = now_s < self._reserve_kept_until_s
 
     def shed_programs(self) -> None:
         """Suspend the heaviest users' newest programs, down to `running_limit`."""
@@ -194,10 +196,9 @@ class Dispatcher:
         self.table.set_plan(program, plan, is_running=True)
         self._on_change(program)
 
-    def check_running_limit(self, user: str, starting_count: int = 0) -> Blocker | None:
+    def check_running_limit(self, user: str, starting_count: int = 0, *, has_deadline: bool = False) -> Blocker | None:
         """Return what keeps another program of `user` from running, once `starting_count` more have started."""
-        is_reserved = not self._is_reserve_lent and self._is_heavy(user)
-        limit = self.running_limit - (self.running_limit // RESERVE_DIVISOR if is_reserved else 0)
+        limit = self.running_limit - self._count_reserved(user, has_deadline)
         if (count := self.table.running_count + starting_count) < limit:
             return self._check_saturation(user, count)
         if self.running_limit < self.network.model.settings.max_running_programs:
@@ -205,6 +206,15 @@ class Dispatcher:
                 "worker CPU", f"the hosts' CPU time limits the cluster to {self.running_limit} running programs"
             )
         return Blocker("queue", f"{self.table.running_count} programs are running")
+
+    def _count_reserved(self, user: str, has_deadline: bool) -> int:
+        """Return the part of the running limit that a program of `user` may not take."""
+        reserve, is_heavy = self.running_limit // RESERVE_DIVISOR, self._is_heavy(user)
+        if not self._is_reserve_lent:
+            return reserve if is_heavy else 0
+        if self._expects_deadlines and (is_heavy or not has_deadline):
+            return min(reserve, math.ceil(self.running_limit / DEADLINE_RESERVE_DIVISOR))
+        return 0
 
     def _await_proposal(self, program: ScheduledProgram, now_s: float) -> bool:
         """Request a proposal unless `program` has a recent one. Return whether one is on its way."""
@@ -279,7 +289,8 @@ class Dispatcher:
     def _find_blocker(self, program: ScheduledProgram, footprint: Footprint) -> Blocker | None:
         # A new program must not take the turn of the queued ones that only wait for their proposals.
         starting_count = 0 if self.table.is_waiting(program) else len(self._awaiting_proposal)
-        if blocker := self.check_running_limit(program.user, starting_count):
+        has_deadline = program.demand.deadline_s is not None
+        if blocker := self.check_running_limit(program.user, starting_count, has_deadline=has_deadline):
             return blocker
         free = self._get_free_qubits(program)[footprint.processors]
         if (free < footprint.qubit_counts).any():
