@@ -4,6 +4,7 @@ from collections import Counter
 import msgspec
 import pytest
 
+from qlease.benchmark.topologies import apply_topology
 from qlease.model.catalog_api import User
 from qlease.model.errors import OverloadedError, ProgramRefusedError
 from qlease.model.node import MILLISECOND
@@ -13,7 +14,14 @@ from qlease.scheduler.dispatch import Dispatcher
 from qlease.scheduler.network import Network
 from qlease.scheduler.planner import load_policy, run_steps
 from qlease.scheduler.table import ProgramTable, ScheduledProgram
-from tests.scheduler.demands import build_demand, build_line_spec, build_network, list_chain_edges, list_complete_edges
+from tests.scheduler.demands import (
+    build_demand,
+    build_line_spec,
+    build_network,
+    list_chain_edges,
+    list_complete_edges,
+    list_ring_edges,
+)
 
 SMALL = BUILT_IN_TESTBEDS["small"]
 
@@ -59,6 +67,15 @@ def test_burst_of_200_programs_from_one_user_runs_concurrently(kind):
         pinned = (index * 7 % 96, (index * 7 + 1 + index * 31 % 95) % 96) if kind == "pinned" else None
         scheduler.admit_program("one", build_demand(edges, remote_count=600 + index * 997 % 5400, pinned=pinned))
     assert scheduler.table.running_count == 200
+
+
+@pytest.mark.parametrize(("topology", "counts"), [("grid", range(200, 201)), ("hub-heavy", range(120, 180))])
+def test_programs_wait_once_they_fill_the_processors_that_hubs_leave_usable(topology, counts):
+    scheduler = Scheduler(apply_topology(BUILT_IN_TESTBEDS["reference"], topology))
+    for index in range(200):
+        edges = (list_ring_edges if index % 2 else list_chain_edges)(6)
+        scheduler.admit_program(f"user-{index}", build_demand(edges))
+    assert scheduler.table.running_count in counts
 
 
 def test_flood_is_refused_while_a_light_user_starts_at_once_with_priority():

@@ -13,6 +13,7 @@ from qlease.scheduler.footprint import Footprint, estimate_nominal_times
 from qlease.scheduler.network import IntArray, Network
 from qlease.scheduler.planner import NetworkLatencyError, Plan, Steps, describe_qubit_shortage, plan_program
 from qlease.scheduler.policy import PlacementPolicy
+from qlease.scheduler.queueing import compute_usable_link_share
 from qlease.scheduler.table import Blocker, ProgramTable, Proposal, ScheduledProgram
 
 # A user with this many running programs per unit of weight is heavy, and may not take the last 1 / RESERVE_DIVISOR
@@ -32,6 +33,10 @@ PROGRAMS_PER_LINK = 1.25
 MIN_PROGRAM_COUNT = 32
 # Beyond this mean link load more programs add no goodput, and fragment the data qubits, which costs hops.
 SATURATED_UTILIZATION = 1.25
+# Behind hubs, the same load on the links' usable capacity needs fewer programs. They fill the data qubits of the best
+# connected processors, so it is a limit too once this share of all processors has reached the occupancy.
+FULL_PROCESSOR_SHARE = 0.03
+FULL_OCCUPANCY = 0.95
 # The limits above are this many times higher for a user who is not heavy.
 LIGHT_LIMIT_FACTOR = 1.2
 # A resource is hot when its load exceeds this floor plus HOT_FACTOR times the mean over the links.
@@ -71,6 +76,7 @@ class Dispatcher:
         # Returns whether another process will plan a queued program, and then call `accept_proposal`.
         self.request_proposal: Callable[[ScheduledProgram], bool] = lambda program: False
         self._awaiting_proposal: set[ScheduledProgram] = set()
+        self._usable_link_share = compute_usable_link_share(network)
         self._on_change = on_change
         self._get_home_hop_counts = get_home_hop_counts
         self._time_scale = network.testbed.spec.time_scale
@@ -237,9 +243,17 @@ class Dispatcher:
 
     def _check_saturation(self, user: str, count: int) -> Blocker | None:
         factor = 1.0 if self._is_heavy(user) else LIGHT_LIMIT_FACTOR
-        if count < factor * self.saturating_count or self.table.get_mean_utilization() < factor * SATURATED_UTILIZATION:
-            return None
-        return Blocker("link", f"{count} running programs saturate the links")
+        load = self.table.get_mean_utilization() / (factor * SATURATED_UTILIZATION)
+        is_saturated = count >= factor * self.saturating_count and load >= 1
+        if is_saturated or (
+            count >= MIN_PROGRAM_COUNT and load >= self._usable_link_share and self._has_full_processors()
+        ):
+            return Blocker("link", f"{count} running programs saturate the links")
+        return None
+
+    def _has_full_processors(self) -> bool:
+        is_full = self.table.running_load.data_qubits > FULL_OCCUPANCY * self.network.data_qubits
+        return bool(np.count_nonzero(is_full) > FULL_PROCESSOR_SHARE * self.network.processor_count)
 
     def _plan_program(self, program: ScheduledProgram) -> Steps[Plan]:
         """Take the proposal, or plan with the free data qubits or, failing that, tentatively with all of them."""

@@ -12,7 +12,7 @@ import numpy as np
 
 from qlease.model.program import Demand
 from qlease.scheduler.footprint import Footprint, compute_parallelism
-from qlease.scheduler.network import FloatArray, IntArray, Network
+from qlease.scheduler.network import FloatArray, IntArray, Network, compute_mean
 
 # The shares of a link's time and of a processor's communication qubits that can be used.
 LINK_CAPACITY = 0.96
@@ -117,6 +117,12 @@ class QueueingModel:
         return Contention(
             self._service_s, self._queue_lengths, sensitivities, float(np.sort(steps_s)[len(steps_s) // 2])
         )
+
+
+def compute_usable_link_share(network: Network) -> float:
+    """Return the share of the links' capacity that the communication qubits at their ends can serve."""
+    pair_intervals_s = network.service_s[network.link_count :] * network.degrees / SLOT_CAPACITY
+    return compute_mean(np.minimum(network.generation_s / pair_intervals_s[network.link_ends].max(axis=1), 1))
 
 
 class LinkPrices(NamedTuple):
