@@ -18,6 +18,8 @@ LOOKAHEAD_NS = MILLISECOND
 MAX_OPERATIONS_PER_EVENT = 256
 # The most by which slack may move an operation's deadline. It bounds how long the operation can be overtaken.
 MAX_SLACK_NS = 200 * MILLISECOND
+# Between two leases, a program advances by about this share of the elapsed time on its nominal path.
+FRONTIER_SPEED = 0.75
 
 # The search for the remote operations that follow one stops after this many local operations.
 MAX_PREDICTED_OPERATIONS = 16
@@ -198,11 +200,12 @@ class PartExecution:
     def _compute_priority(self, execution: int, row: int) -> int:
         """Return the operation's deadline in network time.
 
-        Only half of the slack counts, since a program on fast processors outruns the nominal path.
+        The slack is the distance from the operation to the program's frontier, on the nominal path.
         """
-        lease, timeline = self.run.lease, self._timeline
+        run, timeline = self.run, self._timeline
+        lease = run.lease
         path_ns = self._remaining_path_ns[row] - execution * self._execution_path_ns
-        slack_ns = (lease.frontier_path_ns - path_ns) >> 1
+        slack_ns = lease.frontier_path_ns - int(FRONTIER_SPEED * (timeline.now_ns - run.leased_ns)) - path_ns
         if not -self._max_slack_ns < slack_ns < self._max_slack_ns:
             slack_ns = self._max_slack_ns if slack_ns > 0 else -self._max_slack_ns
         return timeline.now_ns + timeline.network_offset_ns + lease.delay_allowance_ns + slack_ns

@@ -32,17 +32,28 @@ Sender = Callable[[int, LinkMessage], None]
 
 
 class Run:
-    """One epoch of one program, as leased to this worker."""
+    """One epoch of one program, as leased to this worker. `lease` arrived at `leased_ns`."""
 
-    __slots__ = ("epoch", "is_active", "lease", "number", "operation_count", "processors", "program_id", "session")
+    __slots__ = (
+        "epoch",
+        "is_active",
+        "lease",
+        "leased_ns",
+        "number",
+        "operation_count",
+        "processors",
+        "program_id",
+        "session",
+    )
 
-    def __init__(self, plan: RunPlan, lease: Lease, session: ShardSession) -> None:
+    def __init__(self, plan: RunPlan, lease: Lease, session: ShardSession, leased_ns: int) -> None:
         self.number = plan.run
         self.program_id = plan.program_id
         self.epoch = plan.epoch
         self.operation_count = plan.operation_count
         self.processors = plan.placement.processors
         self.lease = lease
+        self.leased_ns = leased_ns
         self.session = session
         self.is_active = True
 

@@ -186,6 +186,7 @@ class Worker:
                 self._start_run(plans[lease.run], lease, session)
             elif (run := host.runs.get(lease.run)) is not None:
                 is_extended, run.lease = lease.rank_limit > run.lease.rank_limit, lease
+                run.leased_ns = host.timeline.now_ns
                 if is_extended:
                     self._fire_leased_operations(run)
         for generator in self._wiring.generators.values():
@@ -198,7 +199,7 @@ class Worker:
     def _start_run(self, plan: RunPlan, lease: Lease, session: ShardSession) -> None:
         host = self._host
         session.missing_runs.remove(plan.run)
-        run = host.runs[plan.run] = Run(plan, lease, session)
+        run = host.runs[plan.run] = Run(plan, lease, session, host.timeline.now_ns)
         for part in plan.parts:
             self._processors[plan.placement.processors[part.part]].start_part(run, plan, part)
         routes = (route for routes in plan.placement.routes for route in routes)

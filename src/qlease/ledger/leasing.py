@@ -1,5 +1,6 @@
 """The shard leader's exchange with workers: it sends them committed leases and logs their reports."""
 
+import math
 from collections import defaultdict
 
 import msgspec
@@ -24,6 +25,10 @@ CATCH_UP_NS = 100 * MILLISECOND
 MAX_BACKLOG_BYTES = 64 << 20
 # A program with a deadline goes ahead of others by at least the first value, and by up to the second when it is late.
 DEADLINE_LEAD_RANGE_NS = (50 * MILLISECOND, 400 * MILLISECOND)
+# A wait costs a program less if it has more parallel operations. So one without a deadline yields for the first value
+# times the logarithm of its parallelism, which counts up to the second.
+PARALLELISM_ALLOWANCE_NS = 50 * MILLISECOND
+MAX_PARALLELISM = 10
 
 
 class _ReportHeader(msgspec.Struct, array_like=True):
@@ -252,7 +257,11 @@ class LeaseService:
     def _build_lease(self, program: Program, run: int, log_time_ns: int) -> Lease:
         record, progress = program.record, program.progress
         path_ns, allowance_ns = progress.get_path_ns(record.progress.committed_count), record.delay_allowance_ns
-        if (deadline_s := program.compiled.demand.deadline_s) is not None:
+        demand = program.compiled.demand
+        if (deadline_s := demand.deadline_s) is None:
+            parallelism = min(max(demand.parallelism, 1), MAX_PARALLELISM)
+            allowance_ns += self._state.testbed.scale(PARALLELISM_ALLOWANCE_NS * math.log(parallelism))
+        else:
             remaining_path_ns = path_ns + (program.compiled.executions - 1) * progress.get_path_ns(0)
             slack_ns = 1000 * record.submitted_us + round(deadline_s * 1e9) - log_time_ns - remaining_path_ns
             least_ns, most_ns = map(self._state.testbed.scale, DEADLINE_LEAD_RANGE_NS)

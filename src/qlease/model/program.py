@@ -51,6 +51,11 @@ class Demand(msgspec.Struct, frozen=True):
     sampling_cost_s: float = 0.0
     deadline_s: float | None = None
 
+    @property
+    def parallelism(self) -> float:
+        """The remote operations for each one on the longest dependency chain."""
+        return self.remote_operation_count / max(self.remote_depth, 1)
+
 
 class CompiledProgram(msgspec.Struct, frozen=True):
     """The compiler's output. `parts[qubit]` numbers the virtual processors from 0 without gaps."""

@@ -100,12 +100,8 @@ class FootprintBuilder:
             min_window_ns=self._min_window_ns,
             visits=work_s[resources] / network.service_s[resources] / divisor,
             step_s=chain_s / max(demand.remote_depth, 1),
-            parallelism=compute_parallelism(demand),
+            parallelism=demand.parallelism,
         )
-
-
-def compute_parallelism(demand: Demand) -> float:
-    return demand.remote_operation_count / max(demand.remote_depth, 1)
 
 
 def estimate_nominal_times(network: Network, demand: Demand) -> tuple[float, float]:

@@ -5,7 +5,6 @@ from collections.abc import Sequence
 import numpy as np
 
 from qlease.scheduler.embedding import EmbeddingProblem, solve_embedding
-from qlease.scheduler.footprint import compute_parallelism
 from qlease.scheduler.network import FloatArray, compute_mean
 from qlease.scheduler.policy import PlacementPolicy, PlacementRequest
 from qlease.scheduler.region import Region, select_region
@@ -45,7 +44,7 @@ class LoadAwarePolicy(PlacementPolicy):
     def compute_distances(self, request: PlacementRequest, region: Region) -> tuple[FloatArray, float]:
         """Return the price of an edge between each two processors of `region`, and the mean price of a further hop."""
         network, prices = request.network, request.link_prices
-        external_s = compute_parallelism(request.demand) * (prices.link_external_s + prices.slot_external_s)
+        external_s = request.demand.parallelism * (prices.link_external_s + prices.slot_external_s)
         penalty_s = HOP_PENALTY * network.typical_generation_s + HOP_EXTERNAL_PENALTY * compute_mean(external_s)
         hop_prices_s = network.generation_s + HOP_WAIT_SHARE * prices.wait_s + HOP_EXTERNAL_FACTOR * external_s
         hop_prices_s += penalty_s

@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from qlease.model.program import Demand
-from qlease.scheduler.footprint import Footprint, compute_parallelism
+from qlease.scheduler.footprint import Footprint
 from qlease.scheduler.network import FloatArray, IntArray, Network, compute_mean
 
 # The shares of a link's time and of a processor's communication qubits that can be used.
@@ -139,7 +139,7 @@ def compute_link_prices(network: Network, contention: Contention, demand: Demand
     """Return the prices for `demand`, which queues behind its own operations too."""
     link_count, service_s = network.link_count, contention.service_s
     queue_lengths = contention.queue_lengths.copy()
-    queue_lengths[:link_count] += OWN_QUEUE_SHARE * compute_parallelism(demand) / max(len(demand.edges), 1)
+    queue_lengths[:link_count] += OWN_QUEUE_SHARE * demand.parallelism / max(len(demand.edges), 1)
     wait_s = CRITICAL_WAIT_SHARE * queue_lengths * service_s
     # A queue length is u / (1 - u), where u is the load to the power of its exponent. This is the slope of u.
     slot_queues = queue_lengths[link_count:]
