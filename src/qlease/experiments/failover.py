@@ -20,7 +20,7 @@ from qlease.experiments.loaded_cluster import (
     list_program_figures,
     open_loaded_cluster,
 )
-from qlease.experiments.probe import ShardSeries, read_workers, sample_shards, sum_timeliness
+from qlease.experiments.probe import ShardSeries, read_steal_s, read_workers, sample_shards, sum_timeliness
 from qlease.experiments.results import ExperimentOptions, Figure, Measurement
 from qlease.model.ledger_api import WorkerStatus
 
@@ -47,6 +47,7 @@ _GOODPUT: Final = "remote_operations"
 class _Event(NamedTuple):
     at: float
     workers: Mapping[str, WorkerStatus]
+    steal_s: float
 
 
 class _Trial(NamedTuple):
@@ -122,7 +123,7 @@ def _wait_for_leadership(cluster: LoadedCluster, series: ShardSeries, coordinato
 def _run_trial(cluster: LoadedCluster, fault: Fault, coordinator: int) -> _Trial:
     def record_event() -> _Event:
         workers = read_workers(cluster.handle)
-        return _Event(time.monotonic(), workers)
+        return _Event(time.monotonic(), workers, read_steal_s())
 
     nodes = cluster.list_coordinator_nodes(coordinator)
     baseline = record_event()
@@ -163,6 +164,7 @@ def _summarize_trial(trial: _Trial, series: ShardSeries, scale: float) -> dict[s
         "catch_up_rollbacks": series.count_events("rollbacks", returned.at, end.at),
         "catch_up_on_time": catch_up.on_time_share,
         "catch_up_p99_ms": catch_up.get_added_latency_ms("p99"),
+        "catch_up_steal_cores": (end.steal_s - returned.steal_s) / (end.at - returned.at),
     }
 
 

@@ -4,6 +4,7 @@ import asyncio
 import bisect
 import contextlib
 import itertools
+import os
 import threading
 import time
 from collections.abc import AsyncIterator, Collection, Iterator, Mapping, Sequence
@@ -25,6 +26,7 @@ from qlease.transport.client import AsyncRequestClient
 from qlease.transport.runner import open_client
 
 SAMPLE_INTERVAL_S: Final = 0.025
+_STEAL_COLUMN: Final = 8
 WORKER_TIMEOUT_S: Final = 10.0
 
 
@@ -115,6 +117,12 @@ def sample_shards(cluster: ClusterHandle) -> Iterator[ShardSeries]:
     finally:
         stopped.set()
         thread.join()
+
+
+def read_steal_s() -> float:
+    """Return the time for which this virtual machine's cores have waited for its host. No priority prevents that."""
+    with open("/proc/stat", encoding="ascii") as file:
+        return int(file.readline().split()[_STEAL_COLUMN]) / os.sysconf("SC_CLK_TCK")
 
 
 class Timeliness(NamedTuple):

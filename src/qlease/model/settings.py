@@ -33,7 +33,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # corrections at peak. See journal/worker-latency.md.
     coalesce_wakeups: bool = True
     # Workers, relays and a local cluster's leaders ask for SCHED_RR, and the cluster for a larger CPU share. That needs
-    # root, or the `rtprio` and `nice` limits.
+    # root, or the `rtprio` and `nice` limits. Otherwise they use short time slices and a session for each node.
     real_time_priority: bool = True
     # How long a worker, and then a relay, may hold a correction to send it in a batch. Each hold is part of a
     # processor's declared one-way delay and never exceeds it, so it adds no latency.
