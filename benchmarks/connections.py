@@ -7,6 +7,7 @@ Usage: python benchmarks/connections.py PROCESSORS [--workload adjacent]
 """
 
 import argparse
+import gc
 import statistics
 from collections import Counter, defaultdict
 from random import Random
@@ -98,6 +99,8 @@ def main():
     parser.add_argument("processors", type=int, help=f"a multiple of {ROW_COUNT}")
     parser.add_argument("--workload", default="adjacent")
     arguments = parser.parse_args()
+    # Full collections of the whole cluster's heap are slow.
+    gc.set_threshold(100_000, 50, 1000)
     layout = plan_layout(arguments.processors)
     cluster = SimulatedCluster(layout, 1, latency_ns=1300 * MICROSECOND)
     programs = compile_programs(arguments.workload, layout.testbed)

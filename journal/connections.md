@@ -50,6 +50,8 @@ then overlapped completely. Runs of 35 s, one each unless noted:
 | 224 running programs | 103,989 | 107,515 | 38 | 11 |
 | 9 shards | 227,050 | 228,453 | 9 | 3 |
 
+With 640 and 1,280 processors and shards in proportion, a worker had 15 and 16 shards after 60 s, and a shard 54 and 58 workers.
+
 On `hub-heavy` nearly every region contains the same hubs, so homes save little and cost 2 to 3%. `mixed` has pinned programs, whose
 routes cross the testbed wherever their shard's home is.
 
