@@ -129,7 +129,7 @@ def test_allowance_of_a_running_program_follows_its_users_load():
     first, *others = (scheduler.admit_program("user", build_demand(pinned=(0, 1))) for _ in range(4))
     assert first.delay_allowance_ns == 0
     scheduler.dispatcher.update_allowances()
-    assert first.delay_allowance_ns == 200 * MILLISECOND
+    assert first.delay_allowance_ns == 400 * MILLISECOND
     scheduler.finish_programs(*others)
     scheduler.dispatcher.update_allowances()
     assert first.delay_allowance_ns == 0

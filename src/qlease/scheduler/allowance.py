@@ -8,12 +8,12 @@ from qlease.scheduler.table import ProgramTable, ScheduledProgram
 # The allowance grows with the load that the user's other programs put on a program's resources, per unit of weight.
 # Below FREE_UTILIZATION it is 0, because priorities cost goodput (journal/admission.md).
 FREE_UTILIZATION = 0.5
-ALLOWANCE_PER_UTILIZATION_NS = 130 * MILLISECOND
-MAX_ALLOWANCE_NS = 200 * MILLISECOND
+ALLOWANCE_PER_UTILIZATION_NS = 260 * MILLISECOND
+MAX_ALLOWANCE_NS = 400 * MILLISECOND
 # Added for a program that starts on a resource which a program with a deadline uses.
 DEADLINE_ALLOWANCE_NS = 30 * MILLISECOND
 # An update costs a commit in the catalog and one in the shard, so smaller changes are not made.
-_MIN_CHANGE_NS = 30 * MILLISECOND
+_MIN_CHANGE_NS = 60 * MILLISECOND
 
 
 def compute_allowance_ns(table: ProgramTable, network: Network, program: ScheduledProgram, footprint: Footprint) -> int:
