@@ -62,4 +62,4 @@ than 2 programs, or on a worker that lags, makes no early requests.
 With early requests, the program of `test_herald_times_stay_right_after_log_time_stood_still` heralds its last pair while every
 coordinator is down. The test also steps the wall clock back, so that pair's `heralded_at` is later than its `finalized_at`. The audit
 passes. The test was first changed to avoid this case, with `request_lead=0` and with a longer program. Its original case is back as a
-strict expected failure, because the dates are still wrong. Shifting a report that is dated after its log entry is untried.
+strict expected failure, because the dates are still wrong. It was fixed later; see finality.md.

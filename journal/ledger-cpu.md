@@ -162,6 +162,10 @@ and lines are built a column at a time (90 ms to 76 for 20,000 lines). On a busy
 the median for a whole program of that size went from 147 ms to 119 with the first change. With both changes and a lighter
 client it went from 112 to 102, and the slowest of 60 from 159 to 127. Formatting is now most of it.
 
+On an idle machine with Debian's Python the same code was already faster: medians of 69, 77 and 80 ms over 40 HTTP requests for 20,138 lines. Building each
+page's repeated tuples once gave 62, 69 and 71 ms, alternated with those, and the slowest requests went from 94-107 ms to 93-101. Through the Python
+client the difference was within the noise. The second read barrier, for the program's status, was left: it bounds the stream of a running program.
+
 ## Snapshots
 
 A shard's snapshot at peak was 26 MB for 99 programs: compiled programs 12.7, progress 6.3, rows not yet in pages 6.3.
