@@ -16,7 +16,8 @@ beside the replicas' logs showed something else.
 | 60 | 54 | 1.24 s | Expired or discarded | The leader resigned at 52.0 for lack of a majority, and was elected again at 53.1 |
 | 40 | 399 | 1.96 s | Expired or discarded | No leader until 1.85 |
 
-The other 17 shards that lost their leader elected one in 0.39 to 0.61 s and had no late pair. So only shard 40 is clearly due to the kill.
+The other 17 shards that lost their leader elected one in 0.39 to 0.61 s, and of those only shard 60 had late pairs. The audit gave no
+times, so matching pairs to events is an inference, but only shard 40 is clearly due to the kill.
 
 A new leader's first entry expires every old pair, so a pair that is *consumed* after 1.1 s had one leader, which wrote nothing for a
 second and was not replaced. The only rule that allows this is the grace for a snapshot. It was 1.5 election timeouts, chosen for 150 ms, and
@@ -68,8 +69,8 @@ I first left the default settings without `Sweep`. A power loss during a snapsho
 ## Result
 
 In the simulator: 6 workers, 5 coordinators, 4 programs, round trips of 2 to 3.5 ms, and stalls of 10 to 25 ms, every 150 ms on replicas
-and every 1.5 s on workers. A worker dies between 600 ms before the leader and 200 ms after it. Long stalls last 100 to 600 ms and hit every
-node once in 8 s. Each cell has the trials of 100 with a late pair, and the latest final state in seconds after its herald.
+and every 1.5 s on workers. A worker dies between 600 ms before the leader and 200 ms after it. Long stalls last 100 to 600 ms and hit each
+replica and worker once in 8 s on average. Each cell has the trials of 100 with a late pair, and the latest final state in seconds after its herald.
 
 | Faults | 0.2.0 | Now |
 |---|---|---|

@@ -68,7 +68,7 @@ Single runs in the simulator with one coordinator. The figures cover the whole s
 
 A lone program costs up to twice the CPU time; the columnar join pays only when an entry has many rows. The join's
 64-bit sort key overflows when a shard's live runs times twice the longest route's hops exceed 4 million, such as 1,000
-programs and a route of 2,100 hops. That was left. Over 900 small programs with cancellations and worker restarts, only
+programs and a route of 2,100 hops. It now falls back to ranks. Over 900 small programs with cancellations and worker restarts, only
 two structures grew, and both have a cap: the recently archived IDs and the cache of routes.
 
 ## Wider fault scenarios
