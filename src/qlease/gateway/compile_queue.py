@@ -1,6 +1,7 @@
 """Shares a gateway's compiler processes fairly between users."""
 
 import asyncio
+import math
 import time
 from collections import Counter, deque
 from collections.abc import AsyncIterator, Callable, Iterator
@@ -13,10 +14,12 @@ from qlease.transport.pool import ChildExitedError, JobTimeoutError
 
 # The weight of the latest compilation in a user's mean duration.
 DURATION_SMOOTHING = 0.2
+# A compilation counts toward its user's usage with a weight that decays with this time constant.
+USAGE_DECAY_S = 5.0
 
 
 class CompileQueue:
-    """A bounded queue for `process_count` slots, served round-robin by user.
+    """A bounded queue for `process_count` slots, which serves the user with the fewest recent compilations.
 
     No user gets every slot unless there is only one, so circuits that compile slowly or crash the compiler leave a
     process for the other users. A slot whose process was lost stays charged to its user while the process restarts.
@@ -36,7 +39,9 @@ class CompileQueue:
         self._process_count = self._free_slot_count = process_count
         self._user_slot_limit = max(1, process_count - 1)
         self._running_counts: Counter[str] = Counter()
-        # Insertion order is the round-robin order.
+        # Each user's usage, and the time at which it had that value.
+        self._usages: dict[str, tuple[float, float]] = {}
+        # Equal users take turns, in insertion order.
         self._waiters: dict[str, deque[asyncio.Future[None]]] = {}
 
     @asynccontextmanager
@@ -91,17 +96,25 @@ class CompileQueue:
         return max(work_s / self._process_count, round_count * durations_s.get(user, 0.0) / self._user_slot_limit)
 
     def _grant_slots(self) -> None:
+        now = self._read_clock()
         while self._free_slot_count:
             eligible = (user for user in self._waiters if self._running_counts[user] < self._user_slot_limit)
-            user = min(eligible, key=self._running_counts.__getitem__, default=None)
+            user = min(
+                eligible, key=lambda name: (self._running_counts[name], self._compute_usage(name, now)), default=None
+            )
             if user is None:
                 return
             waiters = self._waiters.pop(user)
             waiters.popleft().set_result(None)
             if waiters:
                 self._waiters[user] = waiters
+            self._usages[user] = (self._compute_usage(user, now) + 1, now)
             self._running_counts[user] += 1
             self._free_slot_count -= 1
+
+    def _compute_usage(self, user: str, now: float) -> float:
+        usage, updated_at = self._usages.get(user, (0.0, now))
+        return usage * math.exp((updated_at - now) / USAGE_DECAY_S)
 
     def _release_slot(self, user: str) -> None:
         self._running_counts[user] -= 1
