@@ -43,3 +43,27 @@ The guess was that overload always reaches the catalog's admission, which refuse
 did not: the compilers ran at a much lower priority than everything else, so the backlog formed in front of them, where
 admission cannot see it. The gateways themselves used 0.04 cores each. The compilers' priority was raised afterwards.
 The queue is still bounded by count and by a timeout, not by a predicted wait, so starved compilers refuse slowly.
+
+## Light users in an overload
+One `qlease bench overload` run slowed light users 2.18 times, where 2 is the limit. I expected the catalog's queue, but their median wait there
+is 0. In a burst they run about 1.5 times as long, because links are shared, and the rest is submit latency. On a saturated machine the compilers
+fall behind, dozens of users have a backlog, and round-robin makes a light user wait for one circuit of each.
+
+The queue now serves the user with the fewest compilations in about the last 5 s. With 3 modelled compilers, 40 submissions/s, half of them from one user and the
+rest from 300 Zipf users, these were the waits of all but the five heaviest of those, on three seeds:
+
+| Compilation | Round-robin: median; p90, ms | Fewest recent: median; p90, ms |
+|---|---|---|
+| 100 ms | 81, 57, 66; 240, 178, 171 | 41, 37, 26; 93, 83, 75 |
+| 170 ms | 967, 624, 818; 1,381, 1,259, 1,074 | 90, 88, 75; 540, 328, 273 |
+
+`qlease bench overload --duration 36` on 32 cores with other work on them, single runs that are not a controlled comparison:
+
+| Code | Light users' slowdown | Their median submit latency | Their median run, before and in the burst |
+|---|---|---|---|
+| Round-robin | 2.23 | 1.55 s | 2.13 s, 3.19 s |
+| Fewest recent | 2.03 | 0.79 s | 2.17 s, 3.58 s |
+| The same, with later changes to the devices | 1.81 | 0.39 s | 2.12 s, 3.26 s |
+
+In the last run a light submission spent about 0.15 s between the gateway's admission check and its commit. The rest was not traced. The load generator itself sent up to 0.6 s late,
+which counts as submit latency.

@@ -24,6 +24,22 @@ def test_users_take_turns():
     assert asyncio.run(list_service_order()) == "abcabaa"
 
 
+@pytest.mark.parametrize(("idle_s", "expected_order"), [(0, "bbba"), (60, "babb")])
+def test_user_with_fewer_recent_compilations_goes_first(idle_s, expected_order):
+    async def list_service_order():
+        clock = [0.0]
+        queue = CompileQueue(1, GatewayLimits(), lambda: clock[0])
+        for _ in range(5):
+            await acquire_slot(queue, "a")
+        clock[0] += idle_s
+        async with queue.hold_slot("c"):
+            tasks = [asyncio.create_task(acquire_slot(queue, user)) for user in "abbb"]
+            await asyncio.sleep(0)
+        return "".join([await task for task in asyncio.as_completed(tasks)])
+
+    assert asyncio.run(list_service_order()) == expected_order
+
+
 def test_timed_out_and_cancelled_waiters_free_their_queue_entries():
     async def run_scenario():
         queue = CompileQueue(1, GatewayLimits(compile_queue_timeout_s=0.01))
