@@ -2,7 +2,7 @@
 
 import pytest
 
-from qlease.catalog import standby
+from qlease.catalog import delegation, standby
 from qlease.model.catalog_api import AdmitProgram, SetDrained
 from qlease.model.errors import ProgramRefusedError
 from qlease.model.ledger_api import PlaceProgram
@@ -87,15 +87,24 @@ def test_followers_learn_the_measured_latency():
 def test_another_follower_takes_over_from_a_dead_one(planners):
     cluster = CatalogCluster(LARGE)
     cluster.crash_replica(cluster.replicas[0])
-    assert cluster.submit_program().placement is not None
-    assert planners == ["follower"]
+    assert all(cluster.submit_program().placement is not None for _ in range(2))
+    assert planners == ["leader", "follower"]
 
 
-def test_leader_plans_when_no_follower_answers_and_queues_a_retransmission_once(planners, monkeypatch):
+def test_leader_plans_when_no_follower_answers(planners, monkeypatch):
     cluster = CatalogCluster(LARGE)
     monkeypatch.setattr(standby.Standby, "run_step", lambda _: False)
-    assert cluster.submit_program().placement is not None
-    assert planners == ["leader"]
+    assert all(cluster.submit_program().placement is not None for _ in range(3))
+    assert planners == ["leader"] * 3
+
+
+def test_retransmitted_admission_is_planned_once(planners, monkeypatch):
+    monkeypatch.setattr(delegation, "CALL_TIMEOUT_NS", 5 * SECOND)
+    cluster = CatalogCluster(LARGE)
+    cluster.simulator.pause_node(cluster.replicas[0], 2 * SECOND)
+    cluster.submit_program()
+    cluster.run_for(0.1)
+    assert planners == ["follower"]
 
 
 def test_new_leader_keeps_the_load_and_delegates_again(planners):

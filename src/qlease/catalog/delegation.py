@@ -73,11 +73,12 @@ class PlanDelegator:
                 job.callback(plan)
 
     def expire_calls(self) -> None:
-        """Take back the jobs of followers that do not answer. The leader's tick calls this."""
+        """Leave the jobs of a call that timed out to the leader, because they may be as slow on every follower."""
         now_ns = self._environment.read_clock()
         for follower in [name for name, call in self._calls.items() if call.deadline_ns < now_ns]:
             self._ready_until_ns[follower] = 0
-            self._jobs.extendleft(reversed(self._calls.pop(follower).jobs))
+            for job in self._calls.pop(follower).jobs:
+                job.callback(None)
 
     def send_batches(self) -> None:
         """Without a follower, return one batch to the leader. The rest stays, in case a follower becomes ready."""
