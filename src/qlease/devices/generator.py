@@ -6,10 +6,11 @@ from math import log
 
 from qlease.devices.host import KEY_BITS, DeviceHost, Run, Sender
 from qlease.devices.messages import Cancel, Credit, Herald, Ready, Request, SlotDemand, SlotReturn
-from qlease.devices.slots import CREDIT_TARGET, count_dedicated_slots, count_shared_slots
+from qlease.devices.slots import CREDIT_TARGET
 from qlease.devices.trace import HeraldTrace
 from qlease.model.node import MICROSECOND, MILLISECOND
 from qlease.model.reports import SEQUENCE_COUNT, HeraldReport, RunPlan
+from qlease.model.slots import count_dedicated_slots, count_shared_slots
 
 # A generator repeats its demand for a slot when its most urgent request becomes this much more urgent.
 DEMAND_UPDATE_NS = 10 * MILLISECOND
