@@ -10,7 +10,7 @@ from qlease.model.errors import QleaseError
 from qlease.model.layout import Layout, get_worker_name
 from qlease.model.ledger_api import GetWorkerStatus, WorkerStatus
 from qlease.model.node import MICROSECOND, Environment
-from qlease.scheduler.network_latency import NetworkLatency, Path, build_path, list_paths
+from qlease.scheduler.network_latency import COMMIT_PATH, NetworkLatency, Path, build_path, list_paths
 from qlease.scheduler.route_model import RouteModel
 from qlease.transport.client import RequestClient
 
@@ -21,7 +21,7 @@ PROBES_PER_TICK = 2
 SLOW_PATH_FACTOR = 1.5
 # Each change empties the cache of route profiles, so smaller ones are ignored.
 MIN_CHANGE_NS = 200 * MICROSECOND
-MIN_CHANGE_SHARE = 0.1
+MIN_CHANGE_SHARE = 0.05
 
 
 class LatencyMonitor:
@@ -41,8 +41,10 @@ class LatencyMonitor:
         self._samples_ns: dict[Path, int] = {}
         self._slow_paths_ns: dict[Path, int] = {}
 
-    def update_latency(self, statuses: Mapping[int, WorkerStatus]) -> bool:
+    def update_latency(self, statuses: Mapping[int, WorkerStatus], commit_latency_ns: int) -> bool:
         """Take one sample from the workers that report, and return whether the model has changed."""
+        if self._layout.settings.is_pooling:
+            self._add_sample(COMMIT_PATH, commit_latency_ns)
         for worker, status in statuses.items():
             self._record_status(worker, status)
         for _ in range(min(PROBES_PER_TICK, len(self._probe_queue))):
@@ -51,18 +53,23 @@ class LatencyMonitor:
                 callback, timeout_ns = functools.partial(self._record_status, worker), FRESH_NS * self._time_scale
                 self._client.call([get_worker_name(worker)], GetWorkerStatus(), WorkerStatus, callback, int(timeout_ns))
         now_ns = self._environment.read_clock()
-        if now_ns - self._window_start_ns < LATENCY_WINDOW_NS * self._time_scale or not self._samples_ns:
+        if now_ns - self._window_start_ns < LATENCY_WINDOW_NS * self._time_scale:
+            return False
+        commit_ns = self._samples_ns.pop(COMMIT_PATH, 0)
+        if not self._samples_ns:
             return False
         self._window_start_ns = now_ns
-        return self._update_model(self._close_window())
+        return self._update_model(self._close_window() | {COMMIT_PATH: commit_ns})
 
     def _record_status(self, worker: int, status: WorkerStatus | QleaseError) -> None:
         if isinstance(status, WorkerStatus):
             for peer, round_trip_ns in (*status.peer_round_trips_ns.items(), (worker, status.relay_round_trip_ns)):
-                path = build_path(worker, peer)
-                # A round trip of 0 has not been measured yet.
-                if 0 < round_trip_ns <= self._samples_ns.get(path, round_trip_ns):
-                    self._samples_ns[path] = round_trip_ns
+                self._add_sample(build_path(worker, peer), round_trip_ns)
+
+    def _add_sample(self, path: Path, round_trip_ns: int) -> None:
+        # A round trip of 0 has not been measured yet.
+        if 0 < round_trip_ns <= self._samples_ns.get(path, round_trip_ns):
+            self._samples_ns[path] = round_trip_ns
 
     def _close_window(self) -> dict[Path, int]:
         """Return the round trip of every path, and choose the workers to probe in the next window."""

@@ -153,7 +153,8 @@ class CatalogLeader:
             (shard.received_at_ns, shard.status) for shard in keeper.shards if shard.status and shard.is_reachable
         ]
         self.workers.update_workers(statuses)
-        if self._latency.update_latency(self.workers.list_statuses(only_fresh=True)):
+        worker_statuses = self.workers.list_statuses(only_fresh=True)
+        if self._latency.update_latency(worker_statuses, self.admission.conditions.commit_latency_ns):
             self.decisions.tasks.add_task(keeper.dispatcher.review_routes())
         self._update_running_limit(statuses)
         keeper.dispatcher.update_reserve(keeper.read_time_s())

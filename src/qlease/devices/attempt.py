@@ -9,7 +9,7 @@ from qlease.devices.route_stop import RouteStop
 
 # The `ready_ns` of an attempt that has started before its operation is ready.
 NOT_READY_NS = -(1 << 62)
-_NO_BIRTH_NS = 1 << 62
+NO_BIRTH_NS = 1 << 62
 _NOT_DUE_NS = -(1 << 62)
 
 
@@ -49,7 +49,7 @@ class Attempt:
         self.attempt_id = run.number << KEY_BITS | key
         self.stop = stop
         self.halves: dict[int, Herald] = {}
-        self.birth_ns = _NO_BIRTH_NS
+        self.birth_ns = NO_BIRTH_NS
         self.is_measured = False
         self.is_open = True
         self.period: int | None = None

@@ -5,13 +5,13 @@ from collections import deque
 SAMPLE_COUNT = 32
 # The first samples may include a handshake, so the least one counts until there are this many.
 MIN_SAMPLE_COUNT = 6
-QUANTILE = 0.8
-# Stalls of a busy host are not a property of the path, and no cutoff can allow for them.
-MAX_MEDIAN_FACTOR = 1.5
 
 
 class RoundTripEstimator:
-    """`round_trip_ns` is a high quantile of the samples, or 0 before the first."""
+    """`round_trip_ns` is the median of the samples, or 0 before the first.
+
+    A stall does not move it. The latency margin covers variation, which averages out over the hops of a route.
+    """
 
     __slots__ = ("_samples_ns", "round_trip_ns")
 
@@ -21,6 +21,5 @@ class RoundTripEstimator:
 
     def add_sample(self, sample_ns: int) -> None:
         self._samples_ns.append(max(sample_ns, 0))
-        ordered_ns = sorted(self._samples_ns)
-        last = len(ordered_ns) - 1 if len(ordered_ns) >= MIN_SAMPLE_COUNT else 0
-        self.round_trip_ns = min(ordered_ns[int(QUANTILE * last)], int(MAX_MEDIAN_FACTOR * ordered_ns[last // 2]))
+        count = len(self._samples_ns)
+        self.round_trip_ns = sorted(self._samples_ns)[(count - 1) // 2 if count >= MIN_SAMPLE_COUNT else 0]

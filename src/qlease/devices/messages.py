@@ -109,7 +109,10 @@ class Booking(MeasuringMessage, tag=7):
 
 
 class Joined(RouteMessage, tag=8):
-    """Every pair and swap behind the sender is done. `birth_ns` is that of the oldest such pair."""
+    """Every pair and swap behind the sender is done. `birth_ns` is that of the oldest such pair.
+
+    It leaves out the pair of `link`, because the receiver's own herald gives a tighter bound.
+    """
 
     birth_ns: int
 

@@ -3,7 +3,7 @@
 from bisect import bisect_left
 from itertools import takewhile
 
-from qlease.devices.attempt import NOT_READY_NS, Attempt, EndAttempt, SwapAttempt
+from qlease.devices.attempt import NO_BIRTH_NS, NOT_READY_NS, Attempt, EndAttempt, SwapAttempt
 from qlease.devices.attempt_table import AttemptTable
 from qlease.devices.booking import BookingAgent
 from qlease.devices.calendar_booking import CalendarAgent
@@ -127,7 +127,7 @@ class Processor:
         """Tell the route that this end is ready and has its half."""
         step = -1 if attempt.stop.position else 1
         if self._check_join(attempt, step, attempt.birth_ns):
-            self._send_joined(attempt, step, attempt.birth_ns, 0)
+            self._send_joined(attempt, step, NO_BIRTH_NS, 0)
             if attempt.is_joined:
                 self._measure_end(attempt)
 
@@ -174,7 +174,8 @@ class Processor:
             self._pass_joined(attempt, step, birth_ns, self._measurement_ns)
 
     def _pass_joined(self, attempt: SwapAttempt, step: int, birth_ns: int, wait_ns: int) -> None:
-        self._send_joined(attempt, step, birth_ns if birth_ns < attempt.birth_ns else attempt.birth_ns, wait_ns)
+        own_birth_ns = attempt.halves[attempt.stop.ports[step < 0].link].birth_ns
+        self._send_joined(attempt, step, birth_ns if birth_ns < own_birth_ns else own_birth_ns, wait_ns)
         attempt.forwarded_count += 1
         if attempt.forwarded_count == 2:
             del self._attempts[attempt.attempt_id]

@@ -3,14 +3,16 @@
 import functools
 import math
 from collections.abc import Sequence
+from itertools import pairwise
 from typing import NamedTuple
 
 from scipy.special import gammainc
 
 from qlease.model.fidelity import compute_pair_fidelity
-from qlease.model.node import MILLISECOND, SECOND
+from qlease.model.node import MICROSECOND, MILLISECOND, SECOND
 from qlease.model.pooling import compute_pool_timing
 from qlease.model.settings import Settings
+from qlease.model.slots import count_dedicated_slots
 from qlease.model.testbed import Testbed
 from qlease.model.timing import RouteTiming, compute_route_timing, compute_runtime_delays
 from qlease.scheduler.network_latency import NetworkLatency, RouteLatency
@@ -23,7 +25,8 @@ MIN_SUCCESS_PROBABILITY = 0.001
 # The runtime's own latency per dependent remote operation: worker ticks, relay batching and sockets.
 RUNTIME_LATENCY_NS = MILLISECOND
 # A new route must tolerate this multiple of the measured latency, so that a slight rise does not stop its program.
-LATENCY_HEADROOM = 1.1
+LATENCY_HEADROOM = 1.05
+LATENCY_DEFECT_PHRASE = "the network and the workers add"
 _CACHED_ROUTE_COUNT = 16_384
 
 
@@ -53,6 +56,10 @@ class RouteModel:
         self.settings = settings
         self.delays = compute_runtime_delays(testbed, settings)
         self.margin_ns = self.delays.margin_ns
+        # A herald that is sent ahead crosses the network within its declared delay.
+        self._hidden_herald_ns = testbed.scale(
+            min(settings.herald_lookahead_us, settings.link_transit_us) * MICROSECOND
+        )
         self.latency: NetworkLatency | None = None
         self._generation_ns = [link.mean_generation_ns for link in testbed.links]
         self.get_profile = functools.lru_cache(_CACHED_ROUTE_COUNT)(self._compute_profile)
@@ -77,8 +84,9 @@ class RouteModel:
         if self.settings.is_pooling:
             budget += f", after {trip_ns / MILLISECOND:.2f} ms from herald to reservation under reserve-after-herald"
         lifetime = f"the pair lifetime of {self.testbed.lifetime_ns / MILLISECOND:g} ms"
-        if excess_ns := self._compute_excess_ns(route, timing, trip_ns, LATENCY_HEADROOM):
-            budget += f", and the network and the workers add {excess_ns / MILLISECOND:.2f} ms more"
+        latency = self._compute_latency(route, profile.links, LATENCY_HEADROOM)
+        if excess_ns := self._compute_excess_ns(route, timing, trip_ns, latency):
+            budget += f", and {LATENCY_DEFECT_PHRASE} {excess_ns / MILLISECOND:.2f} ms more"
         window_ns = profile.window_ns - excess_ns
         if window_ns < 0:
             return f"{budget}, which exceeds {lifetime}"
@@ -100,33 +108,50 @@ class RouteModel:
         pool_timing = compute_pool_timing(self.testbed, route, self.margin_ns)
         return timing._replace(generation_window_ns=pool_timing.window_ns), pool_timing.trip_ns
 
-    def _compute_excess_ns(self, route: Route, timing: RouteTiming, trip_ns: int, latency_factor: float) -> int:
+    def _compute_latency(self, route: Route, links: Sequence[int], factor: float) -> RouteLatency:
+        return self.latency.compute_route_latency(route, links, factor) if self.latency else RouteLatency()
+
+    def _compute_excess_ns(self, route: Route, timing: RouteTiming, trip_ns: int, latency: RouteLatency) -> int:
         """Return by how much the network and the workers' timers shorten the generation window.
 
         A message between workers costs a whole round trip: half to arrive, and half as the uncertainty of the clocks.
         """
-        links, delays = self.testbed.list_route_links(route), self.delays
-        latency = self.latency.compute_route_latency(route, links, latency_factor) if self.latency else RouteLatency()
-        if len(links) == 1 and not self.settings.is_pooling:
+        delays = self.delays
+        if len(route) == 2 and not self.settings.is_pooling:
             # Its ends have no cutoff and measure at once, so the whole margin is available.
-            return max(latency.max_herald_ns + latency.relay_ns - delays.spare_ns - delays.margin_ns // 2, 0)
-        shared_ns = latency.transit_ns + latency.relay_ns
-        if self.settings.is_pooling:
-            # A report and its reservation cross the network, and so does the log entry between them.
-            shared_ns += latency.transit_ns + max(2 * latency.relay_ns - delays.margin_ns, 0)
-        elif self.settings.swapping == "sequential":
-            shared_ns += latency.transit_ns + len(links) * delays.timer_lag_ns
-        # The first cutoff also counts the time of a request to its generator, and of the herald back.
-        cutoff_excess_ns = shared_ns + max(latency.max_herald_ns, 2 * latency.crossing_ns) - delays.spare_ns
-        join_ns = trip_ns + shared_ns + latency.transit_ns + latency.crossing_ns + latency.mean_herald_ns
+            return max(latency.herald_ns + latency.relay_ns - delays.spare_ns - delays.margin_ns // 2, 0)
+        shared_ns = latency.transit_ns + latency.relay_ns + self._compute_policy_delay_ns(route, latency)
+        # The first cutoff counts from the booked start, so it includes the way of the heralds.
+        herald_ns = max(latency.crossing_ns - self._hidden_herald_ns, 0) + latency.detour_ns
+        cutoff_excess_ns = shared_ns + herald_ns - delays.spare_ns
+        # When readiness is first passed on, the oldest pair has crossed half of the route, or at least its own link.
+        join_age_ns = trip_ns + max(latency.meeting_ns + latency.detour_ns, latency.herald_ns)
+        join_ns = join_age_ns + shared_ns + latency.crossing_ns
         return max(cutoff_excess_ns, join_ns - timing.join_cutoffs_ns[0] + timing.generation_window_ns, 0)
+
+    def _compute_policy_delay_ns(self, route: Route, latency: RouteLatency) -> int:
+        """Return the time for the messages that only some policies and processors need before the last swap."""
+        testbed, delays = self.testbed, self.delays
+        if self.settings.is_pooling:
+            # A report and its reservation cross the network. On a fast one, admission checks the commit by itself.
+            commit_ns = latency.commit_ns if latency.relay_ns > delays.spare_ns else 0
+            return latency.transit_ns + max(latency.relay_ns + commit_ns - delays.margin_ns, 0)
+        # A generator must ask for a slot at a processor that dedicates none to it, one end after the other.
+        is_shared = [not count_dedicated_slots(testbed, processor) for processor in route]
+        demand_counts = [first + second for first, second in pairwise(is_shared)]
+        demand_ns = latency.herald_ns // 2 + 2 * delays.timer_lag_ns
+        if self.settings.swapping == "parallel":
+            return max(demand_counts) * demand_ns
+        hop_ns = latency.detour_ns + 2 * delays.timer_lag_ns
+        return latency.transit_ns + len(demand_counts) * hop_ns + sum(demand_counts) * demand_ns
 
     def _compute_profile(self, route: Route, latency_factor: float = LATENCY_HEADROOM) -> RouteProfile:
         testbed = self.testbed
         links = tuple(testbed.list_route_links(route))
         timing, trip_ns = self._compute_timing(route)
         generation_ns = [self._generation_ns[link] for link in links]
-        excess_ns = self._compute_excess_ns(route, timing, trip_ns, latency_factor)
+        latency = self._compute_latency(route, links, latency_factor)
+        excess_ns = self._compute_excess_ns(route, timing, trip_ns, latency)
         window_probability = self._compute_window_probability(generation_ns, timing.generation_window_ns - excess_ns)
         swap_probability = math.prod(testbed.processors[index].swap_success_probability for index in route[1:-1])
         # A running program's route may have become unusable, and its cost must not swamp the sums of the load.
@@ -139,8 +164,10 @@ class RouteModel:
         if trip_ns:
             # A pool generates during the trips of the operation before.
             attempt_ns = max(completion_ns - timing.feed_forward_ns, trip_ns)
-        attempt_ns += excess_ns
-        latency_ns = attempt_ns / success_probability + timing.feed_forward_ns + testbed.scale(RUNTIME_LATENCY_NS)
+        # The probe, the booking and the join each cross the network along the route.
+        network_ns = (3 * latency.transit_ns if len(links) > 1 else latency.herald_ns) / success_probability
+        runtime_ns = max(testbed.scale(RUNTIME_LATENCY_NS), network_ns + latency.relay_ns)
+        latency_ns = attempt_ns / success_probability + timing.feed_forward_ns + runtime_ns
         return RouteProfile(
             links,
             timing.generation_window_ns,
