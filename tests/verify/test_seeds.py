@@ -9,16 +9,23 @@ import pytest
 
 from qlease.cli.main import main
 from qlease.model.errors import InvalidInputError
-from qlease.verify.scenario import FIRST_CLAIM_PROTOCOL_SEED, OTHER_CLAIM_PROTOCOLS, run_seed
+from qlease.verify.scenario import FIRST_CLAIM_PROTOCOL_SEED, FIRST_SLOW_NETWORK_SEED, OTHER_CLAIM_PROTOCOLS, run_seed
 from qlease.verify.seeds import parse_seed_range
 from tests.verify import defects
 
 SEED_COUNT = 300
+SLOW_NETWORK_SEED_COUNT = 30
 SEEDS_PER_TEST = 5
 SEEDS_PER_CLAIM_PROTOCOL = 10
 
 
-@pytest.mark.parametrize("first_seed", range(0, SEED_COUNT, SEEDS_PER_TEST))
+@pytest.mark.parametrize(
+    "first_seed",
+    [
+        *range(0, SEED_COUNT, SEEDS_PER_TEST),
+        *range(FIRST_SLOW_NETWORK_SEED, FIRST_SLOW_NETWORK_SEED + SLOW_NETWORK_SEED_COUNT, SEEDS_PER_TEST),
+    ],
+)
 def test_promises_hold_under_random_faults(first_seed):
     for seed in range(first_seed, first_seed + SEEDS_PER_TEST):
         result = run_seed(seed)

@@ -7,6 +7,7 @@ from typing import Final
 
 import msgspec
 
+from qlease.cluster.planner import build_small_host_settings
 from qlease.consensus.storage import DEFAULT_LIMITS, Limits
 from qlease.model.layout import Layout
 from qlease.model.node import MICROSECOND, MILLISECOND, SECOND
@@ -25,6 +26,11 @@ LONG_FAULT_PROBABILITY: Final = 0.05
 # Lower seeds use the default `claim_protocol`. From this one on, seeds take the others in turn.
 FIRST_CLAIM_PROTOCOL_SEED: Final = 1_000_000
 OTHER_CLAIM_PROTOCOLS: Final = ("calendar", "try-release", "wound-wait")
+# From this seed on, the network is slower and has jitter, and most seeds use the settings for one-core hosts.
+FIRST_SLOW_NETWORK_SEED: Final = 2_000_000
+SLOW_LATENCIES_US: Final = (50, 400, 800, 1200, 2200)
+# Half of those seeds stay idle for this long, until the catalog has measured the network.
+MEASURED_START_NS: Final = 6 * SECOND
 # Small limits make short runs split commands, roll segments, compact the log and transfer snapshots.
 SMALL_LIMITS: Final = Limits(
     message_bytes=4096, window_bytes=32_768, segment_bytes=8192, snapshot_interval_bytes=16_384
@@ -47,21 +53,28 @@ def run_seed(seed: int, node_types: NodeTypes | None = None, is_pooling: bool = 
     """Run the scenario of `seed`. An exception of a node is reported as a violation."""
     random = Random(seed)
     layout = _draw_layout(random)
-    if seed >= FIRST_CLAIM_PROTOCOL_SEED:
+    if has_slow_network := seed >= FIRST_SLOW_NETWORK_SEED:
+        layout = _draw_slow_host_settings(layout, random)
+        is_pooling = is_pooling or random.random() < 0.15
+    elif seed >= FIRST_CLAIM_PROTOCOL_SEED:
         layout = _select_claim_protocol(layout, seed)
     if is_pooling:
         layout = _select_pooling(layout)
+    latency_ns = random.choice(SLOW_LATENCIES_US if has_slow_network else (20, 100, 400)) * MICROSECOND
     cluster = SimulatedCluster(
         layout,
         seed,
-        latency_ns=random.choice((20, 100, 400)) * MICROSECOND,
+        latency_ns=latency_ns,
+        jitter_ns=latency_ns // 3 if has_slow_network else 0,
         sync_ns=(200 * MICROSECOND, random.choice((1, 5, 20)) * MILLISECOND),
         storage_limits=random.choice((DEFAULT_LIMITS, SMALL_LIMITS)),
         node_types=node_types,
     )
-    injector, auditor = FaultInjector(cluster, random), SimulatedAuditor(cluster)
+    injector, auditor = FaultInjector(cluster, random), SimulatedAuditor(cluster, has_slow_network)
     if random.random() < 0.5:
         injector.skew_clocks()
+    if has_slow_network and random.random() < 0.5:
+        cluster.run_until(MEASURED_START_NS)
     _submit_programs(cluster, random)
     end_ns = _schedule_faults(cluster, injector, random)
     try:
@@ -75,7 +88,7 @@ def run_seed(seed: int, node_types: NodeTypes | None = None, is_pooling: bool = 
             report.merge(auditor.audit_disks())
     return SeedResult(
         seed,
-        _describe_layout(layout),
+        _describe_cluster(cluster),
         injector.log,
         dict(injector.counts),
         report,
@@ -109,6 +122,22 @@ def _draw_layout(random: Random) -> Layout:
     )
 
 
+def _draw_slow_host_settings(layout: Layout, random: Random) -> Layout:
+    """Return `layout` with any claim protocol, and usually with the other settings of one-core hosts."""
+    defaults = msgspec.structs.asdict(Settings())
+    changes = {
+        name: value for name, value in msgspec.structs.asdict(layout.settings).items() if value != defaults[name]
+    }
+    settings = msgspec.structs.replace(
+        build_small_host_settings(layout.testbed) if random.random() < 0.7 else Settings(),
+        claim_protocol=random.choice((layout.settings.claim_protocol,) * 7 + OTHER_CLAIM_PROTOCOLS),
+        # A program that has no usable route must fail within the time for recovery.
+        unavailable_timeout_s=20,
+        **changes,
+    )
+    return msgspec.structs.replace(layout, settings=settings)
+
+
 def _select_claim_protocol(layout: Layout, seed: int) -> Layout:
     protocol = OTHER_CLAIM_PROTOCOLS[seed % len(OTHER_CLAIM_PROTOCOLS)]
     return msgspec.structs.replace(layout, settings=msgspec.structs.replace(layout.settings, claim_protocol=protocol))
@@ -123,13 +152,15 @@ def _select_pooling(layout: Layout) -> Layout:
     )
 
 
-def _describe_layout(layout: Layout) -> str:
-    testbed = layout.testbed
+def _describe_cluster(cluster: SimulatedCluster) -> str:
+    layout, testbed = cluster.layout, cluster.layout.testbed
     return (
         f"{layout.coordinator_count} coordinators, {layout.shard_count} shards, {layout.worker_count} workers, "
         f"{testbed.processor_count} processors with {testbed.communication_qubits} slots, {len(testbed.links)} links, "
         f"{layout.settings.claim_protocol} claims, {layout.settings.swapping} swapping, "
-        f"feed-forward through the {layout.settings.feed_forward}"
+        f"feed-forward through the {layout.settings.feed_forward}, {layout.settings.policy}, "
+        f"a worker tick of {layout.settings.worker_tick_us:g} us, "
+        f"{(cluster.simulator.latency_ns + cluster.simulator.jitter_ns) / MILLISECOND:.2g} ms of one-way latency"
     )
 
 
@@ -146,7 +177,7 @@ def _submit_programs(cluster: SimulatedCluster, random: Random) -> None:
             condition_count=random.choice((0, 3)),
             is_clifford=random.random() < 0.8,
         )
-        at_ns = random.randrange(FAULT_PERIOD_NS * 3 // 4) if index else 0
+        at_ns = cluster.time_ns + (random.randrange(FAULT_PERIOD_NS * 3 // 4) if index else 0)
         job = cluster.submit(
             program.submission,
             f"user-{random.randrange(2)}",
@@ -161,14 +192,14 @@ def _submit_programs(cluster: SimulatedCluster, random: Random) -> None:
 
 def _schedule_faults(cluster: SimulatedCluster, injector: FaultInjector, random: Random) -> int:
     """Return the time at which the last fault ends."""
-    end_ns = 0
+    start_ns = end_ns = cluster.time_ns
     # A seed uses few kinds, so that rare combinations of them repeat within one run.
     kinds = random.sample(injector.kinds, random.randint(1, 5))
-    cluster.simulator.schedule(random.randrange(FAULT_PERIOD_NS // 2), injector.copy_disks)
+    cluster.simulator.schedule(start_ns + random.randrange(FAULT_PERIOD_NS // 2), injector.copy_disks)
     for _ in range(random.randint(1, 7)):
         duration_ns = round(MAX_FAULT_DURATION_NS / 400 ** random.random() ** 2)
         duration_ns *= 3 if random.random() < LONG_FAULT_PROBABILITY else 1
-        time_ns = random.randrange(FAULT_PERIOD_NS)
+        time_ns = start_ns + random.randrange(FAULT_PERIOD_NS)
         end_ns = max(end_ns, time_ns + duration_ns)
         cluster.simulator.schedule(time_ns, injector.inject_fault, random.choice(kinds), duration_ns)
     return end_ns

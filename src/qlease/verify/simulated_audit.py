@@ -8,6 +8,7 @@ from typing import Final
 from qlease.consensus.replica import Replica
 from qlease.devices.trace import HeraldTrace
 from qlease.model.node import MILLISECOND, SECOND
+from qlease.scheduler.route_model import LATENCY_DEFECT_PHRASE
 from qlease.verify.evidence import AuditReport, DeviceEvent, ShardContext, Violation
 from qlease.verify.lines import decode_trace
 from qlease.verify.outage_monitor import OutageMonitor
@@ -22,9 +23,13 @@ SETTLING_NS: Final = 1500 * MILLISECOND
 
 
 class SimulatedAuditor:
-    """Create it before the first fault, so that it sees every outage."""
+    """Create it before the first fault, so that it sees every outage.
 
-    def __init__(self, cluster: SimulatedCluster) -> None:
+    With `has_slow_network`, a program that was accepted before the network was measured may fail for lack of a route.
+    """
+
+    def __init__(self, cluster: SimulatedCluster, has_slow_network: bool = False) -> None:
+        self._has_slow_network = has_slow_network
         self._cluster = cluster
         self._monitors = [OutageMonitor(cluster, shard) for shard in range(cluster.layout.shard_count)]
 
@@ -72,29 +77,44 @@ class SimulatedAuditor:
             if not job.is_done:
                 yield Violation("liveness", subject, f"it did not finish after the faults stopped: {status}")
             elif status is not None:
-                if status.state != "completed" and not (status.state == "cancelled" and job.is_cancel_requested):
+                is_cancelled = status.state == "cancelled" and job.is_cancel_requested
+                lacks_route = self._has_slow_network and LATENCY_DEFECT_PHRASE in (status.error or "")
+                if status.state != "completed" and not is_cancelled and not lacks_route:
                     yield Violation("P6", subject, f"it was accepted, but it is {status.state}: {status.error}")
                 self._cluster.read_results(job)
                 if live_pairs := [pair for pair in self._cluster.read_pairs(job) if pair.state == "live"]:
                     yield Violation("P5", f"pair {live_pairs[0].id}", "it is still live after its program finished")
 
     def _check_convergence(self) -> Iterator[Violation]:
-        cluster, simulator = self._cluster, self._cluster.simulator
-        for group in cluster.groups:
-            replicas = [simulator.get_node(name).replica for name in group]
+        for group in self._cluster.groups:
+            yield from self._check_group_convergence(group)
 
-            def has_converged(replicas: list[Replica] = replicas) -> bool:
-                indices = {index for item in replicas for index in (item.applied_index, item.log.last_index)}
-                return len(indices) == 1 and all(replica.is_voter for replica in replicas)
+    def _check_group_convergence(self, group: list[str]) -> Iterator[Violation]:
+        """Compare the replicas at one index beyond all of their present entries.
 
-            if not simulator.wait_until(has_converged, RECOVERY_TIMEOUT_NS):
-                indices = {item.name: (item.is_voter, item.applied_index, item.log.last_index) for item in replicas}
-                yield Violation("liveness", group[0], f"(is_voter, applied_index, last_index) stay at {indices}")
-                continue
-            states = [_read_state(replica) for replica in replicas]
-            for name, state in zip(group, states, strict=True):
-                if state != states[0]:
-                    yield Violation("P3", name, f"at equal log indices, its state differs from that of {group[0]}")
+        They need not be there at the same time, because a leader that keeps appending is always ahead.
+        """
+        simulator = self._cluster.simulator
+        replicas = [simulator.get_node(name).replica for name in group]
+        first_index = max(replica.log.last_index for replica in replicas)
+        states_by_index: defaultdict[int, dict[str, object]] = defaultdict(dict)
+
+        def find_common_states() -> dict[str, object] | None:
+            for replica in replicas:
+                if replica.is_voter and replica.applied_index >= first_index:
+                    states = states_by_index[replica.applied_index]
+                    if replica.name not in states:
+                        states[replica.name] = _read_state(replica)
+            return next((states for states in states_by_index.values() if len(states) == len(group)), None)
+
+        simulator.wait_until(find_common_states, RECOVERY_TIMEOUT_NS)
+        if (states := find_common_states()) is None:
+            indices = {item.name: (item.is_voter, item.applied_index, item.log.last_index) for item in replicas}
+            yield Violation("liveness", group[0], f"(is_voter, applied_index, last_index) stay at {indices}")
+            return
+        for name in group:
+            if states[name] != states[group[0]]:
+                yield Violation("P3", name, f"at equal log indices, its state differs from that of {group[0]}")
 
 
 def group_events(traces: Iterable[TracedRecord]) -> defaultdict[str, list[DeviceEvent]]:
