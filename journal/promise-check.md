@@ -188,7 +188,7 @@ record was altered in 47 ways, and the checker rejected each.
    not fixed, and the tolerance is unchanged.
 7. **Multi-hop programs roll back constantly on this network.** J's 347 had 33,386 rollbacks and its 348 adjacent ones 173. In K, six
    made 2 remote operations/s together after all other load had ended, with 545 to 1,018 rollbacks each. Three finished, and the other three
-   were cancelled by hand. No promise bounds this. It is not fixed. The simulator shows it without faults: 24 processors with a worker each, 1.5 ms
+   were cancelled by hand. No promise bounds this. See network-latency.md for the fix. The simulator shows it without faults: 24 processors with a worker each, 1.5 ms
    of one-way latency, and four programs pinned to (3, 14), (3, 16), (0, 3) and (14, 18), with 230 remote operations in all.
 
 | Code | Settings | `latency_margin_ms` | Simulated seconds | Remote operations done | Rollbacks |
