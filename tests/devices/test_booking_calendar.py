@@ -84,3 +84,9 @@ def test_each_throttle_level_closes_one_more_period_per_cycle():
     assert [mask.bit_count() for mask in masks] == [level * 64 // CYCLE_LENGTH for level in range(MAX_LEVEL + 1)]
     assert all(lower & higher == lower for lower, higher in pairwise(masks))
     assert compute_closed_mask(5, 40, 16) & 0xFFFF == masks[5] >> 3 & 0xFFFF
+
+
+def test_spaced_booking_avoids_the_periods_beside_another():
+    calendar = create_calendar(build_line_testbed(3), 1)
+    calendar.set_booked(0, 10, True)
+    assert [calendar.get_busy_mask(0, first_period, 2, is_spaced=True) for first_period in (8, 11)] == [0b1110, 0b1]

@@ -46,9 +46,14 @@ class Calendar:
             self._count_masks = [mask >> shift for mask in self._count_masks]
             self._first_period = period
 
-    def get_busy_mask(self, link: int, first_period: int, link_count: int) -> int:
-        """Return the periods in which a booking of `link` cannot start, as one of `link_count` at this processor."""
+    def get_busy_mask(self, link: int, first_period: int, link_count: int, *, is_spaced: bool = False) -> int:
+        """Return the periods in which a booking of `link` cannot start, as one of `link_count` at this processor.
+
+        With `is_spaced`, a free period must separate it from the link's other bookings.
+        """
         mask = self._masks[link]
+        if is_spaced:
+            mask |= mask << 1 | mask >> 1
         if self._count_masks:
             mask |= self._count_masks[self._max_link_count - link_count]
         if (width := self._widths[link]) > 1:

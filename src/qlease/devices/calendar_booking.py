@@ -14,6 +14,7 @@ from qlease.devices.calendar import Calendar, compute_period_ns, find_free_perio
 from qlease.devices.host import DeviceHost
 from qlease.devices.messages import Booking, Probe
 from qlease.devices.route_stop import RouteStop
+from qlease.devices.slots import Port
 from qlease.devices.throttle import CYCLE_LENGTH, Throttle, compute_closed_mask
 from qlease.model.reports import ATTEMPT_COUNT, Outcome
 
@@ -25,6 +26,8 @@ BACKLOG_PER_SLOT = 1.25
 # A processor closes periods until it is behind at this share of its bookings.
 BEHIND_SHARE = 0.15
 BEHIND_THROTTLE_STEP = 0.04
+# Bookings go before one-hop requests, so while this many of those wait at a link, bookings get every second period.
+SPACING_BACKLOG = 3
 # Later attempts of an operation are never released, so a long route cannot starve.
 RELEASABLE_ATTEMPT_COUNT = 4
 # After a conflict, a booking skips up to this many free periods.
@@ -66,22 +69,26 @@ class CalendarAgent(BookingAgent):
         if link_count == 1:
             probe.first_period = self._read_network_time_ns() // self._period_ns
         position = probe.position + probe.step
-        link = self._table.neighbor_ports[probe.route[position]].link
+        port = self._table.neighbor_ports[probe.route[position]]
         first_period = probe.first_period
         if self._stride:
             first_period += min(position, probe.position)
-        if busy_mask := self._calendar.get_busy_mask(link, first_period, link_count):
+        if busy_mask := self._get_busy_mask(port, first_period, link_count):
             busy_mask |= int.from_bytes(probe.busy_mask)
             probe.busy_mask = busy_mask.to_bytes(busy_mask.bit_length() + 7 >> 3)
         if self._throttle.level or self._host.throttle.level:
             probe.throttle_level = max(probe.throttle_level, self._throttle.level, self._host.throttle.level)
         self._table.pass_message(probe)
 
+    def _get_busy_mask(self, port: Port, first_period: int, link_count: int) -> int:
+        is_spaced = port.backlog - len(port.booked_priorities) >= SPACING_BACKLOG
+        return self._calendar.get_busy_mask(port.link, first_period, link_count, is_spaced=is_spaced)
+
     def _claim_route(self, attempt: EndAttempt, probe: Probe) -> None:
         lead_ns, stop = self._compute_lead_ns(attempt), attempt.stop
         earliest_ns = self._read_network_time_ns() + lead_ns
         period, port = max(earliest_ns // self._period_ns, probe.first_period), stop.ports[0]
-        busy_mask = self._calendar.get_busy_mask(port.link, period + self._stride * stop.get_hop(port), 1)
+        busy_mask = self._get_busy_mask(port, period + self._stride * stop.get_hop(port), 1)
         busy_mask |= int.from_bytes(probe.busy_mask) >> (period - probe.first_period)
         if level := max(probe.throttle_level, self._throttle.level, self._host.throttle.level):
             busy_mask |= compute_closed_mask(level, period, busy_mask.bit_length() + 2 * CYCLE_LENGTH)
