@@ -85,6 +85,7 @@ Starting a successor before that end has committed would exceed the limit.
 
 A program with a deadline cannot wait for a slot. Suspending another for it would briefly exceed the limit too, because the two
 are in different shards. Instead its arrival restores the reserve for 10 s, and the first such program may be refused once.
+That reserve later shrank to 1% of the limit, and the delay allowance doubled; see mixed-traffic.md.
 
 The reserve of data qubits caused the 2.8 s wait in `hold-and-wait` with seed 3. A user with 4 running programs elsewhere needed 12
 qubits of a processor that had 40 free. The reserve now binds only a user who holds over a quarter of that processor, and all

@@ -128,7 +128,7 @@ Model, first design. *Link* is the time from ready to herald on the critical pat
 I first blamed the search for the 1.2 hops per edge on `hub-heavy`, since a flow over embeddings reaches 45,600/s with 1.03.
 The cause was data qubits. A processor holds 21 parts of 12 qubits, and 25 of them were full, so later rings could not close.
 A prototype gave 34,192 as declared, 43,624 with unlimited data qubits (a diagnosis only), and 41,188 with 140 programs.
-Admission that stops at fewer programs there would gain about a tenth; it is not built.
+Admission that stops at fewer programs there gains about a tenth; see mixed-traffic.md.
 
 ### Design
 

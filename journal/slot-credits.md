@@ -52,7 +52,7 @@ long-route-limit.md, tolerating 8, 15 and 25% of bookings behind gave 4,208, 4,3
 7,628/s on `random`, at 98.5, 98.3 and 97.3% consumed. The limit is 15%.
 
 On a processor with 5 to 8 links, 2 to 4 dedicated slots sit idle. Lending all of its slots on demand was worse: 50,469/s against
-57,546/s for `adjacent` on `random`.
+57,546/s for `adjacent` on `random`. That was for lack of a second credit; see mixed-traffic.md.
 
 ## Uneven splits
 

@@ -1,9 +1,12 @@
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 
+from qlease.devices.messages import SlotDemand
+from qlease.devices.slots import Port, SlotPool
 from qlease.model.node import MICROSECOND, SECOND
-from qlease.model.testbed import TestbedSpec
+from qlease.model.testbed import Testbed, TestbedSpec
 from qlease.verify.circuits import generate_mirror_program
 from tests.verify.harness import create_cluster
 
@@ -64,3 +67,47 @@ def test_swaps_at_a_hub_get_their_second_slot_ahead_of_waiting_one_hop_operation
     assert sum(pair.state == "consumed" for pair in busy) >= 0.97 * len(busy)
     # Eight slots allow about 3,000 one-hop pairs per simulated second, or 2,200 that are swapped.
     assert len(busy) / (busy[-1].heralded_at - busy[0].heralded_at) > 1800
+
+
+def create_pool(link_count):
+    """Return the pool of a processor with 8 slots, its ports, and the links of the credits that it sends."""
+    links = tuple((0, leaf) for leaf in range(1, link_count + 1))
+    credited_links = []
+    ports = {
+        link: Port(link, 0, 0, lambda delay_ns, credit: credited_links.append(credit.link), None)
+        for link in range(link_count)
+    }
+    testbed = Testbed(TestbedSpec(processor_count=link_count + 1, links=links))
+    return SlotPool(testbed, SimpleNamespace(now_ns=0), 0, ports), ports, credited_links
+
+
+def test_freed_slot_goes_to_a_link_whose_slots_hold_waiting_halves():
+    pool, ports, credited_links = create_pool(4)
+    ports[1].held_count = 1
+    pool.release(ports[1], 0)
+    ports[0].held_count = 2
+    pool.top_up(ports[0])
+    ports[1].held_count = 1
+    pool.release(ports[1], 0)
+    assert credited_links == [1, 0]
+
+
+def test_link_gets_its_second_slot_back_once_it_has_a_backlog():
+    pool, ports, credited_links = create_pool(4)
+    ports[0].held_count = 1
+    pool.release_booked(ports[0], 0)
+    assert credited_links == []
+    ports[0].backlog = 2
+    pool.top_up(ports[0])
+    assert credited_links == [0]
+
+
+def test_hub_serves_a_first_credit_before_a_more_urgent_second_one():
+    pool, ports, credited_links = create_pool(7)
+    for link in (0, 1, 2, 3, 4, 5, 0, 1):
+        pool.handle_demand(SlotDemand(link, 0, 0))
+    pool.handle_demand(SlotDemand(2, 0, priority=1))
+    pool.handle_demand(SlotDemand(6, 0, priority=2))
+    ports[0].held_count = 1
+    pool.release(ports[0], 0)
+    assert credited_links[8:] == [6]
