@@ -129,7 +129,10 @@ def add_statistics(report, history, limits):
     counts.update(f"pairs {pair['state']} {pair['reason'] or ''}".strip() for pair in history.pairs)
     outcome = history.status["state"] if history.status else "unknown" if history.is_outcome_unknown else "refused"
     counts[f"programs {outcome}"] += 1
-    counts["rollbacks"] += history.status["rollback_count"] if history.status else 0
+    if history.status:
+        kind = history.job["job"].rpartition("-")[0]
+        counts[f"accepted {kind}"] += 1
+        counts[f"rollbacks {kind}"] += history.status["rollback_count"]
     counts["pairs listed after their deadline"] += count_late_listings(history, limits)
     counts["pairs final before their herald"] += sum(
         pair["state"] != "live" and pair["finalized_at"] < pair["heralded_at"] for pair in history.pairs
@@ -140,6 +143,7 @@ def add_statistics(report, history, limits):
         for pair_id in result["pairs"]
         if pair_id in history.pairs_by_id
     )
+    counts["results dated from their pair"] += count_redated_results(history)
     counts["multi-hop results"] += sum(len(result["pairs"]) > 1 for result in history.remote_results)
     counts["results"] += len(history.results)
     counts["remote results"] += len(history.remote_results)
@@ -149,6 +153,16 @@ def add_statistics(report, history, limits):
         is_extended = limits.compute_deadline(pair["expires_at"]) > pair["expires_at"] + limits.finalization_s
         key = "finalization_delay_in_outage_s" if is_extended else "finalization_delay_s"
         maximums[key] = max(maximums[key], (pair["finalized_at"] or 0) - pair["expires_at"])
+
+
+def count_redated_results(history):
+    """Count the results that finished exactly `pair_age_ms` after their first herald, as re-dated ones do."""
+    count = 0
+    for result in history.remote_results:
+        pairs = filter(None, map(history.pairs_by_id.get, result["pairs"]))
+        heralded_at = min((pair["heralded_at"] for pair in pairs), default=0)
+        count += round(1e6 * (result["finished_at"] - heralded_at)) == round(1e3 * result["pair_age_ms"])
+    return count
 
 
 def count_late_listings(history, limits):

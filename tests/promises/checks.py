@@ -11,8 +11,6 @@ from typing import NamedTuple
 from tests.promises.recorder import FINAL_STATES
 
 FINALIZATION_LIMIT_S = 1.0
-# Different workers stamp a herald and a correction. `pair_age_ms` is checked without a tolerance.
-TIMESTAMP_TOLERANCE_S = 0.002
 ROUNDING_TOLERANCE_S = 1e-5
 
 
@@ -222,6 +220,7 @@ def check_consumption(history, limits):
 
 
 def check_lifetimes(history, limits):
+    """P2 by the reported age. The ledger derives a late `finished_at` from that age, so it is no second measurement."""
     for pair in history.pairs:
         if abs(pair["expires_at"] - pair["heralded_at"] - limits.lifetime_s) > ROUNDING_TOLERANCE_S:
             yield "P2", f"the expiry is not one lifetime after the herald: {pair}"
@@ -229,8 +228,18 @@ def check_lifetimes(history, limits):
         if result["pair_age_ms"] > limits.lifetime_s * 1000:
             yield "P2", f"result {result['sequence']} has pair_age_ms {result['pair_age_ms']}"
         for pair in filter(None, map(history.pairs_by_id.get, result["pairs"])):
-            if result["finished_at"] > pair["expires_at"] + TIMESTAMP_TOLERANCE_S:
+            if result["finished_at"] > pair["expires_at"] + ROUNDING_TOLERANCE_S:
                 yield "P2", f"result {result['sequence']} finished at {result['finished_at']} with {pair}"
+
+
+def check_timestamps(history, limits):
+    for result in history.remote_results:
+        times = [result["ready_at"], result["measured_at"], result["finished_at"]]
+        if times != sorted(times):
+            yield "timestamps", f"result {result['sequence']} has (ready_at, measured_at, finished_at) {times}"
+    for pair in history.pairs:
+        if pair["state"] == "consumed" and pair["finalized_at"] < pair["heralded_at"]:
+            yield "timestamps", f"consumed before its herald: {pair}"
 
 
 def check_finalization(history, limits):
@@ -279,6 +288,7 @@ PROGRAM_CHECKS = (
     check_corrections,
     check_consumption,
     check_lifetimes,
+    check_timestamps,
     check_finalization,
     check_pair_reads,
 )

@@ -157,7 +157,11 @@ ALTERATIONS = {
     "check_lifetimes": {
         "not one lifetime": lambda record: record.update_pairs(expires_at=record.pair["expires_at"] + 0.001),
         "has pair_age_ms": lambda record: record.update_results(pair_age_ms=200.001),
-        "finished at": lambda record: record.update_results(finished_at=record.pair["expires_at"] + 0.003),
+        "finished at": lambda record: record.update_results(finished_at=record.pair["expires_at"] + 0.0001),
+    },
+    "check_timestamps": {
+        "ready_at, measured_at": lambda record: record.update_results(measured_at=0),
+        "before its herald": lambda record: record.update_pairs(finalized_at=0),
     },
     "check_finalization": {
         "listed twice": lambda record: record.get_last_read("pairs")["lines"].append(record.format_pair()),
