@@ -188,3 +188,13 @@ def test_only_persistent_latency_refuses_programs():
     with pytest.raises(OverloadedError, match=r"^worker latency: workers and relays add 45\.0 ms"):
         cluster.submit_program()
     assert cluster.submit_program(build_demand(edges=())).placement is not None
+
+
+def test_program_whose_route_is_usable_only_now_and_then_fails_without_progress():
+    cluster = CatalogCluster(unavailable_timeout_s=20)
+    program = cluster.submit_program()
+    for round_trip_ms in (45, 0.2) * 3:
+        for fields in cluster.worker_fields.values():
+            fields.update(relay_round_trip_ns=round(round_trip_ms * MILLISECOND))
+        cluster.run_for(11 if round_trip_ms > 1 else 6)
+    assert "no usable route" in program.error

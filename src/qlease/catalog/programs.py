@@ -66,6 +66,8 @@ class ProgramKeeper:
         self._shard_ids: list[set[str]] = [set() for _ in self.shards]
         self._sampling_costs_s: dict[str, tuple[str, float]] = {}
         self._unavailable_s: dict[str, float] = {}
+        # The remaining fraction at which each program last lacked a route because of latency.
+        self._latency_stalls: dict[str, float] = {}
 
     def sum_sampling_costs_s(self) -> dict[str, float]:
         """Return, by user, the CPU time of the programs that have finished on the testbed and lack their counts."""
@@ -111,14 +113,25 @@ class ProgramKeeper:
         return record.build_request()
 
     def fail_unavailable_programs(self, elapsed_s: float) -> None:
-        """Add `elapsed_s` to the wait of each program that lacks a device or a route, while its shard is reachable."""
+        """Add `elapsed_s` to the wait of each program that lacks a device or a route, while its shard is reachable.
+
+        A route at the limit of the network's latency is usable now and then. Its wait goes on until it makes progress.
+        """
         timeout_s = self._layout.settings.unavailable_timeout_s * self._layout.testbed.time_scale
         previous_s, self._unavailable_s = self._unavailable_s, {}
+        for program_id, fraction in list(self._latency_stalls.items()):
+            stalled = self.table.programs.get(program_id)
+            if stalled is None or stalled.remaining_fraction != fraction:
+                del self._latency_stalls[program_id]
+            elif stalled.is_running or stalled.blocker is None:
+                self._unavailable_s[program_id] = previous_s.get(program_id, 0.0) + elapsed_s
         for program in self.table.list_waiting():
             if program.blocker is None or program.blocker.resource not in ("devices", "worker latency"):
                 continue
             if not (shard := self._get_shard(program.id)).is_reachable:
                 continue
+            if program.blocker.resource == "worker latency":
+                self._latency_stalls[program.id] = program.remaining_fraction
             self._unavailable_s[program.id] = previous_s.get(program.id, 0.0) + elapsed_s
             if self._unavailable_s[program.id] >= timeout_s:
                 shard.fail_program(program.id, f"could not continue for {timeout_s:g} s: {program.blocker.message}")

@@ -26,6 +26,8 @@ MIN_SUCCESS_PROBABILITY = 0.001
 RUNTIME_LATENCY_NS = MILLISECOND
 # A new route must tolerate this multiple of the measured latency, so that a slight rise does not stop its program.
 LATENCY_HEADROOM = 1.05
+# Commit latency varies with the disks, and its mean is about this multiple of the least value that the catalog keeps.
+MEAN_COMMIT_FACTOR = 1.25
 LATENCY_DEFECT_PHRASE = "the network and the workers add"
 _CACHED_ROUTE_COUNT = 16_384
 
@@ -121,8 +123,8 @@ class RouteModel:
             # Its ends have no cutoff and measure at once, so the whole margin is available.
             return max(latency.herald_ns + latency.relay_ns - delays.spare_ns - delays.margin_ns // 2, 0)
         shared_ns = latency.transit_ns + latency.relay_ns + self._compute_policy_delay_ns(route, latency)
-        # The first cutoff counts from the booked start, so it includes the way of the heralds.
-        herald_ns = max(latency.crossing_ns - self._hidden_herald_ns, 0) + latency.detour_ns
+        # The first cutoff counts from the booked start, so it includes a request and its herald.
+        herald_ns = latency.herald_ns - min(self._hidden_herald_ns, latency.herald_ns // 2)
         cutoff_excess_ns = shared_ns + herald_ns - delays.spare_ns
         # When readiness is first passed on, the oldest pair has crossed half of the route, or at least its own link.
         join_age_ns = trip_ns + max(latency.meeting_ns + latency.detour_ns, latency.herald_ns)
@@ -134,7 +136,7 @@ class RouteModel:
         testbed, delays = self.testbed, self.delays
         if self.settings.is_pooling:
             # A report and its reservation cross the network. On a fast one, admission checks the commit by itself.
-            commit_ns = latency.commit_ns if latency.relay_ns > delays.spare_ns else 0
+            commit_ns = round(MEAN_COMMIT_FACTOR * latency.commit_ns) if latency.relay_ns > delays.spare_ns else 0
             return latency.transit_ns + max(latency.relay_ns + commit_ns - delays.margin_ns, 0)
         # A generator must ask for a slot at a processor that dedicates none to it, one end after the other.
         is_shared = [not count_dedicated_slots(testbed, processor) for processor in route]
