@@ -36,10 +36,10 @@ Cells are remote operations / rollbacks, from one run each.
 |---|---|---|---|---|
 | `reserve-ahead` | 1 | 10 | 0 / 23 | refused |
 | | 1.5 | 3 | 96 / 4 | 99 / 0 |
-| | 1.5 | 6 | 16 / 31 | 41 / 0 |
+| | 1.5 | 6 | 16 / 31 | refused; 41 / 0 if admitted |
 | | 2 | 3 | 29 / 25 | 41 / 0 |
-| | 2 | 4 | 21 / 30 | 49 / 1 |
-| | 3 | 2 | 63 / 14 | 34 / 0 |
+| | 2 | 4 | 21 / 30 | refused; 49 / 1 if admitted |
+| | 3 | 2 | 63 / 14 | refused; 34 / 0 if admitted |
 | | 1 | 6 | 105 / 0 | 101 / 0 |
 | `reserve-after-herald` | 1 | 3 | 69 / 20 | 83 / 0 |
 | | 1.5 | 1 | 87 / 20 | 106 / 0 |
@@ -48,8 +48,8 @@ The four programs of finding 7 now finish in 3.8 s without a rollback under defa
 for one-core hosts, which other changes have altered meanwhile, two finish without a rollback and two are refused.
 
 462 such runs, with 1 to 10 hops, 0.3 to 3 ms, both swap and reservation policies, both sets of settings and both generator
-placements, were made with refusals turned off. The model accepts 322 of them, which had 4 rollbacks in 38,730 operations and at least 8 operations each.
-Of the 140 that it refuses, 5 made 50 or more.
+placements, were made with refusals turned off. The model accepts 315 of them, which had 2 rollbacks in 38,457 operations and at least 8 operations each.
+Of the 147 that it refuses, 7 made 50 or more.
 
 Real processes: 9 workers, 3 coordinators, 1 shard, fsync on, `time_scale` 1, on 32 loaded cores. The kernel had no `netem`, so every node delayed its
 own messages by 0.8 to 1.6 ms through the chaos runner, and relay round trips were 2.5 to 3.6 ms. Five programs of 248 remote operations ran together for 15 s, once per column.
@@ -80,7 +80,8 @@ version, and by -0.5 to +0.9% with the refinements below. A local cluster at pea
 - **One sum for admission.** Adding the whole latency to the slowest swapper's relay delay refused a route that made 92 operations. Swap bits do not wait for
   `Joined`, so the model has two limits, like the devices.
 - **A model of the common case only.** Random seeds found accepted programs that never advanced: sequential swapping through processors without dedicated slots,
-  `reserve-after-herald` with a commit and a network that each fit alone, and a route with a single slow hop. Each is now a term.
+  `reserve-after-herald` with a commit and a network that each fit alone, a route with a single slow hop, and a cutoff shorter than a request and its herald.
+  Each is now a term. Another program was suspended and resumed every few seconds, which restarted its timeout; now only progress does.
 - **Compensating at every latency.** At 0.1 ms it moved starts by that much, and a contended line consumed 90.4% of its pairs instead of 91.3% over 48 seeds. Latency that
   the margin covers now changes no booking.
 
@@ -88,7 +89,7 @@ version, and by -0.5 to +0.9% with the refinements below. A local cluster at pea
 
 Seeds from 2,000,000 draw such networks and settings; lower seeds draw what they did before. The check for convergence required all replicas
 to be at the last index at one instant, which never happens while a shard keeps appending. It now compares them at one index beyond all entries that any of
-them held. The first 1,000 seeds are clean. In them 58 programs were accepted before the network was measured or stopped fitting it, and failed with that reason.
+them held. In an earlier run of the first 1,000 seeds, 58 programs were accepted and then failed for lack of a route, nearly all at 2.9 ms.
 
 ## Not done
 
