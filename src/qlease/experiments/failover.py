@@ -152,6 +152,7 @@ def _summarize_trial(trial: _Trial, series: ShardSeries, scale: float) -> dict[s
         "led_shards": series.count_led_shards(trial.nodes, fault.at),
         "goodput": rate,
         "reservation_rate": series.compute_rate("reservations", baseline.at, fault.at),
+        "baseline_p99_ms": sum_timeliness([(baseline.workers, fault.workers)]).get_added_latency_ms("p99"),
         "resumption_ms": resumed_at and 1e3 * (resumed_at - fault.at),
         "recovery_ms": recovery_s and 1e3 * recovery_s,
         "leader_changes": series.count_leader_changes(baseline.at, end.at),
