@@ -1,7 +1,7 @@
 """Counts each node's busy peers and open connections after a long run of a whole cluster in the simulator.
 
 The layout and the settings are the planner's for one-core hosts. Connections follow programs and not operations, so
-the programs are very short. The run starts as many as full load does before an idle connection closes.
+the programs are very short. The run starts as many as full load does within the idle timeout of a connection.
 
 Usage: python benchmarks/connections.py PROCESSORS [--workload adjacent]
 """
@@ -21,7 +21,7 @@ from qlease.cluster.options import ClusterOptions
 from qlease.cluster.planner import plan_deployment
 from qlease.compiler.pipeline import compile_submission
 from qlease.model.layout import get_role
-from qlease.model.node import MICROSECOND, MILLISECOND
+from qlease.model.node import MICROSECOND, MILLISECOND, SECOND
 from qlease.model.testbed import Testbed, TestbedSpec, build_grid_links
 from qlease.transport.network import IDLE_TIMEOUT_S
 from qlease.verify.simulated_cluster import SimulatedCluster
@@ -29,12 +29,11 @@ from qlease.verify.simulated_cluster import SimulatedCluster
 OPERATION_COUNT = 100
 ROW_COUNT = 8
 HOSTS_PER_PROCESSOR = 3.1
-RUNNING_PER_PROCESSOR = 667 / 320
-STARTS_PER_PROCESSOR_PER_S = 100 / 320
+# The catalog counts a short program as running for about a second, so this is about the load of 667 on `large`.
+ARRIVALS_PER_PROCESSOR_PER_S = 2
+FULL_LOAD_STARTS_PER_PROCESSOR_PER_S = 100 / 320
 DISTINCT_PROGRAM_COUNT = 200
 USER_COUNT = 300
-# An idle connection closes after one to two timeouts.
-OPEN_S = 1.5 * IDLE_TIMEOUT_S
 
 
 def plan_layout(processor_count):
@@ -53,8 +52,8 @@ def compile_programs(name, spec):
 
 
 def run_load(cluster, programs):
-    """Keep a constant number of programs unfinished. Return, by pair of nodes, the time of their last frame."""
-    last_frames_ns, random, jobs = {}, Random(1), []
+    """Submit Poisson arrivals. Return, by pair of nodes, the time of their last frame."""
+    last_frames_ns, random = {}, Random(1)
 
     def record_frame(source, destination, payload):
         last_frames_ns[(source, destination) if source < destination else (destination, source)] = cluster.time_ns
@@ -62,13 +61,12 @@ def run_load(cluster, programs):
 
     cluster.wait_until_ready()
     cluster.simulator.interceptor = record_frame
-    processor_count = cluster.layout.testbed.processor_count
-    running_count = round(RUNNING_PER_PROCESSOR * processor_count)
-    while len(cluster.jobs) < STARTS_PER_PROCESSOR_PER_S * processor_count * OPEN_S:
-        jobs = [job for job in jobs if not job.is_done]
-        for _ in range(min(running_count - len(jobs), running_count // 8)):
-            jobs.append(cluster.submit(random.choice(programs), f"user-{random.randrange(USER_COUNT)}"))
-        cluster.simulator.run_for(50 * MILLISECOND)
+    rate = ARRIVALS_PER_PROCESSOR_PER_S * cluster.layout.testbed.processor_count
+    for _ in range(
+        round(FULL_LOAD_STARTS_PER_PROCESSOR_PER_S * IDLE_TIMEOUT_S * cluster.layout.testbed.processor_count)
+    ):
+        cluster.submit(random.choice(programs), f"user-{random.randrange(USER_COUNT)}")
+        cluster.simulator.run_for(round(random.expovariate(rate) * SECOND))
     return last_frames_ns
 
 
@@ -85,7 +83,7 @@ def print_report(cluster, last_frames_ns):
     for name in counts[1]:
         names_by_role[get_role(name) + " leader" * (name in leaders)].append(name)
     completed_count = sum(job.is_done and job.refusal is None for job in cluster.jobs)
-    print(f"{layout.worker_count} workers, {layout.shard_count} shards, {completed_count} programs")
+    print(f"{layout.worker_count} workers, {layout.shard_count} shards, {completed_count} programs completed")
     for role, names in sorted(names_by_role.items()):
         busy, open_ = ([peers[name] for name in names] for peers in counts)
         print(

@@ -78,8 +78,28 @@ trial now waits for the coordinator to lead, and reports how many shards it led.
 
 - **The first kill of a run is the worst.** In two runs of ten on an idle machine it had 7.5 and 10 ms of added latency during catch-up,
   and later ones 2 to 4, with one exception. Those runs waited 175 and 262 vCPU-seconds for the host; three runs with 2 to 12 had 2.5 ms
-  at most. Faults on memory that the guest had never touched are a guess that was not checked.
+  at most. The next section has the cause.
 - **Followers still starve sometimes.** Four times in 160 s a leader resigned because it had heard no majority for 300 ms.
   The shard then acknowledged nothing for up to 1 s.
 - **With twice as many runnable processes as cores** (load average 60 to 70, before the change), every group held elections
   continuously and catch-up did not finish. Nothing damps that: the election timeout does not grow after needless elections.
+
+## Latency during catch-up is the host's
+
+The suspects were the start of the processes, the replay, the snapshot transfer, reconnections in the workers, and faults on memory that the
+guest had never touched. I logged every turn of a worker that came over 3 ms late, with its CPU time and its wait for a core, and the machine's steal
+in each phase of a trial. These are kills with 16 workers; steal is in vCPUs, and stalls are summed over the workers.
+
+| Machine | Kills | Steal before the kill; in catch-up | Stalls per second before; in catch-up | Added latency p99 in catch-up, ms |
+|---|---|---|---|---|
+| Other jobs, quiet host | 3 | 0.01; 0.01 to 0.03 | 0 to 1; 1 to 2 | 2 to 2.5 |
+| Idle, quiet host | 9 | Not recorded; 0.01 to 0.8 | Not recorded | 2 to 3, and the same range before the kill |
+| Idle, busy host | 2 | 4.2 to 4.8; 3.1 to 3.6 | 81 to 189; 56 to 81 | 7.5 |
+| The same, earlier | 3 | 7.7 to 9.1; 7.4 to 8.8 | 116 to 293; 124 to 441 | 7.5 to 15 |
+
+Without steal, catch-up adds nothing that the histogram shows, in the first kill of a run or a later one. With steal, workers stall about as often before the
+kill. Under 10% of the stalled time was a wait for a core, and over half was neither that nor CPU time. Touching 4 GiB of new memory caused no steal,
+which refutes that guess. Nothing was changed in the nodes. A trial now reports `baseline_p99_ms` and `catch_up_steal_cores`, so that a miss can be attributed.
+
+The nine kills on the quiet host recovered in 139 to 243 ms. On the machine with other jobs, six took 290 to 463 ms. In three of those the new leader was
+ready after 188 to 217 ms, and the rest was the probe, which shares a process with the load generator.

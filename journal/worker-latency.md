@@ -58,6 +58,8 @@ groups come from different machines, whose hosts took up to 430 vCPU-seconds fro
 - On `pinned` with 16 workers, the longer holds raised goodput from 5,755-7,109/s to 6,455-7,332/s. A tick of 400 us saved
   7% of worker CPU there and cost one point of consumed share.
 
+[unprivileged-scheduling.md](unprivileged-scheduling.md) covers users who may not have that priority.
+
 ## Real-time priority has a limit
 
 With one worker per device, 276 real-time processes on 32 cores left the replicas no CPU time. At peak load goodput swung
