@@ -1,6 +1,6 @@
 """Counts each node's busy peers and open connections after a long run of a whole cluster in the simulator.
 
-The layout and the settings are the planner's for one-core hosts. Connections follow programs and not operations, so
+The layout and all but one setting are the planner's for one-core hosts. Connections follow programs and not operations, so
 the programs are very short. The run starts as many as full load does within the idle timeout of a connection.
 
 Usage: python benchmarks/connections.py PROCESSORS [--workload adjacent]
@@ -29,8 +29,8 @@ from qlease.verify.simulated_cluster import SimulatedCluster
 OPERATION_COUNT = 100
 ROW_COUNT = 8
 HOSTS_PER_PROCESSOR = 3.1
-# The catalog counts a short program as running for about a second, so this is about the load of 667 on `large`.
-ARRIVALS_PER_PROCESSOR_PER_S = 2
+# This keeps about as many programs running as full load does.
+ARRIVALS_PER_PROCESSOR_PER_S = 5
 FULL_LOAD_STARTS_PER_PROCESSOR_PER_S = 100 / 320
 DISTINCT_PROGRAM_COUNT = 200
 USER_COUNT = 300
@@ -39,7 +39,8 @@ USER_COUNT = 300
 def plan_layout(processor_count):
     spec = TestbedSpec(processor_count=processor_count, links=build_grid_links(ROW_COUNT, processor_count // ROW_COUNT))
     hosts = [Host(f"host-{index}", 1, 4) for index in range(round(HOSTS_PER_PROCESSOR * processor_count))]
-    options = ClusterOptions(testbed=spec)
+    # With the planner's slow polls, the catalog would count finished short programs until their data qubits ran out.
+    options = ClusterOptions(testbed=spec, setting_overrides={"long_poll_shards": True})
     return plan_deployment(hosts, options, TARGET_LINK_UTILIZATION * compute_link_rate(spec)).layout
 
 
