@@ -95,10 +95,13 @@ generator's lags more than an end's, the difference is added to the pair's appar
 |---|---|
 | Better estimates, from round trips or from neighbors | Not built. The error would shrink, but has no bound |
 | Move the herald later, which is the more accurate time | No. A client may have read the live pair's expiry |
-| Date the end from the herald and the age that monotonic clocks measured | Chosen, only where the two estimates put it after the expiry. A flag in new rows keeps released results unchanged |
+| Date the end from the herald and the age that monotonic clocks measured | Chosen, only where the two estimates put it after the expiry. Released rows carry no lag, so their results are unchanged |
 
-A result that is moved can be dated before a predecessor if the estimates differ by more than the pair's age. The outside checker's comparison
-of these two times now holds by construction; `pair_age_ms` and the traces remain the evidence for P2.
+A result that is moved can be dated before a predecessor if the estimates differ by more than the pair's age.
+
+The first version moved every such result, so `finished_at` could never follow `expires_at`. The outside check showed the cost: with a planted defect that
+uses pairs late and understates their age, 0.2.0 displayed 35 late results of 490, and that version none. A herald now carries the most by which its
+worker's estimate can lag, which is the gap between the grants' lower bound and the heartbeats' upper bound. A result is moved only if that lag explains it.
 
 **A herald after its final state.** Log time stands still while every coordinator is down, and a worker's estimate runs on. Stepping log time forward to the
 workers' dates would age every open pair at once, and dating the reports again with the new offset would put them before the outage. Instead the

@@ -52,14 +52,14 @@ class Shard:
         self.apply_entry(commands.encode_command(create), commands.encode_command(place))
         return self.state.programs[program_id].record.run
 
-    def encode_items(self, *items, aborts=()):
+    def encode_items(self, *items, aborts=(), max_lag_us=0):
         """Return the next report. A local operation is (run, [number, finish time])."""
         self.sequence += 1
         report = Report(0, 1, self.sequence, aborts=list(aborts), complete_us=self.time_ns // 1000)
         lists = {HeraldReport: report.heralds, SwapReport: report.swaps, EndReport: report.ends}
         for item in items:
             lists.get(type(item), report.local_operations).append(item)
-        return encode_report(report)
+        return encode_report(report, max_lag_us)
 
     def send_items(self, *items, aborts=()):
         self.apply_entry(self.encode_items(*items, aborts=aborts))
@@ -113,14 +113,15 @@ def test_result_needs_every_participant_and_has_their_values(shard, last_index):
 def test_result_is_dated_from_its_pair_if_the_estimates_of_log_time_disagree(shard):
     items = list_attempt_items(shard.start_program("a"), 0, age_us=30_000, finished_us=52_000)
     items[0].age_us, items[0].measured_us, items[3].birth_us = 29_000, 40_000, 3000
-    shard.send_items(*items)
+    shard.apply_entry(shard.encode_items(*items, max_lag_us=12_000))
     (result,) = shard.list_results("a")
     assert (result.pair_age_ms, result.measured_at, result.finished_at) == (30, 17_020e-6, 30_020e-6)
 
 
-def test_released_report_keeps_its_times(shard, monkeypatch):
-    monkeypatch.setattr("qlease.model.report_codec.pack_report", lambda report, is_correctable: pack_report(report))
-    shard.send_items(*list_attempt_items(shard.start_program("a"), 0, finished_us=52_000))
+@pytest.mark.parametrize("max_lag_us", [0, 11_900])
+def test_result_keeps_its_time_if_no_lag_explains_it(shard, max_lag_us):
+    items = list_attempt_items(shard.start_program("a"), 0, finished_us=52_000)
+    shard.apply_entry(shard.encode_items(*items, max_lag_us=max_lag_us))
     assert [result.finished_at for result in shard.list_results("a")] == [52_000e-6]
 
 

@@ -51,6 +51,7 @@ class ShardSession:
         self.report = Report(worker, incarnation)
         self.expires_ns = timeline.now_ns
         self.log_offset_ns = -(1 << 62)
+        self._max_offset_ns: int | None = None
         self.next_run = 0
         self.leased_runs: set[int] = set()
         self.missing_runs: set[int] = set()
@@ -87,6 +88,7 @@ class ShardSession:
             # Log time can stand still while every coordinator is down, which leaves the estimate too high.
             if grant.max_offset_ns is not None and self.log_offset_ns > grant.max_offset_ns:
                 self.log_offset_ns = grant.time_ns - now_ns
+            self._max_offset_ns = grant.max_offset_ns
             self._acknowledged_sequence = grant.acknowledged_sequence
             while self._unacknowledged and self._unacknowledged[0][0] <= grant.acknowledged_sequence:
                 self._unacknowledged.popleft()
@@ -148,7 +150,8 @@ class ShardSession:
         self.next_sequence += 1
         report.acknowledged_sequence = self._acknowledged_sequence
         report.offset_us = self.log_offset_ns // 1000
-        return report.sequence, encode_report(report)
+        max_lag_ns = 0 if self._max_offset_ns is None else max(self._max_offset_ns - self.log_offset_ns, 0)
+        return report.sequence, encode_report(report, max_lag_ns // 1000)
 
     def _send_report(self, sealed: tuple[int, bytes]) -> None:
         """Send a report, and a heartbeat that is due in the same write."""

@@ -10,7 +10,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from qlease.ledger.dating import correct_end_times, find_oldest_births
+from qlease.ledger.dating import correct_end_times
 from qlease.ledger.finality import FINALIZATION_TIMEOUT_NS
 from qlease.ledger.records import JoinRecord, OpenPair
 from qlease.ledger.tables import REPORT_ROW, Mask, Rows, Table, expand_ranges, find_values
@@ -102,10 +102,8 @@ class AttemptTable:
         firsts, lasts = boundaries[:-1], boundaries[1:] - 1
         is_valid_end = (rows["kind"] == RowKind.END) & self._is_on_time(rows["age_us"])
         is_complete = is_valid_end[firsts] & is_valid_end[lasts] & (lasts > firsts)
-        births_us = find_oldest_births(rows, firsts)[is_complete]
         firsts, lasts = firsts[is_complete], lasts[is_complete]
-        for ends in (firsts, lasts):
-            correct_end_times(rows, ends, births_us, self._lifetime_us)
+        correct_end_times(rows, boundaries[:-1], firsts, lasts, self._lifetime_us)
         return Attempts(rows["run"][firsts] << NUMBER_BITS | rows["key"][firsts] >> ATTEMPT_BITS, firsts, lasts)
 
     def compute_finish_times(self, attempts: Attempts) -> Table:

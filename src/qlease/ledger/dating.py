@@ -24,23 +24,21 @@ def limit_report_times(payload: bytes, arrival_us: int) -> bytes:
     return encode_payload(Kind.REPORT, report)
 
 
-def correct_end_times(rows: Rows, ends: Table, births_us: Table, lifetime_us: int) -> None:
-    """Date each of `ends` from its oldest pair's birth if its own worker's estimate puts it after that pair's expiry.
+def correct_end_times(rows: Rows, starts: Table, firsts: Table, lasts: Table, lifetime_us: int) -> None:
+    """Date an end from its oldest pair's birth if only a lag of the generator's estimate puts it after the expiry.
 
-    The two workers' estimates then disagree, because the pair's age is measured on monotonic clocks and is on time.
+    `starts` divides `rows` into attempts, of which the complete ones have their ends at `firsts` and `lasts`. An end
+    that is later than the generators' measured lags explain keeps its time, so a late use of a pair stays visible.
     """
-    is_late = rows["time_us"][ends] > births_us + lifetime_us
-    if is_late.any():
-        is_late &= rows["link"][ends] == 1
-        ends = ends[is_late]
-        errors_us = rows["time_us"][ends] - rows["age_us"][ends] - births_us[is_late]
-        rows["time_us"][ends] -= errors_us
-        rows["measured_us"][ends] -= errors_us
-        rows["ready_us"][ends] = np.minimum(rows["ready_us"][ends], rows["measured_us"][ends])
-
-
-def find_oldest_births(rows: Rows, starts: Table) -> Table:
-    """Return the earliest herald's time in each run of rows from one of `starts` to the next."""
-    times_us = np.where(rows["kind"] == RowKind.HERALD, rows["time_us"], 1 << 62)
-    births_us: Table = np.minimum.reduceat(times_us, starts)
-    return births_us
+    births_us = np.where(rows["kind"] == RowKind.HERALD, rows["time_us"], 1 << 62)
+    attempts = starts.searchsorted(firsts)
+    oldest_us = np.minimum.reduceat(births_us, starts)[attempts]
+    for ends in (firsts, lasts):
+        expired_us = rows["time_us"][ends] - lifetime_us
+        if (is_moved := expired_us > oldest_us).any():
+            is_moved &= expired_us <= np.minimum.reduceat(births_us + rows["age_us"], starts)[attempts]
+            moved = ends[is_moved]
+            errors_us = rows["time_us"][moved] - rows["age_us"][moved] - oldest_us[is_moved]
+            rows["time_us"][moved] -= errors_us
+            rows["measured_us"][moved] -= errors_us
+            rows["ready_us"][moved] = np.minimum(rows["ready_us"][moved], rows["measured_us"][moved])

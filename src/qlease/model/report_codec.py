@@ -26,8 +26,8 @@ class RowKind:
 
 # `time_us` is the birth of a pair or the finish of an end. `value` is an abort's `Outcome`. For a swap or an end, its
 # bit 0 is the Z-basis bit of the next hop and bit 1 the X-basis bit of the previous hop; bits 2 and 3 are the
-# corrections of the first and the second end. An end's `link` is 1 if the join may correct its times, and 0 in logs of
-# version 0.2.0 and earlier, whose results clients have read.
+# corrections of the first and the second end. A herald's `age_us` is the most by which its birth may be too early,
+# and 0 in logs of version 0.2.0 and earlier.
 ROW_FIELDS: Final = {
     "run": "q",
     "key": "q",
@@ -68,15 +68,16 @@ class PackedReport(msgspec.Struct, array_like=True, gc=False):
 _decoder = msgspec.msgpack.Decoder(PackedReport)
 
 
-def encode_report(report: Report) -> bytes:
-    return encode_payload(Kind.REPORT, pack_report(report, is_correctable=True))
+def encode_report(report: Report, max_lag_us: int = 0) -> bytes:
+    """`max_lag_us` is the most by which `report.offset_us` may be too low."""
+    return encode_payload(Kind.REPORT, pack_report(report, max_lag_us))
 
 
 def decode_report(payload: bytes) -> PackedReport:
     return _decoder.decode(memoryview(payload)[1:])
 
 
-def pack_report(report: Report, is_correctable: bool = False) -> PackedReport:
+def pack_report(report: Report, max_lag_us: int = 0) -> PackedReport:
     return PackedReport(
         report.worker,
         report.incarnation,
@@ -84,7 +85,7 @@ def pack_report(report: Report, is_correctable: bool = False) -> PackedReport:
         report.acknowledged_sequence,
         report.offset_us,
         report.complete_us,
-        _pack_rows(report, is_correctable),
+        _pack_rows(report, max_lag_us),
         *_pack_local_operations(report),
         report.faulted_runs,
         report.stopped_runs,
@@ -93,11 +94,11 @@ def pack_report(report: Report, is_correctable: bool = False) -> PackedReport:
     )
 
 
-def pack_heralds(heralds: list[HeraldReport], offset_us: int = 0) -> list[bytes]:
+def pack_heralds(heralds: list[HeraldReport], offset_us: int = 0, lag_us: int = 0) -> list[bytes]:
     """Return one row for each herald. `is_lost` is also the `RowKind`."""
     pack = ROW.pack
     return [
-        pack(h.run, h.key, h.is_lost, 0, 2 * h.hop + 1, h.link, h.sequence, h.birth_us + offset_us, 0, 0, 0, 0)
+        pack(h.run, h.key, h.is_lost, 0, 2 * h.hop + 1, h.link, h.sequence, h.birth_us + offset_us, 0, lag_us, 0, 0)
         for h in heralds
     ]
 
@@ -108,9 +109,9 @@ def read_herald(row: tuple[int, ...]) -> HeraldReport:
     return HeraldReport(run, key, position // 2, sequence, link, birth_us, kind == RowKind.LOST_HERALD)
 
 
-def _pack_rows(report: Report, is_correctable: bool) -> bytes:
+def _pack_rows(report: Report, max_lag_us: int) -> bytes:
     pack, offset_us = ROW.pack, report.offset_us
-    rows = pack_heralds(report.heralds, offset_us)
+    rows = pack_heralds(report.heralds, offset_us, max_lag_us)
     for swap in report.swaps:
         bits = swap.z_basis_bit | swap.x_basis_bit << 1
         rows.append(pack(swap.run, swap.key, RowKind.SWAP, bits, 2 * swap.position, 0, 0, 0, swap.storage_us, 0, 0, 0))
@@ -121,7 +122,7 @@ def _pack_rows(report: Report, is_correctable: bool) -> bytes:
             RowKind.END,
             (end.measured_bit | end.correction << 2) << end.side,
             2 * end.hop_count * end.side,
-            is_correctable,
+            0,
             0,
             end.finished_us + offset_us,
             end.storage_us,
