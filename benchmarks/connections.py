@@ -1,9 +1,9 @@
 """Counts each node's busy peers and open connections after a long run of a whole cluster in the simulator.
 
 The layout and all but one setting are the planner's for one-core hosts. Connections follow programs and not operations, so
-the programs are very short. The run starts as many as full load does within the idle timeout of a connection.
+the programs are very short. The run starts as many as full load does in `--seconds`, and no connection closes.
 
-Usage: python benchmarks/connections.py PROCESSORS [--workload adjacent]
+Usage: python benchmarks/connections.py PROCESSORS [--seconds 60] [--workload adjacent]
 """
 
 import argparse
@@ -23,7 +23,6 @@ from qlease.compiler.pipeline import compile_submission
 from qlease.model.layout import get_role
 from qlease.model.node import MICROSECOND, MILLISECOND, SECOND
 from qlease.model.testbed import Testbed, TestbedSpec, build_grid_links
-from qlease.transport.network import IDLE_TIMEOUT_S
 from qlease.verify.simulated_cluster import SimulatedCluster
 
 OPERATION_COUNT = 100
@@ -52,7 +51,7 @@ def compile_programs(name, spec):
     return [compile_submission(submission, testbed) for submission in submissions]
 
 
-def run_load(cluster, programs):
+def run_load(cluster, programs, full_load_s):
     """Submit Poisson arrivals. Return, by pair of nodes, the time of their last frame."""
     last_frames_ns, random = {}, Random(1)
 
@@ -62,10 +61,9 @@ def run_load(cluster, programs):
 
     cluster.wait_until_ready()
     cluster.simulator.interceptor = record_frame
-    rate = ARRIVALS_PER_PROCESSOR_PER_S * cluster.layout.testbed.processor_count
-    for _ in range(
-        round(FULL_LOAD_STARTS_PER_PROCESSOR_PER_S * IDLE_TIMEOUT_S * cluster.layout.testbed.processor_count)
-    ):
+    processor_count = cluster.layout.testbed.processor_count
+    rate = ARRIVALS_PER_PROCESSOR_PER_S * processor_count
+    for _ in range(round(FULL_LOAD_STARTS_PER_PROCESSOR_PER_S * full_load_s * processor_count)):
         cluster.submit(random.choice(programs), f"user-{random.randrange(USER_COUNT)}")
         cluster.simulator.run_for(round(random.expovariate(rate) * SECOND))
     return last_frames_ns
@@ -96,6 +94,7 @@ def print_report(cluster, last_frames_ns):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("processors", type=int, help=f"a multiple of {ROW_COUNT}")
+    parser.add_argument("--seconds", type=float, default=60)
     parser.add_argument("--workload", default="adjacent")
     arguments = parser.parse_args()
     # Full collections of the whole cluster's heap are slow.
@@ -103,7 +102,7 @@ def main():
     layout = plan_layout(arguments.processors)
     cluster = SimulatedCluster(layout, 1, latency_ns=1300 * MICROSECOND)
     programs = compile_programs(arguments.workload, layout.testbed)
-    print_report(cluster, run_load(cluster, programs))
+    print_report(cluster, run_load(cluster, programs, arguments.seconds))
 
 
 if __name__ == "__main__":
