@@ -1,9 +1,10 @@
-"""Counts each node's busy peers and open connections after a long run of a whole cluster in the simulator.
+"""Counts each node's busy peers and open connections after many programs on a whole cluster in the simulator.
 
-The layout and all but one setting are the planner's for one-core hosts. Connections follow programs and not operations, so
-the programs are very short. The run starts as many as full load does in `--seconds`, and no connection closes.
+The layout and all but one setting are the planner's for one-core hosts. Connections follow programs and not
+operations, so the programs are very short. The run starts as many as full load does in `--seconds`, and no
+connection closes.
 
-Usage: python benchmarks/connections.py PROCESSORS [--seconds 60] [--workload adjacent]
+Usage: python benchmarks/connections.py PROCESSORS [--seconds 40] [--workload adjacent]
 """
 
 import argparse
@@ -28,7 +29,7 @@ from qlease.verify.simulated_cluster import SimulatedCluster
 OPERATION_COUNT = 100
 ROW_COUNT = 8
 HOSTS_PER_PROCESSOR = 3.1
-# This keeps about as many programs running as full load does.
+# This keeps about 1.2 programs running for each processor.
 ARRIVALS_PER_PROCESSOR_PER_S = 5
 FULL_LOAD_STARTS_PER_PROCESSOR_PER_S = 100 / 320
 DISTINCT_PROGRAM_COUNT = 200
@@ -94,7 +95,7 @@ def print_report(cluster, last_frames_ns):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("processors", type=int, help=f"a multiple of {ROW_COUNT}")
-    parser.add_argument("--seconds", type=float, default=60)
+    parser.add_argument("--seconds", type=float, default=40)
     parser.add_argument("--workload", default="adjacent")
     arguments = parser.parse_args()
     # Full collections of the whole cluster's heap are slow.

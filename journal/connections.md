@@ -58,6 +58,11 @@ routes cross the testbed wherever their shard's home is.
 The real nodes agreed. In the simulator, with the planner's layout for 992 one-core hosts but one coordinator, and 667 programs of 1,000 to
 6,000 operations, seconds 2 to 6 gave 158,360 to 163,363 remote operations each without homes, and 162,907 to 165,808 with them.
 
+docs/scaling.md has the simulator's counts of connections. Its programs are short, because a run with ordinary ones would take hours. My first two
+versions of that benchmark overloaded the testbed by mistake: the catalog polls slowly, and so kept finished programs in its table, probably until their data qubits
+ran out. Programs then left their homes, and a worker had 115 connections at 160 processors in one version, and 94 at 320 in the other. The second gave 43 at 160, against 101
+without homes, after 6,000 programs.
+
 ## The cost of a handshake
 
 Thread CPU time of 500 handshakes in memory, with OpenSSL 3.0.19 on a busy machine:

@@ -1,4 +1,4 @@
-"""How the kernel schedules each role. See journal/worker-latency.md."""
+"""How the kernel schedules each role. See journal/worker-latency.md and unprivileged-scheduling.md."""
 
 import asyncio
 import os
