@@ -88,7 +88,9 @@ No checked answer was wrong, and every deadline was met.
 | `pinned`, grid, busy machine | 12 s | 6,561, 94.5% consumed | 6,463, 94.1% consumed |
 
 The simulator gave 75,294 and 75,362/s for `adjacent`, so the model's 1.5% did not appear. For `pinned` it gave 7,022 and 6,992/s, with 97.0% and 96.6%
-consumed. That small loss is probably real. I suspect the credit that an idle link now borrows while its own slot holds a half, but did not test it.
+consumed. That small loss is probably real. The cause seems to be the credit that an idle link borrows while its own slot holds a half. A link whose last 8
+pairs were for long routes now borrows none. In alternating 10 s windows on an idle machine, `pinned` consumed 95.3, 95.5 and 95.1% of its pairs with that rule. Without it, the
+one run with little steal consumed 94.6%, and the two with heavy steal 91.5 and 92.1%. `mixed` gave 43,477 to 43,827/s, against 43,711/s in that one run.
 
 The p99 of turnaround over its ideal, for `mixed` at `--load 0.46` on the busy machine, was 2.23 before and 2.26 after, without spaced bookings.
 

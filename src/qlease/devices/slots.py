@@ -14,18 +14,21 @@ from qlease.model.testbed import Testbed
 
 # One credit for the next pair, and one that covers the time until a used credit is replaced.
 CREDIT_TARGET = 2
+# After this many multi-hop pairs in a row, an idle link borrows no credit in advance of a one-hop request.
+MAX_BOOKED_STREAK = 8
 
 
 class Port:
     """A processor's end of one link. `lent_count` slots serve the link, of which `held_count` hold a pair's half.
 
     The generator had `backlog` requests left at its last herald. `booked_priorities` has the unserved requests of
-    multi-hop attempts, by attempt ID.
+    multi-hop attempts, by attempt ID. The last `booked_streak` pairs were for such attempts.
     """
 
     __slots__ = (
         "backlog",
         "booked_priorities",
+        "booked_streak",
         "credit",
         "credit_target",
         "dedicated_count",
@@ -47,7 +50,7 @@ class Port:
         self.send_to_neighbor = to_neighbor
         self.credit = Credit(link, side)
         self.dedicated_count = self.kept_count = self.credit_target = 0
-        self.lent_count = self.held_count = self.backlog = 0
+        self.lent_count = self.held_count = self.backlog = self.booked_streak = 0
         self.booked_priorities: dict[int, int] = {}
 
     def needs_credit(self) -> bool:
@@ -55,7 +58,9 @@ class Port:
         credit_count = self.lent_count - self.held_count
         if credit_count >= self.credit_target:
             return False
-        return not credit_count or credit_count < self.backlog or credit_count < len(self.booked_priorities)
+        if credit_count < self.backlog or credit_count < len(self.booked_priorities):
+            return True
+        return not credit_count and self.booked_streak < MAX_BOOKED_STREAK
 
 
 class SlotPool:
@@ -104,11 +109,13 @@ class SlotPool:
     def release(self, port: Port, wait_ns: int) -> None:
         """Free a slot that holds a half, once `wait_ns` has passed."""
         port.held_count -= 1
+        port.booked_streak = 0
         self._reclaim(port, wait_ns, port.kept_count if self._waiting_ports else port.dedicated_count)
 
     def release_booked(self, port: Port, wait_ns: int) -> None:
         """Like `release`, for the half of a multi-hop attempt. The slot goes to the link that needs it most."""
         port.held_count -= 1
+        port.booked_streak += 1
         self._reclaim(port, wait_ns, port.kept_count)
 
     def handle_demand(self, demand: SlotDemand) -> None:
