@@ -59,6 +59,37 @@ On a processor with 5 to 8 links, 2 to 4 dedicated slots sit idle. Lending all o
 Between one-core machines the credit loop of a remote end takes about 6 ms. Giving it three slots and the generator's own end
 one gained nothing (231-236 heralds per link and second, against 232-241), because the worker's tick makes the local loop 1.1 ms.
 
+## Between machines
+
+With two slots, a link is a loss system of two customers, so it waits for a credit a share `(a²/2) / (1 + a + a²/2)` of its busy time, where
+`a = L / 2 ms`. The measured share of 0.4 gave L = 4 ms. Lending slots by load could have raised 270 pairs/s to 333 at most, since
+1.6 of a link's 2 slots were in use already. So I shortened the loop.
+
+**Counting transit.** A message's delay started at an upper bound on its sending time, which is later by the path's shortest latency. The loop therefore
+held the whole round trip on top of the declared 0.61 ms, even when the herald was sent early. The delay now starts half of the shortest
+round trip sooner, by at most `link_transit_us`. This differs from the nominal times rejected above: a credit still leaves only after the real
+measurement, and generation starts a link delay after that, but the generator may learn of it later. On an asymmetric path one
+direction gains what the other loses, so the loop is never shorter than declared. Expiry keeps its bound, and the coordinator path's delay
+stays on top of real latency.
+
+**Pairing credits.** A generator that heralds a pair as soon as it has the credits often has two heralds on their way. The processor then holds
+the first credit until it has measured the second pair, and both credits bring the next two heralds in one frame. Once paired they stay so.
+
+24 processors, 42 links, 50 running `adjacent` programs, one run each. The simulator has 1.4 ms of one-way latency, no stalls and a window
+of 2 s. The machines are those of scaling.md, with TLS, fsync on, `time_scale` 1 and windows of 13 s.
+
+| Operations per link and second | Simulator | Its link frames per operation | Machines, a worker per processor | Machines, per device |
+|---|---|---|---|---|
+| Before | 280 | 2.01 | 242 | 238 |
+| Transit counted | 365 | 1.96 | 266 | 262 |
+| And a lookahead of 10 ms, not 3 | 362 | 1.94 | | |
+| And credits held up to 3 ms | 354 | 1.56 | | |
+| Held up to 6 ms, as planned now | 342 | 1.29 | 282 | 270 |
+
+Pairing loses 6% where CPU time is free. On the machines it took a processor's host from 1,776 to 1,364 link frames a second, and the
+stalls of over 12 ms from 251 to 124. With 96 processors, holds of 3 ms for credits and 4 ms for requests gave 48,568/s against 48,704/s,
+with twice the rollbacks; a lookahead of 5 ms gave 48,987/s against 49,821 and 50,268/s.
+
 ## Lost messages
 
 Credits are counts, so one lost message would shrink a link for good. Cumulative windows would repair credits but not
