@@ -25,7 +25,7 @@ SMALL_HOST_CPU_US_PER_OPERATION: Final = {
     "relay": 950,
     "gateway": 150,
     "sampler": 100,
-    "catalog": 7,
+    "catalog": 5,
 }
 # On such hosts, the cost of a follower relative to its leader, and of a link's worker relative to a processor's.
 FOLLOWER_COST_SHARE: Final = 0.3

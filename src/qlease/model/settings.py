@@ -40,7 +40,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     relay_batch_us: float = 2000.0
     relay_hold_us: float = 1500.0
     # Both holds may be this long even for a processor with a shorter declared delay, whose corrections then take
-    # longer. It is for hosts whose CPU time goes to packets; see journal/scaling.md.
+    # longer. It is off because 5 ms no longer saves frames on one-core hosts; see journal/scaling.md.
     relay_min_hold_us: float = 0.0
     # With 1, a relay's failure rolls back the programs of its workers, and the relays' frames are halved.
     relay_copy_count: int = 2
