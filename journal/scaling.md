@@ -131,13 +131,57 @@ Not tried: dropping a retried admission that is already queued, a shorter placem
 Each request for the cluster status made its gateway probe all 445 replicas, and every new client sends one. They now pass `replicas=false`.
 A first start failed because I had left a library off most hosts, which cost the budget for a second cluster.
 
+## Third attempt: `reference`
+slot-credits.md has the two changes to a link's credit loop, which took 24 processors from 242 to 282 operations per link and second. All runs below
+use the planner's settings unless noted, and a limit of 200 programs on 96 processors or 50 on 24. These have windows of 13 to 18 s and cancelled what still ran.
+
+| Change, by itself | Remote operations/s | Against | Kept |
+|---|---|---|---|
+| 24 processors: tick 1.5 ms | 11,219 | 11,837 | No |
+| One copy of each correction | 11,314 | 11,837 | No |
+| No real-time priority | 11,956 | 12,129 | No, though it is no longer worth a fifth |
+| No minimum relay hold | 12,467 | 12,129 | Yes; the frames were the same |
+| A limit of 70 programs, 64 running | 13,185 | 12,129 | |
+| 96 processors: followers packed three to a host, on 226 machines | 48,390 | 45,950 on 311 | Yes; I read the difference as noise |
+| One device on each of 330 machines, with relays and followers on the links' hosts | 45,255 | The planner had estimated 10,000 | Yes |
+| The same with one copy, 35 relays and 5 gateways | 46,578 | 45,255 | No; a relay's failure would roll programs back |
+| Long polls of the shards, catalog batch 20 ms | 47,820 | 48,704 | No; the catalog leader went from 43 to 65% |
+| The default limit, 281 running | 52,834 | 48,704 | |
+| Placement assumes 360 pairs/s per link, not 480 | 50,317 | 50,268 and 49,821 | No |
+
+The baseline rose from 45,950 to about 50,000/s during these runs, with changes to scheduling that were not separated. The 60 s runs in docs/scaling.md
+came out lower on 311 machines. The worse one fell to 36,000-41,000/s for 15 s, while a worker and a relay each lost 30% of their time to the hypervisor; I did not
+prove that this was the cause.
+
+I expected rollback pauses to idle a fifth of the programs. Logging every start and stop of a run showed a median pause of 85 ms and 4 to 7 paused
+programs of 200. About 10 more count as running while they start or end. Links now lack a request for 40% of their time, so with 200 programs the limit is the
+latency of a dependent operation, and no longer the slots.
+
+A processor's host has 1,400 link frames, 800 relay frames and 160 frames of shards per second, and 500 bare TCP acknowledgements. Datagrams would remove
+the last, but need their own encryption. Choosing relays by compact blocks of processors would save about one of seven senders. Neither was built.
+
+**Sharing hosts.** A follower takes 14% of a core and its leader 58%, and a link's worker 21%, beyond an idle host's 6%. The old planner gave every node a host,
+and so cut the shards. Sharing keeps them, but ties a fifth of the links to each coordinator: losing one coordinator's hosts halved goodput, and survivors logged stalls of up to 438 ms.
+
+**Doctor** judged every link by the worst host's slower relay. It now judges each worker's own links by its faster relay, and repeats a host that would fail. Starting the unit under a real
+systemd showed that a worker can lack real-time priority without any message, so doctor warns of that too.
+
+## Third attempt: 320 processors
+Two runs of one unpatched commit, both in docs/scaling.md; there were no others. The shards' failover, the catalog, the placement near homes and the
+credit loop had all changed, so their shares of the gain are unknown. Nothing broke: the 18 orphaned shards and the catalog each held one election, and no other leader
+changed. The 17 s dip became one of about 4 s, to 139,000/s. The counters have no samples for 3 to 4 s of it, so that figure is their mean over the gap.
+
+A rehearsal on 311 machines, which killed a coordinator without the catalog's leader and 2 workers, kept 51,169/s with 229 programs and had a clean audit.
+
+`pinned` is the workload that this network defeats. A first run refused 313 of 341 programs for latency and made 648/s at 84% consumed. After the latency model was refitted it refused 268
+and made 1,827/s, but consumed only 57%. `mixed` went from 23,982 to 29,094/s, on other machines.
+
 ## What would break at 10,000
 This is reasoning, not measurement.
 
-- The catalog leader is full at 320 processors. It needs regions with their own placement.
-- Programs go to shards by hash, so each gateway, and over time each worker, connects to all of some 900 shards. Placing a program near its shard's region
-  would bound both, at some cost in balance.
+- The catalog leader would be full near 1,000 processors. It needs regions with their own placement.
+- Each gateway, and the catalog's leader, would talk to all of some 900 shards.
 - Any search for leaders opens a connection to every replica, and at 440 that already stalls a node for longer than an election timeout.
-- Up to four machines of 1,000 had a faulty network at a time, and two vanished within an hour. One late correction rolls back a whole program,
-  so such hosts waste their neighbors' pairs, and placement avoids them only once they are down. `doctor` would always find one.
+- In the second attempt, up to four machines of 1,000 had a faulty network at a time, and two vanished within an hour. One late correction rolls back a whole program,
+  so such hosts waste their neighbors' pairs, and placement does not avoid a host that is merely slow. `doctor` would always find one.
 - P5 allows one second, and some shard would always be in a failover.
