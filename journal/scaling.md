@@ -154,8 +154,8 @@ came out lower on 311 machines. The worse one fell to 36,000-41,000/s for 15 s, 
 prove that this was the cause.
 
 I expected rollback pauses to idle a fifth of the programs. Logging every start and stop of a run showed a median pause of 85 ms and 4 to 7 paused
-programs of 200. About 10 more count as running while they start or end. Links now lack a request for 40% of their time, so with 200 programs the limit is the
-latency of a dependent operation, and no longer the slots.
+programs of 200. About 10 more count as running while they start or end. A link's queue is now empty for 40% of the time, which includes waiting for the birth
+of pairs that it has assigned. More programs raise goodput, so with 200 the latency of a dependent operation limits it as well as the slots.
 
 A processor's host has 1,400 link frames, 800 relay frames and 160 frames of shards per second, and 500 bare TCP acknowledgements. Datagrams would remove
 the last, but need their own encryption. Choosing relays by compact blocks of processors would save about one of seven senders. Neither was built.
