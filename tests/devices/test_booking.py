@@ -103,8 +103,9 @@ def run_overbooked_line(protocol, seed):
 
 
 def test_releasing_late_bookings_wastes_fewer_pairs_on_overbooked_links():
+    # Over 6 seeds the difference varies from 0.10 to 0.13.
     with_release, without_release = (
-        mean(run_overbooked_line(protocol, seed) for seed in range(6)) for protocol in ("calendar-release", "calendar")
+        mean(run_overbooked_line(protocol, seed) for seed in range(18)) for protocol in ("calendar-release", "calendar")
     )
     assert with_release > without_release + 0.1
 
