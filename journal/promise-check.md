@@ -16,7 +16,7 @@ python -m tests.promises.checker record.jsonl.gz [--outage START..END]
 | Promise | Check |
 |---|---|
 | P1 | Results and consumed pairs match one to one, along the route, and no two programs list one pair |
-| P2 | `pair_age_ms` is within the lifetime; `finished_at` is before `expires_at` plus 2 ms; no expiry moved |
+| P2 | `pair_age_ms` is within the lifetime; `finished_at` is before `expires_at` (plus 2 ms until the fourth check); no expiry moved |
 | P3, immutable lines without gaps | Every line ever received equals the last read, byte for byte. No accepted program gives 404 |
 | P4 | Dependencies come from the recorder's own operation list, including classical bits |
 | P5 | By timestamps, and by the recorder's clock: a listed pair stays listed, is not live too long, and is final once |
@@ -208,3 +208,49 @@ The random seeds never draw the settings for one-core hosts. With them, the audi
 for a worker's report, because the shard never stops writing entries. With that wait cut from 120 to 12 s, 799 of seeds 0 to 799 were clean. Seed 8
 steps log time past the shorter wait, and is clean with 120 s. In 150 simulated crashes of workers and a leader with those settings, the latest final state
 came 0.90 s after its pair's expiry.
+
+## Fourth check
+
+By a fourth checker who wrote none of the system, for 0.3.0. The promises are unchanged, except that `finished_at` now never follows `expires_at`.
+The checker therefore lost its 2 ms tolerance. It also requires `ready_at`, `measured_at` and `finished_at` to be in order, and no pair to be consumed before its herald.
+
+### P2 has one independent check fewer
+
+The ledger now derives a late `finished_at` from `pair_age_ms`, so the two no longer confirm each other. Two defects were planted in the
+simulator, with a worker paused five times for 50 ms, in five runs with 490 remote results in all.
+
+| Defect | Code | `pair_age_ms` over 40 | `finished_at` after the expiry | P2 violations in the audit, with traces |
+|---|---|---|---|---|
+| None | Both | 0 | 0 | 0 |
+| No expiry check | 0.2.0 | 35 | 35 | 135 |
+| No expiry check | 996131c | 33 | 33 | 122 |
+| The same, and ages reported as at most 39 ms | 0.2.0 | 0 | 35 | 100 |
+| The same, and ages reported as at most 39 ms | 996131c | 0 | 0 | 89 |
+
+A late use with a true age is still caught from outside. One with an understated age is caught only by the traces, which are off by default.
+The checker counts the results that look re-dated, which were all 33 here. That is no test, because 0.03 to 0.13% of all results look so on one machine, probably by coincidence.
+
+### On one machine
+
+Commits 996131c and, for Q, 7401c16, with 4 workers, 1 or 2 shards, fsync and `trace` on and `time_scale` 1, beside other work. The load was 4 to 10 programs/s.
+The *mixed* faults hit a shard or the catalog:
+
+- A leader killed with a follower, two successive leaders killed, a leader paused for 0.17 to 2 s, a leader emptied, and a whole coordinator killed.
+- A worker killed or paused, and 0.2 to 0.6 s later a leader. Pauses of 20 to 560 ms in workers and a relay.
+- *Replay*: a follower restarted with its own or a 3 s old disk. As soon as it voted, as many others were killed as the group tolerates.
+- At the end, a restart of every coordinator, and a majority of stale disks, which elected nobody. These two were the only `--outage` intervals.
+
+| Run | Testbed | Coordinators | Faults | Completed | Cancelled | Refused | Failed | Remote results | Latest final state after expiry | Violations |
+|---|---|---|---|---|---|---|---|---|---|---|
+| L | `small` | 5 | 37 mixed | 524 | 23 | 0 | 0 | 95,647 | 0.60 s | 0 |
+| M | `small`, settings for one-core hosts | 5 | 35 mixed | 514 | 26 | 1 | 0 | 94,526 | 0.76 s | 0 |
+| N | `large`, where followers plan | 3 | 21 mixed, mostly in the catalog | 660 | 26 | 0 | 0 | 121,619 | 0.55 s | 0 |
+| O | `small` | 3 | 9 replay | 484 | 19 | 0 | 0 | 89,636 | 0.27 s | 0 |
+| P | `small` | 5 | 14 replay | 566 | 16 | 0 | 0 | 103,152 | 0.13 s | 0 |
+| Q | `reference` | 5 | 28 mixed | 1,390 | 55 | 6 | 0 | 255,053 | 0.58 s | 0 |
+
+Every audit was clean too, with `--complete-traces`. In 15 faults the new voter still reported `is_replaying` after the kill, and in 9 of those the leader
+was among the killed. That closes the gap of the third check.
+
+No random seed delivers a closed connection, which now starts an election. 1,300 seeds (30,000 to 30,999 and 2,010,000 to 2,010,299) were run with that notice
+after every crash, 0.1 to 30 ms late, and with up to 20 rounds of false ones. With 39,717 notices in all, none broke a promise.

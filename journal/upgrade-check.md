@@ -102,3 +102,30 @@ it was not proved.
 | The pool test of final states checks removal from the pool and not outcome counts | Narrower. The pool seeds and the replay digests check the outcomes |
 | `calendar-release` is compared with `calendar` at a slack of 0.8, not 0.9; pools are compared without early requests | Easier. Both compare speed or waste, and inject no fault |
 | Overload is refused before compilation only after a first refusal; commits of 500 ms now lower the running limit | The behavior changed, and the tests follow it |
+
+## From 0.2.0 to 0.3.0
+
+By another checker, on commits 996131c and 7401c16. Each released version ran 27 programs of the promise check's four kinds for three users, on `small` with 2 shards
+and a limit of 6 running programs. It had a weight, a quota, a revoked and a rotated token, a drained link, a retention period, a worker restart, one cancelled
+and two deleted programs. At each stop 4 to 6 programs were running and 4 to 6 queued. Where the table says snapshots, the released code took one every 200 KiB of log.
+
+| Written by | Coordinators | Stop | Also |
+|---|---|---|---|
+| 0.2.0 | 3 | `cluster down` | |
+| 0.2.0 | 3 | `cluster down` | Snapshots, and long batches, holds and election timeouts |
+| 0.2.0 | 5 | SIGKILL | TLS |
+| 0.2.0 | 3 | SIGKILL | Snapshots. A ledger and a catalog replica were emptied before the new start |
+| 0.1.0 | 3 | The new code's `cluster down` | |
+| 0.1.0, then 0.2.0 | 3 | SIGKILL of each | Snapshots of 0.1.0 |
+
+The first start took 1.4 to 4.2 s. In every run:
+
+- Every finished program's status, every result line and final pair, the listings, users, tokens, drains and retention were unchanged. Each key returned its program.
+- The running and queued programs finished with the right counts, and the audit was clean.
+- `cluster restart` on the running old cluster was refused, and named the documented step.
+- Old programs could be deleted, and stayed deleted through a rolling and a full restart.
+- The released code then refused `cluster.json` for an unknown setting, before any replica started, and changed nothing.
+- A backup that the released code had taken under load was restored, and its programs finished correctly.
+
+A retention of 1 s removed every program and every live record in the last four runs. The first two waited only 60 s, and some programs remained. A program whose worker
+ended during its run stays in memory for 120 s after it finishes, which the later runs allowed for.
