@@ -220,7 +220,7 @@ def check_consumption(history, limits):
 
 
 def check_lifetimes(history, limits):
-    """P2 by the reported age. The ledger derives a late `finished_at` from that age, so it is no second measurement."""
+    """The ledger moves a late `finished_at` only by the measured lag of a worker, so that is a second measurement."""
     for pair in history.pairs:
         if abs(pair["expires_at"] - pair["heralded_at"] - limits.lifetime_s) > ROUNDING_TOLERANCE_S:
             yield "P2", f"the expiry is not one lifetime after the herald: {pair}"
