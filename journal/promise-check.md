@@ -211,12 +211,12 @@ came 0.90 s after its pair's expiry.
 
 ## Fourth check
 
-By a fourth checker who wrote none of the system, for 0.3.0. The promises are unchanged, except that `finished_at` now never follows `expires_at`.
+By a fourth checker who wrote none of the system, for 0.3.0. The promises are unchanged, except that a lagging worker no longer dates `finished_at` after `expires_at`.
 The checker therefore lost its 2 ms tolerance. It also requires `ready_at`, `measured_at` and `finished_at` to be in order, and no pair to be consumed before its herald.
 
-### P2 has one independent check fewer
+### Re-dating hid a late use
 
-The ledger now derives a late `finished_at` from `pair_age_ms`, so the two no longer confirm each other. Two defects were planted in the
+At 996131c the ledger derived every late `finished_at` from `pair_age_ms`, so the two no longer confirmed each other. Two defects were planted in the
 simulator, with a worker paused five times for 50 ms, in five runs with 490 remote results in all.
 
 | Defect | Code | `pair_age_ms` over 40 | `finished_at` after the expiry | P2 violations in the audit, with traces |
@@ -226,9 +226,11 @@ simulator, with a worker paused five times for 50 ms, in five runs with 490 remo
 | No expiry check | 996131c | 33 | 33 | 122 |
 | The same, and ages reported as at most 39 ms | 0.2.0 | 0 | 35 | 100 |
 | The same, and ages reported as at most 39 ms | 996131c | 0 | 0 | 89 |
+| The same, and ages reported as at most 39 ms | eb7c503 | 0 | 33 | 89 |
 
-A late use with a true age is still caught from outside. One with an understated age is caught only by the traces, which are off by default.
-The checker counts the results that look re-dated, which were all 33 here. That is no test, because 0.03 to 0.13% of all results look so on one machine, probably by coincidence.
+An understated age was thus caught only by the traces, which are off by default. Since 2cbbcfd a result moves only as far as its generator's measured lag explains,
+and a client sees the defect again. A use that is late by less than that lag still needs traces. The checker counts the results that look re-dated. That is no
+test, because 0.03 to 0.13% of all results look so on one machine, probably by coincidence.
 
 ### On one machine
 
@@ -254,3 +256,55 @@ was among the killed. That closes the gap of the third check.
 
 No random seed delivers a closed connection, which now starts an election. 1,300 seeds (30,000 to 30,999 and 2,010,000 to 2,010,299) were run with that notice
 after every crash, 0.1 to 30 ms late, and with up to 20 rounds of false ones. With 39,717 notices in all, none broke a promise.
+
+### On 19 machines
+
+Commit eb7c503, with the hosts and the two deployments of the third check: R is like J, at about 7,000 remote operations/s, and S like K. Round trips took 2.4 to 4.2 ms,
+and up to 9.4 ms at p99. The worker hosts were about 75% busy. There was one run, with 178 s of arrivals.
+
+| Seconds | Fault |
+|---|---|
+| 45 to 64 | Power loss of a shard leader and a worker host. A leader and a worker host cut off |
+| 67 to 91 | Clocks at +10 s and -10 s from here on. A paused coordinator. A worker host unable to send to coordinators. Two coordinators cut off from all workers |
+| 97 to 115 | A coordinator returned with a 50 s old disk. Two others lost power as soon as it voted, and one of them returned empty |
+| 126 to 151 | 40 more programs/s on S. A paused worker host. The catalog leader's host cut off. Clocks reset. A leader and a worker host unable to send |
+| 159 | Power loss of all coordinators, with their clocks 10 s behind. This was the only `--outage` (8.2 s) |
+
+| Run | Completed | Cancelled | Refused | Failed | Pairs | Latest final state after expiry | Checker | Audit |
+|---|---|---|---|---|---|---|---|---|
+| R | 1,747 | 79 | 17 | 1 | 2,105,004 | 0.60 s | Findings 8 and 9 | Clean |
+| S | 485 | 21 | 239 | 1 | 724,466 | 0.67 s | Finding 9 | Clean |
+
+P1 to P5 held and every answer was right. Finding 6 is fixed: none of 1.56 million remote results finished after its expiry. Outside the outage, R's streams never all stopped for 0.3 s while programs arrived.
+Finding 2 remains: 998 discarded pairs are final before their herald. After the last fault log time was behind the clients' clocks, so the count of late listings means nothing here.
+
+Finding 7 is much smaller. The machines and the fault schedule were not the same as in the third check, so the comparison is rough.
+
+| Pinned multi-hop programs | Accepted | Refused for latency | Rollbacks | Per program | Most in one | Pairs consumed |
+|---|---|---|---|---|---|---|
+| J, third check | 347 | 0 | 33,386 | 96 | | |
+| R | 444 | 16 | 3,626 | 8.2 | 58 | 53% |
+| R, those finished before the first fault | 82 | | 228 | 2.8 | 33 | 78% |
+| S, without the burst | 79 | | 645 | 8.2 | 39 | 23% |
+
+S refused 30 for latency, burst included. Its slowest multi-hop program took 195 s, and R's 149 s; the medians were 23 and 9.5 s.
+
+8. **A transient condition was refused for good.** While a worker host was down, a route that only the measured latency made unusable got 422 and not 429. Admission
+   then plans on the complete testbed, and did not convert that plan's latency error. In the simulator, pin a program to the ends of a line of 7 processors with 3 ms of
+   latency, and crash the first one's worker.
+9. **Two accepted programs failed**, of 550 pinned multi-hop ones, with `no usable route` after 60 s of waiting. They had 2 and 3 hops, and had done 59 of 436 and 208 of 420 remote
+   operations. Both failed about 55 s after the last arrival. The reason was given and the limit is documented, so the failure is not silent. The checker still reports it under P6, and was not changed.
+   No program failed in the earlier checks, where such programs rolled back until they finished or were cancelled.
+
+### Review of changed tests
+
+No existing fault test has other limits, timing, workload or seeds, apart from the first row.
+
+| Change | As strict as before? |
+|---|---|
+| The simulator compares replicas at one common index beyond their present entries, and no longer waits until all are there at once | For P3, yes. It no longer notices a group that never stops writing. Seeds 0 to 299 also pass with the earlier check (at 7401c16) |
+| From seed 2,000,000 on, an accepted program may fail for lack of a route | Lower seeds are unchanged. The excuse is wider than its docstring, which names programs accepted before the network was measured. In seeds 2,000,000 to 2,000,299, 23 of 552 such programs failed, and 4 of 445 that were accepted afterwards. Nothing bounds that share, so a model that wrongly stopped programs would pass |
+| The test of herald times after an outage lost its expected failure | Stricter |
+| The test of a leader's priority moved to `test_priorities.py`; the archive test scans every key; the booking test dropped a removed field | Yes |
+| The calendar protocols are compared over 18 seeds and not 6, with the same limit | It injects no fault. The difference is 0.10 to 0.13 against a limit of 0.10, so the test is marginal |
+| The planner's shortage uses 150 hosts, not 400; the delay allowance is 400 ms, not 200; the reserve for deadlines is smaller | The behavior changed, and the tests follow it |
