@@ -1,5 +1,7 @@
 """Multi-hop programs on a network whose latency is a large share of the pair lifetime. All times are virtual."""
 
+from random import Random
+
 import pytest
 from msgspec.structs import replace
 
@@ -8,6 +10,7 @@ from qlease.model.errors import OverloadedError
 from qlease.model.node import MICROSECOND, MILLISECOND, SECOND
 from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec
+from qlease.verify.circuits import generate_mirror_program
 from qlease.verify.simulated_audit import SimulatedAuditor
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.verify.harness import build_line_testbed, submit_mirror_program
@@ -102,3 +105,19 @@ def test_refusal_ends_when_the_network_recovers():
     assert cluster.run_until_done(10 * SECOND)
     assert isinstance(refused_job.refusal, OverloadedError)
     assert job.status.state == "completed"
+
+
+def test_refusal_for_latency_is_temporary_with_a_deadline_or_a_down_processor():
+    cluster = create_slow_cluster(build_line_testbed(7), 3000)
+    cluster.run_until(MEASURED_NS)
+    submission = generate_mirror_program(Random(0), (0, 6), 60, pinned=True).submission
+    jobs = [cluster.submit(replace(submission, deadline_s=100.0))]
+    submit_mirror_program(cluster, (0, 1), 2000)
+    cluster.simulator.run_for(SECOND)
+    cluster.crash_node("worker-0")
+    cluster.simulator.run_for(5 * SECOND)
+    jobs.append(submit_mirror_program(cluster, (0, 6)))
+    cluster.simulator.run_for(2 * SECOND)
+    for job in jobs:
+        assert isinstance(job.refusal, OverloadedError)
+        assert job.refusal.message.startswith("worker latency: no usable route")

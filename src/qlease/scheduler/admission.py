@@ -14,7 +14,7 @@ from qlease.scheduler.estimate import estimate_lease_time_s, estimate_run_time_s
 from qlease.scheduler.footprint import Footprint
 from qlease.scheduler.load import Load
 from qlease.scheduler.network import Network
-from qlease.scheduler.planner import Plan, Steps, plan_on_idle_network
+from qlease.scheduler.planner import NetworkLatencyError, Plan, Steps, plan_on_idle_network
 from qlease.scheduler.table import Blocker, Resource, ScheduledProgram
 
 # Programs on one link beyond HOT_FACTOR times the mean: the count from which its backlog refuses, and the limit.
@@ -111,7 +111,7 @@ class Admission:
                 raise ResourceExhaustedError(blocker.resource, blocker.message, _MAX_RETRY_AFTER_S)
             if self._dispatcher.network.is_complete:
                 raise ProgramRefusedError(blocker.message)
-            yield from plan_on_idle_network(self._dispatcher.policy, self._complete_network, program.demand)
+            yield from self._plan_on_idle_testbed(program.demand)
             raise ResourceExhaustedError("devices", f"devices are down or drained: {blocker.message}", 10.0)
         return plan, blocker
 
@@ -247,6 +247,13 @@ class Admission:
         share = f"user {user} has {self._table.active_counts[user]} of {len(self._table.programs)} unfinished programs"
         return ResourceExhaustedError(resource, f"{detail}; {share}", retry_after_s)
 
+    def _plan_on_idle_testbed(self, demand: Demand) -> Steps[Plan]:
+        """Plan with every device in service. A refusal is permanent, unless measured latency is its cause."""
+        try:
+            return (yield from plan_on_idle_network(self._dispatcher.policy, self._complete_network, demand))
+        except NetworkLatencyError as error:
+            raise ResourceExhaustedError("worker latency", error.message, _MAX_RETRY_AFTER_S) from error
+
     def _check_sampler_backlog(self, user: str, demand: Demand) -> None:
         """The count is limited too, because each such program stays in the memory of its shard."""
         if demand.sampling_cost_s <= 0:
@@ -296,7 +303,7 @@ class Admission:
 
     def _check_idle_deadline(self, demand: Demand, deadline_s: float) -> Steps[None]:
         network = self._complete_network
-        _, footprint = yield from plan_on_idle_network(self._dispatcher.policy, network, demand)
+        _, footprint = yield from self._plan_on_idle_testbed(demand)
         needed_s = self._estimate_needed_s(demand, footprint, Load(network))
         if needed_s > deadline_s:
             raise ProgramRefusedError(
