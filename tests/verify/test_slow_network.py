@@ -72,6 +72,15 @@ def test_route_that_cannot_work_is_refused_and_a_shorter_one_is_not():
     assert short_job.status.state == "completed"
 
 
+def test_pinned_route_at_the_limit_is_refused_before_latency_can_fail_it():
+    cluster = create_slow_cluster(build_line_testbed(9), 1500)
+    cluster.run_until(MEASURED_NS)
+    jobs = [submit_mirror_program(cluster, (0, hop_count), 10) for hop_count in range(2, 9)]
+    assert cluster.run_until_done(10 * SECOND)
+    assert jobs[0].status.state == "completed"
+    assert any("latency rose by 25%" in job.refusal.message for job in jobs if job.refusal)
+
+
 def test_program_that_was_accepted_before_the_measurement_stops_and_fails_with_the_reason():
     cluster = create_slow_cluster(build_line_testbed(9), 1500, unavailable_timeout_s=3)
     job = submit_mirror_program(cluster, (0, 8))

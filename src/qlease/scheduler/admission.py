@@ -17,6 +17,8 @@ from qlease.scheduler.network import Network
 from qlease.scheduler.planner import NetworkLatencyError, Plan, Steps, plan_on_idle_network
 from qlease.scheduler.table import Blocker, Resource, ScheduledProgram
 
+# A pinned program cannot move and fails once its route is unusable, so it must tolerate this multiple of the latency.
+PINNED_LATENCY_HEADROOM = 1.25
 # Programs on one link beyond HOT_FACTOR times the mean: the count from which its backlog refuses, and the limit.
 MIN_RESOURCE_PROGRAM_COUNT = 16
 MAX_RESOURCE_PROGRAM_COUNT = 64
@@ -129,6 +131,8 @@ class Admission:
         # Other programs may have been admitted between the steps above.
         self.check_user(program.user)
         self._check_latency(plan.footprint)
+        if program.demand.pinned_processors is not None:
+            self._check_latency_headroom(plan)
         self._check_sampler_backlog(program.user, program.demand)
         self._check_deadlines(program, plan.footprint, blocker)
         # A tentative plan says little about the links that an unpinned program will use once it starts.
@@ -285,6 +289,16 @@ class Admission:
             raise ResourceExhaustedError("worker latency", detail, 10.0)
         if self._settings.is_pooling and footprint.pair_count:
             self._check_commit_latency(footprint, spare_ns)
+
+    def _check_latency_headroom(self, plan: Plan) -> None:
+        model = self._dispatcher.network.model
+        for routes in plan.placement.routes:
+            if not any(model.tolerates_latency(route, PINNED_LATENCY_HEADROOM) for route in routes):
+                detail = (
+                    f"the route from processor {routes[0][0]} to processor {routes[0][-1]} would become unusable if "
+                    f"the network's latency rose by {PINNED_LATENCY_HEADROOM - 1:.0%}"
+                )
+                raise ResourceExhaustedError("worker latency", detail, _MAX_RETRY_AFTER_S)
 
     def _check_commit_latency(self, footprint: Footprint, spare_ns: int) -> None:
         commit_ns = self.conditions.commit_latency_ns

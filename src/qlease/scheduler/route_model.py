@@ -74,6 +74,10 @@ class RouteModel:
         """Return whether `route` would be usable at `latency_factor` times the measured latency."""
         return self.get_profile(route).is_usable or self._compute_profile(route, latency_factor).is_usable
 
+    def tolerates_latency(self, route: Route, latency_factor: float) -> bool:
+        """Return whether a usable `route` stays usable if the measured latency rises by `latency_factor`."""
+        return self.latency is None or self._compute_profile(route, latency_factor).is_usable
+
     def describe_defect(self, route: Route) -> str:
         """Return why `route` is not usable, with the numbers."""
         timing, trip_ns = self._compute_timing(route)
