@@ -44,3 +44,8 @@ Alone, it kept the backlog at zero for seven minutes on a busy machine, and then
 **Programs that wait for sampling.** Under the same overload the samplers starved, and a shard held 420 such programs and up to 930 MiB. Admission
 limited their estimated CPU time, which is tiny for these circuits, and not their number. It now limits both. This had no part in the
 30-minute run, where no program waited 3 s for sampling.
+
+## Result
+
+With all three changes, 30 minutes at 72,613/s kept the largest replica between 248 and 294 MiB in samples a minute apart. Replicas took 122 us per
+operation, against 144 before.

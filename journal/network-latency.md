@@ -97,3 +97,10 @@ them held. In an earlier run of the first 1,000 seeds, 58 programs were accepted
 - A clock bound directly between the two ends would remove most of the second term, and nearly double the longest route. It needs traffic between workers that share no link.
 - Admission rests on a model, and nothing checks a running program's actual progress against it. A watchdog would also fail the `greedy` control, and programs that are slow under overload.
 - For the first 5 s after a start of all catalog replicas, admission knows no latency.
+
+## Accepted programs that failed
+
+On real machines, 2 of 550 accepted pinned programs, of 2 and 3 hops, later lacked a usable route for 60 s and failed. Admission allowed for only 5% more
+latency than it had measured, and I infer that the latency drifted past that. An unpinned program can move and a pinned one cannot, so a pinned one now needs
+25%. In the simulator's sweep of 36 lines that refuses one more, which had consumed 32% of its pairs. Letting such a program wait without a limit would
+hide the reason from its user. The same run showed a permanent refusal where latency was the only cause and a device was down; the check of a deadline had that fault too.
