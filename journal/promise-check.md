@@ -308,3 +308,34 @@ No existing fault test has other limits, timing, workload or seeds, apart from t
 | The test of a leader's priority moved to `test_priorities.py`; the archive test scans every key; the booking test dropped a removed field | Yes |
 | The calendar protocols are compared over 18 seeds and not 6, with the same limit | It injects no fault. The difference is 0.10 to 0.13 against a limit of 0.10, so the test is marginal |
 | The planner's shortage uses 150 hosts, not 400; the delay allowance is 400 ms, not 200; the reserve for deadlines is smaller | The behavior changed, and the tests follow it |
+
+## Repeat after the fixes for findings 8 and 9
+
+By a checker who wrote none of the system, on commit 2bcba95. It had 19 new machines of the same sizes, and a fault schedule rebuilt from the table for R and S.
+V is like R and W like S, in one run with 178 s of arrivals. The only `--outage` was the power loss of all coordinators (6.2 s in V, 6.9 s in W).
+U is an earlier run of V's deployment with the same faults. By mistake its programs had 30 layers and not 120, so it had a quarter of the load.
+
+| Run | Completed | Cancelled | Refused | Failed | Pairs | Latest final state after expiry | Checker | Audit |
+|---|---|---|---|---|---|---|---|---|
+| U | 1,753 | 82 | 9 | 0 | 430,621 | 0.60 s | Clean | Clean |
+| V | 1,727 | 92 | 28 | 0 | 1,776,397 | 0.60 s | Clean | Clean |
+| W | 533 | 42 | 203 | 1 | 556,287 | 0.62 s | Finding 9 | Clean |
+
+| Refusals, all with status 429 | Latency: no headroom | Latency: no usable route | Pinned processor down | Queue full |
+|---|---|---|---|---|
+| U | 6 | 0 | 3 | 0 |
+| V | 18 | 8 | 2 | 0 |
+| W | 20 | 15 | 0 | 168 |
+
+Finding 8 did not recur. It had occurred once in R, so one run is weak evidence.
+
+**Finding 9 remains after a restart of every coordinator.** One of the 551 pinned multi-hop programs that V and W accepted failed with `no usable route`, and the checker reports it under P6.
+It had 3 hops and did none of its 456 remote operations. It was accepted 3.2 s after the catalog's new leader was first seen. The probable cause comes from reading the code and was not reproduced:
+that leader has no measured latency until its first window of 5 s closes, and until then `tolerates_latency` accepts every route. The guarantees document this limit.
+No program failed partway through, as the two in R and S did.
+
+V accepted 435 pinned multi-hop programs, with 2.8 rollbacks each (R: 8.2), and the slowest took 40 s (R: 149 s). It refused 26 for latency (R: 16). The machines differ, so the comparison is rough.
+
+Four recorders reached their drain timeout while they retried a submission that still got 429 for latency, up to 3 minutes after the last arrival. Every accepted program was final by then.
+Another 9 submissions in V, 5 in W and 12 in U had an unknown outcome. The audit counted only the programs known to be accepted, so none of them was stored.
+The second deployment during U was stopped before two of its three recorders ended, and was not audited. The third record was clean.
