@@ -14,7 +14,7 @@ from qlease.benchmark.generation import WorkloadOptions, generate_workload
 from qlease.cluster.launcher import start_cluster
 from qlease.cluster.options import ClusterOptions
 from qlease.model.testbed import Testbed, TestbedSpec
-from qlease.model.timing import compute_route_timing
+from qlease.model.timing import RuntimeDelays, compute_route_timing
 
 TESTBED = Testbed(TestbedSpec())
 
@@ -27,7 +27,7 @@ def compute_bound_s(results):
     for result in results:
         duration_ns = spec.measurement_duration_ns if result.name == "measure" else spec.gate_duration_ns
         if result.route:
-            timing = compute_route_timing(TESTBED, result.route, 0)
+            timing = compute_route_timing(TESTBED, result.route, RuntimeDelays(0))
             slowest_hop_ns = sum(link.mean_generation_ns / count for count in range(1, len(result.route)))
             duration_ns = link.delay_ns + slowest_hop_ns + timing.propagation_ns + timing.feed_forward_ns
             link_pair_counts.update(TESTBED.list_route_links(result.route))

@@ -104,3 +104,6 @@ On real machines, 2 of 550 accepted pinned programs, of 2 and 3 hops, later lack
 latency than it had measured, and I infer that the latency drifted past that. An unpinned program can move and a pinned one cannot, so a pinned one now needs
 25%. In the simulator's sweep of 36 lines that refuses one more, which had consumed 32% of its pairs. Letting such a program wait without a limit would
 hide the reason from its user. The same run showed a permanent refusal where latency was the only cause and a device was down; the check of a deadline had that fault too.
+
+The headroom did not help the random seeds: in 2,000,000 to 2,000,299, 4 programs that were accepted after the measurement still failed, as did 23 that were accepted
+before it. Seed 2,000,269 then missed liveness. The simulated client retries a 429 unless its message names the network's latency, and the new message did not at first.

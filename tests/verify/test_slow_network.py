@@ -78,7 +78,7 @@ def test_pinned_route_at_the_limit_is_refused_before_latency_can_fail_it():
     jobs = [submit_mirror_program(cluster, (0, hop_count), 10) for hop_count in range(2, 9)]
     assert cluster.run_until_done(10 * SECOND)
     assert jobs[0].status.state == "completed"
-    assert any("latency rose by 25%" in job.refusal.message for job in jobs if job.refusal)
+    assert any("the network and the workers add rose by 25%" in job.refusal.message for job in jobs if job.refusal)
 
 
 def test_program_that_was_accepted_before_the_measurement_stops_and_fails_with_the_reason():

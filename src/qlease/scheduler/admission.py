@@ -15,6 +15,7 @@ from qlease.scheduler.footprint import Footprint
 from qlease.scheduler.load import Load
 from qlease.scheduler.network import Network
 from qlease.scheduler.planner import NetworkLatencyError, Plan, Steps, plan_on_idle_network
+from qlease.scheduler.route_model import LATENCY_DEFECT_PHRASE
 from qlease.scheduler.table import Blocker, Resource, ScheduledProgram
 
 # A pinned program cannot move and fails once its route is unusable, so it must tolerate this multiple of the latency.
@@ -296,7 +297,7 @@ class Admission:
             if not any(model.tolerates_latency(route, PINNED_LATENCY_HEADROOM) for route in routes):
                 detail = (
                     f"the route from processor {routes[0][0]} to processor {routes[0][-1]} would become unusable if "
-                    f"the network's latency rose by {PINNED_LATENCY_HEADROOM - 1:.0%}"
+                    f"the latency that {LATENCY_DEFECT_PHRASE} rose by {PINNED_LATENCY_HEADROOM - 1:.0%}"
                 )
                 raise ResourceExhaustedError("worker latency", detail, _MAX_RETRY_AFTER_S)
 
