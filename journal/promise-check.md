@@ -331,7 +331,7 @@ Finding 8 did not recur. It had occurred once in R, so one run is weak evidence.
 
 **Finding 9 remains after a restart of every coordinator.** One of the 551 pinned multi-hop programs that V and W accepted failed with `no usable route`, and the checker reports it under P6.
 It had 3 hops and did none of its 456 remote operations. It was accepted 3.2 s after the catalog's new leader was first seen. The probable cause comes from reading the code and was not reproduced:
-that leader has no measured latency until its first window of 5 s closes, and until then `tolerates_latency` accepts every route. The guarantees document this limit.
+that leader has no measured latency until its first window of 5 s closes, and until then admission accepts every route. The guarantees document this limit.
 No program failed partway through, as the two in R and S did.
 
 V accepted 435 pinned multi-hop programs, with 2.8 rollbacks each (R: 8.2), and the slowest took 40 s (R: 149 s). It refused 26 for latency (R: 16). The machines differ, so the comparison is rough.

@@ -294,7 +294,7 @@ class Admission:
     def _check_latency_headroom(self, plan: Plan) -> None:
         model = self._dispatcher.network.model
         for routes in plan.placement.routes:
-            if not any(model.tolerates_latency(route, PINNED_LATENCY_HEADROOM) for route in routes):
+            if not any(model.is_usable_at(route, PINNED_LATENCY_HEADROOM) for route in routes):
                 detail = (
                     f"the route from processor {routes[0][0]} to processor {routes[0][-1]} would become unusable if "
                     f"the latency that {LATENCY_DEFECT_PHRASE} rose by {PINNED_LATENCY_HEADROOM - 1:.0%}"

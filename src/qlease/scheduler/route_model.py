@@ -72,11 +72,10 @@ class RouteModel:
 
     def is_usable_at(self, route: Route, latency_factor: float) -> bool:
         """Return whether `route` would be usable at `latency_factor` times the measured latency."""
-        return self.get_profile(route).is_usable or self._compute_profile(route, latency_factor).is_usable
-
-    def tolerates_latency(self, route: Route, latency_factor: float) -> bool:
-        """Return whether a usable `route` stays usable if the measured latency rises by `latency_factor`."""
-        return self.latency is None or self._compute_profile(route, latency_factor).is_usable
+        is_covered_by_profile = self.latency is None or latency_factor <= LATENCY_HEADROOM
+        if is_covered_by_profile and self.get_profile(route).is_usable:
+            return True
+        return self._compute_profile(route, latency_factor).is_usable
 
     def describe_defect(self, route: Route) -> str:
         """Return why `route` is not usable, with the numbers."""
