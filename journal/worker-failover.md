@@ -38,5 +38,12 @@ Tables merge by epoch, so any node can correct any other. Messages between nodes
 
 ## An idle worker that only the catalog cannot reach
 
-No shard hears an idle worker, so the catalog moves it although it is healthy. The partition test showed this once faster devices finished its program early.
-The test then got three times the gates, so it covers only a busy worker. The idle case has no test.
+No shard hears an idle worker, so the catalog moved it although it was healthy. The partition test showed this once faster devices finished its program early.
+Giving that test three times the gates only hid the fault, and it has its first workload again.
+
+| Option | Verdict |
+|---|---|
+| Idle workers send heartbeats to a shard | Steady traffic from up to a thousand hosts for a rare case |
+| Move a worker only once a shard reports it silent | The first program on a dead idle worker would wait for the whole detection |
+| Probe through a relay or another worker | Their reach says nothing about leases, so a worker that no shard reaches could stay |
+| Probe through the shards' leaders, in turn, after a direct probe goes unanswered | Chosen, like SWIM's indirect probe. At most six more probes per outage, and a dead worker moves as early as before |

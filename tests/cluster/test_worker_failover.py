@@ -130,12 +130,25 @@ def test_old_owner_that_never_learns_of_the_move_is_ignored():
 
 
 def test_worker_that_only_the_catalog_cannot_reach_keeps_running():
-    """Only a shard with a program on the worker hears it, so the program must outlast the partition."""
-    cluster, _, job = start_program(gate_count=4500)
+    cluster, _, job = start_program()
     cluster.simulator.partition_network(["worker-1"], cluster.groups[0])
     cluster.simulator.run_for(2 * MOVE_LIMIT_NS)
-    assert cluster.get_status(job).state == "running"
     assert list_owners(cluster, "worker-1") == ["worker-1"] and cluster.get_status(job).rollback_count == 0
+
+
+@pytest.mark.parametrize("lost_direction", ["requests", "answers", "both"])
+def test_idle_worker_that_only_the_catalog_cannot_reach_moves_only_once_it_dies(lost_direction):
+    cluster, _, _ = start_program(spare_count=1, gate_count=20)
+    cluster.run_until_done()
+    sides = (cluster.groups[0], ["worker-1"])
+    cluster.simulator.partition_network(*sides[:: -1 if lost_direction == "answers" else 1], lost_direction != "both")
+    cluster.simulator.run_for(2 * MOVE_LIMIT_NS)
+    cluster.crash_node(cluster.find_leader(cluster.groups[0]))
+    cluster.simulator.run_for(2 * MOVE_LIMIT_NS)
+    assert cluster.simulator.get_node(cluster.find_leader(cluster.groups[0])).state.worker_owners == {}
+    cluster.crash_node("worker-1")
+    cluster.simulator.run_for(MOVE_LIMIT_NS)
+    assert list_owners(cluster, "worker-1") == ["spare-0"]
 
 
 def run_random_outages(seed):

@@ -2,7 +2,7 @@
 
 import collections
 import logging
-from collections.abc import Callable, Iterable, Mapping, Set
+from collections.abc import Callable, Mapping, Sequence, Set
 from typing import Final
 
 from qlease.catalog.service import CatalogService
@@ -54,7 +54,7 @@ class CatalogNode(RoutedNode[CatalogService]):
             if self._mover is None:
                 grace_ticks = _START_TICKS - (now_ns - self._started_ns) // self._tick_ns
                 self._mover = _WorkerMover(self, self._layout, grace_ticks)
-            shard_leaders = (shard.get_leader() for shard in leader.keeper.shards)
+            shard_leaders = [shard.get_leader() for shard in leader.keeper.shards]
             self._mover.run_tick(leader.workers.list_statuses(only_fresh=True), shard_leaders)
         due_ns = service.advance()
         if service.state.worker_owners is not self._committed_owners:
@@ -65,7 +65,7 @@ class CatalogNode(RoutedNode[CatalogService]):
     def handle_table(self, sender: str, table: OwnerTable) -> None:
         super().handle_table(sender, table)
         if self._mover is not None:
-            self._mover.record_answer(sender, table)
+            self._mover.record_answer(table.origin or sender, table)
 
     def handle_moves(self, previous_owners: Mapping[str, Owner]) -> None:
         if self._mover is not None:
@@ -103,7 +103,7 @@ class _WorkerMover:
         for node in (old_node, new_node):
             self._router.send_table(node, is_request=True)
 
-    def run_tick(self, statuses: Mapping[int, WorkerStatus], shard_leaders: Iterable[str]) -> None:
+    def run_tick(self, statuses: Mapping[int, WorkerStatus], shard_leaders: Sequence[str]) -> None:
         router = self._router
         self._tick += 1
         away = {worker: owner for worker, owner in router.owners.items() if owner.node != worker}
@@ -114,7 +114,7 @@ class _WorkerMover:
         for node in reported_nodes:
             # A status counts as fresh for a while, so the first probe follows as soon as it no longer does.
             self._record_life(node, self._tick - _PROBE_TICKS + 1)
-        self._probe_nodes()
+        self._probe_nodes(shard_leaders)
         self._reported_nodes = reported_nodes
         if self._tick > self._broadcast_tick and router.owners:
             self._broadcast_tick = self._tick + (_BROADCAST_TICKS if away else _RELAPSE_TICKS)
@@ -161,7 +161,7 @@ class _WorkerMover:
             _logger.warning("moving %s to %s in epoch %d", worker, node, owner.epoch)
             self._router.node.replica.propose(encode_command(MoveWorker(worker, owner)), finish, finish)
 
-    def _probe_nodes(self) -> None:
+    def _probe_nodes(self, shard_leaders: Sequence[str]) -> None:
         limit = self._tick - _PROBE_TICKS
         due = [
             (tick or 0, node)
@@ -174,6 +174,10 @@ class _WorkerMover:
         for node, tick in self._probe_ticks.items():
             if (self._tick - tick) % _RETRY_TICKS == 0:
                 self._router.send_table(node, is_request=True)
+            # No shard hears an idle worker, so their leaders take turns to test whether only this replica is cut off.
+            if _RETRY_TICKS <= self._tick - tick < _DEAD_TICKS:
+                shard_leader = shard_leaders[self._tick % len(shard_leaders)]
+                self._router.send_table(shard_leader, is_request=True, forward_to=node)
 
     def _record_life(self, node: str, tick: int) -> None:
         self._heard_ticks[node] = tick

@@ -20,10 +20,15 @@ class MoveWorker(msgspec.Struct, frozen=True, tag=True):
 
 
 class OwnerTable(msgspec.Struct, frozen=True, array_like=True):
-    """The committed moves that the sender knows. The receiver of a request answers with its own table."""
+    """The committed moves that the sender knows. The receiver of a request answers with its own table.
+
+    An indirect probe and its answer pass through a third node, which sends them on to `forward_to` and sets `origin`.
+    """
 
     owners: dict[str, Owner]
     is_request: bool = False
+    forward_to: str | None = None
+    origin: str | None = None
 
 
 def get_owner(owners: Mapping[str, Owner], worker: str) -> Owner:

@@ -75,9 +75,9 @@ class Router:
         envelope = _Envelope(source, epoch, destination, payload)
         self._transmit(get_owner(self._moved, destination).node, encode_payload(Kind.ENVELOPE, envelope))
 
-    def send_table(self, node: str, is_request: bool = False) -> None:
+    def send_table(self, node: str, is_request: bool = False, forward_to: str | None = None) -> None:
         """Send the table of owners to the process of `node`, wherever a worker of that name runs."""
-        self._transmit(node, encode_payload(Kind.OWNERSHIP, OwnerTable(self.owners, is_request)))
+        self._transmit(node, encode_payload(Kind.OWNERSHIP, OwnerTable(self.owners, is_request, forward_to)))
 
     def handle_message(self, sender: str, payload: bytes) -> None:
         if payload[0] not in _CONTROL_KINDS:
@@ -96,8 +96,11 @@ class Router:
         self.merge_owners(table.owners)
         if sender == self._unanswered_replica:
             self._unanswered_replica = None
-        if table.is_request:
-            self.send_table(sender)
+        if table.forward_to is not None:
+            forwarded = OwnerTable(table.owners, table.is_request, origin=sender)
+            self._transmit(table.forward_to, encode_payload(Kind.OWNERSHIP, forwarded))
+        elif table.is_request:
+            self.send_table(sender, forward_to=table.origin)
         elif table.owners != self.owners:
             self._correct_node(sender)
 
