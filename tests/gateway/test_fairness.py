@@ -71,15 +71,16 @@ def test_timed_out_and_cancelled_waiters_free_their_queue_entries():
     asyncio.run(run_scenario())
 
 
-def test_user_who_crashed_a_compiler_cannot_take_the_remaining_one():
+def test_crash_frees_the_slot_and_no_user_takes_the_last_one():
     async def run_scenario():
-        queue = build_queue(2, compile_queue_timeout_s=0.01, compiler_restart_s=600)
+        queue = build_queue(2, compile_queue_timeout_s=0.01, compile_slice_s=600)
         with pytest.raises(ChildExitedError):
             async with hold_slot(queue, "alice"):
                 raise ChildExitedError("exited")
-        with pytest.raises(OverloadedError):
-            await acquire_slot(queue, "alice")
-        assert await acquire_slot(queue, "bob") == "bob"
+        async with hold_slot(queue, "alice"):
+            with pytest.raises(OverloadedError):
+                await acquire_slot(queue, "alice")
+            assert await acquire_slot(queue, "bob") == "bob"
 
     asyncio.run(run_scenario())
 

@@ -91,23 +91,26 @@ class FakeShards:
 
 
 class FakeProcesses:
-    """Creates stand-ins for `ProcessPool`. A job raises the next of `errors`, and one of `endless_ids` never ends."""
+    """Creates stand-ins for `PoolProcess`. A job raises the next of `errors`, and one of `endless_ids` never ends."""
 
     def __init__(self, *errors):
         self.errors, self.endless_ids = deque(errors), set()
         self.processes = set()
-        self.run_count = self.max_running_count = 0
+        self.run_count = self.start_count = self.max_running_count = 0
 
     def list_running_ids(self):
         return [process.program_id for process in self.processes if process.program_id and not process.is_stopped]
 
 
 class FakeProcess:
+    is_ready = True
+
     def __init__(self, group):
         self.group, self.program_id, self.is_stopped = group, None, False
 
     async def start(self):
         self.group.processes.add(self)
+        self.group.start_count += 1
 
     async def close(self):
         self.group.processes.discard(self)
@@ -185,17 +188,24 @@ def test_endless_jobs_delay_no_job_of_another_user_on_one_core(user_count, cost_
     assert pool.max_running_count == 1
 
 
-def test_spare_processes_exist_only_beside_long_jobs(monkeypatch):
+def test_job_beside_a_long_one_gets_a_process_that_ends_when_idle(monkeypatch):
     monkeypatch.setattr(time_sharing, "SPARE_IDLE_TIMEOUT_S", 0.02)
     shards, pool = FakeShards(), FakeProcesses()
     pool.endless_ids = {shards.add_job(0, "heavy", 30)}
     predicates = (
-        lambda: len(pool.processes) == 2 and pool.run_count,
+        lambda: len(pool.processes) == pool.run_count == 1 and shards.add_job(0),
+        lambda: shards.outcomes and len(pool.processes) == 1,
         lambda: not pool.endless_ids.clear(),
-        lambda: len(pool.processes) == 1,
+        lambda: len(shards.outcomes) == 2,
     )
     serve_until(shards, pool, *predicates, core_count=1)
-    assert len(shards.outcomes) == 1
+    assert (list(shards.outcomes), pool.start_count) == (["1", "0"], 2)
+
+
+def test_short_jobs_of_one_user_start_no_further_process():
+    shards, pool = FakeShards(*[0, 1, 2] * 10), FakeProcesses()
+    serve_until(shards, pool, lambda: len(shards.outcomes) == 30)
+    assert pool.start_count == 2
 
 
 def test_job_that_exceeds_its_time_limit_fails_the_program(monkeypatch):

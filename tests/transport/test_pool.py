@@ -82,3 +82,31 @@ def test_a_long_job_continues_at_a_lower_priority_and_the_next_job_does_not_inhe
         assert await pool.run(b"pid", 60) == pid
 
     run_with_pool(scenario)
+
+
+def test_children_are_forks_of_one_server_which_is_replaced_when_it_dies():
+    async def find_server(pool):
+        return psutil.Process(int(await pool.run(b"pid", 60))).parent()
+
+    async def scenario(pool):
+        server = await find_server(pool)
+        assert server.ppid() == os.getpid()
+        descriptor_count = server.num_fds() + psutil.Process().num_fds()
+        for _ in range(10):
+            with pytest.raises(ChildExitedError):
+                await pool.run(b"crash", 60)
+        assert await find_server(pool) == server
+        assert server.num_fds() + psutil.Process().num_fds() < descriptor_count + 5
+        job = asyncio.create_task(pool.run(b"sleep", 600))
+        await asyncio.sleep(0)
+        server.kill()
+        with pytest.raises(ChildExitedError, match="status -9"):
+            await job
+        assert await find_server(pool) != server
+
+    run_with_pool(scenario)
+
+
+def test_target_that_cannot_be_imported_fails_the_start():
+    with pytest.raises(ChildExitedError, match="status 1"):
+        uvloop.run(ProcessPool("tests.transport.missing:run_job", 2).start())

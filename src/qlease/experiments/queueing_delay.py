@@ -116,7 +116,7 @@ def _read_cpu_times(cluster: LoadedCluster) -> Counter[str]:
             raise QleaseError(f"node {name} has exited")
         process = psutil.Process(status.pid)
         times_ms[name] = round(1e3 * sum(process.cpu_times()[:2]))
-        for child in process.children() if get_role(name) == "gateway" else ():
+        for child in process.children(recursive=True) if get_role(name) == "gateway" else ():
             with contextlib.suppress(psutil.Error):
                 times_ms["compilers"] += round(1e3 * sum(child.cpu_times()[:2]))
     return times_ms

@@ -15,7 +15,6 @@ from qlease.gateway.quotas import RETRY_AFTER_S, Quota
 from qlease.model.catalog_api import User
 from qlease.model.errors import OverloadedError
 from qlease.model.fair_share import FairQueue
-from qlease.transport.pool import ChildExitedError, JobTimeoutError
 
 # The weight of the latest compilation in a user's mean duration.
 DURATION_SMOOTHING = 0.2
@@ -28,7 +27,7 @@ class CompileQueue:
     """`slot_count` compilations run at once, besides those in the background.
 
     `reserve_processes` is called with the number of processes that keeps one ready for each free slot. No user gets
-    every process. One that was lost stays charged to its user while it restarts.
+    every process.
     """
 
     def __init__(
@@ -62,19 +61,12 @@ class CompileQueue:
             grant = await self._wait_for_grant(user, cost_s)
             timer = loop.call_later(self._limits.compile_slice_s, self._move_to_background, grant)
             started_at = self._read_clock()
-            has_lost_process = False
             try:
                 yield
-            except (ChildExitedError, JobTimeoutError):
-                has_lost_process = True
-                raise
             finally:
                 self._record_duration(name, cost_s, self._read_clock() - started_at)
-                if has_lost_process:
-                    loop.call_later(self._limits.compiler_restart_s, self._release_slot, name, grant)
-                else:
-                    timer.cancel()
-                    self._release_slot(name, grant)
+                timer.cancel()
+                self._release_slot(name, grant)
 
     async def _wait_for_grant(self, user: User, cost_s: float) -> asyncio.Future[None]:
         grant: asyncio.Future[None] = asyncio.get_running_loop().create_future()

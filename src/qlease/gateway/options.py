@@ -26,9 +26,8 @@ class GatewayLimits:
     max_predicted_compile_wait_s: float = 20.0
     compile_queue_timeout_s: float = 60.0
     compile_timeout_s: float = 120.0
-    compile_slice_s: float = 0.25
+    compile_slice_s: float = 0.1
     max_background_compilations: int = 4
-    compiler_restart_s: float = 2.0
     compiler_memory_bytes: int = 4096 * MIB
     idle_timeout_s: float = 75.0
     read_timeout_s: float = 60.0

@@ -24,7 +24,6 @@ class ClaimLimits:
             "long": core_count,
         }
         self._counts: Counter[tuple[str, SamplingClass]] = Counter()
-        self.max_process_count = (_USER_COUNT + 3) * core_count + 1
 
     def add_claim(self, user: str, sampling_class: SamplingClass) -> None:
         self._counts[user, sampling_class] += 1

@@ -26,7 +26,7 @@ from qlease.sampler.claim_limits import ClaimLimits
 from qlease.sampler.job_source import commit_outputs, fetch_job
 from qlease.sampler.time_sharing import SharedJob, TimeSharingPool
 from qlease.transport.client import AsyncRequestClient
-from qlease.transport.pool import ChildExitedError, ProcessPool
+from qlease.transport.pool import ChildExitedError, ForkServer, PoolProcess
 
 SAMPLING_TARGET = "qlease.sampler.outputs:sample_encoded_job"
 MEMORY_LIMIT_BYTES = 4 << 30
@@ -54,19 +54,15 @@ def assign_shards(layout: Layout, sampler_name: str) -> list[int]:
     return [(first_shard + offset) % layout.shard_count for offset in range(min(count, layout.shard_count))]
 
 
-def create_sampling_process() -> ProcessPool:
-    return ProcessPool(SAMPLING_TARGET, 1, MEMORY_LIMIT_BYTES, PROCESS_NICENESS)
-
-
 async def run_sampler(
     layout: Layout,
     client: AsyncRequestClient,
     core_count: int,
-    create_process: Callable[[], ProcessPool] = create_sampling_process,
+    create_process: Callable[[], PoolProcess] | None = None,
 ) -> None:
     """Serve sampling jobs on `core_count` cores until cancelled."""
-    limits = ClaimLimits(core_count)
-    pool = TimeSharingPool(create_process, core_count, limits.max_process_count)
+    limits, server = ClaimLimits(core_count), ForkServer(SAMPLING_TARGET, MEMORY_LIMIT_BYTES, PROCESS_NICENESS)
+    pool = TimeSharingPool(create_process or partial(PoolProcess, server), core_count)
     try:
         await pool.start()
         async with asyncio.TaskGroup() as tasks:
@@ -75,6 +71,7 @@ async def run_sampler(
                 tasks.create_task(node.poll_shard(layout.list_ledger_replicas(shard)))
     finally:
         await pool.close()
+        await server.close()
 
 
 class _SamplerNode:

@@ -4,8 +4,11 @@ import asyncio
 import contextlib
 import logging
 import os
+import signal
+import socket
 import sys
-from asyncio.subprocess import PIPE, Process
+from asyncio.subprocess import Process
+from collections.abc import Callable
 from typing import Final
 
 import msgspec
@@ -28,22 +31,161 @@ class ChildExitedError(UnavailableError):
     """A child process crashed or was killed before it responded."""
 
 
+class ForkServer:
+    """The parent's handle of a `fork_server` process, which starts on demand. `target` is `package.module:function`."""
+
+    def __init__(self, target: str, memory_limit_bytes: int, niceness: int) -> None:
+        self.options = ChildOptions(target, memory_limit_bytes, niceness, os.getpid())
+        self._running: tuple[Process, socket.socket] | None = None
+        self._lock = asyncio.Lock()
+
+    async def request_fork(self, job_socket: socket.socket, status_socket: socket.socket) -> Process:
+        """Return the server process that will be the child's parent."""
+        async with self._lock:
+            if self._running is None or self._running[0].returncode is not None:
+                await self.close()
+                self._running = await self._start_server()
+        process, requests = self._running
+        socket.send_fds(requests, [b"\0"], [job_socket.fileno(), status_socket.fileno()])
+        return process
+
+    async def close(self) -> None:
+        """Kill the server. The kernel then kills its children."""
+        if self._running is not None:
+            (process, requests), self._running = self._running, None
+            requests.close()
+            with contextlib.suppress(ProcessLookupError):
+                process.kill()
+            await process.wait()
+
+    async def _start_server(self) -> tuple[Process, socket.socket]:
+        arguments = ("-P", "-m", "qlease.transport.fork_server", msgspec.json.encode(self.options).decode())
+        requests, server_end = socket.socketpair()
+        with requests, server_end:
+            process = await asyncio.create_subprocess_exec(
+                sys.executable, *arguments, stdin=server_end.fileno(), env=build_child_environment()
+            )
+            requests.setblocking(False)
+            return process, requests.dup()
+
+
+class PoolProcess:
+    """One child, which runs one job at a time."""
+
+    def __init__(self, server: ForkServer) -> None:
+        self._server = server
+        self._cleanup = contextlib.ExitStack()
+        self._pid: int | None = None
+        self._is_idle = False
+
+    @property
+    def is_ready(self) -> bool:
+        """Whether the child can take a job. It cannot after a crash, a timeout or a cancellation."""
+        return self._is_idle and not (self._reader.at_eof() or self._writer.is_closing())
+
+    async def start(self) -> None:
+        """Return when the child is ready."""
+        with contextlib.ExitStack() as cleanup:
+            with contextlib.ExitStack() as child_ends:
+                self._reader, self._writer, job_socket = await _open_stream(cleanup, child_ends)
+                status_reader, _, status_socket = await _open_stream(cleanup, child_ends)
+                parent = await self._server.request_fork(job_socket, status_socket)
+            self._exit = asyncio.create_task(_read_exit_status(status_reader, parent))
+            cleanup.callback(self._exit.cancel)
+            self._pid, self._is_idle = int((await self._read_response())[1]), True
+            self._cleanup = cleanup.pop_all()
+
+    async def run(self, payload: bytes, timeout_s: float | None) -> bytes:
+        """Return the target's result, or raise its `QleaseError`, `JobTimeoutError` or `ChildExitedError`."""
+        self._is_idle = False
+        try:
+            async with asyncio.timeout(timeout_s):
+                # If the child has exited, reading the response reports its status.
+                with contextlib.suppress(ConnectionError):
+                    await write_message(self._writer, HEADER.pack(STATUS_VALUE, len(payload)), payload)
+                status, body = await self._read_response()
+        except TimeoutError:
+            raise JobTimeoutError(f"the job exceeded its time limit of {timeout_s:g} s") from None
+        self._is_idle = status != STATUS_FATAL
+        if status != STATUS_VALUE:
+            raise build_error(msgspec.msgpack.decode(body, type=ErrorDetail))
+        return body
+
+    def send_signal(self, signal_number: int) -> None:
+        if self._pid is not None and not self._exit.done():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(self._pid, signal_number)
+
+    async def close(self) -> None:
+        """Kill the child, and return when it has exited."""
+        with self._cleanup:
+            if self._pid is not None:
+                self.send_signal(signal.SIGKILL)
+                await asyncio.wait([self._exit])
+
+    async def _read_response(self) -> tuple[int, bytes]:
+        try:
+            status, size = HEADER.unpack(await self._reader.readexactly(HEADER.size))
+            return status, await read_exactly(self._reader, size)
+        except (asyncio.IncompleteReadError, ConnectionError):
+            target, exit_status = self._server.options.target, await asyncio.shield(self._exit)
+            raise ChildExitedError(f"the process of {target} exited with status {exit_status}") from None
+
+
+async def _open_stream(
+    cleanup: contextlib.ExitStack, child_ends: contextlib.ExitStack
+) -> tuple[asyncio.StreamReader, asyncio.StreamWriter, socket.socket]:
+    """Return both ends of a socket pair. `cleanup` closes the stream, and `child_ends` the socket."""
+    own_end, child_end = socket.socketpair()
+    child_ends.enter_context(child_end)
+    # If this call is cancelled, uvloop closes the descriptor without detaching it from `own_end`.
+    opening = asyncio.create_task(asyncio.open_unix_connection(sock=own_end, limit=CHUNK_BYTES))
+    cleanup.callback(opening.add_done_callback, _close_stream)
+    return *await asyncio.shield(opening), child_end
+
+
+def _close_stream(opening: asyncio.Task[tuple[asyncio.StreamReader, asyncio.StreamWriter]]) -> None:
+    if not opening.cancelled():
+        opening.result()[1].transport.abort()
+
+
+async def _read_exit_status(reader: asyncio.StreamReader, parent: Process) -> int:
+    """Return a child's exit status, or that of its `parent` if the child ended with it."""
+    return int(await reader.read() or await parent.wait())
+
+
+async def start_process(create_process: Callable[[], PoolProcess]) -> PoolProcess:
+    """Return a ready child, retrying for as long as its start fails."""
+    while True:
+        process = create_process()
+        try:
+            await process.start()
+        except (OSError, QleaseError):
+            logger.exception("pool child failed to start")
+            await asyncio.sleep(RESPAWN_DELAY_S)
+        else:
+            return process
+
+
 class ProcessPool:
     """`target` is `package.module:function`. A child that crashes, times out or is cancelled is replaced."""
 
     def __init__(self, target: str, process_count: int, memory_limit_bytes: int = 4 << 30, niceness: int = 12) -> None:
         self.process_count = process_count
-        self._options = ChildOptions(target, memory_limit_bytes, niceness, os.getpid())
-        self._children: set[Process] = set()
+        self._server = ForkServer(target, memory_limit_bytes, niceness)
+        self._children: set[PoolProcess] = set()
         # None marks a closed pool. Each waiter puts it back for the next.
-        self._idle_children: asyncio.Queue[Process | None] = asyncio.Queue()
+        self._idle_children: asyncio.Queue[PoolProcess | None] = asyncio.Queue()
         self._replacements: set[asyncio.Task[None]] = set()
         self._is_closed = False
 
     async def start(self) -> None:
-        """Return when every child has imported the target."""
+        """Return when every child is ready. Raise `ChildExitedError` if the target cannot be imported."""
         try:
-            await asyncio.gather(*(self._spawn_child() for _ in range(self.process_count)))
+            for _ in range(self.process_count):
+                child = PoolProcess(self._server)
+                await child.start()
+                self._add_child(child)
         except BaseException:
             await self.close()
             raise
@@ -55,35 +197,15 @@ class ProcessPool:
             self._schedule_replacement(None)
 
     async def run(self, payload: bytes, timeout_s: float | None) -> bytes:
-        """Return the target's result, or raise its `QleaseError`, `JobTimeoutError` or `ChildExitedError`.
-
-        Callers get children in FIFO order. `timeout_s` counts from the moment that a child takes the job.
-        """
+        """Like `PoolProcess.run`. Callers get children in FIFO order, and `timeout_s` excludes that wait."""
         child = await self._acquire_child()
-        status = STATUS_FATAL
         try:
-            async with asyncio.timeout(timeout_s):
-                assert child.stdin is not None
-                # If the child has exited, reading the response reports its status.
-                with contextlib.suppress(ConnectionError):
-                    await write_message(child.stdin, HEADER.pack(STATUS_VALUE, len(payload)), payload)
-                status, body = await self._read_response(child)
-        except TimeoutError:
-            raise JobTimeoutError(f"the job exceeded its time limit of {timeout_s:g} s") from None
+            return await child.run(payload, timeout_s)
         finally:
-            if status == STATUS_FATAL:
-                self._schedule_replacement(child)
-            else:
+            if child.is_ready:
                 self._idle_children.put_nowait(child)
-        if status != STATUS_VALUE:
-            raise build_error(msgspec.msgpack.decode(body, type=ErrorDetail))
-        return body
-
-    def send_signal(self, signal_number: int) -> None:
-        """Send a signal, such as SIGSTOP, to every child."""
-        for child in self._children:
-            with contextlib.suppress(ProcessLookupError):
-                child.send_signal(signal_number)
+            else:
+                self._schedule_replacement(child)
 
     async def close(self) -> None:
         """Kill every child. Running and waiting jobs fail with `UnavailableError`."""
@@ -92,63 +214,31 @@ class ProcessPool:
         for task in self._replacements:
             task.cancel()
         await asyncio.gather(*self._replacements, return_exceptions=True)
-        await asyncio.gather(*(self._kill_child(child) for child in list(self._children)))
+        await asyncio.gather(*(child.close() for child in self._children))
+        await self._server.close()
 
-    async def _acquire_child(self) -> Process:
+    async def _acquire_child(self) -> PoolProcess:
         while True:
             child = await self._idle_children.get()
             if child is None or self._is_closed:
                 self._idle_children.put_nowait(None)
-                raise UnavailableError(f"the pool of {self._options.target} is closed")
-            if child.returncode is None and child.stdin is not None and not child.stdin.is_closing():
+                raise UnavailableError(f"the pool of {self._server.options.target} is closed")
+            if child.is_ready:
                 return child
             self._schedule_replacement(child)
 
-    async def _spawn_child(self) -> None:
-        arguments = ("-P", "-m", "qlease.transport.pool_child", msgspec.json.encode(self._options).decode())
-        environment = build_child_environment()
-        child = await asyncio.create_subprocess_exec(
-            sys.executable, *arguments, stdin=PIPE, stdout=PIPE, env=environment, limit=CHUNK_BYTES
-        )
+    def _add_child(self, child: PoolProcess) -> None:
         self._children.add(child)
-        try:
-            await self._read_response(child)
-        except BaseException:
-            await self._kill_child(child)
-            raise
         self._idle_children.put_nowait(child)
 
-    async def _read_response(self, child: Process) -> tuple[int, bytes]:
-        assert child.stdout is not None
-        try:
-            status, size = HEADER.unpack(await child.stdout.readexactly(HEADER.size))
-            return status, await read_exactly(child.stdout, size)
-        except (asyncio.IncompleteReadError, ConnectionError):
-            exit_status = await child.wait()
-            raise ChildExitedError(f"the process of {self._options.target} exited with status {exit_status}") from None
-
-    async def _kill_child(self, child: Process) -> None:
-        assert child.stdin is not None
-        with contextlib.suppress(ProcessLookupError):
-            child.kill()
-        child.stdin.close()
-        await child.wait()
-        self._children.discard(child)
-
-    def _schedule_replacement(self, child: Process | None) -> None:
+    def _schedule_replacement(self, child: PoolProcess | None) -> None:
         if not self._is_closed:
             task = asyncio.create_task(self._replace_child(child))
             self._replacements.add(task)
             task.add_done_callback(self._replacements.discard)
 
-    async def _replace_child(self, child: Process | None) -> None:
+    async def _replace_child(self, child: PoolProcess | None) -> None:
         if child is not None:
-            await self._kill_child(child)
-        while True:
-            try:
-                await self._spawn_child()
-            except (OSError, QleaseError):
-                logger.exception("pool child failed to start")
-                await asyncio.sleep(RESPAWN_DELAY_S)
-            else:
-                return
+            await child.close()
+            self._children.remove(child)
+        self._add_child(await start_process(lambda: PoolProcess(self._server)))

@@ -1,11 +1,9 @@
-"""A child process of `ProcessPool`, and the framing of its standard input and output."""
+"""A child process of `ProcessPool`, and the framing of its jobs and responses."""
 
-import importlib
 import os
 import resource
-import signal
+import socket
 import struct
-import sys
 import threading
 import time
 import traceback
@@ -16,7 +14,6 @@ from typing import Final
 import msgspec
 
 from qlease.model.errors import LimitExceededError, QleaseError
-from qlease.transport.process import exit_with_parent
 
 HEADER: Final = struct.Struct("!BQ")
 STATUS_VALUE: Final = 0
@@ -74,19 +71,12 @@ class _JobThread:
         self._thread_id = self._executor.submit(threading.get_native_id).result()
 
 
-def serve_jobs(options: ChildOptions) -> None:
-    """Import the target, report readiness with an empty response, and run jobs until standard input closes."""
-    exit_with_parent(options.parent_pid)
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    requests, responses = sys.stdin.buffer, os.fdopen(os.dup(1), "wb")
-    os.dup2(2, 1)
-    os.nice(options.niceness)
-    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-    module_name, _, function_name = options.target.partition(":")
-    function = getattr(importlib.import_module(module_name), function_name)
+def serve_jobs(function: Callable[[bytes], bytes], connection: socket.socket, memory_limit_bytes: int) -> None:
+    """Report readiness with this process's ID, and run jobs until `connection` closes."""
+    requests, responses = connection.makefile("rb"), connection.makefile("wb")
     thread = _JobThread()
-    resource.setrlimit(resource.RLIMIT_DATA, (options.memory_limit_bytes, resource.getrlimit(resource.RLIMIT_DATA)[1]))
-    status, body = STATUS_VALUE, b""
+    resource.setrlimit(resource.RLIMIT_DATA, (memory_limit_bytes, resource.getrlimit(resource.RLIMIT_DATA)[1]))
+    status, body = STATUS_VALUE, b"%d" % os.getpid()
     while True:
         responses.write(HEADER.pack(status, len(body)))
         responses.write(body)
@@ -94,8 +84,4 @@ def serve_jobs(options: ChildOptions) -> None:
         if status == STATUS_FATAL or len(header := requests.read(HEADER.size)) < HEADER.size:
             return
         payload = requests.read(HEADER.unpack(header)[1])
-        status, body = thread.run_job(function, payload, options.memory_limit_bytes)
-
-
-if __name__ == "__main__":
-    serve_jobs(msgspec.json.decode(sys.argv[1], type=ChildOptions))
+        status, body = thread.run_job(function, payload, memory_limit_bytes)
