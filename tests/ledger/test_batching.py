@@ -6,7 +6,7 @@ from statistics import median
 
 import msgspec
 
-from qlease.devices import shard_session
+from qlease.devices import open_report
 from qlease.ledger import batching
 from qlease.ledger.frontier import Frontier
 from qlease.model import ledger_api as api
@@ -61,7 +61,7 @@ def test_slow_commits_and_many_workers_lengthen_the_batches_up_to_a_limit():
 
 
 def test_no_entry_joins_more_than_a_batch_of_local_operations(monkeypatch):
-    monkeypatch.setattr(shard_session, "MAX_REPORTED_LOCAL_OPERATIONS", 256)
+    monkeypatch.setattr(open_report, "MAX_REPORTED_LOCAL_OPERATIONS", 256)
     monkeypatch.setattr(batching, "MAX_BATCH_BYTES", 16 * 1024)
     counts, commit_operations = [], Frontier.commit_operations
 

@@ -83,7 +83,7 @@ def test_ends_report_no_herald_without_a_fault(monkeypatch):
     cluster.simulator.run_for(SECOND)
     assert (job.status.state, witnessed) == ("completed", [])
     for name in cluster.layout.list_workers():
-        assert not any(cluster.simulator.get_node(name)._witness._batches_by_shard.values())
+        assert not any(shard.batches for shard in cluster.simulator.get_node(name)._witness._shards.values())
 
 
 @pytest.mark.parametrize("settings", [WAITING_SETTINGS, {}])

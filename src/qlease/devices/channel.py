@@ -3,6 +3,7 @@
 from collections import defaultdict, deque
 from collections.abc import Callable, Mapping
 from itertools import islice
+from struct import Struct
 from typing import Any
 
 from qlease.devices.events import EventQueue
@@ -17,6 +18,9 @@ ACKNOWLEDGEMENT_DELAY_NS = 20 * MILLISECOND
 RESEND_TIMEOUT_NS = 80 * MILLISECOND
 MAX_RESENT_FRAMES = 256
 LATENCY_SAMPLE_INTERVAL_NS = 20 * MILLISECOND
+
+# A herald's run, key, hop, sequence, link, `birth_ns` and `report_sequence`.
+RECEIVED_HERALD = Struct("7q")
 
 Handlers = dict[type[LinkMessage], Callable[[Any], None]]
 
@@ -38,7 +42,9 @@ class Channel:
         peer: str,
         handlers: Mapping[int, Handlers],
         handle_reset: Callable[[], None],
+        shard_count: int = 1,
     ) -> None:
+        self._shard_count = shard_count
         self._environment = environment
         self._timeline = timeline
         self._events = events
@@ -48,8 +54,8 @@ class Channel:
         self._handlers = handlers
         self._handle_reset = handle_reset
         self.outbox: list[Any] = []
-        # For the `HeraldWitness`, by the peer's incarnation and run.
-        self.received_heralds: defaultdict[tuple[int, int], list[Herald]] = defaultdict(list)
+        # For the `HeraldWitness`, by the peer's incarnation and shard.
+        self.received_heralds: defaultdict[tuple[int, int], bytearray] = defaultdict(bytearray)
         self.heard_ns = self._resend_ns = self._next_sample_ns = timeline.now_ns
         self.flushed_ns = self._sent_ns = timeline.now_ns - KEEPALIVE_INTERVAL_NS
         self.sent_frame_count = 0
@@ -141,7 +147,15 @@ class Channel:
                 age_ns = frame.sent_ns - message.birth_ns
                 message.birth_ns = frame.echo_ns - age_ns - abs(age_ns) // CLOCK_DRIFT_DIVISOR
                 if message.report_sequence:
-                    self.received_heralds[frame.incarnation, message.run].append(message)
+                    self.received_heralds[frame.incarnation, message.run % self._shard_count] += RECEIVED_HERALD.pack(
+                        message.run,
+                        message.key,
+                        message.hop,
+                        message.sequence,
+                        message.link,
+                        message.birth_ns,
+                        message.report_sequence,
+                    )
             handlers[2 * message.link + message.side][type(message)](message)
 
     def _send_frame(self, sequence: int, messages: list[Any]) -> None:

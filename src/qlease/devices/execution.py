@@ -11,7 +11,7 @@ from qlease.devices.trace import LocalTrace
 from qlease.model.frame import FIRST_X, FIRST_Z, SECOND_X, SECOND_Z
 from qlease.model.node import MICROSECOND, MILLISECOND
 from qlease.model.part_graph import REMOTE, Role, decode_part_graph
-from qlease.model.reports import FrameReport, LocalReport, PartPlan, RunPlan
+from qlease.model.reports import FrameReport, PartPlan, RunPlan
 
 # One event runs at most this many operations, which keeps other programs' corrections on time.
 MAX_OPERATIONS_PER_EVENT = 256
@@ -254,7 +254,7 @@ class PartExecution:
 
     def _report_operations(self, operations: list[int], latest_ns: int) -> None:
         session = self.run.session
-        session.report.local_operations.append(LocalReport(self.run.number, operations))
+        session.report.add_local_operations(self.run.number, operations)
         if self._host.is_tracing:
             ends_ns = [clock_ns + self._events.offset_ns for clock_ns in operations[1::2]]
             self._host.write_trace(LocalTrace(self.run.program_id, self.run.epoch, operations[::2], ends_ns, latest_ns))

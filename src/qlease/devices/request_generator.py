@@ -8,9 +8,10 @@ from qlease.devices.events import NEVER_NS
 from qlease.devices.generator import LinkGenerator
 from qlease.devices.host import KEY_BITS, DeviceHost, Run
 from qlease.devices.messages import Cancel, Herald, Request
+from qlease.devices.open_report import pack_row
 from qlease.devices.slots import CREDIT_TARGET
 from qlease.devices.trace import HeraldTrace
-from qlease.model.reports import SEQUENCE_COUNT, HeraldReport, RunPlan
+from qlease.model.reports import SEQUENCE_COUNT, RunPlan
 
 # A pair of a longer route is given up if the real clock postpones it by more than this share of the coherence time.
 MAX_DELAY_SHARE = 0.01
@@ -102,7 +103,9 @@ class RequestGenerator(LinkGenerator):
         is_lost = host.random.random() < self._spec.memory_loss_probability
         clock_ns = birth_ns - self._events.offset_ns
         self.herald_count += 1
-        session.report.heralds.append(HeraldReport(run.number, key, hop, sequence, link, clock_ns // 1000, is_lost))
+        # `is_lost` is also the `RowKind`.
+        row = pack_row(run.number, key, is_lost, 0, 2 * hop + 1, link, sequence, clock_ns // 1000, 0, 0, 0, 0)
+        session.report.herald_rows += row
         if clock_ns > session.latest_ns:
             session.latest_ns = clock_ns
         if host.is_tracing:

@@ -5,13 +5,13 @@ from collections.abc import Callable
 from itertools import islice
 from typing import NamedTuple
 
+from qlease.devices.open_report import OpenReport
 from qlease.devices.plan_fetcher import PlanFetcher
 from qlease.devices.timeline import Timeline
 from qlease.model.ledger_api import WorkerStatus
 from qlease.model.node import CLOCK_DRIFT_DIVISOR, MILLISECOND, SECOND, Environment, Kind, encode_payload
 from qlease.model.pacing import MAX_REPORT_INTERVAL_NS, compute_renewal_interval_ns
-from qlease.model.report_codec import encode_report
-from qlease.model.reports import Grant, Heartbeat, Report, RunPlan
+from qlease.model.reports import Grant, Heartbeat, RunPlan
 
 HEARTBEAT_INTERVAL_NS = 100 * MILLISECOND
 # An acknowledgement comes with the next renewal, and may be this much later.
@@ -23,31 +23,12 @@ SUCCESSOR_INTERVAL_NS = 20 * SECOND
 MAX_RESENT_REPORTS = 128
 # Network time differs between workers by about their one-way latency.
 OFFSET_TOLERANCE_NS = 2 * MILLISECOND
-# A shard joins a report in one step, and a worker can compute local operations faster than that.
-MAX_REPORTED_LOCAL_OPERATIONS = 16_384
 
 
 class _SealedReport(NamedTuple):
-    report: Report
+    report: OpenReport
     max_lag_us: int
     first_birth_us: int
-
-
-def _find_first_birth_us(report: Report) -> int:
-    return min([herald.birth_us for herald in report.heralds], default=1 << 63)
-
-
-def _split_local_operations(report: Report) -> list[Report]:
-    """Return `report`, and further reports with the local operations that exceed its limit."""
-    reports, value_count = [report], 0
-    local_operations, report.local_operations = report.local_operations, []
-    for local in local_operations:
-        if value_count >= 2 * MAX_REPORTED_LOCAL_OPERATIONS:
-            reports.append(Report(report.worker, report.incarnation))
-            value_count = 0
-        reports[-1].local_operations.append(local)
-        value_count += len(local.operations)
-    return reports
 
 
 class ShardSession:
@@ -79,8 +60,8 @@ class ShardSession:
         self._is_timer_scheduled = self._is_granted = False
         self._successor_due_ns = timeline.now_ns
         self._get_status = get_status
-        self._empty_report = Report(worker, incarnation)
-        self.report = Report(worker, incarnation)
+        self._empty_report = OpenReport(worker, incarnation)
+        self.report = OpenReport(worker, incarnation)
         self.expires_ns = self.latest_ns = timeline.now_ns
         self._min_offset_ns = -(1 << 62)
         self._network_lag_ns: int | None = None
@@ -176,11 +157,11 @@ class ShardSession:
     def seal_report(self) -> None:
         report = self.report
         if report != self._empty_report:
-            self.report = Report(report.worker, report.incarnation)
+            self.report = OpenReport(report.worker, report.incarnation)
             self.latest_ns = max(self.latest_ns, self._timeline.now_ns)
-            for part in _split_local_operations(report):
+            for part in report.split_local_operations():
                 self.latest_ns += 1
-                self._sealed.append(_SealedReport(part, self._number_report(part), _find_first_birth_us(part)))
+                self._sealed.append(_SealedReport(part, self._number_report(part), part.find_first_birth_us()))
                 self._timeline.schedule(self.latest_ns + self._delay_ns, self._send_sealed_report, self.latest_ns)
 
     def run_timers(self) -> None:
@@ -218,12 +199,12 @@ class ShardSession:
         if is_due or self.report != self._empty_report:
             self._complete_ns, self.report.complete_us = time_ns, time_ns // 1000
 
-    def _encode_report(self, report: Report) -> tuple[int, bytes]:
+    def _encode_report(self, report: OpenReport) -> tuple[int, bytes]:
         """Give `report` the next sequence, and return that and the payload."""
         max_lag_us = self._number_report(report)
-        return report.sequence, encode_report(report, max_lag_us)
+        return report.sequence, report.encode(max_lag_us)
 
-    def _number_report(self, report: Report) -> int:
+    def _number_report(self, report: OpenReport) -> int:
         """Give `report` the next sequence and its offset. Return the most by which that may be too low."""
         report.sequence = self.next_sequence
         self.next_sequence += 1
@@ -240,9 +221,9 @@ class ShardSession:
         report, max_lag_us, _ = self._sealed.popleft()
         if report.complete_us is not None:
             later_births_us = [sealed.first_birth_us for sealed in self._sealed]
-            complete_us = min(latest_ns // 1000, _find_first_birth_us(self.report), *later_births_us)
+            complete_us = min(latest_ns // 1000, self.report.find_first_birth_us(), *later_births_us)
             report.complete_us = max(report.complete_us, complete_us)
-        self._send_report((report.sequence, encode_report(report, max_lag_us)))
+        self._send_report((report.sequence, report.encode(max_lag_us)))
 
     def _send_report(self, sealed: tuple[int, bytes]) -> None:
         """Send a report, and a heartbeat that is due in the same write."""

@@ -10,11 +10,13 @@ from qlease.devices.attempt import DONE, MEASURED, Attempt, EndAttempt, SwapAtte
 from qlease.devices.host import KEY_BITS, DeviceHost
 from qlease.devices.messages import Bits
 from qlease.devices.open_attempts import OpenAttempts
+from qlease.devices.open_report import pack_row
 from qlease.devices.slots import Port
 from qlease.devices.trace import CorrectionTrace, MeasurementTrace
 from qlease.model.ledger_api import LATENCY_BUCKETS_MS
 from qlease.model.node import CLOCK_DRIFT_DIVISOR, MILLISECOND
-from qlease.model.reports import EndReport, Outcome, SwapReport
+from qlease.model.report_codec import RowKind
+from qlease.model.reports import Outcome, SwapReport
 
 _LATENCY_BUCKETS_NS = [bucket_ms * MILLISECOND for bucket_ms in LATENCY_BUCKETS_MS]
 
@@ -135,20 +137,19 @@ class Teleporter:
         attempt.enter_state(DONE)
         del self._attempts[attempt.attempt_id]
         port, session = stop.ports[0], run.session
-        session.report.ends.append(
-            EndReport(
-                run.number,
-                attempt.key,
-                1 if stop.position else 0,
-                stop.hop_count,
-                attempt.measured_bit,
-                attempt.correction,
-                attempt.measured_ns - attempt.halves[port.link].time_ns + port.delay_ns,
-                -(-age_ns // 1000),
-                (attempt.ready_ns - offset_ns) // 1000,
-                attempt.measured_ns - offset_ns,
-                -(-clock_ns // 1000),
-            )
+        session.report.end_rows += pack_row(
+            run.number,
+            attempt.key,
+            RowKind.END,
+            (attempt.measured_bit | attempt.correction << 2) << (stop.position > 0),
+            2 * stop.position,
+            0,
+            0,
+            -(-clock_ns // 1000),
+            attempt.measured_ns - attempt.halves[port.link].time_ns + port.delay_ns,
+            -(-age_ns // 1000),
+            (attempt.ready_ns - offset_ns) // 1000,
+            attempt.measured_ns - offset_ns,
         )
         if clock_ns > session.latest_ns:
             session.latest_ns = clock_ns

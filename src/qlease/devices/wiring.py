@@ -86,6 +86,7 @@ class Wiring:
                 name,
                 self._handlers,
                 reset,
+                host.layout.shard_count,
             )
         return self.channels[worker].outbox.append
 

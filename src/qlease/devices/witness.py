@@ -1,21 +1,34 @@
 """Reports the heralds of another worker's generators if that worker does not."""
 
+from collections import defaultdict
 from typing import NamedTuple
 
-from qlease.devices.channel import Channel
+from qlease.devices.channel import RECEIVED_HERALD, Channel
 from qlease.devices.host import DeviceHost
-from qlease.devices.messages import Herald
+from qlease.devices.shard_session import ShardSession
 from qlease.model.reports import HeraldReport, WitnessReport
 
 
 class _Batch(NamedTuple):
-    """Heralds of one run. `log_offset_ns` is as of their arrival, because it falls if log time stands still."""
+    """`RECEIVED_HERALD` rows of one shard, of which the last belongs in the generator's report `last_sequence`.
+
+    `log_offset_ns` is as of their arrival, because it falls if log time stands still.
+    """
 
     worker: int
     incarnation: int
-    run: int
     log_offset_ns: int
-    heralds: list[Herald]
+    last_sequence: int
+    rows: bytearray
+
+
+class _ShardHeralds:
+    """`runs` includes every run of `batches`. `applied_sequences` is the last `Grant.neighbor_sequences`."""
+
+    def __init__(self) -> None:
+        self.batches: list[_Batch] = []
+        self.runs: set[int] = set()
+        self.applied_sequences: dict[int, int] = {}
 
 
 class HeraldWitness:
@@ -27,43 +40,46 @@ class HeraldWitness:
     def __init__(self, host: DeviceHost, channels: dict[int, Channel]) -> None:
         self._host = host
         self._channels = channels
-        self._batches_by_shard: dict[int, list[_Batch]] = {}
+        self._shards: defaultdict[int, _ShardHeralds] = defaultdict(_ShardHeralds)
 
     def release_heralds(self, shard: int, applied_sequences: dict[int, int]) -> None:
         """Forget the heralds that `shard` has, according to `Grant.neighbor_sequences`."""
-        if batches := self._batches_by_shard.get(shard):
-            batches[:] = [
-                batch
-                for batch in batches
-                if batch.heralds[-1].report_sequence > applied_sequences.get(batch.incarnation, 0)
-            ]
+        heralds = self._shards[shard]
+        heralds.applied_sequences = applied_sequences
+        heralds.batches = [
+            batch for batch in heralds.batches if batch.last_sequence > applied_sequences.get(batch.incarnation, 0)
+        ]
 
     def report_heralds(self) -> None:
         """Take the channels' heralds, and add those that remain of revoked runs to the next reports."""
         self._collect_batches()
-        for shard, batches in self._batches_by_shard.items():
+        for shard, heralds in self._shards.items():
             session = self._host.sessions[shard]
-            revoked_runs = {batch.run for batch in batches if batch.run < session.next_run} - session.leased_runs
-            if revoked_runs:
-                log_time_ns = self._host.timeline.now_ns + session.log_offset_ns
-                for batch in batches:
-                    session.report.witnessed += _build_reports(batch, log_time_ns) if batch.run in revoked_runs else []
-                batches[:] = [batch for batch in batches if batch.run not in revoked_runs]
+            if revoked_runs := {run for run in heralds.runs - session.leased_runs if run < session.next_run}:
+                heralds.runs -= revoked_runs
+                for batch in heralds.batches:
+                    applied_sequence = heralds.applied_sequences.get(batch.incarnation, 0)
+                    self._report_batch(batch, revoked_runs, applied_sequence, session)
+                heralds.batches = [batch for batch in heralds.batches if batch.rows]
 
     def _collect_batches(self) -> None:
         for worker, channel in self._channels.items():
-            for incarnation, run in list(channel.received_heralds):
-                shard = run % self._host.layout.shard_count
+            for incarnation, shard in list(channel.received_heralds):
                 if (session := self._host.sessions.get(shard)) is not None:
-                    heralds = channel.received_heralds.pop((incarnation, run))
-                    batch = _Batch(worker, incarnation, run, session.log_offset_ns, heralds)
-                    self._batches_by_shard.setdefault(shard, []).append(batch)
+                    rows, heralds = channel.received_heralds.pop((incarnation, shard)), self._shards[shard]
+                    with memoryview(rows).cast("q") as values:
+                        heralds.runs.update(values[:: RECEIVED_HERALD.size // values.itemsize])
+                        heralds.batches.append(_Batch(worker, incarnation, session.log_offset_ns, values[-1], rows))
 
-
-def _build_reports(batch: _Batch, log_time_ns: int) -> list[WitnessReport]:
-    reports = []
-    for item in batch.heralds:
-        birth_us = min(item.birth_ns + batch.log_offset_ns, log_time_ns) // 1000
-        herald = HeraldReport(item.run, item.key, item.hop, item.sequence, item.link, birth_us, False)
-        reports.append(WitnessReport(batch.worker, batch.incarnation, item.report_sequence, herald))
-    return reports
+    def _report_batch(self, batch: _Batch, runs: set[int], applied_sequence: int, session: ShardSession) -> None:
+        """Remove the heralds of `runs` from `batch`, and report those that follow report `applied_sequence`."""
+        log_time_ns, kept_rows = self._host.timeline.now_ns + session.log_offset_ns, []
+        for row in RECEIVED_HERALD.iter_unpack(bytes(batch.rows)):
+            run, key, hop, sequence, link, birth_ns, report_sequence = row
+            if run not in runs:
+                kept_rows.append(RECEIVED_HERALD.pack(*row))
+            elif report_sequence > applied_sequence:
+                birth_us = min(birth_ns + batch.log_offset_ns, log_time_ns) // 1000
+                herald = HeraldReport(run, key, hop, sequence, link, birth_us, False)
+                session.report.witnessed.append(WitnessReport(batch.worker, batch.incarnation, report_sequence, herald))
+        batch.rows[:] = b"".join(kept_rows)

@@ -4,11 +4,12 @@ from collections import deque
 from collections.abc import Callable
 
 from qlease.devices.host import Run
+from qlease.devices.open_report import OpenReport
 from qlease.devices.shard_session import ShardSession
 from qlease.devices.timeline import Timeline
 from qlease.model.ledger_api import WorkerStatus
 from qlease.model.node import Environment
-from qlease.model.reports import HeraldReport, ReadyReport, Report
+from qlease.model.reports import HeraldReport, ReadyReport
 
 
 class PoolSession(ShardSession):
@@ -38,7 +39,7 @@ class PoolSession(ShardSession):
             election_timeout_ns,
             get_status,
         )
-        self._prompt_report: Report | None = None
+        self._prompt_report: OpenReport | None = None
         self._delayed_count = 0
         self._sent_times_ns: deque[int] = deque()
 
@@ -58,7 +59,7 @@ class PoolSession(ShardSession):
     def seal_report(self) -> None:
         report = self.report
         if report != self._empty_report:
-            self.report = Report(report.worker, report.incarnation)
+            self.report = OpenReport(report.worker, report.incarnation)
             self._delayed_count += 1
             self.latest_ns = max(self.latest_ns, self._timeline.now_ns) + 1
             self._timeline.schedule(self.latest_ns + self._delay_ns, self._send_batch, report)
@@ -66,7 +67,7 @@ class PoolSession(ShardSession):
     def _add_prompt_item(self, item: HeraldReport | ReadyReport) -> None:
         self._delayed_count -= 1
         if self._prompt_report is None:
-            self._prompt_report = Report(self.report.worker, self.report.incarnation)
+            self._prompt_report = OpenReport(self.report.worker, self.report.incarnation)
             # The items that are already due join the same report.
             self._timeline.schedule(self._timeline.now_ns, self._send_prompt_report, None)
         if isinstance(item, HeraldReport):
@@ -91,7 +92,7 @@ class PoolSession(ShardSession):
         for _, payload in self._unacknowledged:
             self._send(self._leader, payload)
 
-    def _send_batch(self, report: Report) -> None:
+    def _send_batch(self, report: OpenReport) -> None:
         self._delayed_count -= 1
         self._send_prompt_report(None)
         self._send_report(self._encode_report(report))

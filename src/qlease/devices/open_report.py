@@ -1,0 +1,70 @@
+"""A report that devices are still writing. Its frequent rows are packed at once, on the worker's own clock.
+
+A report stays in memory for over 100 ms. As objects, its rows alone would exceed a core's cache; see
+journal/worker-cpu.md.
+"""
+
+from array import array
+from typing import Final
+
+import msgspec
+import numpy as np
+
+from qlease.model.report_codec import LOCAL_GROUP, ROW, ROW_FIELDS, encode_packed_report, pack_report
+from qlease.model.reports import Report
+
+# A shard joins a report in one step, and a worker can compute local operations faster than that.
+MAX_REPORTED_LOCAL_OPERATIONS: Final = 16_384
+
+_ROW_TYPE: Final = np.dtype([(name, "<" + code) for name, code in ROW_FIELDS.items()])
+
+pack_row: Final = ROW.pack
+
+
+class OpenReport(Report):
+    """`local_values` has, by run, the number and the finish time in nanoseconds of each local operation."""
+
+    herald_rows: bytearray = msgspec.field(default_factory=bytearray)
+    end_rows: bytearray = msgspec.field(default_factory=bytearray)
+    local_values: "dict[int, array[int]]" = msgspec.field(default_factory=dict)
+
+    def add_local_operations(self, run: int, values: list[int]) -> None:
+        if run in self.local_values:
+            self.local_values[run].fromlist(values)
+        else:
+            self.local_values[run] = array("q", values)
+
+    def find_first_birth_us(self) -> int:
+        return int(np.frombuffer(self.herald_rows, _ROW_TYPE)["time_us"].min()) if self.herald_rows else 1 << 63
+
+    def split_local_operations(self) -> "list[OpenReport]":
+        """Return this report, and further reports with the local operations that exceed its limit."""
+        reports, max_value_count = [self], 2 * MAX_REPORTED_LOCAL_OPERATIONS
+        if sum(map(len, self.local_values.values())) > max_value_count:
+            local_values, self.local_values, free_count = self.local_values, {}, max_value_count
+            for run, values in local_values.items():
+                start = 0
+                while start < len(values):
+                    if not free_count:
+                        reports.append(OpenReport(self.worker, self.incarnation))
+                        free_count = max_value_count
+                    reports[-1].local_values[run] = chunk = values[start : start + free_count]
+                    start, free_count = start + len(chunk), free_count - len(chunk)
+        return reports
+
+    def encode(self, max_lag_us: int) -> bytes:
+        """Move the rows to log time, and return the payload. `offset_us` may be too low by up to `max_lag_us`."""
+        packed, offset_us = pack_report(self, max_lag_us), self.offset_us
+        if self.herald_rows:
+            heralds = np.frombuffer(self.herald_rows, _ROW_TYPE)
+            heralds["time_us"] += offset_us
+            heralds["age_us"] = max_lag_us
+        if self.end_rows:
+            ends = np.frombuffer(self.end_rows, _ROW_TYPE)
+            ends["time_us"] += offset_us
+            ends["ready_us"] += offset_us
+            ends["measured_ns"] += 1000 * offset_us
+        packed.rows = b"".join((self.herald_rows, self.end_rows, packed.rows))
+        groups = [LOCAL_GROUP.pack(run, len(values) // 2, offset_us) for run, values in self.local_values.items()]
+        packed.local_groups, packed.local_operations = b"".join(groups), b"".join(self.local_values.values())
+        return encode_packed_report(packed)
