@@ -27,6 +27,8 @@ MAX_NESTING = 64
 MAX_LOOP_ITERATIONS = 2_000_000
 # A loop is analyzed for work beyond the limits once it has this many iterations.
 UNCHECKED_ITERATIONS = 32
+# The rest of a loop gets a dry run once it has taken this many expansion steps.
+UNCHECKED_STEPS = 200_000
 # Work that may emit no operation. One step is about the time to evaluate one token.
 MAX_EXPANSION_STEPS = 50_000_000
 # Steps of interpreting OpenQASM beyond `STEPS_PER_OPERATION` for each operation that they emit.

@@ -52,6 +52,21 @@ class Scope(Protocol):
 Expression = Callable[[Scope], Value]
 
 
+def attach_form(expression: Expression, *form: object) -> Expression:
+    """Keep the kind and the parts of `expression` with its closure, for `dry_run`."""
+    expression.__dict__["form"] = form
+    return expression
+
+
+def get_form(expression: Expression) -> tuple[Any, ...]:
+    """Return the arguments of `attach_form`, or an empty tuple."""
+    return getattr(expression, "form", ())
+
+
+def build_constant(value: Value) -> Expression:
+    return attach_form(lambda _: value, "constant", value)
+
+
 @dataclass(slots=True)
 class Reference:
     """An identifier with its subscripts. Calling it gives qubits and `bit` variables by name, not by value."""
@@ -188,7 +203,7 @@ class ExpressionParser:
             start, *middle, stop = (None if bound is None else require_integer(bound(scope)) for bound in bounds)
             return Span(start, 1 if not middle or middle[0] is None else middle[0], stop)
 
-        return evaluate_span
+        return attach_form(evaluate_span, "span", bounds)
 
     def parse_alias(self) -> Expression:
         """Parse operands that are joined by `++`."""
@@ -226,7 +241,11 @@ class ExpressionParser:
             raise SourceError(f"{name} takes {argument_counts[0]} argument(s), not {len(arguments)}", position)
         if name == "sizeof":
             return lambda scope: function(*(argument(scope) for argument in arguments))
-        return lambda scope: self._count_elements(function(*(self._count_elements(item(scope)) for item in arguments)))
+
+        def evaluate_call(scope: Scope) -> Value:
+            return self._count_elements(function(*(self._count_elements(item(scope)) for item in arguments)))
+
+        return attach_form(evaluate_call, "call", function, arguments)
 
     def build_update(self, symbol: str, target: Reference, operand: Expression, is_real: bool) -> Expression:
         """Return the value that `target symbol= operand` assigns."""
@@ -241,7 +260,7 @@ class ExpressionParser:
                 right = cast_value(left_type, right) if left_type.name in ("int", "uint") else right
             return self._apply_operator(symbol, left, right)
 
-        return evaluate_update
+        return attach_form(evaluate_update, "chain", read_target, [(symbol, None, operand)])
 
     def _count_elements(self, value: Value) -> Value:
         if type(value) not in PLAIN_TYPES:
@@ -287,14 +306,16 @@ class ExpressionParser:
                     left = self._apply_operator(symbol, left, right)
             return left
 
-        return evaluate_chain
+        return attach_form(evaluate_chain, "chain", first, terms)
 
     def _parse_unary(self) -> Expression:
         if self._lexer.text not in ("-", "+", "!", "~"):
             return self._parse_primary()
         symbol = self._lexer.advance()
         operand = self._parse_nested(numbers.UNARY_PRECEDENCE)
-        return lambda scope: apply_unary(symbol, self._count_elements(operand(scope)))
+        return attach_form(
+            lambda scope: apply_unary(symbol, self._count_elements(operand(scope))), "unary", symbol, operand
+        )
 
     def _parse_primary(self) -> Expression:
         lexer = self._lexer
@@ -309,7 +330,7 @@ class ExpressionParser:
         if lexer.kind in ("number", "string") or (self._version == 3 and lexer.text in ("true", "false")):
             value = self._parse_literal()
             value = self._convert_operand(value) if self._convert_operand else value
-            return lambda _: value
+            return build_constant(value)
         if lexer.kind not in ("name", "physical"):
             raise lexer.build_error("an expression")
         name = lexer.advance()
@@ -351,9 +372,11 @@ class ExpressionParser:
         self._lexer.expect("(")
         operand = self.parse_expression(is_real=type_name in REAL_TYPES)
         self._lexer.expect(")")
-        return lambda scope: self._count_elements(
-            cast_value(target.evaluate_type(scope), self._count_elements(operand(scope)))
-        )
+
+        def evaluate_cast(scope: Scope) -> Value:
+            return self._count_elements(cast_value(target.evaluate_type(scope), self._count_elements(operand(scope))))
+
+        return attach_form(evaluate_cast, "cast", target, operand)
 
 
 def _convert_to_bit(value: Value) -> Value:
@@ -373,4 +396,4 @@ def _read_reference(reference: Reference) -> Expression:
             raise SourceError(f"this element of {quote_text(name)} has no value", position)
         return scope.read_bits(value) if type(value) is Clbits else value
 
-    return read_value
+    return read_value if is_indexed else attach_form(read_value, "name", name)

@@ -302,7 +302,7 @@ class Interpreter:
         values = self._list_loop_values(statement.values(self))
         if len(self.symbols.scopes) > 1 and len(values) > limits.UNCHECKED_ITERATIONS:
             self._loops.check_repetitions(statement, len(values))
-        for value in values:
+        for value, _ in zip(values, self._loops.watch_long_loop(statement, values), strict=False):
             value_type = scalar_type or (INT if type(value) is int else get_type(value))
             variable = Variable(value_type, len(self._guards), cast_value(value_type, value))
             jump = self._run_block(statement.body, {statement.name: variable})
@@ -321,8 +321,9 @@ class Interpreter:
         return list(map(self.variables.capture_value, values))
 
     def _run_while_loop(self, statement: syntax.WhileLoop) -> str | None:
-        watcher = self._loops.watch_while_loop(statement)
+        watcher, long_watcher = self._loops.watch_while_loop(statement), self._loops.watch_long_loop(statement)
         while True:
+            next(long_watcher)
             self._builder.count_iterations(1)
             self._builder.count_steps(statement.step_count)
             truth = self._convert_condition(statement.condition(self))

@@ -3,14 +3,16 @@
 Whether a loop ends is undecidable, so these are sufficient conditions; the limits still stop every other loop.
 """
 
+import itertools
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 
 from qlease.compiler import limits
 from qlease.compiler.builder import CircuitBuilder
 from qlease.compiler.gates.library import GateDefinition
 from qlease.compiler.limits import check_limit
 from qlease.compiler.qasm import syntax
+from qlease.compiler.qasm.dry_run import Loop, count_loop_work
 from qlease.compiler.qasm.expressions import Scope
 from qlease.compiler.qasm.numbers import FUNCTIONS_BY_SYMBOL
 from qlease.compiler.qasm.symbols import SymbolTable, Variable
@@ -46,6 +48,18 @@ class LoopChecker:
         self._builder.check_work(work.iterations, 0)
         check_limit(len(self._builder.rows) + work.operations, limits.MAX_OPERATIONS, "operations after expansion")
         self._builder.check_work(0, work.steps)
+
+    def watch_long_loop(self, loop: Loop, values: Sequence[Value] = ()) -> Iterator[None]:
+        """Advance this before each iteration and its condition. `values` are those of a `for` loop."""
+        builder, index = self._builder, 0
+        last_step_count = builder.get_work()[1] + limits.UNCHECKED_STEPS
+        while builder.get_work()[1] < last_step_count:
+            yield
+            index += 1
+        maximum = Work(limits.MAX_OPERATIONS, limits.MAX_LOOP_ITERATIONS, limits.MAX_EXPANSION_STEPS)
+        remaining = maximum.add(Work(len(builder.rows), *builder.get_work()), -1)
+        self._check_work(count_loop_work(loop, values[index:], self._symbols, self._analyzer.bound_leaf, remaining))
+        yield from itertools.repeat(None)
 
     def watch_while_loop(self, loop: syntax.WhileLoop) -> Iterator[None]:
         """Advance this before each iteration whose condition holds."""

@@ -14,7 +14,8 @@ Number = int | float
 
 
 def _check_bit_count(bit_count: float) -> None:
-    check_limit(bit_count, limits.MAX_INTEGER_BITS, "bits in an integer")
+    if bit_count > limits.MAX_INTEGER_BITS:
+        check_limit(bit_count, limits.MAX_INTEGER_BITS, "bits in an integer")
 
 
 def _multiply(left: Number, right: Number) -> Number:
@@ -52,7 +53,7 @@ def _divide_exactly(left: Number, right: Number) -> Number:
 
 def _compute_remainder(left: Number, right: Number) -> Number:
     if isinstance(left, int) and isinstance(right, int):
-        return left - _divide_truncating(left, right) * right
+        return left % abs(right) if left >= 0 else -(-left % abs(right))
     return math.fmod(left, right)
 
 

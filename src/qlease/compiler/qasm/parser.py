@@ -10,7 +10,14 @@ from qlease.compiler.diagnostics import SourceError, quote_text
 from qlease.compiler.limits import check_nesting
 from qlease.compiler.qasm import numbers, syntax
 from qlease.compiler.qasm.declarations import DeclarationParser
-from qlease.compiler.qasm.expressions import CLASSICAL_TYPES, REAL_TYPES, Expression, ExpressionParser, Reference
+from qlease.compiler.qasm.expressions import (
+    CLASSICAL_TYPES,
+    REAL_TYPES,
+    Expression,
+    ExpressionParser,
+    Reference,
+    build_constant,
+)
 from qlease.compiler.qasm.gate_table import INCLUDED_GATES
 from qlease.compiler.qasm.lexer import Lexer
 from qlease.compiler.qasm.pragmas import PragmaParser
@@ -241,7 +248,7 @@ class StatementParser:
             arms.append((condition, self._parse_body()))
             if self._version == 2 or not lexer.accept("else"):
                 return syntax.Branch(arms, names, counter)
-        return syntax.Branch([*arms, (lambda _: True, self._parse_body())], names, counter)
+        return syntax.Branch([*arms, (build_constant(True), self._parse_body())], names, counter)
 
     def _parse_switch(self) -> Statement:
         lexer = self._lexer

@@ -91,6 +91,10 @@ class WorkAnalyzer:
             body = [statement for statement in body if not can_leave([statement], ("break",))]
         return self._bound_body(body, None if unknown is None else unknown.union(list_written_names(loop)))
 
+    def bound_leaf(self, statement: Statement) -> Work:
+        """Return the work of a statement without a block, whatever the values of the variables."""
+        return self._bound_statement(statement, None)
+
     def _find_unknown_names(self, statement: Statement) -> set[str] | None:
         statements = list(walk_statements([statement]))
         self._builder.count_bounded_steps(len(statements))

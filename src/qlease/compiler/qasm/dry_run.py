@@ -1,0 +1,279 @@
+"""Counts the work of a long loop by running only its control flow, as Python bytecode.
+
+`loops` proves from syntax that a loop exceeds a limit. One that leaves on an arbitrary test, such as `n * n == 2`, can
+only be run. Here it is translated to a function that computes scalar variables and emits nothing, which is about
+twenty times faster than the interpreter. The function's text has only generated identifiers and fixed operators.
+
+The counts are lower bounds. A variable whose value is unknown is unbound, and the run ends when control depends on it.
+"""
+
+import contextlib
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any, Final, NamedTuple
+
+from qlease.compiler.qasm import syntax
+from qlease.compiler.qasm.casts import build_type, cast_value
+from qlease.compiler.qasm.expressions import Expression, TypeSyntax, get_form
+from qlease.compiler.qasm.indexing import build_range
+from qlease.compiler.qasm.numbers import COMPARISONS, FUNCTIONS_BY_SYMBOL
+from qlease.compiler.qasm.operators import apply_binary, apply_unary
+from qlease.compiler.qasm.symbols import SymbolTable, Variable
+from qlease.compiler.qasm.syntax import Statement
+from qlease.compiler.qasm.values import BOOL, FLOAT, INT, PLAIN_TYPES, ScalarType, Sized, Value, get_type
+from qlease.compiler.qasm.work_bounds import Work, can_leave, list_written_names, walk_statements
+from qlease.model.errors import InvalidInputError
+
+# A longer loop is not translated.
+_MAX_STEP_COUNT: Final = 50_000
+# A larger value counts as unknown, so that every step stays short.
+_MAX_MAGNITUDE: Final = 1 << 256
+_PYTHON_OPERATORS: Final = {symbol: symbol for symbol in ("+", "-", *COMPARISONS)} | {"&&": "and", "||": "or"}
+_EVALUATION_ERRORS: Final = (InvalidInputError, ArithmeticError, ValueError, TypeError)
+
+Loop = syntax.ForLoop | syntax.WhileLoop
+
+
+class _UnknownValueError(ValueError):
+    """An expression has no translation."""
+
+
+class _Term(NamedTuple):
+    """`code` gives a plain number. `sample` is a value of its OpenQASM type: for a constant, the constant itself."""
+
+    code: str
+    sample: Value
+    is_constant: bool = False
+
+
+class _Local(NamedTuple):
+    identifier: str
+    type: ScalarType
+
+
+def count_loop_work(
+    loop: Loop, values: Sequence[Value], symbols: SymbolTable, bound_leaf: Callable[[Statement], Work], limit: Work
+) -> Work:
+    """Return the work of the rest of `loop`, or of its start until that exceeds `limit`.
+
+    `values` are those that remain of a `for` loop. `bound_leaf` gives the work of a statement without a block.
+    """
+    if sum(statement.step_count for statement in walk_statements([loop])) > _MAX_STEP_COUNT:
+        return Work()
+    try:
+        return Work(*_Translator(symbols, bound_leaf, limit).build_function(loop, values)())
+    except (SyntaxError, RecursionError, MemoryError):
+        # Python's limits on nesting are lower than those of the source.
+        return Work()
+
+
+def _unwrap_number(value: Value) -> Value:
+    if isinstance(value, Sized) and value.type.name in ("int", "uint"):
+        return value.value
+    if type(value) not in PLAIN_TYPES:
+        raise _UnknownValueError
+    return value
+
+
+def _build_term(code: str, result: Value) -> _Term:
+    """Return the term that wraps `code` to the type of `result`."""
+    _unwrap_number(result)
+    name, width = scalar_type = get_type(result)
+    if width:
+        offset = 1 << width >> 1 if name == "int" else 0
+        code = f"(({code}) + {offset} & {(1 << width) - 1}) - {offset}"
+    return _Term(f"({code})", cast_value(scalar_type, 1))
+
+
+def _evaluate_type(type_syntax: TypeSyntax) -> ScalarType:
+    match type_syntax.width and get_form(type_syntax.width):
+        case None if not type_syntax.dimensions:
+            return build_type(type_syntax.name, None)
+        case ("constant", int(width)) if not type_syntax.dimensions:
+            return build_type(type_syntax.name, width)
+    raise _UnknownValueError
+
+
+class _Translator:
+    """`_scopes` maps each name to its local variable, or to None if its value is never known."""
+
+    def __init__(self, symbols: SymbolTable, bound_leaf: Callable[[Statement], Work], limit: Work) -> None:
+        self._symbols = symbols
+        self._bound_leaf = bound_leaf
+        self._limit_test = " or ".join(f"{name} > {count}" for name, count in limit._asdict().items())
+        self._arguments: dict[str, Any] = {}
+        self._scopes: list[dict[str, _Local | None]] = [{}]
+        self._lines: list[str] = []
+
+    def build_function(self, loop: Loop, values: Sequence[Value]) -> Callable[[], tuple[int, int, int]]:
+        with self._open_block("try:"):
+            if isinstance(loop, syntax.WhileLoop):
+                self._add_statement(loop)
+            elif isinstance(values, range):
+                self._add_for_loop(loop, self._add_argument(values))
+        self._add_line(f"except {self._add_argument((NameError, *_EVALUATION_ERRORS))}: pass")
+        self._add_line("return operations, iterations, steps")
+        arguments, namespace = self._arguments | Work()._asdict(), dict[str, Any]()
+        exec("\n".join([f"def count_work({', '.join(arguments)}):", *self._lines]), namespace)
+        return lambda: namespace["count_work"](**arguments)
+
+    def _add_argument(self, value: object) -> str:
+        self._arguments[identifier := f"v{len(self._arguments)}"] = value
+        return identifier
+
+    def _add_line(self, line: str) -> None:
+        self._lines.append(" " * len(self._scopes) + line)
+
+    @contextlib.contextmanager
+    def _open_block(self, header: str) -> Iterator[None]:
+        self._add_line(header)
+        self._scopes.append({})
+        self._add_line("pass")
+        yield
+        self._scopes.pop()
+
+    def _add_body(self, body: list[Statement]) -> None:
+        work = Work()
+        for statement in body:
+            work = work.add(Work(steps=statement.step_count))
+            if not statement.list_bodies():
+                work = work.add(self._bound_leaf(statement))
+            if statement is body[-1] or can_leave([statement], ("break", "continue")):
+                self._add_line("; ".join(f"{name} += {count}" for name, count in work._asdict().items() if count))
+                work = Work()
+            self._add_statement(statement)
+
+    def _add_statement(self, statement: Statement) -> None:
+        """Each case translates its expressions before it opens a block, so an error leaves no partial one."""
+        try:
+            match statement:
+                case syntax.Jump():
+                    self._add_line("break" if statement.keyword == "break" else "continue")
+                case syntax.Branch():
+                    self._add_branch(statement)
+                case syntax.BlockStatement():
+                    with self._open_block("if True:"):
+                        self._add_body(statement.body)
+                case syntax.WhileLoop():
+                    with self._open_block(f"while {self._translate(statement.condition).code}:"):
+                        self._add_line(f"iterations += 1; steps += {statement.step_count}")
+                        self._add_iteration(statement)
+                case syntax.ForLoop():
+                    self._add_line(f"values = {self._translate_range(statement.values)}; iterations += len(values)")
+                    self._add_for_loop(statement, "values")
+                case syntax.AssignmentStatement() if not statement.target.subscripts:
+                    self._assign_term(self._find_local(statement.target.name), self._translate(statement.value))
+                # A `bit` can change under another name.
+                case syntax.Declaration() if statement.type.name != "bit" and callable(statement.initializer):
+                    term = self._translate(statement.initializer)
+                    self._declare_local(statement.name, _evaluate_type(statement.type), term)
+                case _:
+                    raise _UnknownValueError
+        except _EVALUATION_ERRORS:
+            if isinstance(statement, syntax.Declaration | syntax.Alias):
+                self._scopes[-1][statement.name] = None
+            else:
+                self._skip_statements([statement])
+
+    def _skip_statements(self, body: list[Statement]) -> None:
+        """Unbind the variables that `body` may assign, or end the run if it may leave its block."""
+        if can_leave(body, ("break", "continue")):
+            self._add_line("raise NameError")
+        for statement in walk_statements(body):
+            for name in list_written_names(statement):
+                with contextlib.suppress(_UnknownValueError):
+                    self._add_line("{0} = 0; del {0}".format(self._find_local(name).identifier))
+
+    def _add_branch(self, branch: syntax.Branch) -> None:
+        for index, (condition, body) in enumerate(branch.arms):
+            keyword = "elif" if index else "if"
+            try:
+                code = self._translate(condition).code
+            except _EVALUATION_ERRORS:
+                with self._open_block(f"{keyword} True:"):
+                    self._skip_statements([statement for arm in branch.list_bodies()[index:] for statement in arm])
+                return
+            with self._open_block(f"{keyword} {code}:"):
+                self._add_body(body)
+
+    def _add_for_loop(self, loop: syntax.ForLoop, values: str) -> None:
+        identifier = self._add_argument(None)
+        with self._open_block(f"for {identifier} in {values}:"):
+            self._scopes[-1][loop.name] = None if loop.type else _Local(identifier, INT)
+            if loop.type:
+                with contextlib.suppress(*_EVALUATION_ERRORS):
+                    self._declare_local(loop.name, _evaluate_type(loop.type), _Term(identifier, 1))
+            self._add_iteration(loop)
+
+    def _add_iteration(self, loop: Loop) -> None:
+        self._add_line(f"if {self._limit_test}: raise OverflowError")
+        self._add_body(loop.body)
+
+    def _declare_local(self, name: str, scalar_type: ScalarType, term: _Term) -> None:
+        self._assign_term(local := _Local(self._add_argument(None), scalar_type), term)
+        self._scopes[-1][name] = local
+
+    def _assign_term(self, local: _Local, term: _Term) -> None:
+        name, code = local.identifier, self._convert_term(local.type, term).code
+        with self._open_block("try:"):
+            self._add_line(f"if not -{_MAX_MAGNITUDE} < ({name} := {code}) < {_MAX_MAGNITUDE}: del {name}")
+        self._add_line(f"except NameError: {name} = 0; del {name}")
+
+    def _find_local(self, name: str) -> _Local:
+        scope = next((scope for scope in reversed(self._scopes) if name in scope), self._scopes[0])
+        if name not in scope and isinstance(symbol := self._symbols.get_symbol(name), Variable):
+            scope[name] = _Local(self._add_argument(_unwrap_number(symbol.value)), symbol.type)
+        if (local := scope.get(name)) is None:
+            raise _UnknownValueError
+        return local
+
+    def _convert_term(self, target: ScalarType, term: _Term) -> _Term:
+        if get_type(term.sample) == target != INT:
+            return term
+        function = {BOOL: "bool", FLOAT: "float"}.get(target, "int")
+        return _build_term(f"{function}({term.code})", cast_value(target, 1))
+
+    def _translate_range(self, expression: Expression) -> str:
+        match get_form(expression):
+            case ("span", bounds) if all(bounds):
+                start, *steps, stop = (self._translate(bound).code for bound in bounds)
+                return f"{self._add_argument(build_range)}({start}, {steps[0] if steps else 1}, {stop})"
+        raise _UnknownValueError
+
+    def _translate(self, expression: Expression) -> _Term:
+        match get_form(expression):
+            case ("constant", value):
+                return _Term(self._add_argument(_unwrap_number(value)), value, is_constant=True)
+            case ("name", name):
+                local = self._find_local(name)
+                return _Term(local.identifier, cast_value(local.type, 1))
+            case ("cast", target, operand):
+                return self._convert_term(_evaluate_type(target), self._translate(operand))
+            case ("unary", symbol, operand):
+                term = self._translate(operand)
+                result = apply_unary(symbol, term.sample)
+                operator = "" if symbol == "+" else "not " if isinstance(result, bool) else symbol
+                return _build_term(operator + term.code, result)
+            case ("chain", first, others):
+                term = self._translate(first)
+                for symbol, _, operand in others:
+                    term = self._apply_operator(symbol, term, self._translate(operand))
+                return term
+            case ("call", function, arguments):
+                codes, samples, _ = zip(*map(self._translate, arguments), strict=True)
+                if not any(isinstance(sample, Sized) for sample in samples):
+                    return _build_term(f"{self._add_argument(function)}({', '.join(codes)})", function(*samples))
+        raise _UnknownValueError
+
+    def _apply_operator(self, symbol: str, left: _Term, right: _Term) -> _Term:
+        unsized = [term for term in (left, right) if not isinstance(term.sample, Sized)]
+        # The type of these results depends on the operands' values.
+        if len(unsized) == 1 and symbol in ("&", "|", "^") and not unsized[0].is_constant:
+            raise _UnknownValueError
+        if len(unsized) < 2 and symbol == "**" and not right.is_constant:
+            raise _UnknownValueError
+        if symbol not in _PYTHON_OPERATORS:
+            code = f"{self._add_argument(FUNCTIONS_BY_SYMBOL.get(symbol))}({left.code}, {right.code})"
+        else:
+            code = f"{left.code} {_PYTHON_OPERATORS[symbol]} {right.code}"
+        result = apply_binary(symbol, left.sample, right.sample)
+        return _build_term(f"not not ({code})" if symbol in ("&&", "||") else code, result)
