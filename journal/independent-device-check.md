@@ -31,8 +31,20 @@ result before its correction's declared time.
 Across hosts, the audit bounded the clocks' offsets by assuming that a measurement's instant follows its herald's. In declared time it need not: on real machines 483 of
 9.3 million results were falsely flagged, by up to 0.16 ms in those listed. The simulator, which knows the true clocks, reproduced the alarm on a run. Traces now record when each event was computed, which is causal.
 
-Still unaudited: the times of requests and of a slot's start are the devices' own statements; nothing checks that a booking or a release reads no
-herald from its declared future; and one direction of the coordinator path can be short in real time by the error of network time.
+Still unaudited: the times of requests and of a slot's start are the devices' own statements, and one direction of the coordinator path can be short in real time by the error of network time.
+
+## Decisions that foresee a birth
+A processor handles a herald as soon as it is computed, so a decision with an earlier declared time can read what that herald changed.
+
+| Option | Verdict |
+|---|---|
+| Each decision traces the heralds that it read | Trusts the code that it should check |
+| A decision follows the last handled herald of every link of its processor | Turns real lag into declared delay at every hop |
+| A recorder outside the protocols sees heralds arrive, and probes, bookings, claims, releases and loans of slots leave. Each follows the last herald of its own link | Chosen |
+
+The rule failed in 13 of 60 fault seeds on the unchanged devices: a passing booking read its next link's calendar up to 32 ms before the herald that had freed it.
+Bookings are now dated by that herald, and a processor remembers an abort that overtakes one. Over 60 seeds of a contended line, that lowers the consumed share from 99.3% to 99.1%.
+Not covered: the count of booked links at a processor with too few slots, which other links' heralds lower, and a backlog check that releases nothing.
 
 ## Physics at any scale
 | Case | Found | Now |

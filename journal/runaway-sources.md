@@ -22,5 +22,13 @@ CPU seconds of `parse_source`, one run each on a shared machine, where repeats d
 | 1,990,000 two-qubit channels in one `REPEAT` | 1.44, 185 MiB | 0.13, 108 MiB |
 | A loop whose `break` or gate depends on a test of its counter | 7.7-9.8 | 8.1-8.5 |
 
-The last row is not solved: deciding it means running it, and it costs about what the largest legal loop costs. Charging
+Deciding the last row means running it. Charging
 expansion steps for each iteration was tried and removed, because it refused an empty loop within the documented limit.
+
+## Loops that must be run
+More closed forms would cover `n * n == 2` and miss the next test. Evaluating only the conditions with the interpreter's closures was estimated at 2 s or more.
+So after 200,000 expansion steps, the rest of a loop is translated to a Python function that computes its scalar variables and only counts its work.
+The six loops of `tests/compiler/test_dry_run.py` are refused in 0.18 to 0.78 s of CPU time, against 7.0 to 11.3 s (one run each).
+A legal loop of 100,000 iterations took 1.32 s against 1.09 s, on a machine whose noise is as large. Of 12,000 random loops, no valid one was refused at limits equal to its work.
+
+A `break` that depends on an array element, an angle, a `switch` or a subroutine's result ends the dry run, so that loop is still refused only at a limit.

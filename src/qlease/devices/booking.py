@@ -80,7 +80,7 @@ class BookingAgent(PairSource):
         if run is None:
             self._host.defer(booking.run, partial(self.handle_booking, booking))
         elif (attempt := self._join_route(run, booking)) is not None:
-            self._accept_booking(attempt, booking)
+            self._decide_booking(attempt, booking)
 
     def handle_herald(self, herald: Herald, is_due: bool = False) -> None:
         table, time_ns = self._table, herald.time_ns
@@ -132,6 +132,7 @@ class BookingAgent(PairSource):
         return attempt.stop
 
     def _pass_probe(self, probe: Probe) -> None:
+        self._follow_herald(probe)
         self._table.pass_message(probe)
 
     def _send_probe(self, attempt: EndAttempt, time_ns: int) -> None:
@@ -156,8 +157,10 @@ class BookingAgent(PairSource):
         self._joiner.add_half(attempt, herald, herald.time_ns)
 
     def _join_route(self, run: Run, message: RouteMessage) -> Attempt | None:
-        """Return this processor's attempt on the route of `message`, or None if an end has closed it."""
+        """Return this processor's attempt on the route of `message`, or None if it is closed."""
         table = self._table
+        if message.run << KEY_BITS | message.key in table.early_abort_ids:
+            return None
         stop = table.stops[message.route]
         if len(stop.ports) == 2:
             swap = SwapAttempt(run, message.key, stop)
@@ -187,7 +190,16 @@ class BookingAgent(PairSource):
         step = -1 if stop.position else 1
         header = (0, 0, time_ns, run, attempt.key, stop.route, stop.position, step)
         latency = (attempt.transit_ns, attempt.margin_ns)
-        self._accept_booking(attempt, Booking(*header, *latency, period, start_ns, is_refusable))
+        self._decide_booking(attempt, Booking(*header, *latency, period, start_ns, is_refusable))
+
+    def _decide_booking(self, attempt: Attempt, booking: Booking) -> None:
+        self._follow_herald(booking)
+        self._accept_booking(attempt, booking)
+
+    def _follow_herald(self, message: RouteMessage) -> None:
+        """The state of the next link follows its last herald, so `message` then does too."""
+        if 0 <= (position := message.position + message.step) < len(message.route):
+            message.time_ns = max(message.time_ns, self._table.neighbor_ports[message.route[position]].herald_ns)
 
     def _accept_booking(self, attempt: Attempt, booking: Booking) -> None:
         attempt.enter_state(BOOKED)

@@ -59,7 +59,7 @@ class HopClaimAgent(BookingAgent):
 
     def handle_booking(self, booking: Booking) -> None:
         if (attempt := self._table.get_attempt(booking)) is not None:
-            self._accept_booking(attempt, booking)
+            self._decide_booking(attempt, booking)
 
     def _claim_route(self, attempt: EndAttempt, probe: Probe) -> None:
         factor = 0 if self._should_wait else min(attempt.key % ATTEMPT_COUNT, MAX_BACKOFF_FACTOR)
@@ -73,6 +73,7 @@ class HopClaimAgent(BookingAgent):
         attempt, claim = item
         if attempt.state != REQUESTED:
             return
+        self._follow_herald(claim)
         for port in attempt.stop.ports[:: claim.step]:
             if port.side == 0 and not self._acquire_link(attempt, claim, port):
                 return

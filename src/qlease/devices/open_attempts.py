@@ -1,5 +1,6 @@
 """The open attempts of one processor, with the steps that every phase of the protocol shares."""
 
+from collections import OrderedDict
 from collections.abc import Callable
 
 from qlease.devices.attempt import ABORTED, MEASURED, Attempt, EndAttempt
@@ -9,6 +10,8 @@ from qlease.devices.route_stop import RouteStops
 from qlease.devices.slots import Port, SlotPool
 from qlease.devices.trace import SlotTrace
 from qlease.model.reports import ATTEMPT_COUNT, AbortReport
+
+MAX_EARLY_ABORT_COUNT = 256
 
 
 class OpenAttempts:
@@ -28,6 +31,8 @@ class OpenAttempts:
         self.neighbor_ports = {neighbor: ports[link] for neighbor, link in host.testbed.neighbors[processor].items()}
         self.stops = RouteStops(host.layout, host.testbed, processor, self.neighbor_ports)
         self.attempts: dict[int, Attempt] = {}
+        # A herald can postpone a booking or a claim, so the abort of its attempt can arrive before it.
+        self.early_abort_ids: OrderedDict[int, None] = OrderedDict()
 
     def get_attempt(self, message: RouteMessage) -> Attempt | None:
         return self.attempts.get(message.run << KEY_BITS | message.key)
@@ -75,6 +80,10 @@ class OpenAttempts:
         self.pass_message(abort)
         if attempt is not None:
             self._close_and_retry(attempt, abort.outcome, time_ns)
+        else:
+            self.early_abort_ids[abort.run << KEY_BITS | abort.key] = None
+            if len(self.early_abort_ids) > MAX_EARLY_ABORT_COUNT:
+                self.early_abort_ids.popitem(last=False)
 
     def stop_run(self, run: int) -> None:
         for attempt in [attempt for attempt in self.attempts.values() if attempt.run.number == run]:

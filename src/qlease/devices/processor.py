@@ -1,6 +1,7 @@
 """A simulated processor: it runs the parts that are placed on it, and swaps for the routes that pass through it."""
 
 from qlease.devices.attempt import EndAttempt
+from qlease.devices.decision_recorder import DecisionRecorder
 from qlease.devices.execution import PartExecution
 from qlease.devices.host import DeviceHost, Run
 from qlease.devices.joining import Joiner
@@ -44,6 +45,8 @@ class Processor:
         self.joiner = Joiner(host, table, self.teleporter)
         self.source = source = source_type(host, table, self.teleporter, self.joiner)
         table.request_pairs, table.withdraw_attempt = source.request_pairs, source.withdraw_attempt
+        if host.is_tracing:
+            DecisionRecorder(host, table, source)
         self.executions: dict[int, PartExecution] = {}
         self._route_choices: dict[int, _RouteChoices] = {}
 

@@ -54,6 +54,19 @@ class SlotTrace(msgspec.Struct, array_like=True, tag=True):
     end_ns: int
 
 
+class DecisionTrace(msgspec.Struct, array_like=True, tag=True):
+    """A processor decided on a `probe`, `booking`, `claim`, `release` or `credit` at network time `time_ns`.
+
+    `heralds` has, for each link of the decision, the network time of the last herald that the processor had handled.
+    Releases up to 0.4.0 wrote no such record.
+    """
+
+    processor: int
+    kind: str
+    time_ns: int
+    heralds: list[tuple[int, int]]
+
+
 class LocalTrace(msgspec.Struct, array_like=True, tag=True):
     """A processor reported local operations, as known at network time `known_ns`. `ends_ns` has when each ended."""
 
@@ -66,4 +79,5 @@ class LocalTrace(msgspec.Struct, array_like=True, tag=True):
 
 PairTrace = HeraldTrace | MeasurementTrace | CorrectionTrace
 ProgramTrace = PairTrace | LocalTrace
-AnyTrace = ProgramTrace | SlotTrace
+ProcessorTrace = SlotTrace | DecisionTrace
+AnyTrace = ProgramTrace | ProcessorTrace

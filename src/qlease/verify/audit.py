@@ -24,13 +24,13 @@ from qlease.cluster.launcher import open_cluster
 from qlease.cluster.options import count_usable_cores
 from qlease.cluster.trace_file import is_trace_closed, list_trace_files, read_trace_records
 from qlease.consensus.encoding import NewerFormatError
-from qlease.devices.trace import LocalTrace, ProgramTrace, SlotTrace
+from qlease.devices.trace import LocalTrace, PairTrace, ProgramTrace
 from qlease.model.errors import InvalidInputError, QleaseError
 from qlease.model.layout import Layout, get_node_index
 from qlease.model.node import SECOND
 from qlease.model.testbed import Testbed
 from qlease.verify.audit_records import read_client_records, read_consensus_events, read_outages
-from qlease.verify.declared_time import SlotChecker
+from qlease.verify.declared_time import ProcessorChecker
 from qlease.verify.evidence import AuditReport, DeviceEvent, Outage, ShardContext, StoredProgram, Violation
 from qlease.verify.history import ClientRecord
 from qlease.verify.late_intervals import FinalTimes, build_late_intervals, collect_final_times
@@ -266,20 +266,20 @@ def _split_trace_file(
 ) -> tuple[dict[str, tuple[int, int] | None], list[Violation]]:
     """Write the records of each program to a file of their own, as JSON lines.
 
-    Return their ranges of log time, if they have pairs, and the violations of the processors' slots.
+    Return their ranges of log time, if they have pairs, and the violations of the processors' slots and decisions.
     """
-    slots = SlotChecker(testbed)
+    checker = ProcessorChecker(testbed)
     times_ns: dict[str, tuple[int, int] | None] = {}
     records, encoder = read_trace_records(source.path), msgspec.json.Encoder()
     while True:
         batches: defaultdict[str, list[ProgramTrace]] = defaultdict(list)
         if not (decoded := list(map(decode_trace, itertools.islice(records, TRACE_BATCH_RECORDS)))):
-            return times_ns, list(slots.list_violations())
-        slots.add_records(record for record in decoded if isinstance(record, SlotTrace))
+            return times_ns, list(checker.list_violations())
+        checker.add_records(decoded)
         for record in decoded:
             if isinstance(record, LocalTrace):
                 batches[record.program_id].append(record)
-            elif not isinstance(record, SlotTrace):
+            elif isinstance(record, PairTrace):
                 batches[get_program_id(record.pair_id)].append(record)
         for program_id, batch in batches.items():
             times_ns.setdefault(program_id, None)

@@ -1,11 +1,11 @@
-"""Checks from traces that no device was faster than its declared delays, or used more slots than it has."""
+"""Checks from traces that no device was faster than its declared delays, exceeded its slots or foresaw a birth."""
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from heapq import heappush, heappushpop
 from itertools import accumulate
 
-from qlease.devices.trace import HeraldTrace, SlotTrace
+from qlease.devices.trace import AnyTrace, DecisionTrace, HeraldTrace, SlotTrace
 from qlease.model.testbed import Testbed
 from qlease.verify.evidence import DeviceEvent, Violation
 
@@ -55,18 +55,33 @@ def list_timing_problems(
                 yield f"processor {route[end]} used the bit of {route[position]} before the coordinator path's delay"
 
 
-class SlotChecker:
-    """Takes the slot records of one worker process, and finds the instants at which a processor used too many."""
+class ProcessorChecker:
+    """Takes the records of one worker process. Finds each processor's first excess of slots and early decisions."""
 
     def __init__(self, testbed: Testbed) -> None:
         self._testbed = testbed
         self._intervals_ns: defaultdict[int, list[tuple[int, int]]] = defaultdict(list)
+        self._early_decisions: dict[tuple[int, str], str] = {}
 
-    def add_records(self, records: Iterable[SlotTrace]) -> None:
+    def add_records(self, records: Iterable[AnyTrace]) -> None:
         for record in records:
-            self._intervals_ns[record.processor].append((record.start_ns, record.end_ns))
+            if isinstance(record, SlotTrace):
+                self._intervals_ns[record.processor].append((record.start_ns, record.end_ns))
+            elif isinstance(record, DecisionTrace):
+                self._check_decision(record)
+
+    def _check_decision(self, record: DecisionTrace) -> None:
+        for link, herald_ns in record.heralds:
+            if (early_ns := herald_ns - record.time_ns) > 0:
+                self._early_decisions.setdefault(
+                    (record.processor, record.kind),
+                    f"its {record.kind} at network time {record.time_ns} ns used a birth on link "
+                    f"{self._testbed.links[link].ends} {early_ns} ns before its herald",
+                )
 
     def list_violations(self) -> Iterator[Violation]:
+        for (processor, _), message in self._early_decisions.items():
+            yield Violation("timing", f"processor {processor}", message)
         for processor, intervals_ns in self._intervals_ns.items():
             slot_count = self._testbed.processors[processor].communication_qubits
             # When each slot becomes empty.

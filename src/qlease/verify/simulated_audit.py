@@ -6,12 +6,12 @@ from collections.abc import Iterable, Iterator
 from typing import Final
 
 from qlease.consensus.replica import Replica
-from qlease.devices.trace import CorrectionTrace, HeraldTrace, LocalTrace, SlotTrace
+from qlease.devices.trace import CorrectionTrace, HeraldTrace, LocalTrace, PairTrace
 from qlease.ledger.state import LedgerState
 from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.results import OperationResult
 from qlease.model.testbed import Testbed
-from qlease.verify.declared_time import SlotChecker
+from qlease.verify.declared_time import ProcessorChecker
 from qlease.verify.evidence import AuditReport, DeviceEvent, ShardContext, Violation
 from qlease.verify.lines import decode_trace
 from qlease.verify.outage_monitor import OutageMonitor
@@ -48,7 +48,7 @@ class SimulatedAuditor:
         """Audit what the ledger replicas have on their disks, against the devices' and the clients' records."""
         layout, report, events = self._cluster.layout, AuditReport(), group_events(self._cluster.traces)
         local_traces = group_local_traces(self._cluster.traces)
-        for violation in check_slots(self._cluster.testbed, self._cluster.traces):
+        for violation in check_processors(self._cluster.testbed, self._cluster.traces):
             report.add_violation(violation)
         for shard, monitor in enumerate(self._monitors):
             replicas = {
@@ -128,7 +128,7 @@ def group_events(traces: Iterable[TracedRecord]) -> defaultdict[str, list[Device
     events: defaultdict[str, list[DeviceEvent]] = defaultdict(list)
     for encoded, process, time_ns in traces:
         record = decode_trace(encoded)
-        if isinstance(record, SlotTrace | LocalTrace):
+        if not isinstance(record, PairTrace):
             continue
         # A pair is born at its drawn time, however late its worker notices. A use happens no sooner than it is traced.
         dated_ns = process.convert_to_simulator_time(record.clock_ns)
@@ -159,11 +159,10 @@ def group_local_traces(traces: Iterable[TracedRecord]) -> defaultdict[str, list[
     return records
 
 
-def check_slots(testbed: Testbed, traces: Iterable[TracedRecord]) -> Iterator[Violation]:
-    checkers: defaultdict[object, SlotChecker] = defaultdict(lambda: SlotChecker(testbed))
+def check_processors(testbed: Testbed, traces: Iterable[TracedRecord]) -> Iterator[Violation]:
+    checkers: defaultdict[object, ProcessorChecker] = defaultdict(lambda: ProcessorChecker(testbed))
     for encoded, process, _ in traces:
-        if isinstance(record := decode_trace(encoded), SlotTrace):
-            checkers[process].add_records([record])
+        checkers[process].add_records([decode_trace(encoded)])
     return (violation for checker in checkers.values() for violation in checker.list_violations())
 
 
