@@ -14,7 +14,7 @@ from qlease.ledger.attempts import AttemptTable
 from qlease.ledger.intake import ReportIntake
 from qlease.ledger.leasing import LeaseService
 from qlease.ledger.progress import Progress
-from qlease.model.part_graph import Role
+from qlease.model.part_graph import Role, decode_part_graph
 
 
 def acknowledge_before_quorum(monkeypatch):
@@ -76,13 +76,12 @@ def swap_corrections(monkeypatch):
 
 def skip_frame_wait(monkeypatch):
     """A gate that does not commute with the frame starts without it."""
-    fire_ready = PartExecution._fire_ready
 
-    def fire_without_waiting(self):
-        self._roles = bytes(role & ~Role.APPLIES_FRAME for role in self._roles)
-        fire_ready(self)
+    def decode_without_waits(encoded):
+        graph = decode_part_graph(encoded)
+        return replace(graph, roles=memoryview(bytes(role & ~Role.APPLIES_FRAME for role in graph.roles)))
 
-    monkeypatch.setattr(PartExecution, "_fire_ready", fire_without_waiting)
+    monkeypatch.setattr("qlease.devices.execution.decode_part_graph", decode_without_waits)
 
 
 def propagate_frame_wrongly(monkeypatch):

@@ -7,6 +7,7 @@ from heapq import heappop, heappush
 from qlease.devices.frame_tracker import REBUILT
 from qlease.devices.host import DeviceHost, Run
 from qlease.devices.messages import FrameValue, MeasuredNotice, Signal
+from qlease.devices.row_table import IRREGULAR, RECORD, allocate_records, fill_block
 from qlease.devices.trace import LocalTrace
 from qlease.model.frame import FIRST_X, FIRST_Z, SECOND_X, SECOND_Z
 from qlease.model.node import MICROSECOND, MILLISECOND
@@ -23,6 +24,11 @@ SLACK_FACTOR = 6
 FRAME_TIMEOUT_NS = 250 * MILLISECOND
 # The time allowed for rebuilding the frame, for each operation of an execution.
 REBUILD_TIMEOUT_NS = 20 * MICROSECOND
+
+_FINISHES_IN_EVENT = Role.FLIPS | Role.ENTERS_FRAME | Role.DELAYS
+_LISTS_SUCCESSORS = IRREGULAR | Role.SIGNALS
+_RECORD_BYTES = RECORD.size
+_unpack_record = RECORD.unpack_from
 
 # (execution, index, number, kind, time since which it is ready)
 RemoteStarter = Callable[["PartExecution", int, int, int, int], None]
@@ -47,17 +53,15 @@ class PartExecution:
         self._max_slack_ns = host.testbed.scale(MAX_SLACK_NS)
         self._graph = graph = decode_part_graph(part.graph)
         self._operations = graph.operations.cast("i")
-        self._kinds = graph.kinds.cast("i")
         self._roles = graph.roles
-        self._ranks = graph.ranks.cast("i")
-        self._remaining_path_ns = graph.remaining_path_ns.cast("q")
-        self._predecessor_counts = graph.predecessor_counts.cast("i")
-        self._successor_starts = graph.successor_starts.cast("i")
-        self._successor_steps = graph.successor_steps.cast("i")
+        self._defers_corrections = graph.defers_corrections
         self._row_count = len(self._operations)
+        self._records = allocate_records(self._row_count)
         self._index_count = self._row_count * plan.executions
         self._execution_path_ns = plan.execution_path_ns
-        self._waiting: dict[int, tuple[int, int]] = {}
+        # By index: when the last predecessor so far finished, and how many are missing if that is more than one.
+        self._waiting_times_ns: dict[int, int] = {}
+        self._missing_counts: dict[int, int] = {}
         self._ready: list[tuple[int, int]] = []
         self._unleased: list[tuple[int, int, int]] = []
         # By number: the frame's values that came before their operations, and the (index, time) of those that wait.
@@ -109,15 +113,19 @@ class PartExecution:
     def complete_if_deferred(self, index: int, measured_ns: int) -> bool:
         """Fire the successors of a remote operation, unless they must wait for its correction. Return whether so."""
         del self._open_paths_ns[index]
-        if not self._graph.defers_corrections or self._roles[index % self._row_count] & Role.CORRECTS_AT_ONCE:
+        _, _, _, role, first_step, second_step, _ = _unpack_record(
+            self._records, index % self._row_count * _RECORD_BYTES
+        )
+        if not self._defers_corrections or role & Role.CORRECTS_AT_ONCE:
             return False
-        self.complete(index, measured_ns)
+        self._release_successors(index, role, first_step, second_step, measured_ns)
+        if self._ready:
+            self._fire_ready()
         return True
 
     def complete(self, index: int, finished_ns: int) -> None:
-        self._release_successors(index, index % self._row_count, finished_ns)
-        if self._ready:
-            self._fire_ready()
+        self._release_listed_successors(index, finished_ns)
+        self._fire_ready()
 
     def compute_deadline(self, index: int, ready_ns: int) -> int:
         """Return the deadline of an open remote operation. Its slack is relative to the most critical of them."""
@@ -134,27 +142,38 @@ class PartExecution:
             self._count_predecessor(number // self.run.operation_count * self._row_count + row, time_ns)
 
     def _count_predecessor(self, index: int, finished_ns: int) -> None:
-        waiting = self._waiting.pop(index, None)
-        if waiting is None:
-            missing_count = self._predecessor_counts[index % self._row_count]
+        if (earlier_ns := self._waiting_times_ns.pop(index, None)) is None:
+            missing_count = self._graph.predecessor_counts.cast("i")[index % self._row_count] - 1
         else:
-            missing_count, earlier_ns = waiting
-            if earlier_ns > finished_ns:
-                finished_ns = earlier_ns
-        if missing_count == 1:
+            missing_count, finished_ns = self._missing_counts.pop(index, 1) - 1, max(earlier_ns, finished_ns)
+        if not missing_count:
             self._ready.append((index, finished_ns))
-        else:
-            self._waiting[index] = (missing_count - 1, finished_ns)
+            return
+        self._waiting_times_ns[index] = finished_ns
+        if missing_count > 1:
+            self._missing_counts[index] = missing_count
 
-    def _release_successors(self, index: int, row: int, finished_ns: int) -> None:
-        edge, end = self._successor_starts[row], self._successor_starts[row + 1]
-        while edge < end:
-            if (successor := index + self._successor_steps[edge]) < self._index_count:
-                if self._predecessor_counts[successor % self._row_count] == 1:
+    def _release_successors(self, index: int, role: int, step: int, next_step: int, finished_ns: int) -> None:
+        """`role` and the steps are those of the operation's record."""
+        if role & _LISTS_SUCCESSORS:
+            self._release_listed_successors(index, finished_ns)
+            return
+        while step:
+            if step > 0:
+                if (successor := index + step) < self._index_count:
                     self._ready.append((successor, finished_ns))
-                else:
-                    self._count_predecessor(successor, finished_ns)
-            edge += 1
+            elif (successor := index - step) in self._waiting_times_ns:
+                earlier_ns = self._waiting_times_ns.pop(successor)
+                self._ready.append((successor, earlier_ns if earlier_ns > finished_ns else finished_ns))
+            elif successor < self._index_count:
+                self._waiting_times_ns[successor] = finished_ns
+            step, next_step = next_step, 0
+
+    def _release_listed_successors(self, index: int, finished_ns: int) -> None:
+        row, starts = index % self._row_count, self._graph.successor_starts.cast("i")
+        for step in self._graph.successor_steps.cast("i")[starts[row] : starts[row + 1]]:
+            if index + step < self._index_count:
+                self._count_predecessor(index + step, finished_ns)
         if self._roles[row] & Role.SIGNALS:
             number = index // self._row_count * self.run.operation_count + self._operations[row]
             self._send_signals(number, row, finished_ns)
@@ -176,7 +195,7 @@ class PartExecution:
         self._fire_ready()
 
     def _fire_ready(self) -> None:
-        run, ready, events = self.run, self._ready, self._events
+        run, ready, events, records = self.run, self._ready, self._events, self._records
         if not (ready and run.is_active) or REBUILT in self._awaiting_frame:
             return
         finished: list[int] = []
@@ -187,34 +206,43 @@ class PartExecution:
             budget -= 1
             index, ready_ns = item = ready.pop()
             row = index % row_count
-            first_number = index // row_count * run.operation_count
-            if (rank := first_number + self._ranks[row]) >= rank_limit:
+            number, rank, kind, role, first_step, second_step, path_ns = _unpack_record(records, row * _RECORD_BYTES)
+            if not role:
+                fill_block(records, self._graph, row)
+                ready.append(item)
+                budget //= 2
+                continue
+            if row != index:
+                execution = index // row_count
+                number += execution * run.operation_count
+                rank += execution * run.operation_count
+                path_ns -= execution * self._execution_path_ns
+            if rank >= rank_limit:
                 heappush(self._unleased, (rank, index, ready_ns))
                 continue
             if ready_ns > horizon_ns:
                 events.schedule(ready_ns, self._resume, item)
                 continue
-            number, kind, role = first_number + self._operations[row], self._kinds[row], self._roles[row]
             if role & Role.APPLIES_FRAME:
                 if (message := self._frame_values.pop(number, None)) is None:
                     self._awaiting_frame[number] = item
                     continue
                 ready_ns = self._apply_frame(message, kind, ready_ns)
             if kind >= REMOTE:
-                self._open_paths_ns[index] = self._remaining_path_ns[row] - index // row_count * self._execution_path_ns
+                self._open_paths_ns[index] = path_ns
                 self._start_remote(self, index, number, kind, ready_ns)
                 continue
             finished_ns = ready_ns + self._durations_ns[kind]
-            if role & Role.DELAYS:
-                delay = bisect_left(self._graph.delay_rows.cast("i"), row)
-                finished_ns = ready_ns + self._graph.delay_durations_ns.cast("q")[delay]
-            if role & (Role.FLIPS | Role.ENTERS_FRAME | Role.DELAYS):
+            if role & _FINISHES_IN_EVENT:
+                if role & Role.DELAYS:
+                    delay = bisect_left(self._graph.delay_rows.cast("i"), row)
+                    finished_ns = ready_ns + self._graph.delay_durations_ns.cast("q")[delay]
                 events.schedule(finished_ns, self._finish_operation, (index, number, role, finished_ns))
             else:
                 finished += (number, finished_ns - offset_ns)
                 if finished_ns > latest_ns:
                     latest_ns = finished_ns
-                self._release_successors(index, row, finished_ns)
+                self._release_successors(index, role, first_step, second_step, finished_ns)
         if finished:
             self._report_operations(finished, latest_ns)
         if ready and not self._is_resume_scheduled:
