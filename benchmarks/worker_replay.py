@@ -20,7 +20,7 @@ from qlease.cluster.node import GC_THRESHOLDS
 from qlease.devices.worker import Worker
 
 WORKER_NAME = "worker-5"
-REPLAY_COUNT = 7
+REPLAY_COUNT = 5
 
 
 class ReplayEnvironment:

@@ -13,6 +13,7 @@ pass in source order applies these rules:
 
 from array import array
 from collections.abc import Sequence
+from operator import itemgetter
 from typing import NamedTuple
 
 import msgspec
@@ -134,7 +135,7 @@ class _FrameBuilder:
 
     def build_graph(self) -> FrameGraph:
         circuit, node_count = self._circuit, len(self._nodes)
-        inputs = np.fromiter((node[index] for index in (0, 1) for node in self._nodes), np.int32, 2 * node_count)
+        inputs = np.concatenate([np.fromiter(map(itemgetter(side), self._nodes), np.int32) for side in (0, 1)])
         ordering = np.array(self._ordering_edges, np.int32).reshape(-1, 2).T
         gathering = np.array(self._output_edges, np.int32).reshape(-1, 3).T
         sources = np.concatenate((inputs, ordering[0], gathering[0]))
@@ -159,6 +160,7 @@ class _FrameBuilder:
             output_operations=pack_column(outputs),
             output_first_parts=pack_column(parts[first_qubits[outputs]]),
             output_second_parts=pack_column(parts[last_qubits]),
+            trigger_nodes=pack_column(_find_trigger_nodes(inputs.reshape(2, -1), source_nodes, gathering)),
         )
 
     def _combine_nodes(self, first: int, second: int) -> int:
@@ -236,6 +238,20 @@ class _FrameBuilder:
                 self._ordering_edges += [(node, len(nodes)) for node in awaited]
                 nodes.append((components[qubit], 0, max(nodes[node][2] for node in (*awaited, components[qubit]))))
                 components[qubit] = len(nodes) - 1
+
+
+def _find_trigger_nodes(
+    inputs: NDArray[np.int32], source_nodes: NDArray[np.int32], output_edges: NDArray[np.int32]
+) -> NDArray[np.int32]:
+    """Return `FrameGraph.trigger_nodes`: from each output, follow the later input of each node back to a source."""
+    ancestors = inputs.max(axis=0)
+    sources = source_nodes[source_nodes > 0]
+    ancestors[sources] = ancestors[sources + 1] = sources
+    while not np.array_equal(ancestors, next_ancestors := ancestors[ancestors]):
+        ancestors = next_ancestors
+    triggers = np.zeros(output_edges.shape[1], np.int32)
+    np.maximum.at(triggers, output_edges[1], ancestors[output_edges[0]])
+    return np.sort(triggers[triggers > 0])
 
 
 def pack_column(column: NDArray[np.integer], dtype: type[np.integer] = np.int32) -> memoryview:

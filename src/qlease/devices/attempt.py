@@ -110,7 +110,8 @@ class EndAttempt(Attempt):
     It can measure from `holding_ns` on, once it has `joined`. `sender_mask` has a bit for each position whose bit has
     arrived, and `birth_ns` is a lower bound, on this worker's clock, on the births that those have reported. The
     correction is declared for `due_ns`, and the oldest pair was born at `oldest_ns`. With `is_deferred`, successors do
-    not wait for it. `last_outcome` is that of the attempt before.
+    not wait for it. `last_outcome` is that of the attempt before. Measuring clears `halves`, and keeps
+    the half's `sequence` and `storage_ns`.
     """
 
     __slots__ = (
@@ -129,6 +130,8 @@ class EndAttempt(Attempt):
         "oldest_ns",
         "ready_ns",
         "sender_mask",
+        "sequence",
+        "storage_ns",
     )
     due_ns: int
     holding_ns: int
@@ -137,6 +140,8 @@ class EndAttempt(Attempt):
     measured_bit: int
     measured_ns: int
     oldest_ns: int
+    sequence: int
+    storage_ns: int
 
     def __init__(
         self,

@@ -3,11 +3,16 @@
 The tracker stands at a coordinator in declared time: a value leaves when the last bit that it depends on has arrived
 there. So a gate that needs the frame waits one trip, however many processors the frame has spread through. No
 processor waits for its own frame before it sends a bit.
+
+Bits are stored without being evaluated while every remaining output lacks its trigger, a bit that it depends on. That
+delays no output, and a batch finds the graph in the cache.
 """
 
-from array import array
+from bisect import bisect_left, bisect_right
+from struct import Struct
 
 import msgspec
+import numpy as np
 
 from qlease.devices.host import DeviceHost, Run
 from qlease.devices.messages import Bits, FrameValue
@@ -19,20 +24,26 @@ REBUILT = -1
 # One turn replays at most this many committed operations.
 REPLAY_CHUNK_LENGTH = 1024
 _COMMITTED = 4
+# A source node, its by-product and the time of that.
+_SOURCE = Struct("iiq")
+MAX_PENDING_BYTES = 256 * _SOURCE.size
 
 _decoder = msgspec.msgpack.Decoder(FrameGraph)
 
 
 class _Evaluation:
-    """One execution's nodes. `source_count` of its operations have not sent their bits yet."""
+    """One execution's nodes. `source_count` of its operations have not sent their bits yet.
 
-    __slots__ = ("missing_counts", "source_count", "times_ns", "values")
+    `pending` has the sources that have not been evaluated, and `triggered_count` outputs may need them.
+    """
 
-    def __init__(self, graph: FrameGraph) -> None:
-        self.source_count = graph.source_count
-        self.missing_counts = array("i", bytes(graph.input_counts))
-        self.values = bytearray(len(self.missing_counts))
-        self.times_ns = array("q", bytes(8 * len(self.values)))
+    __slots__ = ("arrived_counts", "pending", "source_count", "times_ns", "triggered_count", "values")
+
+    def __init__(self, source_count: int, node_count: int, triggered_count: int) -> None:
+        self.source_count = source_count
+        self.triggered_count = triggered_count
+        self.pending = bytearray()
+        self.arrived_counts, self.values, self.times_ns = (np.zeros(node_count, code).data for code in "iBq")
 
 
 class FrameTracker:
@@ -46,6 +57,9 @@ class FrameTracker:
         self._output_operations = graph.output_operations.cast("i")
         self._output_parts = (graph.output_first_parts.cast("i"), graph.output_second_parts.cast("i"))
         self._first_output = len(self._edge_starts) - 1 - len(self._output_operations)
+        self._input_counts = graph.input_counts.cast("i")
+        self._triggers = graph.trigger_nodes.cast("i")
+        self._first_trigger = self._triggers[0] if self._triggers else len(self._input_counts)
         self._evaluations: dict[int, _Evaluation] = {}
         # By attempt key: the bits that are still missing, and the parity and the time of the others.
         self._partial: dict[int, tuple[int, int, int]] = {}
@@ -70,33 +84,47 @@ class FrameTracker:
         if not (source := self._source_nodes[operation]):
             return
         if (evaluation := self._evaluations.get(execution)) is None:
-            evaluation = self._evaluations[execution] = _Evaluation(self._graph)
+            counts = (len(self._input_counts), len(self._output_operations) - len(self._triggers))
+            evaluation = self._evaluations[execution] = _Evaluation(self._graph.source_count, *counts)
+        evaluation.pending += _SOURCE.pack(source, by_product, time_ns)
+        if source >= self._first_trigger:
+            evaluation.triggered_count += bisect_right(self._triggers, source) - bisect_left(self._triggers, source)
+        if evaluation.triggered_count or len(evaluation.pending) >= MAX_PENDING_BYTES:
+            self._evaluate_sources(evaluation, number - operation)
         evaluation.source_count -= 1
         if not evaluation.source_count:
             del self._evaluations[execution]
-        missing_counts, values, times_ns = evaluation.missing_counts, evaluation.values, evaluation.times_ns
-        known = []
-        for node, value in ((source, by_product & 1), (source + 1, by_product >> 1)):
-            values[node] ^= value
-            if time_ns > times_ns[node]:
-                times_ns[node] = time_ns
-            missing_counts[node] = missing_count = missing_counts[node] - 1
-            if not missing_count:
-                known.append(node)
+
+    def _evaluate_sources(self, evaluation: _Evaluation, first_number: int) -> None:
+        arrived_counts, values, times_ns = evaluation.arrived_counts, evaluation.values, evaluation.times_ns
+        input_counts, first_output, known = self._input_counts, self._first_output, []
+        for source, by_product, time_ns in _SOURCE.iter_unpack(evaluation.pending):
+            for node, value in ((source, by_product & 1), (source + 1, by_product >> 1)):
+                if value:
+                    values[node] ^= 1
+                if time_ns > times_ns[node]:
+                    times_ns[node] = time_ns
+                arrived_counts[node] = arrived_count = arrived_counts[node] + 1
+                if arrived_count == input_counts[node]:
+                    known.append(node)
+        evaluation.pending = bytearray()
         starts, targets, weights = self._edge_starts, self._edge_targets, self._graph.edge_weights
         for node in known:
             value, time_ns = values[node], times_ns[node]
-            if node >= self._first_output:
-                self._send_output(number - operation, node - self._first_output, value, time_ns)
-            for edge in range(starts[node], starts[node + 1]):
+            if node >= first_output:
+                evaluation.triggered_count -= 1
+                self._send_output(first_number, node - first_output, value, time_ns)
+            edge, end = starts[node], starts[node + 1]
+            while edge < end:
                 target = targets[edge]
                 if value:
                     values[target] ^= weights[edge]
                 if time_ns > times_ns[target]:
                     times_ns[target] = time_ns
-                missing_counts[target] = missing_count = missing_counts[target] - 1
-                if not missing_count:
+                arrived_counts[target] = arrived_count = arrived_counts[target] + 1
+                if arrived_count == input_counts[target]:
                     known.append(target)
+                edge += 1
 
     def _send_output(self, first_number: int, output: int, value: int, time_ns: int) -> None:
         number = first_number + self._output_operations[output]

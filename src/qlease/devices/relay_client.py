@@ -32,16 +32,27 @@ SEQUENCE_WINDOW = 1024
 Receiver = Callable[[list[RelayMessage]], None]
 
 
+class _Batch(msgspec.Struct, array_like=True, gc=False):
+    """A `RelayBatch` whose messages are decoded only if it is the first copy."""
+
+    incarnation: int
+    sequence: int
+    sent_ns: int
+    relay_offsets_ns: dict[int, int] | None
+    messages: msgspec.Raw
+
+
 class _Output(msgspec.Struct, array_like=True, gc=False):
     """A `RelayOutput` with its batches decoded."""
 
     incarnation: int
     sent_ns: int
     network_time_ns: int
-    batches: list[tuple[int, RelayBatch]]
+    batches: list[tuple[int, _Batch]]
 
 
 _decoder = msgspec.msgpack.Decoder(_Output)
+_message_decoder = msgspec.msgpack.Decoder(list[RelayMessage])
 _encoder = msgspec.msgpack.Encoder()
 
 
@@ -76,7 +87,7 @@ class RelayClient:
         self._unanswered_since_ns: dict[str, int] = {}
         self._clocks: dict[str, RelayClock] = {}
         self._refreshed_ns: dict[str, int] = {}
-        self._waiting_batches: defaultdict[str, deque[RelayBatch]] = defaultdict(
+        self._waiting_batches: defaultdict[str, deque[_Batch]] = defaultdict(
             lambda: deque(maxlen=MAX_WAITING_BATCH_COUNT)
         )
         self._sequence = 0
@@ -168,11 +179,12 @@ class RelayClient:
             self._keepalive_due_ns = now_ns + PATH_KEEPALIVE_INTERVAL_NS
             self._send_empty_batches(self._relays, self._neighbors)
 
-    def _accept_batch(self, relay: str, clock: RelayClock, batch: RelayBatch, receive: Receiver) -> None:
+    def _accept_batch(self, relay: str, clock: RelayClock, batch: _Batch, receive: Receiver) -> None:
         highest, mask = self._received.get(batch.incarnation, (0, 0))
         distance = highest - batch.sequence
         if distance >= 0 and (distance >= SEQUENCE_WINDOW or mask >> distance & 1):
             return
+        messages = _message_decoder.decode(batch.messages)
         if batch.relay_offsets_ns is not None and batch.incarnation != self._incarnation:
             now_ns = self._timeline.now_ns
             age_ns = NEVER_NS if clock.answered_ns is None else now_ns - clock.answered_ns
@@ -189,13 +201,13 @@ class RelayClient:
             shift_ns = offset_ns - clock.get_upper_bound_ns(now_ns)
             # The two bounds hold at different times.
             shift_ns -= abs(now_ns - batch.sent_ns - shift_ns) // CLOCK_DRIFT_DIVISOR
-            for message in batch.messages:
+            for message in messages:
                 if type(message) is Bits and message.birth_ns is not None:
                     message.birth_ns += shift_ns - abs(message.birth_ns - batch.sent_ns) // CLOCK_DRIFT_DIVISOR
         if distance < 0:
             highest, mask, distance = batch.sequence, mask << min(-distance, SEQUENCE_WINDOW), 0
         self._received[batch.incarnation] = (highest, (mask | 1 << distance) & (1 << SEQUENCE_WINDOW) - 1)
-        receive(batch.messages)
+        receive(messages)
 
     def _send_pings(self, overdue: set[str]) -> None:
         self._pinged_ns = now_ns = self._timeline.now_ns

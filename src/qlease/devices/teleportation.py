@@ -30,6 +30,8 @@ class Teleporter:
         self._timeline = host.timeline
         self._table = table
         self._attempts = table.attempts
+        # The ends that wait for their corrections, and those that were aborted since the last check.
+        self._measured: dict[EndAttempt, None] = {}
         spec = host.testbed.processors[table.processor]
         self.measurement_ns = spec.gate_duration_ns + spec.measurement_duration_ns
         self.delay_ns = spec.one_way_delay_ns
@@ -50,6 +52,9 @@ class Teleporter:
             attempt.birth_ns = half.birth_ns
         attempt.measured_bit = bit = self._measure_half(attempt, port, start_ns)
         self._send_bits(attempt, bit if stop.position else bit << 1, measured_ns)
+        attempt.sequence, attempt.storage_ns = half.sequence, measured_ns - half.time_ns + port.delay_ns
+        attempt.halves.clear()
+        self._measured[attempt] = None
         attempt.is_deferred = attempt.execution.complete_if_deferred(attempt.index, measured_ns)
         if attempt.sender_mask.bit_count() == stop.hop_count and attempt.state == MEASURED:
             self._correct(attempt)
@@ -82,8 +87,10 @@ class Teleporter:
     def check_timeouts(self) -> None:
         """Fault the runs whose corrections have not arrived within the lifetime."""
         now_ns = self._timeline.now_ns
-        for attempt in list(self._attempts.values()):
-            if attempt.state == MEASURED and type(attempt) is EndAttempt and self.is_expired(now_ns - attempt.birth_ns):
+        for attempt in list(self._measured):
+            if attempt.state != MEASURED:
+                del self._measured[attempt]
+            elif self.is_expired(now_ns - attempt.birth_ns):
                 self._host.late_count += 1
                 self._host.fault_run(attempt.run)
 
@@ -95,7 +102,7 @@ class Teleporter:
         bit = host.random.getrandbits(1)
         if host.is_tracing:
             times_ns = host.date_trace(attempt.run, max(start_ns, self._events.real_ns))
-            pair_id = _format_pair_id(attempt, port)
+            pair_id = _format_pair_id(attempt, port, half.sequence)
             host.write_trace(MeasurementTrace(*times_ns, pair_id, self._table.processor, bit, start_ns))
         if host.is_tracing or not half.is_slot_kept:
             self._table.release_half(port, half, start_ns + self.measurement_ns, not attempt.stop.is_one_hop)
@@ -135,8 +142,8 @@ class Teleporter:
             return
         host.on_time_count += 1
         attempt.enter_state(DONE)
-        del self._attempts[attempt.attempt_id]
-        port, session = stop.ports[0], run.session
+        del self._attempts[attempt.attempt_id], self._measured[attempt]
+        session = run.session
         session.report.end_rows += pack_row(
             run.number,
             attempt.key,
@@ -146,7 +153,7 @@ class Teleporter:
             0,
             0,
             -(-clock_ns // 1000),
-            attempt.measured_ns - attempt.halves[port.link].time_ns + port.delay_ns,
+            attempt.storage_ns,
             -(-age_ns // 1000),
             (attempt.ready_ns - offset_ns) // 1000,
             attempt.measured_ns - offset_ns,
@@ -154,7 +161,8 @@ class Teleporter:
         if clock_ns > session.latest_ns:
             session.latest_ns = clock_ns
         if host.is_tracing:
-            (_, time_ns), pair_id = host.date_trace(run, finished_ns), _format_pair_id(attempt, port)
+            _, time_ns = host.date_trace(run, finished_ns)
+            pair_id = _format_pair_id(attempt, stop.ports[0], attempt.sequence)
             processor, correction = self._table.processor, attempt.correction
             host.write_trace(CorrectionTrace(clock_ns, time_ns, pair_id, processor, correction, age_ns, finished_ns))
         if not attempt.is_deferred:
@@ -167,5 +175,5 @@ def bound_age_ns(clock_age_ns: int, declared_age_ns: int) -> int:
     return age_ns + age_ns // CLOCK_DRIFT_DIVISOR
 
 
-def _format_pair_id(attempt: Attempt, port: Port) -> str:
-    return attempt.run.format_pair_id(attempt.key, attempt.stop.get_hop(port), attempt.halves[port.link].sequence)
+def _format_pair_id(attempt: Attempt, port: Port, sequence: int) -> str:
+    return attempt.run.format_pair_id(attempt.key, attempt.stop.get_hop(port), sequence)

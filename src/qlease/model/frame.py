@@ -29,7 +29,9 @@ class FrameGraph(msgspec.Struct, frozen=True, array_like=True):
     The edges of a node are rows `edge_starts[node]` to `edge_starts[node + 1]`. If the node's value is 1, each edge
     adds its `edge_weights` (uint8) to its target's value, by exclusive or; a weight of 0 only orders the two.
 
-    The last nodes are the outputs, one for each row of the `output_` columns. The other columns are int32.
+    The last nodes are the outputs, one for each row of the `output_` columns. `trigger_nodes` has, in ascending
+    order, at most one source node per output, which that output depends on. Release 0.4.0 stored none. The other
+    columns are int32.
     """
 
     source_count: int
@@ -41,6 +43,7 @@ class FrameGraph(msgspec.Struct, frozen=True, array_like=True):
     output_operations: memoryview
     output_first_parts: memoryview
     output_second_parts: memoryview
+    trigger_nodes: memoryview = memoryview(b"")
 
 
 def choose_tracking_part(run: int, part_count: int) -> int:

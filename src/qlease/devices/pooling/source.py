@@ -7,7 +7,7 @@ its attempt. From there on, swapping, measurement and the expiry checks are thos
 import functools
 from copy import copy
 
-from qlease.devices.attempt import Attempt, EndAttempt, SwapAttempt
+from qlease.devices.attempt import REQUESTED, Attempt, EndAttempt, SwapAttempt
 from qlease.devices.channel import Handlers
 from qlease.devices.host import KEY_BITS, DeviceHost
 from qlease.devices.joining import Joiner
@@ -85,7 +85,7 @@ class PoolSource(PairSource):
         reservation, time_ns = item
         attempt = self._table.attempts.get(reservation.run << KEY_BITS | reservation.key)
         # A repeated reservation finds its attempt closed, or holding its half.
-        if attempt is not None and not attempt.halves:
+        if attempt is not None and attempt.state == REQUESTED:
             stop = attempt.stop
             header = (0, 0, time_ns, reservation.run, reservation.key, stop.route, stop.position, _get_step(attempt))
             # Both ends must judge alike, so the margin is that of this one.
