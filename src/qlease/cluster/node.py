@@ -72,7 +72,6 @@ def build_protocol_node(
 
 
 def _build_worker_host(runner: SocketRunner, layout: Layout, directory: ClusterDirectory) -> WorkerHost:
-    from qlease.devices.pacing import compute_min_tick_ns
     from qlease.devices.worker import Worker
 
     trace_writers: list[TraceWriter] = []
@@ -81,15 +80,17 @@ def _build_worker_host(runner: SocketRunner, layout: Layout, directory: ClusterD
         for writer in trace_writers:
             writer.flush()
 
+    def set_coalescing(duration_ns: int) -> None:
+        runner.coalescing_ns = duration_ns
+
     def create_worker(environment: Environment, cleanup: contextlib.ExitStack) -> Node:
         if not layout.settings.trace:
-            return Worker(environment, layout)
+            return Worker(environment, layout, None, set_coalescing)
         create_directory(trace_directory := directory.get_node_directory(environment.name))
         trace_writers.append(writer := cleanup.enter_context(contextlib.closing(TraceWriter(trace_directory))))
         cleanup.callback(trace_writers.remove, writer)
-        return Worker(environment, layout, trace=writer.append_record)
+        return Worker(environment, layout, writer.append_record, set_coalescing)
 
-    runner.coalescing_ns = compute_min_tick_ns(layout.settings)
     if layout.settings.trace:
         runner.before_write = flush_traces
     return WorkerHost(runner, layout, create_worker)

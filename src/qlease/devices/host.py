@@ -13,6 +13,7 @@ from qlease.devices.shard_session import ShardSession
 from qlease.devices.throttle import Throttle
 from qlease.devices.timeline import Timeline
 from qlease.devices.trace import AnyTrace, PairTrace
+from qlease.devices.turns import INITIAL_WAIT_NS
 from qlease.model.frame import choose_tracking_part
 from qlease.model.layout import Layout
 from qlease.model.ledger_api import LATENCY_BUCKETS_MS
@@ -34,6 +35,8 @@ class Run:
     """One epoch of one program, as leased to this worker. `lease` arrived at network time `leased_ns`.
 
     `tracking_worker` evaluates its frame, if it has one. With `is_urgent`, its operations wait for bits.
+    `mean_wait_ns` is a moving average of their waits for a pair. A pair whose slot returns by a message counts as 0,
+    because any delay of that message idles its link.
     """
 
     __slots__ = (
@@ -42,6 +45,7 @@ class Run:
         "is_urgent",
         "lease",
         "leased_ns",
+        "mean_wait_ns",
         "number",
         "operation_count",
         "processors",
@@ -61,6 +65,7 @@ class Run:
         self.lease = lease
         self.leased_ns = leased_ns
         self.session = session
+        self.mean_wait_ns = INITIAL_WAIT_NS
         self.is_active = True
         self.is_urgent = plan.is_urgent
 

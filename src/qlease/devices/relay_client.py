@@ -110,13 +110,13 @@ class RelayClient:
         self.outbox[worker].append(message)
         self.limit_hold(message.time_ns, is_urgent)
 
-    def flush_if_due(self) -> int:
-        """Send the outbox, which must not be empty, or return the time until which it waits."""
+    def flush_if_due(self, within_ns: int = 0) -> int:
+        """Send the outbox, which must not be empty, if it is due `within_ns`. Otherwise return when it is due."""
         now_ns, pacing = self._timeline.now_ns, self._pacing
         self._first_message_ns = min(self._first_message_ns, now_ns)
         latest_ns = now_ns if self._is_urgent else self._deadline_ns - self._events.offset_ns - pacing.relay_ns
         due_ns = min(self._first_message_ns + pacing.bulk_hold_ns, latest_ns)
-        if (due_ns := max(due_ns, self._flushed_ns + pacing.frame_interval_ns)) > now_ns:
+        if (due_ns := max(due_ns, self._flushed_ns + pacing.frame_interval_ns)) > now_ns + within_ns:
             return due_ns
         self._sequence += 1
         clocks = filter(None, map(self._clocks.get, self._selected))

@@ -18,6 +18,8 @@ from qlease.model.node import CLOCK_DRIFT_DIVISOR, MILLISECOND
 from qlease.model.report_codec import RowKind
 from qlease.model.reports import Outcome, SwapReport
 
+# Each sample has a weight of 2 ** -WAIT_AVERAGE_BITS in `Run.mean_wait_ns`.
+WAIT_AVERAGE_BITS = 4
 _LATENCY_BUCKETS_NS = [bucket_ms * MILLISECOND for bucket_ms in LATENCY_BUCKETS_MS]
 
 
@@ -54,6 +56,8 @@ class Teleporter:
         self._send_bits(attempt, bit if stop.position else bit << 1, measured_ns)
         attempt.sequence, attempt.storage_ns = half.sequence, measured_ns - half.time_ns + port.delay_ns
         attempt.halves.clear()
+        wait_ns = start_ns - attempt.ready_ns if half.is_slot_kept and stop.is_one_hop else 0
+        attempt.run.mean_wait_ns += wait_ns - attempt.run.mean_wait_ns >> WAIT_AVERAGE_BITS
         self._measured[attempt] = None
         attempt.is_deferred = attempt.execution.complete_if_deferred(attempt.index, measured_ns)
         if attempt.sender_mask.bit_count() == stop.hop_count and attempt.state == MEASURED:
@@ -62,6 +66,7 @@ class Teleporter:
     def measure_swap(self, attempt: SwapAttempt, start_ns: int) -> None:
         run, stop = attempt.run, attempt.stop
         attempt.enter_state(MEASURED)
+        run.mean_wait_ns = 0
         attempt.swapped_ns = swapped_ns = start_ns + self.measurement_ns
         x_basis_bit, z_basis_bit = (self._measure_half(attempt, port, start_ns) for port in stop.ports)
         self._send_bits(attempt, x_basis_bit | z_basis_bit << 1, swapped_ns)

@@ -17,6 +17,7 @@ from qlease.devices.pooling.source import PoolSource
 from qlease.devices.relay_client import RelayClient
 from qlease.devices.shard_session import ShardSession
 from qlease.devices.timeline import Timeline
+from qlease.devices.turns import compute_turn_interval_ns
 from qlease.devices.wiring import Wiring
 from qlease.devices.witness import HeraldWitness
 from qlease.model.layout import Layout, get_node_index, get_worker_name
@@ -32,6 +33,7 @@ IDLE_TIMER_INTERVAL_NS = 125 * MILLISECOND
 UNREACHABLE_TIMEOUT_NS = SECOND
 # A long turn is cut here so that its messages leave and new ones are read.
 MAX_TURN_NS = 2 * MILLISECOND
+TURNS_PER_LOOKAHEAD = 5
 MAX_LAG_SAMPLE_NS = 40 * MILLISECOND
 LOAD_WINDOW_NS = 500 * MILLISECOND
 
@@ -42,9 +44,19 @@ _request_decoder = msgspec.msgpack.Decoder(GetWorkerStatus)
 
 
 class Worker:
-    """Keeps nothing on disk. After a restart it has a new incarnation, and the shards roll back its programs."""
+    """Keeps nothing on disk. After a restart it has a new incarnation, and the shards roll back its programs.
 
-    def __init__(self, environment: Environment, layout: Layout, trace: Callable[[bytes], None] | None = None) -> None:
+    `set_coalescing` is told the longest sleep that arriving messages should not interrupt.
+    """
+
+    def __init__(
+        self,
+        environment: Environment,
+        layout: Layout,
+        trace: Callable[[bytes], None] | None = None,
+        set_coalescing: Callable[[int], None] | None = None,
+    ) -> None:
+        self._set_coalescing = set_coalescing
         self._environment = environment
         self._layout = layout
         self._index = get_node_index(environment.name)
@@ -71,7 +83,7 @@ class Worker:
         self._timer_due_ns = self._window_start_ns = timeline.now_ns
         self._turn_start_ns: int | None = None
         self._is_idle = True
-        self._lag_ns = self._busy_ns = 0
+        self._lag_ns = self._busy_ns = self._turn_interval_ns = 0
         self._busy_fraction = 0.0
         timeline.schedule(timeline.now_ns, self._run_timers, timeline.now_ns)
 
@@ -98,18 +110,20 @@ class Worker:
         events.read_clock()
         start_ns = timeline.now_ns if self._turn_start_ns is None else self._turn_start_ns
         timeline.run_due_timers(MAX_TURN_NS)
-        events.run_due_events(MAX_TURN_NS)
+        events.run_due_events(MAX_TURN_NS + (interval_ns := self._turn_interval_ns))
         now_ns, self._turn_start_ns = timeline.now_ns, None
         self._busy_ns += now_ns - start_ns
         due_ns = min(timeline.get_next_due_ns(), events.get_next_due_ns())
-        due_ns = due_ns if due_ns <= now_ns else max(due_ns, start_ns + pacing.tick_ns)
+        # What has become due during a long turn waits for the next.
+        if due_ns > now_ns - interval_ns:
+            due_ns = max(due_ns, start_ns + max(pacing.tick_ns, interval_ns))
         for channel in self._channels:
             if channel.outbox:
-                if (flush_ns := channel.flushed_ns + pacing.frame_interval_ns) <= now_ns:
+                if (flush_ns := channel.flushed_ns + pacing.frame_interval_ns) <= now_ns + interval_ns:
                     channel.flush()
                 elif flush_ns < due_ns:
                     due_ns = flush_ns
-        return min(due_ns, self._relay.flush_if_due()) if self._relay.outbox else due_ns
+        return min(due_ns, self._relay.flush_if_due(interval_ns)) if self._relay.outbox else due_ns
 
     def get_status(self) -> WorkerStatus:
         host, wiring = self._host, self._wiring
@@ -252,6 +266,11 @@ class Worker:
         window_ns = max(self._timeline.now_ns - self._window_start_ns, 2 * TIMER_INTERVAL_NS)
         busy_fraction = max(self._busy_fraction, self._busy_ns / window_ns)
         pacing.update_durations(median_low(round_trips_ns or [0]), self._relay.compute_clock_error_ns(), busy_fraction)
+        waits_ns = (run.mean_wait_ns for run in self._host.runs.values())
+        interval_ns = min(compute_turn_interval_ns(waits_ns, busy_fraction), buffer_ns // TURNS_PER_LOOKAHEAD)
+        self._turn_interval_ns = interval_ns if interval_ns > pacing.min_tick_ns else 0
+        if self._set_coalescing is not None:
+            self._set_coalescing(max(interval_ns, pacing.min_tick_ns))
         events.shrink_lookahead(
             pacing.needed_lookahead_ns, IDLE_TIMER_INTERVAL_NS if self._is_idle else TIMER_INTERVAL_NS
         )
