@@ -16,7 +16,7 @@ def run_deployment(testbed_name, host_count, goodput):
     """Return the traffic of each node by role, over three seconds with one program for every eight processors."""
     spec = BUILT_IN_TESTBEDS[testbed_name]
     hosts = [Host(f"host{index}") for index in range(host_count)]
-    layout = plan_deployment(hosts, ClusterOptions(testbed=spec, worker_count=spec.processor_count), goodput).layout
+    layout = plan_deployment(hosts, ClusterOptions(testbed=spec), goodput).layout
     cluster = SimulatedCluster(layout, latency_ns=MILLISECOND)
     options = WorkloadOptions(
         testbed=spec, duration_s=0, burst=spec.processor_count // 8, min_operations=300, max_operations=300

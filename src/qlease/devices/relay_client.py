@@ -9,6 +9,7 @@ from qlease.devices.events import NEVER_NS, EventQueue
 from qlease.devices.latency import RoundTripEstimator
 from qlease.devices.messages import Bits, RelayBatch, RelayMessage
 from qlease.devices.pacing import INITIAL_CLOCK_ERROR_NS, Pacing
+from qlease.devices.relay_choice import list_candidates, list_neighbors
 from qlease.devices.relay_clock import RelayClock
 from qlease.devices.timeline import Timeline
 from qlease.model.forwarding import RelayInput
@@ -77,10 +78,10 @@ class RelayClient:
         self._events = events
         self._pacing = pacing
         self._worker, self._incarnation = identity
-        self._relays = _list_candidates(layout, self._worker)
+        self._relays = list_candidates(layout, self._worker)
         self._copy_count = layout.settings.relay_copy_count if layout.settings.feed_forward == "relay" else 1
         self._selected = self._relays[: self._copy_count]
-        self._neighbors = _list_neighbors(layout, self._worker)
+        self._neighbors = list_neighbors(layout, self._worker)
         self._ping_timeout_ns = round(PING_TIMEOUT_NS * max(layout.testbed.time_scale, 1))
         self._pinged_ns = self._pinged_all_ns = self._flushed_ns = timeline.now_ns - IDLE_PING_INTERVAL_NS
         self._keepalive_due_ns = timeline.now_ns + IDLE_PING_INTERVAL_NS
@@ -233,26 +234,3 @@ class RelayClient:
         self.sent_frame_count += len(relays)
         for relay in relays:
             self._environment.send(relay, payload)
-
-
-def _list_candidates(layout: Layout, worker: int) -> list[str]:
-    """Return one forwarder on each coordinator, in this worker's order of preference.
-
-    Consecutive workers share relays. They host nearby processors, so a relay's frames to one worker combine.
-    """
-    senders = set(layout.processor_workers)
-    if worker not in senders:
-        return []
-    if layout.settings.feed_forward == "ledger":
-        shard = worker % layout.shard_count
-        forwarders, first = layout.list_ledger_replicas(shard), shard
-    else:
-        forwarders = layout.list_relays()
-        first = worker * len(forwarders) // len(senders)
-    return [forwarders[(first + offset) % len(forwarders)] for offset in range(layout.coordinator_count)]
-
-
-def _list_neighbors(layout: Layout, worker: int) -> list[int]:
-    """Return the workers of the processors that have a link to one of `worker`'s."""
-    pairs = [[layout.processor_workers[end] for end in link] for link in layout.testbed.links]
-    return sorted({other for pair in pairs if worker in pair for other in pair})
