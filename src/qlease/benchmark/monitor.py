@@ -94,9 +94,10 @@ class Monitor:
 
     def _read_processes(self, cluster: ClusterHandle) -> ProcessSample:
         roles = {process.pid: get_role(name) for name, process in cluster.get_processes().items() if process.pid}
-        for process in psutil.process_iter(["ppid"]):
-            if roles.get(process.info["ppid"]) in _POOL_ROLES:
-                roles[process.pid] = _POOL_ROLES[roles[process.info["ppid"]]]
+        parents = {process.pid: process.info["ppid"] for process in psutil.process_iter(["ppid"])}
+        # A pool's processes are the children of its fork server.
+        servers = {pid: _POOL_ROLES[roles[node]] for pid, node in parents.items() if roles.get(node) in _POOL_ROLES}
+        roles |= servers | {pid: servers[parent] for pid, parent in parents.items() if parent in servers}
         rss_bytes: dict[str, int] = {}
         for pid, role in [*roles.items(), (psutil.Process().pid, "load_generator")]:
             with contextlib.suppress(psutil.Error):

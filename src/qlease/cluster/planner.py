@@ -64,8 +64,7 @@ def plan_deployment(
     _, demand, layout, groups = _choose_candidate(hosts, options, spec, max(target_goodput, 1))
     idle_core_count = _count_idle_cores(_assign_hosts(layout, hosts, groups, demand), core_counts)
     max_count = (layout.worker_count + idle_core_count) * WORKERS_PER_SPARE // (WORKERS_PER_SPARE + 1)
-    # More workers also burden the relays, so a layout without headroom gets none.
-    factor = LONG_ROUTE_FACTOR if demand > LONG_ROUTE_FACTOR * target_goodput else 1
+    factor = _choose_worker_factor(demand, target_goodput)
     worker_count = max(min(int(factor * layout.worker_count), max_count), layout.worker_count)
     processor_workers, link_workers = assign_workers(spec, options.worker_count or worker_count)
     layout = msgspec.structs.replace(layout, processor_workers=processor_workers, link_workers=link_workers)
@@ -85,6 +84,11 @@ def plan_deployment(
         addresses=_assign_ports({name: assignment[name] for name in list_node_names(layout)}, base_port),
         initial_running_limit=cost_model.estimate_program_limit(spec, goodput),
     )
+
+
+def _choose_worker_factor(demand: float, target_goodput: float) -> float:
+    """More workers also need more relays, so a layout without headroom gets none."""
+    return LONG_ROUTE_FACTOR if demand > LONG_ROUTE_FACTOR * target_goodput else 1
 
 
 def _choose_candidate(hosts: Sequence[Host], options: ClusterOptions, spec: TestbedSpec, target: float) -> _Candidate:
@@ -107,7 +111,7 @@ def _iterate_candidates(
     settings = options.resolve_settings(build_default_settings(spec))
     for step in range(SIZING_STEP_COUNT):
         demand = MAX_HEADROOM * target * SIZING_STEP**step
-        layout = _size_roles(spec, options, coordinator_count, demand, min(core_counts.values()))
+        layout = _size_roles(spec, options, coordinator_count, demand, target, min(core_counts.values()))
         layout = msgspec.structs.replace(layout, settings=settings)
         for groups in _iterate_host_groups(hosts, layout, options, demand):
             limit = find_host_limit(layout, _assign_hosts(layout, hosts, groups, demand), core_counts)
@@ -115,7 +119,7 @@ def _iterate_candidates(
 
 
 def _size_roles(
-    spec: TestbedSpec, options: ClusterOptions, coordinator_count: int, demand: float, core_count: int
+    spec: TestbedSpec, options: ClusterOptions, coordinator_count: int, demand: float, target: float, core_count: int
 ) -> Layout:
     """Return a layout whose every node sustains `demand`. Its assignment of devices is only a quick approximation."""
 
@@ -129,8 +133,9 @@ def _size_roles(
         worker_count = min(int(options.worker_count or needed_count), spec.processor_count)
         processor_workers = tuple(index * worker_count // spec.processor_count for index in range(spec.processor_count))
         link_workers = tuple(index * worker_count // len(spec.links) for index in range(len(spec.links)))
+    sender_count = min(len(set(processor_workers)) * _choose_worker_factor(demand, target), spec.processor_count)
     relay_cost = cost_model.RELAY_COST
-    relay_cost = relay_cost._replace(max_frame_cores=relay_cost.max_frame_cores * len(set(processor_workers)))
+    relay_cost = relay_cost._replace(max_frame_cores=relay_cost.max_frame_cores * sender_count)
     pool_cores = min(core_count, MAX_POOL_SIZE) * coordinator_count
     return Layout(
         spec,

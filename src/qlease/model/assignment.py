@@ -4,6 +4,7 @@ See journal/device-assignment.md.
 """
 
 import math
+from collections import Counter
 from random import Random
 from typing import Final
 
@@ -11,6 +12,8 @@ from qlease.model.testbed import Testbed
 
 # The additional CPU time of a link's end whose other end is in another worker, as a fraction of that end's own.
 CUT_COST: Final = 0.3
+# Two workers that share a link exchange frames and relay paths, which costs as much as this many cut links.
+CHANNEL_COST: Final = 0.5
 MOVES_PER_PROCESSOR: Final = 200
 MAX_MOVE_COUNT: Final = 100_000
 LINK_PASS_COUNT: Final = 3
@@ -74,8 +77,19 @@ class _Grouping:
         self.workers = workers
         self.sizes = [workers.count(worker) for worker in range(1 + max(workers))]
         self.loads = [0.0] * len(self.sizes)
+        self._link_counts: list[Counter[int]] = [Counter() for _ in self.sizes]
         for worker, links in zip(workers, self.links, strict=True):
             self.loads[worker] += sum(rate * (1 + CUT_COST * (workers[other] != worker)) for other, rate in links)
+            self._link_counts[worker].update(workers[other] for other, _ in links)
+
+    def count_added_channels(self, processor: int, target: int) -> int:
+        """Return by how much a move to `target` changes the number of pairs of workers that share a link."""
+        source, others = self.workers[processor], [self.workers[other] for other, _ in self.links[processor]]
+        source_counts, target_counts = self._link_counts[source], self._link_counts[target]
+        count = (source_counts[target] + others.count(source) > others.count(target)) - (source_counts[target] > 0)
+        for other in set(others) - {source, target}:
+            count += (not target_counts[other]) - (source_counts[other] == others.count(other))
+        return count
 
     def compute_loads(self, processor: int, target: int) -> tuple[float, float]:
         """Return the loads of the processor's worker and of worker `target` after it has moved there."""
@@ -89,13 +103,17 @@ class _Grouping:
     def move_processor(self, processor: int, target: int) -> None:
         source = self.workers[processor]
         self.loads[source], self.loads[target] = self.compute_loads(processor, target)
+        for other, _ in self.links[processor]:
+            for worker, change in ((source, -1), (target, 1)):
+                self._link_counts[worker][self.workers[other]] += change
+                self._link_counts[self.workers[other]][worker] += change
         self.sizes[source] -= 1
         self.sizes[target] += 1
         self.workers[processor] = target
 
 
 def _anneal_groups(grouping: _Grouping) -> list[int]:
-    """Return the assignment with the least sum of squared loads that a seeded simulated annealing finds."""
+    """Return the assignment with the least squared loads and channels that a seeded simulated annealing finds."""
     random, workers, loads = Random(0), grouping.workers, grouping.loads
     move_count = min(MOVES_PER_PROCESSOR * len(workers), MAX_MOVE_COUNT)
     # What cutting one more link adds to the sum.
@@ -109,6 +127,7 @@ def _anneal_groups(grouping: _Grouping) -> list[int]:
             continue
         source_load, target_load = grouping.compute_loads(processor, target)
         change = source_load**2 + target_load**2 - loads[source] ** 2 - loads[target] ** 2
+        change += CHANNEL_COST * link_cost * grouping.count_added_channels(processor, target)
         temperature = link_cost * (0.05 + 0.5 * remaining_count / move_count)
         if change <= 0 or random.random() < math.exp(-change / temperature):
             grouping.move_processor(processor, target)
