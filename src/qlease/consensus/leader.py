@@ -179,6 +179,9 @@ class Leader:
             return True
         if self._successor is not None or not (self.proposals.waiting or log.last_index < self._required_index):
             return False
+        if member.applied_index < log.applicable_index:
+            # Entries must not queue for a slow state machine. Proposals that wait instead share one entry.
+            return False
         return log.count_bytes(log.applicable_index, log.last_index) < member.limits.window_bytes
 
     def _append_batch(self, now_ns: int) -> None:

@@ -48,6 +48,8 @@ class Replica(Member):
         self._batch_interval_ns = batch_interval_ns
         # A service sets this to its state machine, so that its followers adopt the leader's results.
         self.delta_state_machine: DeltaStateMachine | None = None
+        # The elapsed time of applying entries, since the start of the process.
+        self.apply_time_ns = 0
         self._election = Election(self)
         self._snapshotter = Snapshotter(self)
         self._repairer = RowRepairer(self)
@@ -251,6 +253,7 @@ class Replica(Member):
             index, entry_start_ns = applier.applied_index + 1, self.environment.read_clock()
             results = applier.apply_entry(log.get_entry(index))
             duration_ns = self.environment.read_clock() - entry_start_ns
+            self.apply_time_ns += duration_ns
             self._snapshotter.apply_time_ns += duration_ns
             # The limit keeps a pause of the process out of the estimate.
             self.apply_cost.add_entry(log.count_bytes(index - 1, index), min(duration_ns, self.election_timeout_ns))

@@ -1,7 +1,7 @@
 """Divides the second within which a pair must be final between the shard's timeouts and a change of leader.
 
 Every timeout here allows for the testbed's declared delays, so slow physics never looks like a fault.
-journal/finality.md has the budget of every path.
+journal/slow-leaders.md has the budget of every path.
 """
 
 from typing import Final, NamedTuple
@@ -15,23 +15,29 @@ from qlease.model.testbed import Testbed
 # entries without a `Sweep`. Logs without a `StartTerm` replay with it, so it never changes.
 REPORT_TIMEOUT_NS: Final = 600 * MILLISECOND
 
-# The longest silence that a leader may announce for a snapshot, unless the election timeout is longer.
-MAX_SNAPSHOT_SILENCE_NS: Final = 375 * MILLISECOND
+# The log holds unapplied reports that take at most this long to apply.
+MAX_UNAPPLIED_NS: Final = 80 * MILLISECOND
+# The allowance for an entry that revokes leases: for the entries before it, its replication, and applying it.
+COMMIT_NS: Final = 175 * MILLISECOND
 # In election timeouts, what an election takes after the silence: two steps of rank, and the votes.
 ELECTION_DURATION_FACTOR: Final = 0.6
 # How much later than planned a report may be before its worker's runs are revoked.
 REPORT_MARGIN_NS: Final = 150 * MILLISECOND
+# A leader that was stalled takes this long to read the reports that have waited for it.
+CATCH_UP_NS: Final = 100 * MILLISECOND
 
 
 class ShardTimeouts(NamedTuple):
     """A serving leader finalizes a pair, and revokes the runs of a worker whose reports lag, after `sweep_ns`.
 
-    `report_ns` replaces `REPORT_TIMEOUT_NS`. `worker_ns` is the silence after which a worker is lost.
+    One that was stalled, or has a backlog, waits for `catch_up_ns`, which still leaves the time for an election.
+    A new leader's election is already over, so it waits for `report_ns`, which also replaces `REPORT_TIMEOUT_NS`.
+    `worker_ns` is the silence after which a worker is lost.
     """
 
     election_ns: int
-    snapshot_grace_ns: int
     sweep_ns: int
+    catch_up_ns: int
     report_ns: int
     worker_ns: int
     lease_ns: int
@@ -42,22 +48,20 @@ def compute_timeouts(testbed: Testbed, settings: Settings) -> ShardTimeouts:
         """Hosts do not get faster when `time_scale` is below 1."""
         return max(testbed.scale(duration_ns), round(duration_ns))
 
-    election_ns, snapshot_ns = (
-        scale_duration(settings.election_timeout_ms * MILLISECOND),
-        scale_duration(MAX_SNAPSHOT_SILENCE_NS),
-    )
-    failover_ns = MAX_HOLD_NS + max(election_ns, snapshot_ns) + round(ELECTION_DURATION_FACTOR * election_ns)
+    election_ns = scale_duration(settings.election_timeout_ms * MILLISECOND)
+    limit_ns, commit_ns = testbed.lifetime_ns + scale_duration(SECOND), scale_duration(COMMIT_NS)
+    failover_ns = MAX_HOLD_NS + round((1 + ELECTION_DURATION_FACTOR) * election_ns) + commit_ns
     # A run's first report follows the way of its grant out, and its own way back.
     round_trip_ns = 2 * max(processor.one_way_delay_ns for processor in testbed.processors)
     report_lag_ns = scale_duration(MAX_REPORT_INTERVAL_NS + MAX_HOLD_NS + REPORT_MARGIN_NS) + round_trip_ns
     # A report waits for the times in its rows, which devices compute in advance.
     report_lag_ns += max(testbed.lifetime_ns, round(settings.lookahead_ms * MILLISECOND))
-    sweep_ns = max(testbed.lifetime_ns + scale_duration(SECOND) - failover_ns, report_lag_ns)
+    catch_up_ns = max(limit_ns - failover_ns, report_lag_ns + CATCH_UP_NS)
     return ShardTimeouts(
         election_ns,
-        max(snapshot_ns - election_ns, 0),
-        sweep_ns,
-        max(scale_duration(REPORT_TIMEOUT_NS), sweep_ns),
+        max(limit_ns - failover_ns - CATCH_UP_NS // 2, report_lag_ns),
+        catch_up_ns,
+        max(limit_ns - 2 * commit_ns, catch_up_ns),
         scale_duration(settings.worker_timeout_ms * MILLISECOND),
         scale_duration(settings.lease_duration_ms * MILLISECOND) + round_trip_ns,
     )

@@ -13,8 +13,9 @@ from qlease.consensus.job_queue import NEVER
 from qlease.consensus.replica import Replica
 from qlease.ledger.batching import ReportBatcher
 from qlease.ledger.commands import PostponeStall, SetIncarnation, StartTerm, encode_command
+from qlease.ledger.congestion import CongestionWindow
 from qlease.ledger.dating import NetworkLag, limit_report_times
-from qlease.ledger.finality import compute_timeouts
+from qlease.ledger.finality import CATCH_UP_NS, compute_timeouts
 from qlease.ledger.plan_pieces import select_pieces
 from qlease.ledger.pooling import ReservationSender
 from qlease.ledger.program import Program
@@ -33,8 +34,6 @@ TICK_NS = 25 * MILLISECOND
 STALL_CHECK_INTERVAL_NS = 500 * MILLISECOND
 DEADLINE_HORIZON_NS = 3 * STALL_CHECK_INTERVAL_NS
 PLAN_RESEND_INTERVAL_NS = 300 * MILLISECOND
-# A leader that is new, or was stalled, allows this much longer for the reports that have waited for it.
-CATCH_UP_NS = 100 * MILLISECOND
 MAX_BACKLOG_BYTES = 64 << 20
 
 
@@ -82,7 +81,7 @@ class LeaseService:
         self._replica = replica
         self._state = state
         settings = state.layout.settings
-        timeouts = compute_timeouts(state.testbed, settings)
+        self._timeouts = timeouts = compute_timeouts(state.testbed, settings)
         self._lease_duration_ns, self._worker_timeout_ns = timeouts.lease_ns, timeouts.worker_ns
         self._sweep_timeout_ns = timeouts.sweep_ns
         self._plans = PlanBuilder(state)
@@ -96,7 +95,8 @@ class LeaseService:
         self._extended_ns: dict[int, int] = {}
         replica.propose(encode_command(StartTerm(timeouts.report_ns // 1000)))
         self.batcher = ReportBatcher(environment, replica, state)
-        self._caught_up_ns = self._ticked_ns + CATCH_UP_NS
+        self.window = CongestionWindow(state.testbed)
+        self._started_ns = self._caught_up_ns = self._ticked_ns
         self._first_run = state.next_run
         self._reservations: ReservationSender | None = None
         if settings.is_pooling:
@@ -133,11 +133,11 @@ class LeaseService:
             return
         last_sequence = contact.proposed_sequences.get(header.incarnation, record.sequences[header.incarnation])
         is_next = header.sequence == max(last_sequence, header.acknowledged_sequence) + 1
-        if is_next and self._replica.backlog_bytes < MAX_BACKLOG_BYTES:
+        if is_next and self.batcher.queue.byte_count < MAX_BACKLOG_BYTES:
             contact.proposed_sequences[header.incarnation] = header.sequence
             if not contact.is_offset_possible(header):
                 payload = limit_report_times(payload, self._replica.read_log_time() // 1000)
-            self.batcher.add_report(payload)
+            self.batcher.queue.push_report(header.worker, payload)
 
     def handle_heartbeat(self, worker: int, payload: bytes) -> None:
         heartbeat = _heartbeat_decoder.decode(memoryview(payload)[1:])
@@ -161,6 +161,8 @@ class LeaseService:
             self._reservations.send_reservations(now_ns)
         self._plans.scan_chunk()
         self.batcher.record_commit()
+        if self.window.update_window(now_ns, self.batcher.has_backlog, self.batcher.applied_bytes):
+            state.changed_workers.update(self._programs_by_worker)
         if state.changed_workers:
             self._index_programs()
             self._update_pacing()
@@ -174,13 +176,20 @@ class LeaseService:
             self._tick(now_ns, elapsed_ns - stall_ns)
             self._ticked_ns = now_ns
         if now_ns >= self._get_batch_due_ns():
-            self.batcher.propose_batch(self._sweep_timeout_ns + (CATCH_UP_NS if now_ns < self._caught_up_ns else 0))
+            self.batcher.propose_batch(self._choose_sweep_timeout_ns(now_ns))
         due_ns = min(self._ticked_ns + (TICK_NS if state.programs else 40 * TICK_NS), self._get_batch_due_ns())
         return now_ns if self._plans.has_unprepared_runs else due_ns
 
     @property
     def _renewal_interval_ns(self) -> int:
         return compute_renewal_interval_ns(self.batcher.pacing.report_interval_ns)
+
+    def _choose_sweep_timeout_ns(self, now_ns: int) -> int:
+        """Early in a term, only the pairs from before its election can be overdue."""
+        timeouts = self._timeouts
+        if now_ns - self._started_ns < timeouts.sweep_ns:
+            return timeouts.report_ns
+        return timeouts.catch_up_ns if now_ns < self._caught_up_ns or self.batcher.has_backlog else timeouts.sweep_ns
 
     def _update_pacing(self) -> None:
         """Admission checks a deadline against the pacing of an idle shard, so near one the runs do not count."""
@@ -271,7 +280,9 @@ class LeaseService:
             pieces += select_pieces(requested.packed, [request.section], request.first_index)
         for program in self._programs_by_worker.get(worker, ()):
             if (run := program.record.run) is not None:
-                rank_limit = self.batcher.throttle.compute_rank_limit(program, len(state.live_runs))
+                rank_limit = self.window.compute_rank_limit(program, len(state.live_runs))
+                if rank_limit < program.record.rank_limit and not self.window.is_closed:
+                    contact.renewal_due_ns = now_ns + (self._renewal_interval_ns - TICK_NS) // 2
                 leases.append(build_lease(program, run, rank_limit, log_time_ns, state.testbed))
                 # A run that an earlier leader started is sent again only if the worker reports it missing.
                 if run not in contact.plans_sent_ns and (contact.status or run >= self._first_run):

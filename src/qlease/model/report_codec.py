@@ -47,6 +47,7 @@ ROW_FIELDS: Final = {
 ROW: Final = Struct("<" + "".join(ROW_FIELDS.values()))
 # Run, number of local operations, and the offset in microseconds from their times to log time.
 LOCAL_GROUP: Final = Struct("<3q")
+LOCAL_OPERATION_BYTES: Final = 16
 FRAME_ROW: Final = Struct("<2q")
 
 
@@ -113,6 +114,11 @@ def read_report_header(payload: bytes) -> ReportHeader:
 def count_report_bytes(payload: bytes) -> int:
     """Return the size of a report before compression, which is proportional to the time that joining it takes."""
     return zstandard.frame_content_size(memoryview(payload)[_HEADER.size :])
+
+
+def estimate_report_bytes(operation_count: int, remote_count: int) -> int:
+    """Return the uncompressed size of the rows of these operations, of which `remote_count` span one hop."""
+    return 3 * ROW.size * remote_count + LOCAL_OPERATION_BYTES * (operation_count - remote_count)
 
 
 def decode_report(payload: bytes) -> PackedReport:
