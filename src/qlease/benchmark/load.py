@@ -7,6 +7,7 @@ import threading
 import time
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 
 import msgspec
 
@@ -14,13 +15,14 @@ from qlease.benchmark.gateways import Endpoint, GatewayGroup, cancel_tasks, open
 from qlease.benchmark.monitor import CounterSample, Monitor, ProcessSample
 from qlease.benchmark.workload import WorkloadJob
 from qlease.cluster.launcher import ClusterHandle
-from qlease.model.errors import ConflictError, PermissionDeniedError, ProgramRefusedError, QleaseError
+from qlease.model.errors import ConflictError, OverloadedError, PermissionDeniedError, ProgramRefusedError, QleaseError
 from qlease.model.program import FINAL_STATES, ProgramStatus
 from qlease.transport.step_meter import LongestStep
 
 _POLL_S = 20
 _USER_CREATION_CONCURRENCY = 32
 _COUNTER_SETTLING_S = 5.0
+_MAX_KEY_CHANGE_COUNT = 8
 _CANCELLATION_TIMEOUT_S = 10.0
 _PROGRESS_INTERVAL_S = 5.0
 
@@ -167,16 +169,25 @@ class _Driver:
         job = outcome.job
         outcome.send_delay_s = max(0.0, self._monitor.get_elapsed_s() - job.at_s)
         try:
-            token = self._tokens[job.user]
-            outcome.status = await self._gateways.call(
-                "POST", "/v1/programs", token, ProgramStatus, job.submission, key
-            )
+            outcome.status = await self._create_program(outcome, key)
             outcome.submit_latency_s = self._monitor.get_elapsed_s() - job.at_s
             waits.append(asyncio.create_task(self._wait_for_program(outcome)))
         except ProgramRefusedError as error:
             outcome.refusal = error
         except QleaseError as error:
             outcome.error = error.message
+
+    async def _create_program(self, outcome: JobOutcome, key: str) -> ProgramStatus:
+        """Like `Client.submit`, take another key while the key's shard refuses."""
+        token, submission = self._tokens[outcome.job.user], outcome.job.submission
+        submit = partial(self._gateways.call, "POST", "/v1/programs", token, ProgramStatus, submission)
+        for index in range(_MAX_KEY_CHANGE_COUNT):
+            try:
+                return await submit(f"{key}-{index}")
+            except OverloadedError as error:
+                if error.resource != "shard":
+                    raise
+        return await submit(key)
 
     async def _wait_for_program(self, outcome: JobOutcome) -> None:
         while outcome.is_pending:

@@ -39,6 +39,7 @@ _SATURATED_SHARE = 0.8
 _MIN_BATCH_NS = MILLISECOND
 _BATCH_NS_PER_PROGRAM = 100 * MICROSECOND
 _MAX_BATCH_NS = 50 * MILLISECOND
+_MAX_DEFERRAL_NS = SECOND
 
 _logger = logging.getLogger(__name__)
 
@@ -125,11 +126,16 @@ class CatalogLeader:
         is_measured = self._layout.get_shard(program_id) in self._measured_shards
         return self._layout.settings.is_pooling and not (is_measured and self.admission.conditions.round_trip_ns)
 
-    def list_unreachable_shards(self) -> list[int]:
+    def list_unreachable_shards(self, include_congested: bool = False) -> list[int]:
         """Return the shards that submissions should avoid: none, if all are silent."""
         shards, limit_ns = self.keeper.shards, _SHARD_OUTAGE_TICK_COUNT * self._tick_ns
         indexes = [shard.index for shard in shards if shard.silence_ns > limit_ns]
-        return indexes if len(indexes) < len(shards) else []
+        congested = [
+            shard.index
+            for shard in (shards if include_congested else ())
+            if shard.index in indexes or any(item.deferred_ns > _MAX_DEFERRAL_NS for item in shard.programs.values())
+        ]
+        return next((avoided for avoided in (congested, indexes) if 0 < len(avoided) < len(shards)), [])
 
     def list_suspect_nodes(self) -> list[str]:
         """Return the workers that are down, and the replicas of the shards that do not answer."""

@@ -157,8 +157,8 @@ class CatalogService(ReplicatedService):
                 self.read(reply, lambda: self.state.changes.count)
             case ListUsers():
                 self.read(reply, lambda: sorted(self.state.users.values(), key=lambda user: user.name))
-            case ListUnreachableShards():
-                reply.send(leader.list_unreachable_shards())
+            case ListUnreachableShards(include_congested):
+                reply.send(leader.list_unreachable_shards(include_congested))
             case CheckAdmission(user, may_be_short):
                 leader.decisions.check_admission(user, may_be_short)
                 reply.send(None)

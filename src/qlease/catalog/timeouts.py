@@ -46,10 +46,10 @@ class TimeoutMonitor:
             self._check_progress(program, elapsed_s)
 
     def _check_progress(self, program: ScheduledProgram, elapsed_s: float) -> None:
-        """A suspension stops the clock and does not reset it, so a program that is moved repeatedly also ends."""
+        """A suspension or deferral stops the clock and does not reset it, so a program that moves often also ends."""
         shard = self._get_shard(program.id)
         progress, stall = shard.programs.get(program.id), self._stalls.get(program)
-        if progress is None:
+        if progress is None or progress.deferred_ns:
             return
         count = progress.acknowledged_operation_count
         is_stalled = stall is not None and stall.acknowledged_count == count and shard.is_reachable

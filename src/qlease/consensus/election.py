@@ -56,7 +56,7 @@ class Election:
         self._request, self._failure_count, self._leader = None, 0, leader
         self._may_drain_inbox = self._may_defer = True
         self._disk_wait_start_ns = self._diagnosis_ns = NEVER
-        self._leader_valid_ns = now_ns + self._member.election_timeout_ns * 2 // 3
+        self._leader_valid_ns = now_ns + grace_ns + self._member.election_timeout_ns * 2 // 3
         self._deadline_ns = now_ns + grace_ns + self._draw_timeout(leader)
 
     def record_departure(self, peer: str, delay_ns: int = 0) -> None:

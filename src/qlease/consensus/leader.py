@@ -23,6 +23,10 @@ _MAX_GRACE_FACTOR: Final = 10
 _LONG_COMMAND_FRAGMENT_COUNT: Final = 8
 # A successor may be this many entries behind in applying when a handover starts.
 _HANDOVER_MAX_LAG: Final = 16
+# A loaded leader asks its followers to wait for this multiple of the recent peak of its lateness, which halves in the
+# given number of election timeouts. Replacing it would stop the group for longer than its slow steps do.
+_LATENESS_FACTOR: Final = 4
+_LATENESS_HALF_LIFE_FACTOR: Final = 15
 
 
 class Leader:
@@ -45,6 +49,9 @@ class Leader:
         self._successor: PeerProgress | None = None
         self._handover_deadline_ns = NEVER
         self._snapshot_ns: int | None = None
+        # The first steps of a term are its longest.
+        self._lateness_ns = member.election_timeout_ns / 2
+        self._replicated_ns = self._due_ns = now_ns
         if len(grants) == len(member.peers):
             # Every replica compared logs and left all earlier terms, so what these incarnations forgot is irrelevant.
             for peer, grant in grants.items():
@@ -57,6 +64,11 @@ class Leader:
     @property
     def is_ready(self) -> bool:
         return self._member.applied_index >= self.first_index
+
+    @property
+    def load_grace_ns(self) -> int:
+        grace_ns = round(_LATENESS_FACTOR * self._lateness_ns) - self._member.election_timeout_ns
+        return min(max(grace_ns, 0), self._member.max_load_grace_ns)
 
     def handle_reply(self, sender: str, reply: AppendReply | TransferReply) -> None:
         progress, now_ns = self._progress[sender], self._member.environment.read_clock()
@@ -84,14 +96,18 @@ class Leader:
 
     def replicate(self, now_ns: int) -> int:
         """Append a batch if one is due, send entries and heartbeats, and return the time of the next of these."""
+        half_life_count = (now_ns - self._replicated_ns) / _LATENESS_HALF_LIFE_FACTOR / self._member.election_timeout_ns
+        lateness_ns = min(now_ns - self._due_ns, self._member.election_timeout_ns)
+        self._lateness_ns, self._replicated_ns = max(self._lateness_ns * 0.5**half_life_count, lateness_ns), now_ns
         if self._has_batch() and now_ns >= self._batch_ns:
             self._append_batch(now_ns)
         due_ns = self._batch_ns if self._has_batch() else NEVER
-        grace_ns, is_transfer_active = self._compute_grace(), False
+        grace_ns, load_grace_ns, is_transfer_active = self._compute_grace(), self.load_grace_ns, False
         for progress in self._progress.values():
-            due_ns = min(due_ns, progress.advance(now_ns, grace_ns))
+            due_ns = min(due_ns, progress.advance(now_ns, grace_ns, load_grace_ns))
             is_transfer_active |= progress.transfer is not None and progress.transfer.source.snapshot is not None
         self._snapshotter.is_transfer_active = is_transfer_active
+        self._due_ns = max(due_ns, now_ns)
         return min(due_ns, self._snapshot_ns or NEVER, self._handover_deadline_ns)
 
     def prepare_snapshot(self, now_ns: int) -> bool:
@@ -140,6 +156,8 @@ class Leader:
         """Drain the log to the successor. Return True once it has been told to take over."""
         member, preferred = self._member, self._progress.get(self._member.preferred_leader or "")
         if self._successor is None and preferred is not None and not member.is_preference_suspended:
+            if not self._is_caught_up(preferred):
+                preferred.stable_since_ns = now_ns
             stable_ns = preferred.contact_ns - preferred.stable_since_ns
             if stable_ns >= _HANDOVER_STABILITY_FACTOR * member.election_timeout_ns:
                 self._start_handover(preferred, now_ns)
@@ -156,12 +174,14 @@ class Leader:
     def _start_handover(self, successor: PeerProgress, now_ns: int) -> bool:
         member = self._member
         is_reachable = now_ns - successor.contact_ns < 2 * member.heartbeat_interval_ns
-        expected_index = member.log.commit_index if self.deltas is None else self.deltas.base_index
-        is_caught_up = successor.applied_index + _HANDOVER_MAX_LAG >= expected_index
-        if not (successor.is_counted and is_reachable and is_caught_up) or self.proposals.split_offset:
+        if not (successor.is_counted and is_reachable and self._is_caught_up(successor)) or self.proposals.split_offset:
             return False
         self._successor, self._handover_deadline_ns = successor, now_ns + member.election_timeout_ns // 2
         return True
+
+    def _is_caught_up(self, progress: PeerProgress) -> bool:
+        expected_index = self._member.log.commit_index if self.deltas is None else self.deltas.base_index
+        return progress.applied_index + _HANDOVER_MAX_LAG >= expected_index
 
     def _compute_grace(self) -> int:
         """Return the extension of the election timeout that covers a snapshot or a very long command."""

@@ -38,6 +38,8 @@ class Member:
         self.heartbeat_interval_ns = election_timeout_ns // 5
         # A service that cannot wait long for a new leader lowers this, and its leader is replaced in a slow snapshot.
         self.max_snapshot_grace_ns = NEVER
+        # The most by which a leader whose steps are slow may extend its followers' election timeout.
+        self.max_load_grace_ns = 0
         self.storage = storage
         self.limits = storage.limits
         self.log = storage.log

@@ -30,7 +30,7 @@ class PeerProgress:
         self._sent_index = self._window_start_index = member.log.last_index
         self._transferred_index = 0
         self._generation = 0
-        self._grace_ns = 0
+        self._grace_ns = self._load_grace_ns = 0
         self._heartbeat_ns = now_ns
 
     def handle_reply(self, reply: AppendReply, now_ns: int) -> None:
@@ -65,8 +65,9 @@ class PeerProgress:
                     self._rewind(resume_index, now_ns)
                 self.transfer = None
 
-    def advance(self, now_ns: int, grace_ns: int) -> int:
-        member, log = self._member, self._member.log
+    def advance(self, now_ns: int, grace_ns: int, load_grace_ns: int) -> int:
+        """A new `grace_ns` is announced at once. `load_grace_ns` waits for the next append, and slows a transfer."""
+        member, log, self._load_grace_ns = self._member, self._member.log, load_grace_ns
         if grace_ns != self._grace_ns:
             self._grace_ns, self._heartbeat_ns = grace_ns, now_ns
         sent_index = self._sent_index
@@ -88,7 +89,11 @@ class PeerProgress:
                 self.transfer = TransferSender(member, source, self.peer, self.incarnation)
         elif silence_ns > 100 * member.election_timeout_ns:
             self.transfer = None
-        return self._heartbeat_ns if self.transfer is None else min(self._heartbeat_ns, self.transfer.advance(now_ns))
+        return (
+            self._heartbeat_ns
+            if self.transfer is None
+            else min(self._heartbeat_ns, self.transfer.advance(now_ns, load_grace_ns // 2))
+        )
 
     def _needs_transfer(self) -> bool:
         if self._sent_index < self._member.log.base.index:
@@ -115,7 +120,9 @@ class PeerProgress:
             self._generation,
             self.incarnation,
             self.recovery_index,
-            self._grace_ns,
+            max(self._grace_ns, self._load_grace_ns),
         )
         member.send(self.peer, append)
-        self._heartbeat_ns = now_ns + member.heartbeat_interval_ns
+        self._heartbeat_ns = (
+            now_ns + member.heartbeat_interval_ns + min(self._load_grace_ns // 4, member.heartbeat_interval_ns * 5 // 6)
+        )

@@ -75,6 +75,11 @@ class Replica(Member):
         return self._leader.proposals.backlog_bytes if self._leader else 0
 
     @property
+    def load_grace_ns(self) -> int:
+        """By how much this leader extends the election timeout because its steps are slow."""
+        return self._leader.load_grace_ns if self._leader else 0
+
+    @property
     def is_replaying(self) -> bool:
         """Whether applying the entries that are known to be committed would take more than an election timeout."""
         return self.estimate_backlog_ns() > self.election_timeout_ns

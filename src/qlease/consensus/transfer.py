@@ -55,7 +55,8 @@ class TransferSender:
             if is_last and position is not None:
                 self.resume_index = position.index
 
-    def advance(self, now_ns: int) -> int:
+    def advance(self, now_ns: int, pause_ns: int) -> int:
+        """Wait `pause_ns` longer after each full chunk, which leaves a loaded leader the time for its own work."""
         if not self._window:
             self._resend_ns = NEVER
         elif now_ns >= self._resend_ns:
@@ -66,7 +67,7 @@ class TransferSender:
         while len(self._window) < _WINDOW_CHUNK_COUNT and (piece := self.source.take_piece(now_ns)):
             self._window.append(piece)
         if self._has_unsent_chunk() and now_ns >= self._send_ns:
-            self._send_chunk(now_ns)
+            self._send_chunk(now_ns, pause_ns)
         retry_ns = self.source.retry_ns if self.source.retry_ns > now_ns else NEVER
         return min(self._resend_ns, retry_ns, self._send_ns if self._has_unsent_chunk() else NEVER)
 
@@ -76,7 +77,7 @@ class TransferSender:
             return False
         return self._sent_count < self._stored_count + len(self._window)
 
-    def _send_chunk(self, now_ns: int) -> None:
+    def _send_chunk(self, now_ns: int, pause_ns: int) -> None:
         member, piece = self._member, self._window[self._sent_count - self._stored_count]
         chunk = TransferChunk(
             member.term, self._incarnation, self._transfer_id, self._sent_count, self._received_count, *piece
@@ -84,6 +85,7 @@ class TransferSender:
         member.send(self._peer, chunk)
         self._sent_count += 1
         self._send_ns = now_ns + len(chunk.content) * SECOND // member.limits.transfer_bytes_per_second
+        self._send_ns += pause_ns * len(chunk.content) // member.limits.message_bytes
         if self._resend_ns == NEVER:
             self._restart_resend_timer(now_ns)
 

@@ -75,11 +75,11 @@ class HealthMonitor:
         self.replicas = SharedFetch(self._probe_replicas, max(MAX_AGE_PER_REPLICA_S * replica_count, MAX_STATUS_AGE_S))
         self._unreachable_shards = SharedFetch(self._fetch_unreachable_shards, MAX_SHARD_LIST_AGE_S)
 
-    async def is_shard_unreachable(self, shard: int) -> bool:
+    async def is_shard_unreachable(self, shard: int, include_congested: bool = False) -> bool:
         """Return whether the catalog says so now. Without its prompt answer, a shard counts as reachable."""
         if shard not in await self._unreachable_shards.get_value():
             return False
-        return shard in await self._fetch_unreachable_shards()
+        return shard in await self._fetch_unreachable_shards(include_congested)
 
     async def list_leaderless_groups(self) -> dict[str, Sequence[str]]:
         """Return the members of each replica group in which no reachable replica leads, by the group's name."""
@@ -95,10 +95,10 @@ class HealthMonitor:
         outage = describe_group_outage(members, voter_flags)
         return f": {outage}" if outage else ""
 
-    async def _fetch_unreachable_shards(self) -> list[int]:
+    async def _fetch_unreachable_shards(self, include_congested: bool = True) -> list[int]:
         try:
             async with asyncio.timeout(SHARD_LIST_TIMEOUT_S):
-                return await self._backend.call_catalog(ListUnreachableShards(), list[int])
+                return await self._backend.call_catalog(ListUnreachableShards(include_congested), list[int])
         except (TimeoutError, UnavailableError):
             return []
 

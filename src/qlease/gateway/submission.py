@@ -230,18 +230,18 @@ class Submitter:
             raise UnavailableError(error.message, error.retry_after_s) from None
 
     async def _choose_key(self, request: SubmissionRequest) -> str:
-        """Return a key whose shard is reachable. A client's own key allows only one shard."""
+        """Return a key whose shard is reachable and, unless it may be a retry, not congested."""
         for _ in range(1 if request.idempotency_key else MAX_KEY_ATTEMPT_COUNT):
             key = request.idempotency_key or secrets.token_hex(16)
             shard = self._backend.layout.get_shard(derive_program_id(request.identity.user.name, key))
-            if not await self._health.is_shard_unreachable(shard):
+            if not await self._health.is_shard_unreachable(shard, include_congested=not request.may_be_retry):
                 return key
         outage = await self._health.describe_outage(self._backend.shard_replicas[shard]) if request.may_be_retry else ""
         # A refusal promises that nothing was accepted, which only the shard knows about an earlier request.
         error_type = UnavailableError if request.may_be_retry else OverloadedError
         raise error_type(
-            f"shard: ledger shard {shard}, which stores the program of this Idempotency-Key, is unreachable; "
-            f"another key may select another shard{outage}",
+            f"shard: ledger shard {shard}, which stores the program of this Idempotency-Key, is unreachable or "
+            f"congested; another key may select another shard{outage}",
             1.0,
             "shard",
         )

@@ -88,10 +88,10 @@ class ReportBatcher:
         if self._proposed_bytes > start_bytes:
             self._replica.read(partial(self._record_applied_reports, self._proposed_bytes - start_bytes))
 
-    def propose_batch(self, sweep_timeout_ns: int) -> None:
+    def propose_batch(self, sweep: Sweep) -> None:
         self.proposed_ns = self._environment.read_clock()
         self.propose_reports()
-        self._replica.propose(encode_command(Sweep(sweep_timeout_ns // 1000)), self._record_latency)
+        self._replica.propose(encode_command(sweep), self._record_latency)
 
     def _has_room(self) -> bool:
         return self._proposed_bytes - self.applied_bytes <= self._max_unapplied_bytes
@@ -101,7 +101,10 @@ class ReportBatcher:
 
         The time is elapsed time, so it includes that of other processes on the core, and of the hypervisor.
         """
-        duration_ns, self._apply_time_ns = self._replica.apply_time_ns - self._apply_time_ns, self._replica.apply_time_ns
+        duration_ns, self._apply_time_ns = (
+            self._replica.apply_time_ns - self._apply_time_ns,
+            self._replica.apply_time_ns,
+        )
         self.applied_bytes += byte_count
         self._max_unapplied_bytes = (self._max_unapplied_bytes + byte_count) / (1 + duration_ns / MAX_UNAPPLIED_NS)
 

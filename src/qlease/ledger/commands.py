@@ -39,9 +39,13 @@ class SetIncarnation(msgspec.Struct, tag=True):
 
 
 class Sweep(msgspec.Struct, tag=True):
-    """At the end of this entry, finalize pairs older than `timeout_us` and revoke runs with reports that late."""
+    """At the end of this entry, finalize pairs older than `timeout_us` and revoke runs with reports that late.
+
+    `run_limit` replaces the shard's. Logs of format 3 and earlier have none.
+    """
 
     timeout_us: int
+    run_limit: int | None = None
 
 
 class StartTerm(msgspec.Struct, tag=True):

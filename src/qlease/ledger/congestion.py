@@ -2,7 +2,7 @@
 
 A *backlog* lasts while the leader holds reports that the log has no room for. If one persists, the leader withdraws its
 grants until it has caught up, which also measures its service rate. It then grants a window that is sized from that
-rate and grows until the next backlog. Workers may always be granted less than is committed, so none of this is replicated.
+rate and grows until the next backlog. Workers may be granted less than is committed, so the window is not replicated.
 
 P5 does not depend on this module. It prevents the rollbacks with which the sweep would otherwise keep that promise.
 """
@@ -20,8 +20,12 @@ CYCLE_NS: Final = 400 * MILLISECOND
 # The next window is at most this share of the one that caused a backlog.
 DECREASE_FACTOR: Final = 0.7
 # After n of these periods the window has doubled n * n times. After the last one, only the committed leases limit it.
-GROWTH_PERIOD_NS: Final = 1500 * MILLISECOND
+GROWTH_PERIOD_NS: Final = 2000 * MILLISECOND
 GROWTH_PERIOD_COUNT: Final = 3
+# A run starts only if each would have this much of the window.
+MIN_BYTES_PER_RUN: Final = 32 << 10
+MIN_RUN_LIMIT: Final = 16
+MAX_RUN_LIMIT: Final = 1 << 30
 
 
 class CongestionWindow:
@@ -37,6 +41,14 @@ class CongestionWindow:
         self._initial_bytes = 0.0
         self.is_closed = False
         self.byte_count: float | None = None
+
+    @property
+    def run_limit(self) -> int:
+        if self.is_closed:
+            return 0
+        if self.byte_count is None:
+            return MAX_RUN_LIMIT
+        return max(int(self.byte_count / MIN_BYTES_PER_RUN), MIN_RUN_LIMIT)
 
     def update_window(self, now_ns: int, has_backlog: bool, applied_bytes: int) -> bool:
         """Take the total of the term's applied reports. Return whether the window has just closed or opened."""

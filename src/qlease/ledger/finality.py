@@ -19,6 +19,8 @@ REPORT_TIMEOUT_NS: Final = 600 * MILLISECOND
 MAX_UNAPPLIED_NS: Final = 80 * MILLISECOND
 # The allowance for an entry that revokes leases: for the entries before it, its replication, and applying it.
 COMMIT_NS: Final = 175 * MILLISECOND
+# The longest silence that a loaded leader may announce, unless the election timeout is longer.
+MAX_SILENCE_NS: Final = 325 * MILLISECOND
 # In election timeouts, what an election takes after the silence: two steps of rank, and the votes.
 ELECTION_DURATION_FACTOR: Final = 0.6
 # How much later than planned a report may be before its worker's runs are revoked.
@@ -30,14 +32,17 @@ CATCH_UP_NS: Final = 100 * MILLISECOND
 class ShardTimeouts(NamedTuple):
     """A serving leader finalizes a pair, and revokes the runs of a worker whose reports lag, after `sweep_ns`.
 
-    One that was stalled, or has a backlog, waits for `catch_up_ns`, which still leaves the time for an election.
+    One that was stalled, or has a backlog, waits for `catch_up_ns`, which still leaves the time for an election. The
+    grace that it asks of its followers, up to `max_grace_ns`, shortens that wait, down to `min_catch_up_ns`.
     A new leader's election is already over, so it waits for `report_ns`, which also replaces `REPORT_TIMEOUT_NS`.
     `worker_ns` is the silence after which a worker is lost.
     """
 
     election_ns: int
+    max_grace_ns: int
     sweep_ns: int
     catch_up_ns: int
+    min_catch_up_ns: int
     report_ns: int
     worker_ns: int
     lease_ns: int
@@ -59,8 +64,10 @@ def compute_timeouts(testbed: Testbed, settings: Settings) -> ShardTimeouts:
     catch_up_ns = max(limit_ns - failover_ns, report_lag_ns + CATCH_UP_NS)
     return ShardTimeouts(
         election_ns,
+        max(scale_duration(MAX_SILENCE_NS) - election_ns, 0),
         max(limit_ns - failover_ns - CATCH_UP_NS // 2, report_lag_ns),
         catch_up_ns,
+        report_lag_ns + CATCH_UP_NS,
         max(limit_ns - 2 * commit_ns, catch_up_ns),
         scale_duration(settings.worker_timeout_ms * MILLISECOND),
         scale_duration(settings.lease_duration_ms * MILLISECOND) + round_trip_ns,

@@ -13,7 +13,7 @@ from qlease.ledger.attempts import OPEN_ROW
 from qlease.ledger.blob_store import PROGRAM_BLOB, UNSTORED_NUMBER, BlobStore, StoredBlob
 from qlease.ledger.commit_table import encode_commits
 from qlease.ledger.progress import COMMITTED_FLAG, FINISH_TIME_SHIFT
-from qlease.ledger.records import FORMAT_VERSION, HistoryRecord, ShardRecord
+from qlease.ledger.records import HistoryRecord, ShardRecord
 from qlease.ledger.tables import REMOTE_ROW, REPORT_ROW, RESULT_ROW, Rows, Table, read_columns
 from qlease.model import program_codec, report_codec
 from qlease.model.circuit import view_int32
@@ -73,7 +73,6 @@ def migrate_snapshot(record: ShardRecord, snapshot: memoryview, blobs: BlobStore
     joining.open_rows = _convert_rows(np.frombuffer(joining.open_rows, OPEN_ROW))
     joining.new_rows = [_convert_rows(np.frombuffer(rows, REPORT_ROW)) for rows in joining.new_rows]
     joining.local_operations = list(map(_convert_local_operations, joining.local_operations))
-    record.format_version = FORMAT_VERSION
 
 
 def decode_report(command: bytes) -> report_codec.PackedReport:

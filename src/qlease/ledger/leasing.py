@@ -12,7 +12,7 @@ import msgspec
 from qlease.consensus.job_queue import NEVER
 from qlease.consensus.replica import Replica
 from qlease.ledger.batching import ReportBatcher
-from qlease.ledger.commands import PostponeStall, SetIncarnation, StartTerm, encode_command
+from qlease.ledger.commands import PostponeStall, SetIncarnation, StartTerm, Sweep, encode_command
 from qlease.ledger.congestion import CongestionWindow
 from qlease.ledger.dating import NetworkLag, limit_report_times
 from qlease.ledger.finality import CATCH_UP_NS, compute_timeouts
@@ -176,7 +176,7 @@ class LeaseService:
             self._tick(now_ns, elapsed_ns - stall_ns)
             self._ticked_ns = now_ns
         if now_ns >= self._get_batch_due_ns():
-            self.batcher.propose_batch(self._choose_sweep_timeout_ns(now_ns))
+            self.batcher.propose_batch(Sweep(self._choose_sweep_timeout_ns(now_ns) // 1000, self.window.run_limit))
         due_ns = min(self._ticked_ns + (TICK_NS if state.programs else 40 * TICK_NS), self._get_batch_due_ns())
         return now_ns if self._plans.has_unprepared_runs else due_ns
 
@@ -189,7 +189,9 @@ class LeaseService:
         timeouts = self._timeouts
         if now_ns - self._started_ns < timeouts.sweep_ns:
             return timeouts.report_ns
-        return timeouts.catch_up_ns if now_ns < self._caught_up_ns or self.batcher.has_backlog else timeouts.sweep_ns
+        catch_up_ns = max(timeouts.catch_up_ns - self._replica.load_grace_ns, timeouts.min_catch_up_ns)
+        is_behind = now_ns < self._caught_up_ns or self.batcher.has_backlog
+        return catch_up_ns if is_behind else min(timeouts.sweep_ns, catch_up_ns)
 
     def _update_pacing(self) -> None:
         """Admission checks a deadline against the pacing of an idle shard, so near one the runs do not count."""
@@ -231,11 +233,19 @@ class LeaseService:
         self._extended_ns = {run: time_ns for run, time_ns in self._extended_ns.items() if run in live_runs}
         self._programs_by_worker = {}
         for program in self._state.programs.values():
-            for worker in program.workers if program.is_executing else ():
+            for worker in self._list_awaited_workers(program):
                 self._programs_by_worker.setdefault(worker, []).append(program)
+
+    def _list_awaited_workers(self, program: Program) -> list[int]:
+        """A worker without leases sends nothing, so a deferred program awaits only the end of its last run."""
+        if self._state.is_deferred(program):
+            return [] if program.last_run is None else program.last_run.open_workers
+        return program.workers if program.is_executing else []
 
     def _tick(self, now_ns: int, elapsed_ns: int) -> None:
         state = self._state
+        if any(programs[0].record.run is None for programs in self._programs_by_worker.values()):
+            self._index_programs()
         for worker in self._programs_by_worker:
             contact = self._get_contact(worker)
             contact.silence_ns += elapsed_ns
@@ -247,8 +257,8 @@ class LeaseService:
         if now_ns >= self._stall_check_ns:
             self._stall_check_ns = now_ns + STALL_CHECK_INTERVAL_NS
             self._update_pacing()
-            programs, now_us = state.live_runs.values(), state.record.time_us
-            if runs := self._stall_guard.list_waiting_runs(programs, now_us, state.stall_timeout_us):
+            live_programs, now_us = state.live_runs.values(), state.record.time_us
+            if runs := self._stall_guard.list_waiting_runs(live_programs, now_us, state.stall_timeout_us):
                 self._replica.propose(encode_command(PostponeStall(runs)))
 
     def _count_link_heralds(self, link: int) -> int:

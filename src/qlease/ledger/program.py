@@ -53,6 +53,15 @@ class Program:
     def is_sampling(self) -> bool:
         return self.record.finished_us is None and self.record.operations_finished_us is not None
 
+    @property
+    def last_run(self) -> RunRecord | None:
+        return next(reversed(self.record.runs.values()), None)
+
+    @property
+    def waiting_since_us(self) -> int:
+        """Since when a placed program has had no run."""
+        return (self.record.started_us if self.last_run is None else self.last_run.revoked_us) or 0
+
     def set_placement(self, placement: Placement | None, now_us: int) -> None:
         """Move the program. It must have no run."""
         record = self.record

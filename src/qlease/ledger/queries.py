@@ -56,6 +56,7 @@ class LedgerQueries:
 
     def list_progress(self) -> list[ProgramProgress]:
         """Return the progress of every unfinished program."""
+        state = self._state
         return [
             ProgramProgress(
                 record.program_id,
@@ -64,10 +65,11 @@ class LedgerQueries:
                 record.remote_count,
                 record.rollback_count,
                 record.operations_finished_us is not None,
-                self._state.programs[record.program_id].count_heralded_pairs(),
+                program.count_heralded_pairs(),
+                1000 * (state.record.time_us - program.waiting_since_us) if state.is_deferred(program) else 0,
             )
-            for record in self._state.record.programs.values()
-            if record.finished_us is None
+            for program in state.programs.values()
+            if (record := program.record).finished_us is None
         ]
 
     def list_statuses(

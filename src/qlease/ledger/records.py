@@ -8,7 +8,9 @@ from qlease.model.pooling import Reservation
 from qlease.model.program import Counts, Placement, ProgramState
 from qlease.model.reports import HeraldReport, Outcome, ReadyReport
 
+# Of pages and archived programs.
 FORMAT_VERSION = 3
+SNAPSHOT_VERSION = 4
 
 
 class OpenPair(msgspec.Struct, array_like=True, gc=False, order=True):
@@ -155,9 +157,10 @@ class ShardRecord(msgspec.Struct):
 
     `report_timeout_us` is that of the last `StartTerm`. `finalized_us` is the time of the last entry that left a
     final state unconfirmed. `refusals` has the time of each recently refused program ID, oldest first.
+    While `run_limit` runs are live, a placed program waits for its run.
     """
 
-    format_version: int = FORMAT_VERSION
+    format_version: int = SNAPSHOT_VERSION
     programs: dict[str, LiveProgramRecord] = {}
     workers: dict[int, WorkerRecord] = {}
     joining: JoinRecord = msgspec.field(default_factory=JoinRecord)
@@ -176,3 +179,4 @@ class ShardRecord(msgspec.Struct):
     finalized_us: int = 0
     min_credential_versions: dict[str, int] = {}
     refusals: dict[str, int] = {}
+    run_limit: int | None = None

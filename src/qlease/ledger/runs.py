@@ -4,6 +4,9 @@ A run is one epoch of a program: a lease that is bound to the incarnations of it
 is placed and all of those workers are present. It ends when its last operation commits, or by a rollback, which starts
 the next run from the committed results. A rollback follows a reported fault, a worker's new incarnation, a new
 placement, or a timeout that the periodic sweep finds. The sweep also extends the leases of the other runs.
+
+Every run costs the leader time, so a congested one limits their number. A program that finds no room is *deferred*,
+and a later sweep starts it.
 """
 
 from collections import Counter
@@ -25,6 +28,11 @@ POOL_JOIN_INTERVAL_NS = 10 * MILLISECOND
 # A run without progress has lost a message. The timeout doubles each time, in case the run is only slow.
 STALL_TIMEOUT_NS = 5 * SECOND
 REMEMBERED_INCARNATION_COUNT = 8
+MAX_STARTS_PER_SWEEP = 8
+# A worker that has not stopped the last run may be lost. A restart waits for it this fraction of the report timeout.
+RESTART_DELAY_DIVISOR = 3
+# A program of at most this many operations is never deferred by the limit on runs.
+MAX_EXEMPT_OPERATION_COUNT = 256
 
 
 class RunController:
@@ -63,6 +71,11 @@ class RunController:
 
     def get_incarnation(self, worker: int) -> int:
         return self._record.workers[worker].incarnation if worker in self._record.workers else 0
+
+    def is_deferred(self, program: Program) -> bool:
+        """Return whether `program` has no run, although it is placed and all of its workers are present."""
+        is_waiting = program.record.run is None and program.is_executing and bool(program.workers)
+        return is_waiting and all(map(self.get_incarnation, program.workers))
 
     def start_term(self, report_timeout_us: int) -> None:
         self._record.report_timeout_us = report_timeout_us
@@ -142,14 +155,36 @@ class RunController:
         return self._testbed.scale(duration_ns) // 1000
 
     def _start_run(self, program: Program) -> None:
-        """Lease a placed program if all of its workers are present."""
-        if program.is_executing and program.workers:
+        """Lease a placed program if all of its workers are present and the shard has room for it."""
+        if self.is_deferred(program):
+            if not self._has_room(program):
+                return
+            run = self.next_run
+            self._record.run_count += 1
+            self._joiner.add_run(run, program)
+            program.start_run(run, self._record.time_us, self._compute_window(program, self._count_user_runs()))
+        if program.is_executing:
             self._changed_workers.update(program.workers)
-            if all(map(self.get_incarnation, program.workers)):
-                run = self.next_run
-                self._record.run_count += 1
-                self._joiner.add_run(run, program)
-                program.start_run(run, self._record.time_us, self._compute_window(program, self._count_user_runs()))
+
+    def _has_room(self, program: Program) -> bool:
+        limit, is_small = self._record.run_limit, program.progress.total_count <= MAX_EXEMPT_OPERATION_COUNT
+        is_exempt = is_small or program.compiled.demand.deadline_s is not None
+        return limit is None or len(self._live_runs) < limit or is_exempt
+
+    def _start_deferred_runs(self) -> None:
+        """Prefer the users with the fewest runs, and then the oldest programs."""
+        oldest_us = self._record.time_us - self._report_timeout_us // RESTART_DELAY_DIVISOR
+        programs = [
+            program
+            for program in filter(self.is_deferred, self._registry.programs.values())
+            if program.last_run is None or not program.last_run.open_workers or program.waiting_since_us < oldest_us
+        ]
+        for _ in range(MAX_STARTS_PER_SWEEP):
+            if not (programs := [item for item in programs if item.record.run is None and self._has_room(item)]):
+                return
+            user_run_counts = self._count_user_runs()
+            run_counts = [user_run_counts[program.record.user] for program in programs]
+            self._start_run(programs[run_counts.index(min(run_counts))])
 
     def _count_user_runs(self) -> Counter[str]:
         return Counter(program.record.user for program in self._live_runs.values())
@@ -168,10 +203,11 @@ class RunController:
             self._changed_workers.update(program.workers)
             program.end_run(self._record.time_us)
 
-    def _roll_back(self, program: Program) -> None:
+    def _roll_back(self, program: Program, should_defer: bool = False) -> None:
         program.record.rollback_count += program.record.run is not None
         self._end_run(program)
-        self._start_run(program)
+        if not should_defer:
+            self._start_run(program)
 
     def _record_commits(self, program: Program, now_us: int) -> None:
         record = program.record
@@ -188,7 +224,8 @@ class RunController:
         late_workers = {index for index, worker in self._record.workers.items() if worker.complete_us < oldest_us}
         attempt_timeout_us = early_timeout_us or self._joiner.attempts.timeout_us
         overdue_pairs, used_runs = self._joiner.remove_overdue_attempts(now_us - attempt_timeout_us)
-        user_run_counts = self._count_user_runs()
+        # Older logs must replay as they were written.
+        user_run_counts, is_format4 = self._count_user_runs(), self._record.run_limit is not None
         for program in list(self._registry.programs.values()):
             record = program.record
             if (run := record.run) is not None:
@@ -198,8 +235,9 @@ class RunController:
                 is_stalled = now_us - record.progress_us > self.stall_timeout_us << record.stall_count
                 record.stall_count += is_stalled
                 if run in used_runs or is_stalled or is_late:
-                    self._roll_back(program)
+                    self._roll_back(program, should_defer=is_format4)
                 elif program.extend_lease(self._compute_window(program, user_run_counts)):
                     self._extended_runs.add(run)
-            program.history.store_full_pages()
+            program.history.store_full_pages(is_final=is_format4 and not program.is_executing)
             self._registry.archive_if_closed(program, now_us)
+        self._start_deferred_runs()

@@ -96,7 +96,7 @@ class LedgerService(ReplicatedService):
             election_timeout_ns=timeouts.election_ns,
             preferred_leader=layout.rank_ledger_replicas(shard)[0],
         )
-        self.replica.max_snapshot_grace_ns = 0
+        self.replica.max_snapshot_grace_ns, self.replica.max_load_grace_ns = 0, timeouts.max_grace_ns
         self._leases: LeaseService | None = None
         self._forwarder = Forwarder(environment)
         self.replica.applier.restores_off_loop = True

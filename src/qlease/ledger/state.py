@@ -19,10 +19,7 @@ from qlease.ledger.intake import ReportIntake
 from qlease.ledger.joining import ReportJoiner
 from qlease.ledger.program import Program
 from qlease.ledger.program_registry import ProgramRegistry
-from qlease.ledger.records import (
-    FORMAT_VERSION,
-    ShardRecord,
-)
+from qlease.ledger.records import SNAPSHOT_VERSION, ShardRecord
 from qlease.ledger.runs import RunController
 from qlease.ledger.snapshot_codec import join_snapshot, split_snapshot
 from qlease.model import ledger_api
@@ -88,6 +85,9 @@ class LedgerState:
         self._leave_mirror()
         return self._runs.get_incarnation(worker)
 
+    def is_deferred(self, program: Program) -> bool:
+        return self._runs.is_deferred(program)
+
     def count_events(self) -> dict[str, int]:
         self._leave_mirror()
         return self._registry.count_events()
@@ -100,15 +100,16 @@ class LedgerState:
 
     def restore_snapshot(self, snapshot: memoryview) -> None:
         data, commits, programs = split_snapshot(memoryview(snapshot))
-        if (version := msgspec.msgpack.decode(data, type=_SnapshotHeader).format_version) > FORMAT_VERSION:
-            raise build_newer_format_error(f"ledger snapshot has format version {version}, expected {FORMAT_VERSION}")
+        if (version := msgspec.msgpack.decode(data, type=_SnapshotHeader).format_version) > SNAPSHOT_VERSION:
+            raise build_newer_format_error(f"ledger snapshot has format version {version}, expected {SNAPSHOT_VERSION}")
         record = msgspec.msgpack.decode(data, type=ShardRecord)
         for program_id, rows in commits.items():
             record.programs[program_id].progress.commits = rows
         blobs = BlobStore(record.blobs, self._records)
         for program_id, packed in programs:
             blobs.cache_batch(program_id, packed)
-        if version < FORMAT_VERSION:
+        record.format_version = SNAPSHOT_VERSION
+        if version <= 2:
             format2.migrate_snapshot(record, data, blobs)
         if version == 1:
             format1.migrate_snapshot(record, data)
@@ -218,6 +219,7 @@ class LedgerState:
                 self._runs.join_reports()
                 self._runs.set_incarnation(command.worker, command.incarnation)
             case commands.Sweep():
+                self.record.run_limit = command.run_limit
                 self._runs.request_sweep(command.timeout_us)
             case ledger_api.SetRetention():
                 if not self.record.changes.is_superseded("retention", command.seen_change_count):

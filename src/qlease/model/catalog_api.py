@@ -68,7 +68,12 @@ class ListUsers(CatalogRequest, frozen=True):
 
 
 class ListUnreachableShards(CatalogRequest, frozen=True):
-    """-> list[int], the shards that have not answered the catalog for 3 s, unless that is all of them."""
+    """-> list[int], the shards that have not answered the catalog for 3 s, unless that is all of them.
+
+    `include_congested` adds those that have deferred a program's run for a second.
+    """
+
+    include_congested: bool = False
 
 
 class CheckAdmission(CatalogRequest, frozen=True):

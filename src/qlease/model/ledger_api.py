@@ -245,7 +245,10 @@ class ProgramDemand(msgspec.Struct, frozen=True):
 
 
 class ProgramProgress(msgspec.Struct, frozen=True, array_like=True):
-    """An unfinished program. One whose `is_sampling` is set no longer uses the testbed."""
+    """An unfinished program. One whose `is_sampling` is set no longer uses the testbed.
+
+    `deferred_ns` is for how long its shard has had no room for its run.
+    """
 
     program_id: str
     placement_version: int
@@ -254,6 +257,7 @@ class ProgramProgress(msgspec.Struct, frozen=True, array_like=True):
     rollback_count: int
     is_sampling: bool
     heralded_pair_count: int = 0
+    deferred_ns: int = 0
 
 
 class WorkerStatus(msgspec.Struct, frozen=True, array_like=True):
