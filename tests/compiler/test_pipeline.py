@@ -142,7 +142,7 @@ def test_automatic_parts_are_nonempty_and_within_capacity(capacities, data):
     generator = random.Random(qubit_count)
     pairs = [generator.sample(range(qubit_count), 2) for _ in range(data.draw(st.sampled_from([0, 20, 600])))]
     circuit = parse_source(f"H {qubit_count - 1}\n" + "".join(f"CZ {first} {second}\n" for first, second in pairs))
-    sizes = Counter(partition_qubits(circuit, capacities))
+    sizes = Counter(partition_qubits(circuit, capacities, Testbed(TestbedSpec())))
     assert sizes.total() == qubit_count
     assert all(1 <= sizes[part] <= capacity for part, capacity in enumerate(capacities))
 

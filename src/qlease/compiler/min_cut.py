@@ -7,7 +7,9 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from qlease.compiler import hop_cost
 from qlease.model.circuit import Circuit, view_int32
+from qlease.model.testbed import Testbed
 
 Integers = NDArray[np.int64]
 
@@ -26,7 +28,7 @@ class _Interactions(NamedTuple):
         return int(self.weights[parts[self.firsts] != parts[self.seconds]].sum())
 
 
-def partition_qubits(circuit: Circuit, capacities: list[int]) -> tuple[int, ...]:
+def partition_qubits(circuit: Circuit, capacities: list[int], testbed: Testbed) -> tuple[int, ...]:
     """Return each qubit's part. No part is empty or above its capacity, and the largest is as small as possible.
 
     `capacities` is descending, positive, at most as long as the number of qubits, and holds them all.
@@ -41,6 +43,10 @@ def partition_qubits(circuit: Circuit, capacities: list[int]) -> tuple[int, ...]
         candidate = _run_mtkahypar(qubit_count, edges, max_sizes)
         _repair_sizes(candidate, edges, max_sizes)
         parts = min(parts, candidate, key=edges.compute_cut)
+        if 2 < len(capacities) <= hop_cost.MAX_PART_COUNT and qubit_count <= hop_cost.MAX_QUBIT_COUNT:
+            weights = np.zeros((qubit_count, qubit_count))
+            weights[edges.firsts, edges.seconds] = edges.weights
+            parts = hop_cost.reduce_hops(weights + weights.T, parts, testbed)
     return tuple(parts.tolist())
 
 

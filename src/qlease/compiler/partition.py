@@ -22,7 +22,7 @@ def choose_partition(circuit: Circuit, submission: Submission, testbed: Testbed)
     """Return the partition that `submission` asks for. Its parts fit the data qubits of distinct processors."""
     capacities = [processor.data_qubits for processor in testbed.processors]
     if submission.partition is None:
-        return Partition(_partition_automatically(circuit, submission.processor_count, capacities))
+        return Partition(_partition_automatically(circuit, submission.processor_count, capacities, testbed))
     if len(submission.partition) != circuit.qubit_count:
         raise InvalidInputError(
             f"partition has {len(submission.partition)} entries, but the circuit has {circuit.qubit_count} qubits"
@@ -71,7 +71,9 @@ def _check_part_count(part_count: int, processor_count: int) -> None:
         )
 
 
-def _partition_automatically(circuit: Circuit, part_count: int | None, capacities: list[int]) -> tuple[int, ...]:
+def _partition_automatically(
+    circuit: Circuit, part_count: int | None, capacities: list[int], testbed: Testbed
+) -> tuple[int, ...]:
     qubit_count = circuit.qubit_count
     capacities = sorted(filter(None, capacities), reverse=True)
     if part_count is None:
@@ -85,4 +87,4 @@ def _partition_automatically(circuit: Circuit, part_count: int | None, capacitie
         raise ProgramRefusedError(
             f"the circuit has {qubit_count} qubits, but {part_count} processors have {sum(capacities)} data qubits"
         )
-    return partition_qubits(circuit, capacities)
+    return partition_qubits(circuit, capacities, testbed)

@@ -1,13 +1,17 @@
 """A heuristic for the quadratic assignment problem of mapping parts to processors: beam search, then exchanges."""
 
+from __future__ import annotations
+
 import functools
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
-from scipy.sparse.csgraph import shortest_path
+import rustworkx
 
-from qlease.scheduler.network import FloatArray, IntArray
+# The compiler uses this module, and must not load SciPy.
+if TYPE_CHECKING:
+    from qlease.scheduler.network import FloatArray, IntArray
 
 # The beam holds about this many (part, candidate) pairs, which bounds the time of a search.
 _BEAM_AREA = 1024
@@ -63,7 +67,7 @@ def solve_embedding(problem: EmbeddingProblem) -> IntArray:
         assignment = _search_beam(problem, _list_steps(problem.weights, order), width)
     assert assignment is not None
     if part_count > _MAX_SMALL_PART_COUNT:
-        return _improve_by_exchanges(problem, assignment)
+        return improve_by_exchanges(problem, assignment)
     if (problem.hop_counts[assignment[:, None], assignment][problem.weights > 0] == 1).all():
         return assignment
     # On an irregular testbed, a narrow beam often misses the few places where a cycle closes.
@@ -100,7 +104,10 @@ def _list_steps(part_weights: FloatArray, order: IntArray) -> list[_Step]:
     weights = part_weights[np.ix_(order, order)]
     is_edge = weights > 0
     has_cycle = is_edge.sum() // 2 >= len(order)
-    edge_distances = shortest_path(is_edge, unweighted=True) if has_cycle and not is_edge[0, 1:].all() else None
+    edge_distances = None
+    if has_cycle and not is_edge[0, 1:].all():
+        graph = rustworkx.PyGraph.from_adjacency_matrix(is_edge.astype(np.float64))
+        edge_distances = rustworkx.distance_matrix(graph, parallel_threshold=len(order) + 1, null_value=np.inf)
     last_neighbors = (is_edge * np.arange(len(order))).max(axis=1)
     steps = []
     for step, part in enumerate(order.tolist()):
@@ -154,7 +161,7 @@ def _select_least(scores: FloatArray, count: int) -> IntArray:
     return finite
 
 
-def _improve_by_exchanges(problem: EmbeddingProblem, assignment: IntArray) -> IntArray:
+def improve_by_exchanges(problem: EmbeddingProblem, assignment: IntArray) -> IntArray:
     """Repeatedly apply the best move of one part to a free processor, or exchange of two parts."""
     weights, distances = problem.weights, problem.distances
     parts = np.arange(len(assignment))
