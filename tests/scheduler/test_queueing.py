@@ -50,3 +50,12 @@ def test_large_testbed_adjusts_a_kept_solution_until_enough_programs_change(monk
     for _ in range(4):
         load.add_footprint(FOOTPRINT, 1.0)
     assert load.estimate_contention().sensitivities is not kept.sensitivities
+
+
+def test_halves_that_wait_for_a_swap_count_as_load_on_the_communication_qubits():
+    demand = build_demand(pinned=(0, 2), depth=300)
+    footprint = run_steps(plan_on_idle_network(load_policy("load-aware"), NETWORK, demand)).footprint
+    end_s, swap_s, _ = footprint.work_s[-3:] * NETWORK.slot_counts[:3] / demand.remote_operation_count
+    # The later of two pairs is born after 3 ms, and a slot serves again 0.61 ms after that.
+    assert end_s == pytest.approx(3.61e-3, rel=0.1)
+    assert swap_s == pytest.approx(2 * 3.61e-3, rel=0.1)

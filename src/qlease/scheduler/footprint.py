@@ -57,6 +57,7 @@ class FootprintBuilder:
         self._demand = demand
         self._processors = processors
         self._link_pair_counts = np.zeros(network.link_count)
+        self._half_waits_s = np.zeros(network.processor_count)
         self._pair_s = self._correction_s = self._hop_count = self._pair_count = self._fidelity = 0.0
         self._operation_count = 0
         self._max_latency_s = 0.0
@@ -73,6 +74,9 @@ class FootprintBuilder:
             booked_count = share * profile.attempt_count * (model.settings.calendar_slack if hop_count > 1 else 1)
             for link in profile.links:
                 self._link_pair_counts[link] += booked_count
+            if hop_count > 1:
+                for processor, wait_s in zip(route, profile.half_waits_s, strict=True):
+                    self._half_waits_s[processor] += share * wait_s
             self._pair_s += share * profile.pair_s
             self._correction_s += share * profile.correction_s
             self._max_latency_s = max(self._max_latency_s, profile.pair_s + profile.correction_s)
@@ -87,7 +91,8 @@ class FootprintBuilder:
         slot_work_s = np.bincount(
             network.link_ends.ravel(), (network.slot_work_s * pair_counts[:, None]).ravel(), network.processor_count
         )
-        work_s = np.concatenate([pair_counts * network.generation_s, slot_work_s], dtype=np.float64)
+        waits_s = self._half_waits_s / network.slot_counts
+        work_s = np.concatenate([pair_counts * network.generation_s, slot_work_s + waits_s], dtype=np.float64)
         resources = np.flatnonzero(work_s)
         divisor = max(self._operation_count, 1)
         local_s = _estimate_local_path_s(network, demand, self._processors)

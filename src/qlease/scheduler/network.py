@@ -68,15 +68,15 @@ class Network:
         self.typical_generation_s = float(np.median(self.generation_s)) if testbed.links else 1.0
         self.typical_link_delay_s = float(np.median(self.link_delay_s)) if testbed.links else 0.0
         self.degrees: IntArray = np.bincount(self.link_ends.ravel(), minlength=self.processor_count)
-        # slot_work_s[link, end] is the share of that end's communication qubits that one pair takes, times the time.
-        slot_counts = np.array([spec.communication_qubits for spec in testbed.processors])
+        self.slot_counts: IntArray = np.array([spec.communication_qubits for spec in testbed.processors])
         holding_s = self.generation_s + 2 * self.link_delay_s + self.max_measurement_ns / SECOND
         if model.settings.is_pooling:
             holding_s += self.one_way_delay_s[self.link_ends].sum(axis=1) + model.margin_ns / SECOND / 2
-        self.slot_work_s: FloatArray = holding_s[:, None] / slot_counts[self.link_ends]
+        # slot_work_s[link, end] is the share of that end's communication qubits that one pair takes, times the time.
+        self.slot_work_s: FloatArray = holding_s[:, None] / self.slot_counts[self.link_ends]
         # By resource, the typical work of one pair.
         typical_holding_s = float(np.median(holding_s)) if testbed.links else 1.0
-        self.service_s: FloatArray = np.concatenate([self.generation_s, typical_holding_s / slot_counts])
+        self.service_s: FloatArray = np.concatenate([self.generation_s, typical_holding_s / self.slot_counts])
         self.nominal_pair_s = self.typical_generation_s + 2 * self.typical_link_delay_s
         self.nominal_correction_s = 2 * float(self.one_way_delay_s.mean())
 

@@ -16,17 +16,16 @@ from qlease.scheduler.network import FloatArray, IntArray, Network, compute_mean
 
 # The shares of a link's time and of a processor's communication qubits that can be used.
 LINK_CAPACITY = 0.96
-SLOT_CAPACITY = 0.8
+SLOT_CAPACITY = 0.9
 # A processor's communication qubits serve several pairs at once, so its queue grows with this power of its load.
-SLOT_LOAD_EXPONENT = 3.0
+SLOT_LOAD_EXPONENT = 4.0
 # Links serve critical operations first, so a dependency chain sees only this share of the mean wait.
 CRITICAL_WAIT_SHARE = 0.6
 # The share of its own parallel operations on an edge that a program expects ahead of a critical one.
 OWN_QUEUE_SHARE = 0.7
 # In steady state a wait grows with (1 + queue length) ** 2. A queue now says little about a program's whole life, so
-# prices replace one of the two factors by these constants.
-LINK_QUEUE_FACTOR = 4.0
-SLOT_QUEUE_FACTOR = 6.0
+# prices replace one of the two factors by this constant.
+QUEUE_FACTOR = 4.0
 _ITERATION_COUNT = 2
 _MAX_QUEUE_GROWTH = 1.5
 
@@ -144,11 +143,11 @@ def compute_link_prices(network: Network, contention: Contention, demand: Demand
     # A queue length is u / (1 - u), where u is the load to the power of its exponent. This is the slope of u.
     slot_queues = queue_lengths[link_count:]
     slot_slopes = SLOT_LOAD_EXPONENT * (slot_queues / (1 + slot_queues)) ** (1 - 1 / SLOT_LOAD_EXPONENT)
-    external_s = contention.sensitivities * service_s**2 * (1 + queue_lengths)
-    slot_external_s = SLOT_QUEUE_FACTOR * slot_slopes * external_s[link_count:]
+    external_s = QUEUE_FACTOR * contention.sensitivities * service_s**2 * (1 + queue_lengths)
+    slot_external_s = slot_slopes * external_s[link_count:]
     firsts, seconds = network.link_ends.T
     return LinkPrices(
         wait_s[:link_count] + wait_s[link_count + firsts] + wait_s[link_count + seconds],
-        LINK_QUEUE_FACTOR * external_s[:link_count],
+        external_s[:link_count],
         slot_external_s[firsts] + slot_external_s[seconds],
     )

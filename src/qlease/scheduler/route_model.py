@@ -30,7 +30,8 @@ class RouteProfile(NamedTuple):
 
     `window_probability` is the probability that all hops herald within their windows, the narrowest of which is
     `window_ns`. `attempt_count` also counts the attempts lost to failed swaps. On an idle testbed, `pair_s` passes from
-    readiness to the measurement, and `correction_s` from there to the correction.
+    readiness to the measurement, and `correction_s` from there to the correction. At each processor of the route,
+    halves occupy a communication qubit for `half_waits_s` while they wait for the other hops.
     """
 
     links: tuple[int, ...]
@@ -39,6 +40,7 @@ class RouteProfile(NamedTuple):
     attempt_count: float
     pair_s: float
     correction_s: float
+    half_waits_s: tuple[float, ...]
     fidelity: float
     is_usable: bool
 
@@ -118,6 +120,7 @@ class RouteModel:
             # A frame needs the bits of both ends, so either end waits for the bit of the slower one.
             first, last = testbed.processors[route[0]], testbed.processors[route[-1]]
             correction_ns += abs(first.one_way_delay_ns - last.one_way_delay_ns) // 2
+        half_waits_ns = _list_half_waits_ns(generation_ns, completion_ns, max(window_ns, 0), timing.propagation_ns)
         return RouteProfile(
             links,
             window_ns,
@@ -125,7 +128,8 @@ class RouteModel:
             attempt_count,
             attempt_ns * attempt_count / SECOND,
             correction_ns / SECOND,
-            self._compute_fidelity(route, links, completion_ns, window_ns),
+            tuple(wait_ns * attempt_count / SECOND for wait_ns in half_waits_ns),
+            self._compute_fidelity(route, specs, half_waits_ns),
             success_probability >= MIN_SUCCESS_PROBABILITY,
         )
 
@@ -185,17 +189,22 @@ class RouteModel:
             rest_ns = sum(time / rank for rank, time in enumerate(sorted(generation_ns, reverse=True), 1)) - first_ns
         return first_ns + min(max(rest_ns, 0), window_ns)
 
-    def _compute_fidelity(self, route: Route, links: Sequence[int], completion_ns: float, window_ns: int) -> float:
-        specs = [self.testbed.links[link] for link in links]
+    def _compute_fidelity(self, route: Route, specs: Sequence[LinkSpec], half_waits_ns: Sequence[float]) -> float:
         end = self.testbed.processors[route[0]]
-        propagation_ns = sum(spec.delay_ns for spec in specs)
-        storage_ns = 2.0 * (propagation_ns + len(links) * (end.gate_duration_ns + end.measurement_duration_ns))
-        if len(links) > 1:
-            # A swapping processor stores one half for about one generation time; both ends wait for the last hop.
-            mean_ns = sum(self._generation_ns[link] for link in links) / len(links)
-            storage_ns += (len(links) - 1) * min(mean_ns, max(window_ns, 0) / 2)
-            storage_ns += 2 * min(max(completion_ns - mean_ns, 0), max(window_ns, 0)) + propagation_ns
-        return compute_pair_fidelity((spec.initial_fidelity for spec in specs), storage_ns, self.testbed.coherence_ns)
+        storage_ns = sum(2 * (spec.delay_ns + end.gate_duration_ns + end.measurement_duration_ns) for spec in specs)
+        fidelities = (spec.initial_fidelity for spec in specs)
+        return compute_pair_fidelity(fidelities, storage_ns + sum(half_waits_ns), self.testbed.coherence_ns)
+
+
+def _list_half_waits_ns(
+    generation_ns: Sequence[float], completion_ns: float, window_ns: int, propagation_ns: int
+) -> list[float]:
+    """A swapping processor stores one half for about one generation time. Both ends wait for the last hop."""
+    if len(generation_ns) == 1:
+        return [0.0, 0.0]
+    mean_ns = sum(generation_ns) / len(generation_ns)
+    end_ns = min(max(completion_ns - mean_ns, 0), window_ns) + propagation_ns / 2
+    return [end_ns, *[min(mean_ns, window_ns / 2)] * (len(generation_ns) - 1), end_ns]
 
 
 def _compute_failure(link: LinkSpec, duration_ns: int) -> float:
