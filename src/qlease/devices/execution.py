@@ -1,7 +1,8 @@
 """Walks one part of a program's graph on one processor, in declared time."""
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from functools import partial
 from heapq import heappop, heappush
 
 from qlease.devices.frame_tracker import REBUILT
@@ -16,6 +17,8 @@ from qlease.model.reports import FrameReport, PartPlan, RunPlan
 
 # One event runs at most this many operations, which keeps other programs' corrections on time.
 MAX_OPERATIONS_PER_EVENT = 256
+# Starting a remote operation counts as this many.
+REMOTE_OPERATION_COST = 8
 # The most by which slack may move an operation's deadline. It bounds how long the operation can be overtaken.
 MAX_SLACK_NS = 200 * MILLISECOND
 # Under load, a step of the nominal path takes about this many times as long.
@@ -71,8 +74,7 @@ class PartExecution:
         self._open_paths_ns: dict[int, int] = {}
         self._is_resume_scheduled = False
         start_ns = host.events.real_ns + host.pacing.min_lead_ns
-        for number in part.arrivals:
-            self._arrive(number, start_ns)
+        host.timeline.run_in_chunks(partial(self._count_arrivals, start_ns), part.arrivals)
         if plan.epoch and run.tracking_worker is not None:
             self._awaiting_frame[REBUILT] = (REBUILT, start_ns + REBUILD_TIMEOUT_NS * plan.operation_count)
 
@@ -124,7 +126,8 @@ class PartExecution:
         return True
 
     def complete(self, index: int, finished_ns: int) -> None:
-        self._release_listed_successors(index, finished_ns)
+        role, first_step, second_step = _unpack_record(self._records, index % self._row_count * _RECORD_BYTES)[3:6]
+        self._release_successors(index, role, first_step, second_step, finished_ns)
         self._fire_ready()
 
     def compute_deadline(self, index: int, ready_ns: int) -> int:
@@ -140,6 +143,17 @@ class PartExecution:
     def _arrive(self, number: int, time_ns: int) -> None:
         if (row := self._find_row(number)) is not None:
             self._count_predecessor(number // self.run.operation_count * self._row_count + row, time_ns)
+
+    def _count_arrivals(self, time_ns: int, numbers: Sequence[int]) -> None:
+        for number in numbers if self.run.is_active else ():
+            self._arrive(number, time_ns)
+        self._schedule_resume()
+
+    def _count_successors(self, index: int, finished_ns: int, steps: Sequence[int]) -> None:
+        for step in steps if self.run.is_active else ():
+            if index + step < self._index_count:
+                self._count_predecessor(index + step, finished_ns)
+        self._schedule_resume()
 
     def _count_predecessor(self, index: int, finished_ns: int) -> None:
         if (earlier_ns := self._waiting_times_ns.pop(index, None)) is None:
@@ -171,17 +185,17 @@ class PartExecution:
 
     def _release_listed_successors(self, index: int, finished_ns: int) -> None:
         row, starts = index % self._row_count, self._graph.successor_starts.cast("i")
-        for step in self._graph.successor_steps.cast("i")[starts[row] : starts[row + 1]]:
-            if index + step < self._index_count:
-                self._count_predecessor(index + step, finished_ns)
+        steps = self._graph.successor_steps.cast("i")[starts[row] : starts[row + 1]]
+        self._host.timeline.run_in_chunks(partial(self._count_successors, index, finished_ns), steps)
         if self._roles[row] & Role.SIGNALS:
             number = index // self._row_count * self.run.operation_count + self._operations[row]
-            self._send_signals(number, row, finished_ns)
+            rows = self._graph.signal_rows.cast("i")
+            signals = range(bisect_left(rows, row), bisect_right(rows, row))
+            self._host.timeline.run_in_chunks(partial(self._send_signals, number, finished_ns), signals)
 
-    def _send_signals(self, number: int, row: int, finished_ns: int) -> None:
-        host, graph = self._host, self._graph
-        rows, parts, steps = graph.signal_rows.cast("i"), graph.signal_parts.cast("i"), graph.signal_steps.cast("i")
-        for index in range(bisect_left(rows, row), bisect_right(rows, row)):
+    def _send_signals(self, number: int, finished_ns: int, signals: Sequence[int]) -> None:
+        host, parts, steps = self._host, self._graph.signal_parts.cast("i"), self._graph.signal_steps.cast("i")
+        for index in signals if self.run.is_active else ():
             processor = self.run.processors[parts[index]]
             time_ns = finished_ns + host.testbed.get_relay_delay_ns(self._processor, processor)
             signal = Signal(processor, self.run.number, number + steps[index], finished_ns, time_ns)
@@ -202,7 +216,7 @@ class PartExecution:
         row_count, rank_limit, offset_ns = self._row_count, run.lease.rank_limit, events.offset_ns
         # Operations just beyond the horizon run now, to save an event.
         horizon_ns, latest_ns, budget = events.horizon_ns + MILLISECOND, 0, MAX_OPERATIONS_PER_EVENT
-        while ready and budget:
+        while ready and budget > 0:
             budget -= 1
             index, ready_ns = item = ready.pop()
             row = index % row_count
@@ -229,6 +243,7 @@ class PartExecution:
                     continue
                 ready_ns = self._apply_frame(message, kind, ready_ns)
             if kind >= REMOTE:
+                budget -= REMOTE_OPERATION_COST - 1
                 self._open_paths_ns[index] = path_ns
                 self._start_remote(self, index, number, kind, ready_ns)
                 continue
@@ -245,7 +260,11 @@ class PartExecution:
                 self._release_successors(index, role, first_step, second_step, finished_ns)
         if finished:
             self._report_operations(finished, latest_ns)
-        if ready and not self._is_resume_scheduled:
+        if ready:
+            self._schedule_resume()
+
+    def _schedule_resume(self) -> None:
+        if self._ready and not self._is_resume_scheduled:
             self._is_resume_scheduled = True
             timeline = self._host.timeline
             timeline.schedule(timeline.read_clock() + 1, self._resume, None)

@@ -1,5 +1,6 @@
 """Hands what arrives from the coordinator path to the ends, the parts and the frame trackers of one worker."""
 
+from collections.abc import Sequence
 from functools import partial
 
 from qlease.devices.frame_tracker import FrameTracker
@@ -17,7 +18,7 @@ class FeedForward:
         self._teleporters = {index: processor.teleporter for index, processor in processors.items()}
         self.trackers: dict[int, FrameTracker] = {}
 
-    def handle_messages(self, messages: list[RelayMessage]) -> None:
+    def handle_messages(self, messages: Sequence[RelayMessage]) -> None:
         teleporters, trackers, runs = self._teleporters, self.trackers, self._host.runs
         for message in messages:
             if message.run not in runs:

@@ -9,6 +9,7 @@ delays no output, and a batch finds the graph in the cache.
 """
 
 from bisect import bisect_left, bisect_right
+from itertools import islice
 from struct import Struct
 
 import msgspec
@@ -22,7 +23,9 @@ from qlease.model.reports import ATTEMPT_BITS, RunPlan
 # The number of the `FrameValue` that starts a run after a rollback.
 REBUILT = -1
 # One turn replays at most this many committed operations.
-REPLAY_CHUNK_LENGTH = 1024
+REPLAY_CHUNK_LENGTH = 512
+# One step evaluates at most this many nodes, however many a late bit completes.
+MAX_NODES_PER_STEP = 1024
 _COMMITTED = 4
 # A source node, its by-product and the time of that.
 _SOURCE = Struct("iiq")
@@ -34,15 +37,17 @@ _decoder = msgspec.msgpack.Decoder(FrameGraph)
 class _Evaluation:
     """One execution's nodes. `source_count` of its operations have not sent their bits yet.
 
-    `pending` has the sources that have not been evaluated, and `triggered_count` outputs may need them.
+    `pending` has the sources that have not been evaluated, and `triggered_count` outputs may need them. `known` has
+    the nodes whose values have not been passed on.
     """
 
-    __slots__ = ("arrived_counts", "pending", "source_count", "times_ns", "triggered_count", "values")
+    __slots__ = ("arrived_counts", "known", "pending", "source_count", "times_ns", "triggered_count", "values")
 
     def __init__(self, source_count: int, node_count: int, triggered_count: int) -> None:
         self.source_count = source_count
         self.triggered_count = triggered_count
         self.pending = bytearray()
+        self.known: list[int] = []
         self.arrived_counts, self.values, self.times_ns = (np.zeros(node_count, code).data for code in "iBq")
 
 
@@ -97,7 +102,8 @@ class FrameTracker:
 
     def _evaluate_sources(self, evaluation: _Evaluation, first_number: int) -> None:
         arrived_counts, values, times_ns = evaluation.arrived_counts, evaluation.values, evaluation.times_ns
-        input_counts, first_output, known = self._input_counts, self._first_output, []
+        input_counts, known = self._input_counts, evaluation.known
+        is_scheduled = bool(known)
         for source, by_product, time_ns in _SOURCE.iter_unpack(evaluation.pending):
             for node, value in ((source, by_product & 1), (source + 1, by_product >> 1)):
                 if value:
@@ -108,8 +114,15 @@ class FrameTracker:
                 if arrived_count == input_counts[node]:
                     known.append(node)
         evaluation.pending = bytearray()
+        if not is_scheduled:
+            self._propagate_values((evaluation, first_number))
+
+    def _propagate_values(self, task: tuple[_Evaluation, int]) -> None:
+        evaluation, first_number = task
+        arrived_counts, values, times_ns = evaluation.arrived_counts, evaluation.values, evaluation.times_ns
+        input_counts, first_output, known = self._input_counts, self._first_output, evaluation.known
         starts, targets, weights = self._edge_starts, self._edge_targets, self._graph.edge_weights
-        for node in known:
+        for node in islice(known, MAX_NODES_PER_STEP):
             value, time_ns = values[node], times_ns[node]
             if node >= first_output:
                 evaluation.triggered_count -= 1
@@ -125,6 +138,9 @@ class FrameTracker:
                 if arrived_count == input_counts[target]:
                     known.append(target)
                 edge += 1
+        del known[:MAX_NODES_PER_STEP]
+        if known and self._run.is_active:
+            self._host.timeline.schedule(self._host.timeline.read_clock() + 1, self._propagate_values, task)
 
     def _send_output(self, first_number: int, output: int, value: int, time_ns: int) -> None:
         number = first_number + self._output_operations[output]

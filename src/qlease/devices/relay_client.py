@@ -1,7 +1,7 @@
 """A worker's side of the coordinator path: it batches messages, chooses relays and removes the second copies."""
 
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 
 import msgspec
 
@@ -30,7 +30,7 @@ PATH_KEEPALIVE_INTERVAL_NS = 10 * SECOND
 SEQUENCE_WINDOW = 1024
 
 # Takes messages whose `birth_ns` is a lower bound on this worker's clock.
-Receiver = Callable[[list[RelayMessage]], None]
+Receiver = Callable[[Sequence[RelayMessage]], None]
 
 
 class _Batch(msgspec.Struct, array_like=True, gc=False):
@@ -208,7 +208,7 @@ class RelayClient:
         if distance < 0:
             highest, mask, distance = batch.sequence, mask << min(-distance, SEQUENCE_WINDOW), 0
         self._received[batch.incarnation] = (highest, (mask | 1 << distance) & (1 << SEQUENCE_WINDOW) - 1)
-        receive(messages)
+        self._timeline.run_in_chunks(receive, messages)
 
     def _send_pings(self, overdue: set[str]) -> None:
         self._pinged_ns = now_ns = self._timeline.now_ns

@@ -1,6 +1,6 @@
 """The node that hosts simulated processors and link generators."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from statistics import median_low
 
 import msgspec
@@ -41,6 +41,11 @@ _frame_decoder = msgspec.msgpack.Decoder(Frame)
 _grant_decoder = msgspec.msgpack.Decoder(Grant)
 _reservation_decoder = msgspec.msgpack.Decoder(list[Reservation])
 _request_decoder = msgspec.msgpack.Decoder(GetWorkerStatus)
+
+
+def _call_actions(actions: Sequence[Callable[[], None]]) -> None:
+    for action in actions:
+        action()
 
 
 class Worker:
@@ -110,7 +115,7 @@ class Worker:
         events.read_clock()
         start_ns = timeline.now_ns if self._turn_start_ns is None else self._turn_start_ns
         timeline.run_due_timers(MAX_TURN_NS)
-        events.run_due_events(MAX_TURN_NS + (interval_ns := self._turn_interval_ns))
+        events.run_due_events(MAX_TURN_NS + (interval_ns := self._turn_interval_ns) // 2)
         now_ns, self._turn_start_ns = timeline.now_ns, None
         self._busy_ns += now_ns - start_ns
         due_ns = min(timeline.get_next_due_ns(), events.get_next_due_ns())
@@ -209,9 +214,7 @@ class Worker:
         self._relay.open_paths({self._layout.processor_workers[processor] for processor in run.processors})
         for generator in self._wiring.generators.values():
             generator.start_run(run, plan)
-        for action in host.deferred.pop(plan.run, ()):
-            action()
-        self._fire_leased_operations(run)
+        self._timeline.run_in_chunks(_call_actions, host.deferred.pop(plan.run, ()))
 
     def _fire_leased_operations(self, run: Run) -> None:
         for processor in self._processors.values():
