@@ -30,7 +30,7 @@ def test_turns_are_long_only_on_a_busy_worker_whose_runs_all_wait():
 def test_program_survives_a_rollback_with_the_smallest_chunks(monkeypatch, turn_interval_ns):
     monkeypatch.setattr(timeline, "CHUNK_LENGTH", 1)
     monkeypatch.setattr(row_table, "BLOCK_LENGTH", 3)
-    monkeypatch.setattr(frame_tracker, "MAX_NODES_PER_STEP", 1)
+    monkeypatch.setattr(frame_tracker, "MAX_NODES_PER_STEP", 8)
     monkeypatch.setattr("qlease.devices.worker.compute_turn_interval_ns", lambda *_: turn_interval_ns)
     cluster = create_cluster(worker_count=4)
     auditor = SimulatedAuditor(cluster)

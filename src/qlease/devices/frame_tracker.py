@@ -69,6 +69,7 @@ class FrameTracker:
         # By attempt key: the bits that are still missing, and the parity and the time of the others.
         self._partial: dict[int, tuple[int, int, int]] = {}
         self._first_number = plan.first_execution * plan.operation_count
+        self._propagating_count = 0
         self._committed = plan.committed
         if plan.epoch:
             self._replay_committed(0)
@@ -115,6 +116,7 @@ class FrameTracker:
                     known.append(node)
         evaluation.pending = bytearray()
         if not is_scheduled:
+            self._propagating_count += 1
             self._propagate_values((evaluation, first_number))
 
     def _propagate_values(self, task: tuple[_Evaluation, int]) -> None:
@@ -139,7 +141,9 @@ class FrameTracker:
                     known.append(target)
                 edge += 1
         del known[:MAX_NODES_PER_STEP]
-        if known and self._run.is_active:
+        if not known:
+            self._propagating_count -= 1
+        elif self._run.is_active:
             self._host.timeline.schedule(self._host.timeline.read_clock() + 1, self._propagate_values, task)
 
     def _send_output(self, first_number: int, output: int, value: int, time_ns: int) -> None:
@@ -160,11 +164,12 @@ class FrameTracker:
     def _replay_committed(self, start: int) -> None:
         """Rebuild the frame from the ledger's bits, and then let the parts start."""
         timeline, time_ns = self._host.timeline, self._host.events.real_ns
-        for index in range(start, min(start + REPLAY_CHUNK_LENGTH, len(self._committed))):
+        end = start if self._propagating_count else min(start + REPLAY_CHUNK_LENGTH, len(self._committed))
+        for index in range(start, end):
             if value := self._committed[index]:
                 self.add_source(self._first_number + index, value ^ _COMMITTED, time_ns)
-        if start + REPLAY_CHUNK_LENGTH >= len(self._committed):
+        if end == len(self._committed) and not self._propagating_count:
             for part in range(len(self._run.processors)):
                 self._send_value(part, REBUILT, 0, time_ns)
         elif self._run.is_active:
-            timeline.schedule(timeline.read_clock() + 1, self._replay_committed, start + REPLAY_CHUNK_LENGTH)
+            timeline.schedule(timeline.read_clock() + 1, self._replay_committed, end)

@@ -118,9 +118,9 @@ class Worker:
         events.run_due_events(MAX_TURN_NS + (interval_ns := self._turn_interval_ns) // 2)
         now_ns, self._turn_start_ns = timeline.now_ns, None
         self._busy_ns += now_ns - start_ns
-        due_ns = min(timeline.get_next_due_ns(), events.get_next_due_ns())
-        # What has become due during a long turn waits for the next.
-        if due_ns > now_ns - interval_ns:
+        due_ns = min(timer_ns := timeline.get_next_due_ns(), events.get_next_due_ns())
+        # Events that have become due during a long turn wait for the next.
+        if timer_ns > now_ns and due_ns > now_ns - interval_ns:
             due_ns = max(due_ns, start_ns + max(pacing.tick_ns, interval_ns))
         for channel in self._channels:
             if channel.outbox:
