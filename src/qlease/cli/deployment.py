@@ -83,6 +83,7 @@ def plan_cluster(
         ("Workers", f"{layout.worker_count}, spares: {layout.spare_count}"),
         ("URLs", ",".join(config.list_urls()[: layout.coordinator_count])),
         ("Goodput", f"about {report.estimated_goodput:,}/s, limited by {report.limit}"),
+        ("Failover", f"about {report.failover_goodput:,}/s without one coordinator"),
         ("Target", f"{report.target_goodput:,}/s"),
         ("Verdict", "the hosts do not suffice for the target" if report.problems else "the hosts suffice"),
     ]

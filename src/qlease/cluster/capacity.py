@@ -6,7 +6,12 @@ from typing import Final
 import msgspec
 
 from qlease.cluster.config import ClusterConfig
-from qlease.cluster.cost_model import PEAK_LINK_UTILIZATION, compute_link_rate, find_host_limit
+from qlease.cluster.cost_model import (
+    PEAK_LINK_UTILIZATION,
+    compute_link_rate,
+    estimate_failover_goodput,
+    find_host_limit,
+)
 from qlease.cluster.inventory import Host
 from qlease.model.layout import get_role
 
@@ -25,11 +30,12 @@ POOL_PROCESS_MEMORY_GIB: Final = 0.5
 class CapacityReport(msgspec.Struct, frozen=True):
     """Goodput is in remote operations per second, of one-hop programs. The hosts suffice if there are no `problems`.
 
-    `limit` names what keeps `estimated_goodput` from being higher.
+    `limit` names what keeps `estimated_goodput` from being higher. `failover_goodput` is that without one coordinator.
     """
 
     target_goodput: int
     estimated_goodput: int
+    failover_goodput: int
     limit: str
     busiest_host: str
     unused_host_count: int
@@ -43,11 +49,16 @@ def assess_capacity(config: ClusterConfig, hosts: Sequence[Host], target_goodput
         memory_gib = sum(_estimate_memory_gib(config, name) for name in nodes_by_host.get(host.name, ()))
         if memory_gib > host.memory_gib and len(problems) < 5:
             problems.append(f"{host.name} needs {memory_gib:.1f} GiB of memory and has {host.memory_gib:g}")
-    goodput, limit, busiest_host = estimate_goodput(config, {host.name: host.core_count for host in hosts})
+    core_counts = {host.name: host.core_count for host in hosts}
+    goodput, limit, busiest_host = estimate_goodput(config, core_counts)
     if goodput < target_goodput * 0.999:
         problems.append(f"{limit} limits goodput to {goodput:,.0f}/s")
     unused_count = len(hosts) - len(nodes_by_host)
-    return CapacityReport(round(target_goodput), round(goodput), limit, busiest_host, unused_count, problems)
+    node_hosts = {name: address.host for name, address in config.addresses.items()}
+    failover_goodput = min(estimate_failover_goodput(config.layout, node_hosts, core_counts), goodput)
+    return CapacityReport(
+        round(target_goodput), round(goodput), round(failover_goodput), limit, busiest_host, unused_count, problems
+    )
 
 
 def estimate_goodput(config: ClusterConfig, core_counts: dict[str, int], speed: float = 1.0) -> tuple[float, str, str]:

@@ -8,7 +8,7 @@ import collections
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Final, NamedTuple
 
-from qlease.model.layout import Layout, get_role, get_worker_name
+from qlease.model.layout import Layout, get_coordinator, get_role, get_worker_name
 from qlease.model.node import SECOND
 from qlease.model.testbed import Testbed, TestbedSpec
 
@@ -70,22 +70,32 @@ def estimate_leader_cost(processor_workers: Sequence[int], link_workers: Sequenc
     return LEADER_COST._replace(max_frame_cores=1.0) if has_link_workers else LEADER_COST
 
 
-def estimate_node_costs(layout: Layout) -> dict[str, Cost]:
-    """Return each node's cost per remote operation of the cluster, while the preferred leaders lead."""
+def estimate_node_costs(layout: Layout, lost_coordinator: int | None = None) -> dict[str, Cost]:
+    """Return each node's cost per remote operation of the cluster, while all but `lost_coordinator` serve."""
     costs = _estimate_worker_costs(layout) | dict.fromkeys(layout.list_spares(), Cost(0))
-    leader_cost = estimate_leader_cost(layout.processor_workers, layout.link_workers)
+    return costs | estimate_coordinator_costs(layout, lost_coordinator)
+
+
+def estimate_coordinator_costs(layout: Layout, lost_coordinator: int | None) -> dict[str, Cost]:
+    """Return the costs of the coordinators' nodes. The first live replica of each group leads it."""
+
+    def list_live_nodes(names: Iterable[str]) -> list[str]:
+        return [name for name in names if get_coordinator(name) != lost_coordinator]
+
+    costs, leader_cost = {}, estimate_leader_cost(layout.processor_workers, layout.link_workers)
     for shard in range(layout.shard_count):
-        leader, *followers = layout.rank_ledger_replicas(shard)
+        leader, *followers = list_live_nodes(layout.rank_ledger_replicas(shard))
         costs[leader] = leader_cost.scale_share(1 / layout.shard_count)
         costs |= dict.fromkeys(followers, FOLLOWER_COST.scale_share(1 / layout.shard_count))
-    *followers, leader = layout.list_catalog_replicas()
+    *others, preferred = layout.list_catalog_replicas()
+    leader, *followers = list_live_nodes([preferred, *others])
     costs |= dict.fromkeys(followers, CATALOG_FOLLOWER_COST) | {leader: CATALOG_LEADER_COST}
-    relays = layout.list_relays()
+    relays = list_live_nodes(layout.list_relays())
     frame_cores = RELAY_COST.max_frame_cores * len(set(layout.processor_workers)) / len(relays)
     for names, cost in (
         (relays, RELAY_COST._replace(max_frame_cores=frame_cores)),
-        (layout.list_gateways(), GATEWAY_COST),
-        (layout.list_samplers(), SAMPLER_COST),
+        (list_live_nodes(layout.list_gateways()), GATEWAY_COST),
+        (list_live_nodes(layout.list_samplers()), SAMPLER_COST),
     ):
         costs |= dict.fromkeys(names, cost.scale_share(1 / len(names)))
     return costs
@@ -102,15 +112,24 @@ def compute_max_goodput(costs: Iterable[Cost], core_count: float) -> float:
     return free_cores / total_s if total_s > 0 else float("inf")
 
 
-def find_host_limit(layout: Layout, node_hosts: Mapping[str, str], core_counts: Mapping[str, float]) -> HostLimit:
+def find_host_limit(
+    layout: Layout, node_hosts: Mapping[str, str], core_counts: Mapping[str, float], lost_coordinator: int | None = None
+) -> HostLimit:
     """Return the host that is full first, and the goodput then. An event loop cannot use a second core."""
     host_costs, limits = collections.defaultdict(list), []
-    for name, cost in estimate_node_costs(layout).items():
+    for name, cost in estimate_node_costs(layout, lost_coordinator).items():
         host_costs[node_hosts[name]].append(cost)
         if get_role(name) not in POOLED_ROLES:
             limits.append(HostLimit(compute_max_goodput([cost], 1), node_hosts[name]))
     limits += (HostLimit(compute_max_goodput(costs, core_counts[host]), host) for host, costs in host_costs.items())
     return min(limits)
+
+
+def estimate_failover_goodput(layout: Layout, node_hosts: Mapping[str, str], core_counts: Mapping[str, float]) -> float:
+    """Return the goodput at which the first host is full, after the worst loss of one coordinator."""
+    return min(
+        find_host_limit(layout, node_hosts, core_counts, lost) for lost in range(layout.coordinator_count)
+    ).goodput
 
 
 def estimate_program_limit(spec: TestbedSpec, goodput: float) -> int | None:

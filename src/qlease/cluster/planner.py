@@ -5,12 +5,12 @@ the hosts by `cost_model`. A host serves at most one coordinator, so two replica
 """
 
 import collections
-import heapq
 import math
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Final, NamedTuple
 
 import msgspec
+import numpy as np
 
 from qlease.cluster import cost_model
 from qlease.cluster.config import Address, ClusterConfig, list_node_names
@@ -44,7 +44,10 @@ LONG_ROUTE_FACTOR: Final = 1.35
 
 
 class _Candidate(NamedTuple):
-    """A layout that is sized for `demand`. `groups` has each coordinator's hosts."""
+    """A layout that is sized for `demand`. `groups` has each coordinator's hosts.
+
+    `goodput` is the mean of that with all coordinators and that after the loss of one.
+    """
 
     goodput: float
     demand: float
@@ -114,8 +117,10 @@ def _iterate_candidates(
         layout = _size_roles(spec, options, coordinator_count, demand, target, min(core_counts.values()))
         layout = msgspec.structs.replace(layout, settings=settings)
         for groups in _iterate_host_groups(hosts, layout, options, demand):
-            limit = find_host_limit(layout, _assign_hosts(layout, hosts, groups, demand), core_counts)
-            yield _Candidate(min(limit.goodput, demand), demand, layout, groups)
+            assignment = _assign_hosts(layout, hosts, groups, demand)
+            goodput = min(find_host_limit(layout, assignment, core_counts).goodput, demand)
+            failover_goodput = min(cost_model.estimate_failover_goodput(layout, assignment, core_counts), demand)
+            yield _Candidate((goodput + failover_goodput) / 2, demand, layout, groups)
 
 
 def _size_roles(
@@ -187,29 +192,35 @@ def _count_spares(assignment: Mapping[str, str], core_counts: Mapping[str, int])
 
 
 def _assign_hosts(layout: Layout, hosts: Sequence[Host], groups: list[list[Host]], demand: float) -> dict[str, str]:
-    """Put each node, heaviest first, on the least loaded host that may take it. Workers and spares come last."""
-    costs = estimate_node_costs(layout)
-    # A node is placed for the role that it takes over in a failure.
-    costs |= dict.fromkeys(layout.list_catalog_replicas(), cost_model.CATALOG_LEADER_COST)
-    costs |= dict.fromkeys(layout.list_spares(), costs["worker-0"])
-    cores = {name: cost.compute_cores(demand) for name, cost in costs.items()}
-    for shard in range(layout.shard_count):
-        leader, successor, *_ = layout.rank_ledger_replicas(shard)
-        cores[successor] = (cores[leader] + cores[successor]) / 2
+    """Put each node, heaviest first, on the host whose peak load is then the least. Workers and spares come last.
+
+    The peak is over the losses of one coordinator, so a leader's successor gets a host with room for leading.
+    """
+    cores = _tabulate_cores(layout, demand)
     names: dict[int | None, list[str]] = collections.defaultdict(list)
-    for name in sorted(cores, key=lambda name: (get_role(name) == "spare", -cores[name])):
+    for name in sorted(cores, key=lambda name: (get_role(name) == "spare", -max(cores[name]), -sum(cores[name]))):
         names[get_coordinator(name)].append(name)
     worker_hosts = [host for host in hosts if host.coordinator is None] or hosts
-    assignment, loads = {}, dict.fromkeys((host.name for host in hosts), 0.0)
+    assignment, host_loads = {}, {host.name: np.zeros(layout.coordinator_count) for host in hosts}
     for coordinator, candidates in (*enumerate(groups), (None, worker_hosts)):
-        queue = [(loads[host.name], index, host) for index, host in enumerate(candidates)]
-        heapq.heapify(queue)
+        loads = np.array([host_loads[host.name] for host in candidates])
+        core_counts = np.array([[host.core_count] for host in candidates])
         for name in names[coordinator]:
-            _, index, host = queue[0]
-            assignment[name] = host.name
-            loads[host.name] += cores[name] / host.core_count
-            heapq.heapreplace(queue, (loads[host.name], index, host))
+            new_loads = loads + np.array(cores[name]) / core_counts
+            index = int(np.lexsort((new_loads.sum(axis=1), new_loads.max(axis=1)))[0])
+            assignment[name] = candidates[index].name
+            loads[index] = host_loads[assignment[name]] = new_loads[index]
     return assignment
+
+
+def _tabulate_cores(layout: Layout, demand: float) -> dict[str, list[float]]:
+    """Return each node's cores at `demand`, by the coordinator that is lost."""
+    count = layout.coordinator_count
+    cores = {name: [cost.compute_cores(demand)] * count for name, cost in estimate_node_costs(layout).items()}
+    for lost in range(count):
+        for name, cost in cost_model.estimate_coordinator_costs(layout, lost).items():
+            cores[name][lost] = cost.compute_cores(demand)
+    return cores | dict.fromkeys(layout.list_spares(), cores["worker-0"])
 
 
 def _choose_coordinator_count(hosts: Sequence[Host], options: ClusterOptions) -> int:

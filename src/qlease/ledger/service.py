@@ -83,7 +83,7 @@ class LedgerService(ReplicatedService):
 
     def __init__(self, environment: Environment, layout: Layout, storage: Storage) -> None:
         shard = get_node_index(environment.name)
-        members = layout.list_ledger_replicas(shard)
+        members = layout.rank_ledger_replicas(shard)
         self.state = self.state_type(layout, shard, storage.records)
         self.queries = LedgerQueries(self.state)
         timeouts = compute_timeouts(self.state.testbed, layout.settings)
@@ -94,7 +94,7 @@ class LedgerService(ReplicatedService):
             self.state,
             Request,
             election_timeout_ns=timeouts.election_ns,
-            preferred_leader=layout.rank_ledger_replicas(shard)[0],
+            preferred_leader=members[0],
         )
         self.replica.max_snapshot_grace_ns, self.replica.max_load_grace_ns = 0, timeouts.max_grace_ns
         self._leases: LeaseService | None = None

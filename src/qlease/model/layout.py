@@ -46,9 +46,13 @@ class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return [f"ledger-{shard}-c{coordinator}" for coordinator in range(self.coordinator_count)]
 
     def rank_ledger_replicas(self, shard: int) -> list[str]:
-        """Return a shard's replicas in the order in which they campaign. The first is the preferred leader."""
-        replicas, first = self.list_ledger_replicas(shard), shard % self.coordinator_count
-        return replicas[first:] + replicas[:first]
+        """Return a shard's replicas in the order in which they campaign. The first is the preferred leader.
+
+        The shards of one preferred leader have different successors. The number of coordinators is 1 or a prime.
+        """
+        replicas, count = self.list_ledger_replicas(shard), self.coordinator_count
+        stride = 1 + shard // count % max(count - 1, 1)
+        return [replicas[(shard + rank * stride) % count] for rank in range(count)]
 
     def list_gateways(self) -> list[str]:
         return self._list_per_coordinator("gateway", self.gateway_count)
