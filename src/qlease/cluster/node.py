@@ -66,8 +66,9 @@ def build_protocol_node(
     router = _build_replica(runner, config, directory)
     replica = router.node.replica
     runner.network.handle_disconnection = replica.handle_disconnection
-    if priorities.has_real_time_leaders(config):
-        runner.before_write = priorities.build_priority_updater(lambda: replica.leader == runner.name)
+    if config.layout.settings.real_time_priority:
+        is_real_time = priorities.has_real_time_leaders(config)
+        runner.before_write = priorities.build_priority_updater(lambda: replica.leader == runner.name, is_real_time)
     return router
 
 

@@ -1,7 +1,9 @@
 """How the kernel schedules each role. See journal/worker-latency.md and unprivileged-scheduling.md."""
 
 import asyncio
+import contextlib
 import os
+import threading
 from collections.abc import Callable
 from typing import Final
 
@@ -25,6 +27,8 @@ SESSION_ATTEMPT_COUNT: Final = 300
 # Below that of workers and relays. With fewer cores, real-time leaders could starve their own followers.
 LEADER_PRIORITY: Final = 1
 MIN_LEADER_CORE_COUNT: Final = 8
+# Otherwise a leader gets about four times a follower's share of a core. See journal/slow-leaders.md.
+LEADER_NICENESS_DECREMENT: Final = 6
 
 
 def is_crowded(config: ClusterConfig) -> bool:
@@ -65,18 +69,28 @@ def has_real_time_leaders(config: ClusterConfig) -> bool:
     return config.layout.settings.real_time_priority and config.is_local and has_enough_cores
 
 
-def build_priority_updater(is_leading: Callable[[], bool]) -> Callable[[], None]:
-    """Return a function that keeps this thread at `LEADER_PRIORITY` exactly while `is_leading()` holds.
+def build_priority_updater(is_leading: Callable[[], bool], is_real_time: bool = True) -> Callable[[], None]:
+    """Return a function that keeps `LEADER_PRIORITY`, or a lower niceness, exactly while `is_leading()` holds.
 
     An ordinary thread can wait behind a busy real-time worker for longer than the election timeout, even while other
     cores are idle. See journal/failover.md.
     """
-    was_leading = False
+    was_leading, niceness = False, os.nice(0)
 
     def update_priority() -> None:
         nonlocal was_leading
         if is_leading() != was_leading:
             was_leading = not was_leading
-            request_real_time_priority(LEADER_PRIORITY if was_leading else 0)
+            if is_real_time:
+                request_real_time_priority(LEADER_PRIORITY if was_leading else 0)
+            else:
+                _request_niceness(niceness - LEADER_NICENESS_DECREMENT * was_leading)
 
     return update_priority
+
+
+def _request_niceness(niceness: int) -> None:
+    """Set it for every thread, because one that waits for the core may hold the interpreter lock."""
+    for thread in threading.enumerate():
+        with contextlib.suppress(OSError):
+            os.setpriority(os.PRIO_PROCESS, thread.native_id or 0, niceness)

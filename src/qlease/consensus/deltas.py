@@ -2,7 +2,7 @@
 
 A *delta* is the difference between the states at two committed indices, with the record store's rows. It is neither
 stored nor acknowledged. The entries remain the only source of truth: a follower applies them itself if a delta is lost
-or late, or its leader is in doubt, and that gives the same state.
+or late, and that gives the same state.
 """
 
 from collections import deque
@@ -18,7 +18,7 @@ DELTA_INTERVAL_NS: Final = 250 * MILLISECOND
 MAX_DELTA_APPLY_TIME_NS: Final = 20 * MILLISECOND
 # It is also sent once they have this size, which bounds the time to build or adopt it.
 MAX_DELTA_ENTRY_BYTES: Final = 1 << 20
-_WAIT_NS: Final = 2 * DELTA_INTERVAL_NS
+_WAIT_NS: Final = 3 * DELTA_INTERVAL_NS
 
 
 class DeltaStateMachine(Protocol):
@@ -51,12 +51,12 @@ class DeltaSender:
         self._state_machine.track_changes(False)
         self._member.storage.records.captured_rows = None
 
-    def add_entry(self, now_ns: int, byte_count: int, duration_ns: int) -> None:
-        """Note that the leader took `duration_ns` to apply the next entry, of `byte_count` bytes."""
+    def add_entry(self, now_ns: int, byte_count: int, duration_ns: int, grace_ns: int) -> None:
+        """Note that the next entry took `duration_ns` to apply. A leader that needs `grace_ns` sends fewer deltas."""
         self._due_ns = min(self._due_ns, now_ns + DELTA_INTERVAL_NS)
         self._apply_time_ns += duration_ns
         self._byte_count += byte_count
-        if self._byte_count >= MAX_DELTA_ENTRY_BYTES or self._apply_time_ns >= MAX_DELTA_APPLY_TIME_NS:
+        if self._byte_count >= MAX_DELTA_ENTRY_BYTES or self._apply_time_ns >= MAX_DELTA_APPLY_TIME_NS + grace_ns // 4:
             self._due_ns = min(self._due_ns, now_ns + 1)
 
     def is_due(self, now_ns: int) -> bool:
@@ -89,6 +89,11 @@ class DeltaReceiver:
     def handle_delta(self, delta: Delta) -> None:
         self._deltas.append(delta)
         self._received_ns = self._member.environment.read_clock()
+
+    def extend_deadline(self) -> None:
+        """Give a new leader the time for its first delta."""
+        if self._received_ns is not None:
+            self._received_ns = self._member.environment.read_clock()
 
     def get_deadline_ns(self) -> int:
         """Return the time at which this follower stops waiting for a delta."""

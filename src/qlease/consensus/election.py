@@ -85,7 +85,8 @@ class Election:
             return False
         return self._member.log.is_vote_durable and self._has_enough_grants()
 
-    def advance(self, now_ns: int) -> int:
+    def advance(self, now_ns: int, is_current: bool) -> int:
+        """Campaign when the timer expires. A replica with entries to apply defers that, unless it `is_current`."""
         member = self._member
         if not member.log.is_vote_durable:
             # The disk's latency does not count against the election. Its completion triggers the next call.
@@ -103,7 +104,7 @@ class Election:
             self._deadline_ns = now_ns + member.heartbeat_interval_ns
         elif not member.log.jobs.is_idle:
             self._deadline_ns = now_ns + self._step_ns // 4
-        elif self._may_defer and (replay_ns := member.estimate_backlog_ns()):
+        elif self._may_defer and not is_current and (replay_ns := member.estimate_backlog_ns()):
             # A leader serves only after it has applied its log, so a replica that has done so should win.
             self._may_defer = False
             self._deadline_ns = now_ns + min(replay_ns, _MAX_DEFERRAL_FACTOR * member.election_timeout_ns)

@@ -1,6 +1,5 @@
 """The receiving side of replication."""
 
-from qlease.consensus.deltas import DeltaReceiver
 from qlease.consensus.encoding import StorageError
 from qlease.consensus.member import Member
 from qlease.consensus.messages import Append, AppendReply
@@ -16,7 +15,6 @@ class Follower:
         self.leader = leader
         self.term = term
         self.receiver = TransferReceiver(member, leader, snapshotter)
-        self.deltas: DeltaReceiver | None = None
         self._member = member
         # The log is known to equal this leader's up to here.
         self._verified_index = 0

@@ -55,6 +55,8 @@ class Replica(Member):
         self._repairer = RowRepairer(self)
         self._leader: Leader | None = None
         self._follower: Follower | None = None
+        # Deltas are between committed states, so they outlast a change of leader.
+        self._deltas: DeltaReceiver | None = None
         self._due_ns = NEVER
 
     @property
@@ -160,6 +162,13 @@ class Replica(Member):
             self._advance_leader(self._leader, now_ns)
         if self._leader is None:
             due_ns = min(due_ns, self._advance_election(now_ns))
+            if self.leader == self.name:
+                # The followers store the first entry while this replica applies its backlog.
+                return min(now_ns, self.flush())
+        elif self._leader.deltas is None and self.delta_state_machine is not None and self.peers:
+            self._leader.deltas = (
+                None if self._snapshotter.is_installing else DeltaSender(self, self.delta_state_machine)
+            )
         self.log.write()
         if self._apply_entries(now_ns):
             due_ns = now_ns
@@ -196,6 +205,8 @@ class Replica(Member):
             return
         if self._follower is None or message.term > self._follower.term:
             self._leave_role("another replica leads", Follower(self, sender, message.term, self._snapshotter))
+            if self._deltas is not None:
+                self._deltas.extend_deadline()
         assert self._follower is not None
         if message.term > self.term or self.log.vote.candidate is None:
             # An earlier incarnation may have voted in this term, so the vote counts as spent.
@@ -230,8 +241,10 @@ class Replica(Member):
 
     def _advance_election(self, now_ns: int) -> int:
         if not self._election.has_won():
-            return self._election.advance(now_ns)
-        self._follower = None
+            # A replica that only waits for the next delta has little to apply.
+            is_current = self._deltas is not None and self._deltas.is_waiting(now_ns)
+            return self._election.advance(now_ns, is_current)
+        self._follower = self._deltas = None
         self._leader = Leader(self, self._snapshotter, self._election.grants, self._batch_interval_ns)
         self._election.abandon_campaign()
         _logger.info("%s leads term %d", self.name, self.term)
@@ -248,7 +261,7 @@ class Replica(Member):
             if self._leader is not None and self._leader.deltas is not None and self._leader.deltas.is_due(start_ns):
                 # A delta gets a step of its own.
                 return True
-            if (deltas := self._get_delta_receiver()) is not None:
+            if (deltas := self._deltas) is not None:
                 if (delta := deltas.adopt_delta()) is not None:
                     # A restart would apply these entries.
                     self._snapshotter.apply_time_ns += delta.apply_time_ns
@@ -260,11 +273,12 @@ class Replica(Member):
             duration_ns = self.environment.read_clock() - entry_start_ns
             self.apply_time_ns += duration_ns
             self._snapshotter.apply_time_ns += duration_ns
+            byte_count = log.count_bytes(index - 1, index)
             # The limit keeps a pause of the process out of the estimate.
-            self.apply_cost.add_entry(log.count_bytes(index - 1, index), min(duration_ns, self.election_timeout_ns))
+            self.apply_cost.add_entry(byte_count, min(duration_ns, self.election_timeout_ns))
             if self._leader is not None:
                 if self._leader.deltas is not None:
-                    self._leader.deltas.add_entry(start_ns, log.count_bytes(index - 1, index), duration_ns)
+                    self._leader.deltas.add_entry(start_ns, byte_count, duration_ns, self.load_grace_ns)
                 self._leader.proposals.complete(index, results)
             if self.environment.read_clock() - start_ns > _APPLY_SLICE_NS:
                 return True
@@ -273,21 +287,15 @@ class Replica(Member):
     def _handle_delta(self, delta: messages.Delta) -> None:
         follower = self._follower
         if follower is not None and delta.term == follower.term and self.delta_state_machine is not None:
-            follower.deltas = follower.deltas or DeltaReceiver(self, self.delta_state_machine)
-            follower.deltas.handle_delta(delta)
+            self._deltas = self._deltas or DeltaReceiver(self, self.delta_state_machine)
+            self._deltas.handle_delta(delta)
             # The leader has applied these entries, and they are this replica's own if it has matched them.
             follower.learn_commit_index(delta.index)
 
-    def _get_delta_receiver(self) -> DeltaReceiver | None:
-        """A replica that may have to lead soon applies its entries without waiting for a delta."""
-        return self._follower.deltas if self._follower is not None and self._election.has_live_leader() else None
-
     def _advance_deltas(self, now_ns: int) -> int:
-        leader = self._leader
-        if leader is not None and leader.is_ready and self.delta_state_machine is not None and self.peers:
-            leader.deltas = leader.deltas or DeltaSender(self, self.delta_state_machine)
-            return leader.deltas.advance(now_ns)
-        deltas = self._get_delta_receiver()
+        if self._leader is not None and self._leader.deltas is not None:
+            return self._leader.deltas.advance(now_ns)
+        deltas = self._deltas
         is_waiting = deltas is not None and deltas.get_deadline_ns() > now_ns
         return (
             deltas.get_deadline_ns() if deltas and is_waiting and self.applied_index < self.log.commit_index else NEVER

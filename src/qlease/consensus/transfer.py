@@ -57,6 +57,7 @@ class TransferSender:
 
     def advance(self, now_ns: int, pause_ns: int) -> int:
         """Wait `pause_ns` longer after each full chunk, which leaves a loaded leader the time for its own work."""
+        self.source.is_throttled = pause_ns > 0
         if not self._window:
             self._resend_ns = NEVER
         elif now_ns >= self._resend_ns:

@@ -12,6 +12,8 @@ from qlease.consensus.snapshots import Snapshotter
 # The receiver stores a batch of rows in one transaction. A larger one rewrites each index page less often, and costs
 # both sides memory; see journal/catch-up.md.
 _CHUNKS_PER_BATCH: Final = 24
+# Reading a batch takes the core and the interpreter lock from a loaded leader.
+_THROTTLED_CHUNKS_PER_BATCH: Final = 1
 
 
 class _RowBatch(NamedTuple):
@@ -43,6 +45,7 @@ class TransferSource:
     def __init__(self, member: Member, snapshotter: Snapshotter, records_index: int) -> None:
         self.snapshot: Snapshot | None = None
         self.retry_ns = 0
+        self.is_throttled = False
         self._member = member
         self._snapshotter = snapshotter
         self._cursor = get_cursor_after(records_index)
@@ -65,7 +68,8 @@ class TransferSource:
         storage, cursor = self._member.storage, self._cursor
         # The snapshot is chosen as late as possible, so that few entries separate it from the end of the log.
         max_version = (self.snapshot.position if self.snapshot else storage.snapshot_position).index
-        batch_bytes = _CHUNKS_PER_BATCH * storage.limits.message_bytes
+        chunk_count = _THROTTLED_CHUNKS_PER_BATCH if self.is_throttled else _CHUNKS_PER_BATCH
+        batch_bytes = chunk_count * storage.limits.message_bytes
         self._is_reading = True
         storage.bulk_jobs.submit(
             lambda: _read_batch(storage.records.writer, cursor, max_version, batch_bytes), self._accept_batch

@@ -5,8 +5,9 @@ only the new rows. A follower appends those, and leaves the rest encoded until i
 snapshot.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Final, NamedTuple
+from typing import Any, Final, NamedTuple
 
 import msgspec
 import numpy as np
@@ -17,6 +18,7 @@ from qlease.ledger.commit_table import CommitTable
 from qlease.ledger.program import Program
 from qlease.ledger.records import HistoryRecord, LiveProgramRecord, ProgressRecord, ShardRecord
 from qlease.ledger.tables import Table
+from qlease.model.program import Placement
 
 _NO_ROWS: Final = bytearray()
 _COMPRESSION_LEVEL: Final = -1
@@ -25,7 +27,8 @@ _COMPRESSION_LEVEL: Final = -1
 class _ProgramDelta(msgspec.Struct, array_like=True, gc=False):
     """`record` lacks the large columns. Each of `suffixes` replaces a history table from its entry in `offsets` on.
 
-    `numbers` (int32) and `states` (int64) list the new commits. `initial_commits` is None unless the run has changed.
+    `numbers` (int32) and `states` (int64) list the new commits. `initial_commits` is None unless the run has changed,
+    and the encoded `placement` unless that has.
     """
 
     program_id: str
@@ -36,6 +39,7 @@ class _ProgramDelta(msgspec.Struct, array_like=True, gc=False):
     offsets: list[int]
     suffixes: list[memoryview]
     initial_commits: bytes | None
+    placement: bytes | None
 
 
 class _Delta(msgspec.Struct, array_like=True):
@@ -52,6 +56,7 @@ class _Mark(NamedTuple):
 
     record: bytes
     run: int | None
+    placement: Placement | None
     starts: list[int]
     sizes: list[int]
 
@@ -62,11 +67,13 @@ class _MirroredProgram:
     commits: CommitTable
     tables: list[bytearray]
     initial_commits: bytes
+    placement: Placement | bytes | None
 
 
 _encoder = msgspec.msgpack.Encoder()
 _delta_decoder = msgspec.msgpack.Decoder(_Delta)
 _program_decoder = msgspec.msgpack.Decoder(LiveProgramRecord)
+_placement_decoder: msgspec.msgpack.Decoder[Placement | None] = msgspec.msgpack.Decoder(Placement | None)
 _shard_decoder = msgspec.msgpack.Decoder(ShardRecord)
 
 
@@ -106,6 +113,7 @@ class DeltaWriter:
             offsets,
             [memoryview(table)[offset:] for table, offset in zip(_list_tables(record.history), offsets, strict=True)],
             None if old is not None and old.run == new.run else record.initial_commits,
+            None if old is not None and old.placement is new.placement else _encoder.encode(new.placement),
         )
 
 
@@ -121,6 +129,7 @@ class StateMirror:
                 CommitTable(item.progress, len(item.progress.states) // 8),
                 _list_tables(item.history),
                 item.initial_commits,
+                item.placement,
             )
             for program_id, item in record.programs.items()
         }
@@ -134,7 +143,7 @@ class StateMirror:
                     CommitTable(ProgressRecord(), change.total_count),
                     [bytearray() for _ in change.offsets],
                 )
-                program = self._programs[change.program_id] = _MirroredProgram(b"", commits, tables, b"")
+                program = self._programs[change.program_id] = _MirroredProgram(b"", commits, tables, b"", None)
             program.record = change.record
             program.commits.add_commits(np.frombuffer(change.numbers, np.int32), np.frombuffer(change.states, np.int64))
             for table, offset, suffix in zip(program.tables, change.offsets, change.suffixes, strict=True):
@@ -142,19 +151,26 @@ class StateMirror:
                 table += suffix
             if change.initial_commits is not None:
                 program.initial_commits = change.initial_commits
+            if change.placement is not None:
+                program.placement = change.placement
         self._record = delta.record
         self._programs = {program_id: self._programs[program_id] for program_id in delta.program_ids}
         return delta.cached_keys
 
-    def build_record(self) -> ShardRecord:
-        """Return the state after the last delta. It shares its columns with this mirror."""
+    def build_record(self, is_for_encoding: bool = False) -> ShardRecord:
+        """Return the state after the last delta. It shares its columns with this mirror.
+
+        With `is_for_encoding`, placements stay encoded. One can have thousands of routes.
+        """
         record = _shard_decoder.decode(self._record)
         for program_id, mirrored in self._programs.items():
             program = (
                 _program_decoder.decode(mirrored.record) if isinstance(mirrored.record, bytes) else mirrored.record
             )
             mirrored.commits.share_columns(program.progress)
-            program.initial_commits = mirrored.initial_commits
+            program.initial_commits, placement = mirrored.initial_commits, mirrored.placement
+            decode: Callable[[bytes], Any] = msgspec.Raw if is_for_encoding else _placement_decoder.decode
+            program.placement = decode(placement) if isinstance(placement, bytes) else placement
             history = program.history
             history.results, history.remotes, history.hops, history.pairs = mirrored.tables
             record.programs[program_id] = program
@@ -172,7 +188,8 @@ def _mark_program(program: Program) -> _Mark:
         progress=ProgressRecord(committed_count=record.progress.committed_count),
         history=replace(history, results=_NO_ROWS, remotes=_NO_ROWS, hops=_NO_ROWS, pairs=_NO_ROWS),
         initial_commits=b"",
+        placement=None,
     )
     starts = [history.result_starts[-1]] * 3 + [history.pair_starts[-1]]
     sizes = [len(history.results), len(history.remotes), len(history.hops), program.history.count_confirmed_bytes()]
-    return _Mark(_encoder.encode(small_record), record.run, starts, sizes)
+    return _Mark(_encoder.encode(small_record), record.run, record.placement, starts, sizes)

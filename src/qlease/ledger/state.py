@@ -95,7 +95,7 @@ class LedgerState:
     def create_snapshot(self) -> list[bytes | memoryview]:
         if self._mirror is None:
             self._joiner.update_record()
-        record = self._record if self._mirror is None else self._mirror.build_record()
+        record = self._record if self._mirror is None else self._mirror.build_record(is_for_encoding=True)
         return join_snapshot(record, self.blobs.list_cached_programs())
 
     def restore_snapshot(self, snapshot: memoryview) -> None:
