@@ -7,10 +7,11 @@ the hosts by `cost_model`. A host serves at most one coordinator, so two replica
 import collections
 import math
 from collections.abc import Iterator, Mapping, Sequence
-from typing import Final, NamedTuple
+from typing import Any, Final, NamedTuple
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from qlease.cluster import cost_model
 from qlease.cluster.config import Address, ClusterConfig, list_node_names
@@ -38,6 +39,8 @@ SIZING_STEP_COUNT: Final = 50
 WORKER_IMBALANCE: Final = 1.1
 # A relay adds latency when it is busy, and takes over the workers of a lost coordinator's relay.
 RELAY_UTILIZATION: Final = 0.4
+# How much the worst loss of one coordinator counts, against the state with all of them.
+FAILOVER_WEIGHT: Final = 0.5
 WORKERS_PER_SPARE: Final = 12
 # Long routes lose pairs to the stalls of busy workers, so idle cores raise the number of workers by up to this factor.
 LONG_ROUTE_FACTOR: Final = 1.35
@@ -46,7 +49,7 @@ LONG_ROUTE_FACTOR: Final = 1.35
 class _Candidate(NamedTuple):
     """A layout that is sized for `demand`. `groups` has each coordinator's hosts.
 
-    `goodput` is the mean of that with all coordinators and that after the loss of one.
+    `goodput` is a weighted mean of that with all coordinators and that after the loss of one.
     """
 
     goodput: float
@@ -120,7 +123,7 @@ def _iterate_candidates(
             assignment = _assign_hosts(layout, hosts, groups, demand)
             goodput = min(find_host_limit(layout, assignment, core_counts).goodput, demand)
             failover_goodput = min(cost_model.estimate_failover_goodput(layout, assignment, core_counts), demand)
-            yield _Candidate((goodput + failover_goodput) / 2, demand, layout, groups)
+            yield _Candidate(goodput + FAILOVER_WEIGHT * (failover_goodput - goodput), demand, layout, groups)
 
 
 def _size_roles(
@@ -192,31 +195,35 @@ def _count_spares(assignment: Mapping[str, str], core_counts: Mapping[str, int])
 
 
 def _assign_hosts(layout: Layout, hosts: Sequence[Host], groups: list[list[Host]], demand: float) -> dict[str, str]:
-    """Put each node, heaviest first, on the host whose peak load is then the least. Workers and spares come last.
+    """Put each node, heaviest first, on the host whose load is then the least. Workers and spares come last.
 
-    The peak is over the losses of one coordinator, so a leader's successor gets a host with room for leading.
+    Loads include the worst loss of one coordinator, so a leader's successor gets a host with room for leading.
     """
     cores = _tabulate_cores(layout, demand)
     names: dict[int | None, list[str]] = collections.defaultdict(list)
-    for name in sorted(cores, key=lambda name: (get_role(name) == "spare", -max(cores[name]), -sum(cores[name]))):
+    for name in sorted(cores, key=lambda name: (get_role(name) == "spare", -_weigh_loads(cores[name]))):
         names[get_coordinator(name)].append(name)
     worker_hosts = [host for host in hosts if host.coordinator is None] or hosts
-    assignment, host_loads = {}, {host.name: np.zeros(layout.coordinator_count) for host in hosts}
+    assignment, host_loads = {}, {host.name: np.zeros(layout.coordinator_count + 1) for host in hosts}
     for coordinator, candidates in (*enumerate(groups), (None, worker_hosts)):
         loads = np.array([host_loads[host.name] for host in candidates])
         core_counts = np.array([[host.core_count] for host in candidates])
         for name in names[coordinator]:
-            new_loads = loads + np.array(cores[name]) / core_counts
-            index = int(np.lexsort((new_loads.sum(axis=1), new_loads.max(axis=1)))[0])
+            new_loads = loads + cores[name] / core_counts
+            index = int(_weigh_loads(new_loads).argmin())
             assignment[name] = candidates[index].name
             loads[index] = host_loads[assignment[name]] = new_loads[index]
     return assignment
 
 
-def _tabulate_cores(layout: Layout, demand: float) -> dict[str, list[float]]:
-    """Return each node's cores at `demand`, by the coordinator that is lost."""
+def _weigh_loads(loads: NDArray[np.float64]) -> Any:
+    return (1 - FAILOVER_WEIGHT) * loads[..., -1] + FAILOVER_WEIGHT * loads.max(axis=-1)
+
+
+def _tabulate_cores(layout: Layout, demand: float) -> dict[str, NDArray[np.float64]]:
+    """Return each node's cores at `demand`: by the coordinator that is lost, and last with none lost."""
     count = layout.coordinator_count
-    cores = {name: [cost.compute_cores(demand)] * count for name, cost in estimate_node_costs(layout).items()}
+    cores = {name: np.full(count + 1, cost.compute_cores(demand)) for name, cost in estimate_node_costs(layout).items()}
     for lost in range(count):
         for name, cost in cost_model.estimate_coordinator_costs(layout, lost).items():
             cores[name][lost] = cost.compute_cores(demand)
