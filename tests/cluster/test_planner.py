@@ -135,3 +135,11 @@ def test_plan_keeps_secrets_private_and_running_nodes_see_a_replaced_host(tmp_pa
         replace_host(tmp_path, "host0", "host2")
     with pytest.raises(InvalidInputError, match="not an empty directory"):
         write_deployment(read_config(tmp_path / "cluster.json"), tmp_path)
+
+
+def test_sixty_hosts_keep_their_goodput_without_one_coordinator():
+    hosts = build_hosts(60)
+    config = build_plan(hosts, goodput=75_000)
+    assert assess_capacity(config, hosts, 75_000).failover_goodput >= 75_000
+    rankings = map(config.layout.rank_ledger_replicas, range(20))
+    assert len({tuple(map(get_coordinator, ranking[:2])) for ranking in rankings}) == 20

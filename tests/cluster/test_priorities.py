@@ -79,3 +79,12 @@ def test_the_kernel_grants_a_short_time_slice_and_keeps_the_niceness():
         pytest.skip("time slices are shown only for an ordinary process on Linux 6.12 or later")
     statistics = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, check=True).stdout
     assert re.search(rf"se\.slice\s*:\s*{SHORT_TIME_SLICE_NS}\n", statistics)
+
+
+def test_a_leader_without_real_time_priority_lowers_its_niceness(monkeypatch):
+    requested, is_leading = {}, True
+    monkeypatch.setattr(os, "setpriority", lambda _, thread_id, niceness: requested.update({thread_id: niceness}))
+    update_priority = priorities.build_priority_updater(lambda: is_leading, is_real_time=False)
+    for is_leading, decrement in ((True, priorities.LEADER_NICENESS_DECREMENT), (False, 0)):  # noqa: B007
+        update_priority()
+        assert set(requested.values()) == {os.nice(0) - decrement}

@@ -1,6 +1,7 @@
 """Followers adopt their leader's deltas, and reach the state that applying the log gives. All times are virtual."""
 
 from collections import Counter
+from itertools import pairwise
 from random import Random
 
 import pytest
@@ -63,4 +64,32 @@ def test_adopted_state_equals_the_replayed_one(monkeypatch, policy, loss_share):
     assert list_rows(cluster, ADOPTER) == list_rows(cluster, REPLAYER) != []
     adopter, replayer = (entry_counts[cluster.simulator.get_node(name).state] for name in (ADOPTER, REPLAYER))
     assert adopter < replayer * (0.9 if loss_share else 0.2)
+    assert auditor.audit_after_recovery().violations == []
+
+
+def test_only_the_new_leader_applies_entries_in_a_failover(monkeypatch):
+    cluster = create_cluster()
+    auditor, applying_states, finish_entry = SimulatedAuditor(cluster), set(), LedgerState.finish_entry
+    submit_mirror_program(cluster, gate_count=200, executions=20)
+    cluster.simulator.run_for(SECOND)
+    monkeypatch.setattr(
+        LedgerState,
+        "finish_entry",
+        lambda state, *arguments: applying_states.add(state) or finish_entry(state, *arguments),
+    )
+    cluster.crash_node(LEADER)
+    cluster.simulator.run_for(2 * SECOND)
+    assert applying_states == {cluster.simulator.get_node(ADOPTER).state}
+    cluster.start_node(LEADER)
+    assert auditor.audit_after_recovery().violations == []
+
+
+def test_a_long_tail_is_stored_in_bounded_pages(monkeypatch):
+    monkeypatch.setattr(history, "PAGE_ROW_COUNT", 2)
+    cluster = create_cluster()
+    auditor, job = SimulatedAuditor(cluster), submit_mirror_program(cluster, gate_count=200)
+    assert cluster.run_until_done()
+    tail = cluster.simulator.get_node(LEADER).state.programs[job.id].record.history
+    for starts in (tail.result_starts, tail.pair_starts):
+        assert max(end - start for start, end in pairwise(starts)) < 4
     assert auditor.audit_after_recovery().violations == []

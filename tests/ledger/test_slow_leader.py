@@ -2,6 +2,7 @@
 
 import pytest
 
+from qlease.ledger import batching
 from qlease.ledger.intake import ReportIntake
 from qlease.model.node import MILLISECOND, SECOND
 from qlease.verify.simulated_audit import SimulatedAuditor
@@ -13,8 +14,7 @@ SATURATING_NS_PER_BYTE = 2000
 LINK_RATE = 2000
 
 
-@pytest.fixture
-def cluster(monkeypatch):
+def start_programs(monkeypatch):
     use_longest_report_interval(monkeypatch)
     cluster = create_cluster(build_line_testbed(8), worker_count=8)
     cluster.auditor = SimulatedAuditor(cluster)
@@ -49,7 +49,8 @@ def count_events(cluster, duration_ns):
 
 @pytest.mark.parametrize("load", [1.5, 3, 10])
 @pytest.mark.parametrize("has_failover", [False, True])
-def test_overloaded_leader_finalizes_in_time_and_settles_without_rollbacks(monkeypatch, cluster, has_failover, load):
+def test_overloaded_leader_finalizes_in_time_and_settles_without_rollbacks(monkeypatch, has_failover, load):
+    cluster = start_programs(monkeypatch)
     with monkeypatch.context() as context:
         slow_down_leaders(context, cluster, load)
         if has_failover:
@@ -61,3 +62,14 @@ def test_overloaded_leader_finalizes_in_time_and_settles_without_rollbacks(monke
     assert cluster.auditor.audit_after_recovery().violations == []
     assert counts["rollbacks"] == 0
     assert counts["remote_operations"] / 6 > 0.4 * LINK_RATE / load
+
+
+@pytest.mark.parametrize("load", [3, 6])
+def test_overloaded_leader_whose_entries_are_short_finalizes_in_time(monkeypatch, load):
+    """No entry is long enough for an election, so a faster leader never takes over."""
+    monkeypatch.setattr(batching, "MAX_BATCH_BYTES", 2000)
+    cluster = start_programs(monkeypatch)
+    with monkeypatch.context() as context:
+        slow_down_leaders(context, cluster, load)
+        cluster.simulator.run_for(4 * SECOND)
+    assert cluster.auditor.audit_after_recovery().violation_counts == {}

@@ -84,7 +84,15 @@ class History:
 
     def store_results(self) -> None:
         tail = self._tail
-        if tail.results:
+        results, remotes, hops = memoryview(tail.results), memoryview(tail.remotes), memoryview(tail.hops)
+        while results:
+            tail.results = bytearray(results[: self._limit_page_bytes(len(results), RESULT_ROW.itemsize)])
+            remote_bytes, hop_bytes = len(remotes), len(hops)
+            if len(tail.results) < len(results):
+                remote_bytes = REMOTE_ROW.size * self._count_remotes(np.frombuffer(tail.results, RESULT_ROW)["number"])
+                hop_bytes = HOP_ROW.size * int(read_columns(bytes(remotes[:remote_bytes]), REMOTE_ROW)[0].sum())
+            tail.remotes, tail.hops = bytearray(remotes[:remote_bytes]), bytearray(hops[:hop_bytes])
+            results, remotes, hops = results[len(tail.results) :], remotes[remote_bytes:], hops[hop_bytes:]
             page = self.build_result_page(tail.result_starts[-1])
             self._archive.put_page("results", page)
             tail.result_starts.append(page.next_start)
@@ -94,7 +102,7 @@ class History:
 
     def store_pairs(self) -> None:
         tail = self._tail
-        if size := self.count_confirmed_bytes():
+        while size := self._limit_page_bytes(self.count_confirmed_bytes(), PAIR_ROW.size):
             page = self._build_pair_page(tail.pair_starts[-1], tail.pairs[:size], b"")
             self._archive.put_page("pairs", page)
             tail.pair_starts.append(page.next_start)
@@ -115,7 +123,7 @@ class History:
         results = np.stack((numbers, finish_times_us, gates, first, second, clbits, conditions, lags_ns, rows["frame"]))
         if (source_operations := self._program.source_operations) is not None:
             results = np.vstack((results, view_int32(source_operations)[operations]))
-        remote_count = int(np.count_nonzero((second >= 0) & (parts[first] != parts[second])))
+        remote_count = self._count_remotes(numbers)
         remotes = read_columns(tail.remotes[len(tail.remotes) - remote_count * REMOTE_ROW.size :], REMOTE_ROW)
         hops = read_columns(tail.hops[len(tail.hops) - int(remotes[0].sum()) * HOP_ROW.size :], HOP_ROW)
         return ResultPage(
@@ -161,6 +169,17 @@ class History:
             lifetime_us=self._testbed.lifetime_ns // 1000,
             pairs=pack_columns(pairs),
         )
+
+    def _limit_page_bytes(self, byte_count: int, row_size: int) -> int:
+        """Return how much of `byte_count` the next page takes. A reader unpacks a page in one step."""
+        page_bytes = PAGE_ROW_COUNT * row_size
+        return page_bytes if self._tail.has_bounded_pages and byte_count >= 2 * page_bytes else byte_count
+
+    def _count_remotes(self, numbers: Table) -> int:
+        circuit, parts = self._program.circuit, np.array(self._program.parts)
+        operations = numbers % circuit.operation_count
+        first, second = view_int32(circuit.first_qubits)[operations], view_int32(circuit.second_qubits)[operations]
+        return int(np.count_nonzero((second >= 0) & (parts[first] != parts[second])))
 
     def _get_finish_times(self, numbers: Table) -> Table:
         return np.frombuffer(self._record.progress.states, np.int64)[numbers] >> FINISH_TIME_SHIFT

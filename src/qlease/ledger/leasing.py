@@ -96,6 +96,7 @@ class LeaseService:
         replica.propose(encode_command(StartTerm(timeouts.report_ns // 1000)))
         self.batcher = ReportBatcher(environment, replica, state)
         self.window = CongestionWindow(state.testbed)
+        replica.propose(encode_command(Sweep(timeouts.report_ns // 1000, self.window.run_limit)))
         self._started_ns = self._caught_up_ns = self._ticked_ns
         self._first_run = state.next_run
         self._reservations: ReservationSender | None = None

@@ -74,7 +74,10 @@ class ProgramRegistry:
             b"",
             submitted_us,
             ProgressRecord(),
-            HistoryRecord(unconfirmed_count=None if record.report_timeout_us is None else 0),
+            HistoryRecord(
+                unconfirmed_count=None if record.report_timeout_us is None else 0,
+                has_bounded_pages=record.run_limit is not None,
+            ),
             blobs={PROGRAM_BLOB: stored},
             weight=request.weight,
         )

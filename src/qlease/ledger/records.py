@@ -60,7 +60,7 @@ class HistoryRecord(msgspec.Struct):
 
     `tables` describes the rows. `physical_range_ns` has the first start and the last finish in stored pages.
     The last `unconfirmed_count` pairs have the time of their log entry until its commit is confirmed. The count is None
-    in a log without a `StartTerm`, where they keep that time.
+    in a log without a `StartTerm`, where they keep that time. Programs from before format 4 lack `has_bounded_pages`.
     """
 
     results: bytearray = bytearray()
@@ -72,6 +72,7 @@ class HistoryRecord(msgspec.Struct):
     stored_log_fidelity: float = 0.0
     physical_range_ns: tuple[int, int] | None = None
     unconfirmed_count: int | None = None
+    has_bounded_pages: bool = False
 
 
 class ProgressRecord(msgspec.Struct):

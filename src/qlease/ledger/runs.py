@@ -157,7 +157,7 @@ class RunController:
     def _start_run(self, program: Program) -> None:
         """Lease a placed program if all of its workers are present and the shard has room for it."""
         if self.is_deferred(program):
-            if not self._has_room(program):
+            if not self._has_room(program, self._count_user_runs()):
                 return
             run = self.next_run
             self._record.run_count += 1
@@ -166,10 +166,12 @@ class RunController:
         if program.is_executing:
             self._changed_workers.update(program.workers)
 
-    def _has_room(self, program: Program) -> bool:
+    def _has_room(self, program: Program, user_run_counts: Counter[str]) -> bool:
+        """For a user without a run, each other user counts once, so that nobody's long programs exclude the others."""
+        run_count = len(self._live_runs) if program.record.user in user_run_counts else len(user_run_counts)
         limit, is_small = self._record.run_limit, program.progress.total_count <= MAX_EXEMPT_OPERATION_COUNT
         is_exempt = is_small or program.compiled.demand.deadline_s is not None
-        return limit is None or len(self._live_runs) < limit or is_exempt
+        return limit is None or run_count < limit or is_exempt
 
     def _start_deferred_runs(self) -> None:
         """Prefer the users with the fewest runs, and then the oldest programs."""
@@ -179,10 +181,11 @@ class RunController:
             for program in filter(self.is_deferred, self._registry.programs.values())
             if program.last_run is None or not program.last_run.open_workers or program.waiting_since_us < oldest_us
         ]
-        for _ in range(MAX_STARTS_PER_SWEEP):
-            if not (programs := [item for item in programs if item.record.run is None and self._has_room(item)]):
-                return
+        for _ in programs[:MAX_STARTS_PER_SWEEP]:
             user_run_counts = self._count_user_runs()
+            programs = [item for item in programs if item.record.run is None and self._has_room(item, user_run_counts)]
+            if not programs:
+                return
             run_counts = [user_run_counts[program.record.user] for program in programs]
             self._start_run(programs[run_counts.index(min(run_counts))])
 
