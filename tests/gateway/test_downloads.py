@@ -79,10 +79,26 @@ def test_one_download_passes_the_backlog_of_another_user():
     async def list_served_users():
         queue, served = turns.TurnQueue(), []
 
-        def download(name):
-            return queue.run_in_turn(User(name), lambda: served.append(name) or bytes(1 << 20))
+        async def download(name):
+            await queue.wait_for_turn(User(name))
+            served.append(name)
 
         await asyncio.gather(*map(download, ["heavy"] * 20 + ["light"]))
         return served
 
     assert asyncio.run(list_served_users()).index("light") <= 1
+
+
+def test_loop_runs_other_callbacks_between_any_two_turns():
+    async def list_events():
+        queue, events = turns.TurnQueue(), []
+
+        async def download():
+            await queue.wait_for_turn(User("heavy"))
+            events.append("turn")
+            asyncio.get_running_loop().call_soon(events.append, "other")
+
+        await asyncio.gather(*(download() for _ in range(10)))
+        return events
+
+    assert asyncio.run(list_events()) == ["turn", "other"] * 10

@@ -3,7 +3,7 @@ import threading
 
 import pytest
 
-from qlease.gateway import submission
+from qlease.gateway import digests, submission
 from qlease.model.catalog_api import AdmitProgram, CheckAdmission
 from qlease.model.errors import InvalidInputError, OverloadedError, ProgramRefusedError, UnavailableError
 from qlease.model.ledger_api import CreateProgram, GetProgram, StoredRefusal
@@ -66,9 +66,9 @@ def test_keys_are_scoped_to_their_user(gateway):
     assert submit_source(gateway.alice, key="key").json()["id"] != submit_source(gateway.bob, key="key").json()["id"]
 
 
-@pytest.mark.parametrize("inline_bytes", [0, submission.MAX_INLINE_DECODE_BYTES])
+@pytest.mark.parametrize("inline_bytes", [0, digests.MAX_CANONICAL_BYTES])
 def test_same_key_with_another_body_conflicts(gateway, monkeypatch, inline_bytes):
-    monkeypatch.setattr(submission, "MAX_INLINE_DECODE_BYTES", inline_bytes)
+    monkeypatch.setattr(digests, "MAX_CANONICAL_BYTES", inline_bytes)
     assert [submit_source(gateway.alice, key="key").status_code for _ in range(2)] == [201, 201]
     assert_error(submit_source(gateway.alice, "other", key="key"), 409, "conflict")
 
@@ -103,7 +103,7 @@ def test_infeasible_program_is_not_stored(gateway):
 def test_refusal_yields_to_acceptance_by_another_gateway(gateway):
     async def accept_elsewhere(request):
         gateway.cluster.add_program(request.program_id)
-        gateway.cluster.digests[request.program_id] = await submission.compute_digest(b'{"source":"circuit"}')
+        gateway.cluster.digests[request.program_id] = digests.compute_canonical_digest(b'{"source":"circuit"}')
         raise OverloadedError("queue is full", 1)
 
     gateway.cluster.interceptors[AdmitProgram] = accept_elsewhere
@@ -198,3 +198,17 @@ def test_estimate_admits_nothing(gateway):
     expected = {"operation_count": 10, "shots": 64, "sampling_note": None, "partition": [0, 1], "duration_s": 0.05}
     assert expected.items() <= estimate.items()
     assert not gateway.cluster.list_requests(AdmitProgram) and not gateway.cluster.programs
+
+
+@pytest.mark.cluster
+def test_body_that_is_decoded_in_a_process_has_the_same_digest_and_errors():
+    async def run_scenario():
+        digester, padding = digests.Digester(), b" " * digests.MAX_INLINE_BYTES
+        try:
+            with pytest.raises(InvalidInputError, match="did you mean `shots`"):
+                await digester.compute_digest("alice", b'{"source": "H 0", "shot": 1}' + padding)
+            return await digester.compute_digest("alice", b'{"source": "H 0", "ideal": false}' + padding)
+        finally:
+            await digester.close()
+
+    assert asyncio.run(run_scenario()) == digests.compute_canonical_digest(b'{"source":"H 0"}')

@@ -42,6 +42,4 @@ def test_tightest_admitted_deadline_is_met(shape, other_count):
     assert cluster.simulator.wait_until(lambda: job.is_done, 60 * SECOND)
     status = job.status
     assert status.state == "completed"
-    # Admission assumes that a busy link is shared, but the deadline can win all of it.
-    min_share = 1 / 4 if other_count else 1 / 3
-    assert min_share * status.deadline_s < status.finished_at - status.submitted_at <= status.deadline_s
+    assert status.deadline_s / 3 < status.finished_at - status.submitted_at <= status.deadline_s

@@ -22,10 +22,10 @@ from qlease.scheduler.table import ProposedPlan, ScheduledProgram
 
 MAX_TASK_COUNT = 1024
 MAX_RECENT_REFUSAL_COUNT = 256
-# A backlog of tasks gets several steps per turn. With one, the retries that it causes take most of the CPU time.
+# A backlog outside the slow lane gets several steps per turn. With one, its retries take most of the CPU time.
 _STEPS_PER_TASK = 4
 _MAX_TURN_STEP_COUNT = 64
-_MAX_TURN_NS = 20 * MILLISECOND
+_MAX_TURN_NS = 6 * MILLISECOND
 # Beyond this many tasks no further proposals are requested, because they would expire in the queue.
 _MAX_PROPOSED_TASK_COUNT = 2 * BATCH_SIZE
 
@@ -93,7 +93,7 @@ class DecisionQueue:
 
     def _run_steps(self) -> None:
         end_ns = self._environment.read_clock() + _MAX_TURN_NS
-        for _ in range(min(_STEPS_PER_TASK * len(self.tasks), _MAX_TURN_STEP_COUNT)):
+        for _ in range(min(_STEPS_PER_TASK * self.tasks.count_prompt_tasks(), _MAX_TURN_STEP_COUNT) or 1):
             self.tasks.run_step()
             if self._environment.read_clock() > end_ns:
                 return

@@ -48,6 +48,10 @@ class TaskQueue:
             if lanes[self._turn_count % len(lanes)]():
                 return
 
+    def count_prompt_tasks(self) -> int:
+        """Return the number of tasks outside the slow lane."""
+        return len(self._fast) + len(self._urgent)
+
     def _run_fast_step(self) -> bool:
         if not self._fast:
             return False

@@ -13,6 +13,7 @@ from qlease.model.catalog_api import CatalogRequest
 from qlease.model.layout import Layout
 from qlease.model.ledger_api import (
     MAX_LISTED_PROGRAMS,
+    GetProgram,
     LedgerRequest,
     ListPrograms,
     ReadBlob,
@@ -26,7 +27,7 @@ from qlease.transport.client import AsyncRequestClient
 
 T = TypeVar("T")
 
-# The pages and lists that one user can await from one shard.
+# The pages, lists and programs that one user can await from one shard.
 MAX_USER_READ_COUNT = 16
 
 
@@ -67,7 +68,7 @@ class Backend:
         """Call a shard. A user's reads wait here beyond `MAX_USER_READ_COUNT`, and not in the shard's memory."""
         wait_ms = getattr(request, "wait_ms", 0)
         timeout_s = self._timeout_s + wait_ms / 1000
-        if wait_ms or not isinstance(request, ReadResults | ReadPairs | ReadBlob | ListPrograms):
+        if wait_ms or not isinstance(request, ReadResults | ReadPairs | ReadBlob | ListPrograms | GetProgram):
             return await self.client.call(replicas, request, response_type, timeout_s=timeout_s)
         async with self._read_slots.setdefault((request.user, replicas[0]), asyncio.Semaphore(MAX_USER_READ_COUNT)):
             return await self.client.call(replicas, request, response_type, timeout_s=timeout_s)

@@ -13,7 +13,7 @@ from typing import TypeVar
 
 from qlease.compiler.payload import CompileResponse
 from qlease.gateway.health import HealthMonitor
-from qlease.gateway.submission import SubmissionAttempt, SubmissionRequest, Submitter, compute_digest
+from qlease.gateway.submission import SubmissionAttempt, SubmissionRequest, Submitter
 from qlease.model.batch import MAX_PROGRAMS, derive_member_id, list_member_ids
 from qlease.model.errors import OverloadedError, ProgramRefusedError, UnavailableError
 from qlease.model.layout import Layout
@@ -33,7 +33,8 @@ class BatchSubmitter:
         key = request.idempotency_key or secrets.token_hex(16)
         # No key of a program contains a line feed.
         batch_id = derive_program_id(request.identity.user.name, f"batch\n{key}")
-        attempt = SubmissionAttempt(request, batch_id, await compute_digest(request.body))
+        digest = await self._submitter.digester.compute_digest(request.identity.user.name, request.body)
+        attempt = SubmissionAttempt(request, batch_id, digest)
         try:
             return await self._run_submission(attempt)
         except UnavailableError as error:

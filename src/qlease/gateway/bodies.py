@@ -3,7 +3,7 @@
 import asyncio
 import codecs
 import zlib
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Awaitable, Callable, Iterator, Mapping
 from typing import TypeVar
 
 import msgspec
@@ -21,8 +21,10 @@ T = TypeVar("T")
 _DETECT_HEADER = zlib.MAX_WBITS | 32
 
 
-async def read_body(request: web.Request, max_bytes: int, timeout_s: float, charge: Callable[[int], None]) -> bytes:
-    """Return the decompressed body. `charge` is called with the size of each chunk before it is kept.
+async def read_body(
+    request: web.Request, max_bytes: int, timeout_s: float, charge: Callable[[int], Awaitable[None]]
+) -> bytes:
+    """Return the decompressed body. `charge` is awaited with the size of each chunk before it is kept.
 
     `max_bytes` applies before and after decompression.
     """
@@ -37,10 +39,8 @@ async def read_body(request: web.Request, max_bytes: int, timeout_s: float, char
                 for chunk in inflater.inflate(received) if inflater else [received]:
                     decoded_bytes += len(chunk)
                     _check_size(max(received_bytes, decoded_bytes), max_bytes)
-                    charge(len(chunk))
+                    await charge(len(chunk))
                     chunks.append(chunk)
-                    if inflater:
-                        await asyncio.sleep(0)
     except TimeoutError:
         raise web.HTTPRequestTimeout(reason=f"the request body did not arrive within {timeout_s:g} s") from None
     except (web.RequestPayloadError, HttpProcessingError, zlib.error) as error:

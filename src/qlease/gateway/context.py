@@ -39,6 +39,8 @@ T = TypeVar("T")
 
 # The longest single wait at a shard. Between waits a handler notices a closed connection or a revoked token.
 WAIT_SLICE_MS = 1000
+# After a larger chunk of a request body, the next one waits for a turn.
+MAX_UNQUEUED_CHUNK_BYTES = 64 * 1024
 
 
 class Gateway:
@@ -126,7 +128,13 @@ class Call:
     async def read_body(self, max_bytes: int) -> bytes:
         """Return the body, charged to the user's buffer quota as it arrives."""
         charge = self.resources.enter_context(self.gateway.buffers.open_account(self.user.name))
-        return await read_body(self.request, max_bytes, self.gateway.limits.read_timeout_s, charge)
+
+        async def admit_chunk(byte_count: int) -> None:
+            charge(byte_count)
+            if byte_count > MAX_UNQUEUED_CHUNK_BYTES:
+                await self.gateway.turns.wait_for_turn(self.user)
+
+        return await read_body(self.request, max_bytes, self.gateway.limits.read_timeout_s, admit_chunk)
 
     async def read_submission(self) -> SubmissionRequest:
         key = self.get_idempotency_key()

@@ -1,6 +1,7 @@
 """Sends response bodies of any size: pages of results and pairs, stored outputs, and programs with large counts."""
 
 import logging
+import time
 from collections.abc import AsyncGenerator, Callable
 from contextlib import aclosing
 from functools import partial
@@ -21,6 +22,8 @@ logger = logging.getLogger(__name__)
 
 # The write timeout applies to each slice, so a slow reader is kept as long as it makes progress.
 WRITE_SLICE_BYTES = 128 * 1024
+# A stream starts no further slice after this much of its turn.
+MAX_TURN_S = 0.001
 # The fields of a program object that may be stored as outputs of the same name.
 COUNTS_FIELDS = ("counts", "point_counts")
 
@@ -89,7 +92,7 @@ async def send_program(call: Call, status: ProgramStatus, http_status: int = 200
 
 async def _send_chunk(call: Call, response: web.StreamResponse, chunk: Chunk) -> None:
     """Write `chunk` in slices. While a slow reader blocks the write, only the cache holds the rest."""
-    gateway, offset = call.gateway, 0
+    gateway, offset, turn_ends_at = call.gateway, 0, 0.0
 
     def produce_content() -> bytes:
         if (content := gateway.contents.find_content(chunk.key)) is None:
@@ -99,8 +102,10 @@ async def _send_chunk(call: Call, response: web.StreamResponse, chunk: Chunk) ->
         return content
 
     while True:
-        content = gateway.contents.find_content(chunk.key) if offset else None
-        content = content or await gateway.turns.run_in_turn(call.user, produce_content)
+        if time.monotonic() > turn_ends_at:
+            await gateway.turns.wait_for_turn(call.user)
+            turn_ends_at = time.monotonic() + MAX_TURN_S
+        content = produce_content()
         size, content = len(content), content[offset : offset + WRITE_SLICE_BYTES]
         with gateway.buffers.hold(call.user.name, len(content)):
             await response.prepare(call.request)

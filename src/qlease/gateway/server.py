@@ -5,6 +5,8 @@ import logging
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
+# NumPy would import this in the event loop, when the first results are formatted.
+import numpy.ma  # noqa: F401
 from aiohttp import web
 
 from qlease.compiler.payload import COMPILE_TARGET
@@ -41,6 +43,7 @@ async def run_gateway(layout: Layout, client: AsyncRequestClient, options: Gatew
             await asyncio.Event().wait()
     finally:
         await pool.close()
+        await gateway.submitter.digester.close()
 
 
 @asynccontextmanager

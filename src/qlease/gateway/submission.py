@@ -6,7 +6,6 @@ program's shard commits the refusal. It then creates the program only for a requ
 
 import asyncio
 import contextlib
-import hashlib
 import secrets
 import time
 from collections.abc import Awaitable, Callable
@@ -17,10 +16,10 @@ from typing import NamedTuple
 import msgspec
 
 from qlease.compiler.payload import CompileResponse, decode_compile_response, encode_compile_request
-from qlease.compiler.submission import decode_submission, validate_submission
 from qlease.gateway.authentication import Authenticator, Identity
 from qlease.gateway.backend import Backend, mark_exception_retrieved
 from qlease.gateway.compile_queue import CompileQueue
+from qlease.gateway.digests import MAX_INLINE_BYTES, Digester
 from qlease.gateway.health import HealthMonitor
 from qlease.gateway.options import MIB
 from qlease.ledger.blob_client import upload_program
@@ -45,9 +44,6 @@ from qlease.model.ledger_api import (
 )
 from qlease.model.program import Demand, ProgramStatus, derive_program_id
 from qlease.model.program_codec import decode_summary
-
-# A larger body is not decoded on the event loop. Its compiler process validates it.
-MAX_INLINE_DECODE_BYTES = 4 * MIB
 
 # For this long after a refusal for overload, admission is checked before each compilation. At other times the check
 # would only load the catalog.
@@ -106,6 +102,7 @@ class Submitter:
         run_compiler: Callable[[bytes], Awaitable[bytes]],
         read_clock: Callable[[], float] = time.monotonic,
     ):
+        self.digester = Digester()
         self._backend = backend
         self._authenticator = authenticator
         self._health = health
@@ -117,7 +114,7 @@ class Submitter:
 
     async def submit_program(self, request: SubmissionRequest) -> ProgramStatus:
         """Return the program once it is replicated. Concurrent requests with one key share one compilation."""
-        digest = await compute_digest(request.body)
+        digest = await self.digester.compute_digest(request.identity.user.name, request.body)
         key = await self._choose_key(request)
         program_id = derive_program_id(request.identity.user.name, key)
         if program_id not in self._pending:
@@ -165,7 +162,7 @@ class Submitter:
         encode = partial(
             encode_compile_request, body, layout.testbed, max_program_count, layout.settings.correction_mode
         )
-        return await asyncio.to_thread(encode) if len(body) > MAX_INLINE_DECODE_BYTES else encode()
+        return await asyncio.to_thread(encode) if len(body) > MAX_INLINE_BYTES else encode()
 
     async def find_program(self, attempt: SubmissionAttempt) -> ProgramStatus | None:
         """Return the program that another request with the same key has created."""
@@ -303,15 +300,3 @@ class Submitter:
     async def _compile_body(self, body: bytes) -> CompileResponse:
         payload = await self._encode_request(body)
         return decode_compile_response(await self._run_compiler(payload))
-
-
-async def compute_digest(body: bytes) -> bytes:
-    """Return the digest that tells a retry from another submission, or raise `InvalidInputError`.
-
-    Up to `MAX_INLINE_DECODE_BYTES`, whitespace, key order and explicit defaults do not change the digest.
-    """
-    if len(body) > MAX_INLINE_DECODE_BYTES:
-        return (await asyncio.to_thread(hashlib.sha256, body)).digest()
-    submission = decode_submission(body)
-    validate_submission(submission)
-    return hashlib.sha256(msgspec.json.encode(submission)).digest()

@@ -24,6 +24,8 @@ _MIN_CHANGE_NS = 40 * MILLISECOND
 # One review covers, and changes, the allowances of at most this many programs.
 _MAX_REVIEW_COUNT = 100
 _MAX_UPDATE_COUNT = 16
+# An update repeats the program's routes, so it counts once more for this many edges.
+_EDGES_PER_UPDATE = 128
 
 
 class AllowanceReview:
@@ -39,14 +41,14 @@ class AllowanceReview:
         self._unreviewed = self._unreviewed or self._table.list_running()
         update_count = 0
         for _ in range(min(len(self._unreviewed), _MAX_REVIEW_COUNT)):
-            if update_count == _MAX_UPDATE_COUNT:
+            if update_count >= _MAX_UPDATE_COUNT:
                 return
             if not self._table.is_running(program := self._unreviewed.pop()):
                 continue
             if (allowance_ns := _find_changed_allowance_ns(self._table, self._network, program)) is not None:
                 program.delay_allowance_ns = allowance_ns
                 self._on_change(program)
-                update_count += 1
+                update_count += 1 + len(program.demand.edges) // _EDGES_PER_UPDATE
 
 
 def compute_allowance_ns(table: ProgramTable, network: Network, program: ScheduledProgram, footprint: Footprint) -> int:
