@@ -57,7 +57,10 @@ class HttpUser:
         while True:
             try:
                 async with self.send_request("GET", path) as response:
-                    count = sum([chunk.count(b"\n") async for chunk in response.content.iter_any()])
+                    count = 0
+                    async for chunk in response.content.iter_any():
+                        count += chunk.count(b"\n")
+                        self.outcomes["bytes"] += len(chunk)
                 outcome = "downloaded" if count == line_count else f"status {response.status} with other lines"
             except aiohttp.ClientError as error:
                 outcome = type(error).__name__

@@ -37,7 +37,7 @@ from qlease.transport.requests import Reply
 
 # A refusal costs far less than the retransmissions of a request that waits, and no lease depends on this event loop.
 # With a shard's shorter slice, overload collapses the catalog; see journal/fair-share.md.
-_REQUEST_SLICE_NS = 60 * MILLISECOND
+_REQUEST_SLICE_NS = 8 * MILLISECOND
 
 _Request = (
     CreateUser

@@ -1,9 +1,10 @@
 """Validation of user-written TOML and JSON documents against msgspec Structs."""
 
 import difflib
+import functools
 import math
 import tomllib
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any, Final, TypeVar
 
@@ -15,6 +16,9 @@ from qlease.model.errors import InvalidInputError, LimitExceededError
 Document = TypeVar("Document")
 
 MAX_TOML_BYTES: Final = 4 << 20
+
+
+_inspect_type: Callable[[type], inspect.Type] = functools.cache(inspect.type_info)
 
 
 def check_keys(keys: Iterable[str], valid_keys: Iterable[str], location: str) -> None:
@@ -32,7 +36,7 @@ def convert_document(value: object, document_type: type[Document], location: str
 
     `location` starts every error message. Without `strict`, strings also convert to numbers and booleans.
     """
-    _check_value(value, inspect.type_info(document_type), location)
+    _check_value(value, _inspect_type(document_type), location)
     try:
         return msgspec.convert(value, document_type, strict=strict)
     except msgspec.ValidationError as error:

@@ -3,6 +3,8 @@
 import copy
 import heapq
 
+import numpy as np
+
 from qlease.model.errors import ProgramRefusedError
 from qlease.model.pacing import DEADLINE_SAFETY_FACTOR, MIN_WINDOW_DIVISOR, USER_WINDOW_FACTOR, compute_deadline_window
 from qlease.model.program import Demand
@@ -13,6 +15,9 @@ from qlease.scheduler.footprint import Footprint
 from qlease.scheduler.load import Load
 from qlease.scheduler.network import Network
 from qlease.scheduler.table import Blocker, ScheduledProgram
+
+# With this many parallel operations on a link, a program keeps a backlog of requests there.
+_MIN_BACKLOG = 6
 
 
 class DeadlineChecker:
@@ -109,8 +114,22 @@ class DeadlineChecker:
             detail = f"a program on the same links would need {needed_s:.3g} s and has {left_s:.3g} s to its deadline"
             raise build_refusal("link", detail, other.remaining_s)
 
+    def _compute_competing_load(self, footprint: Footprint) -> Load:
+        """A deadline's one-hop requests go first, and while they have a backlog, bookings get at most half a link."""
+        load = self._table.running_load
+        if footprint.mean_hop_count > 1:
+            return load
+        max_utilization = np.full_like(load.utilization, np.inf)
+        max_utilization[footprint.resources[footprint.work_s >= _MIN_BACKLOG * footprint.chain_s]] = 1
+        for other in self._table.list_running_with_deadline():
+            assert other.plan is not None
+            max_utilization[other.plan.footprint.resources] += other.plan.footprint.utilization
+        load = copy.copy(load)
+        load.utilization = np.minimum(load.utilization, max_utilization)
+        return load
+
     def _estimate_run_time_s(self, demand: Demand, footprint: Footprint) -> float:
-        duration_s = estimate_run_time_s(self._network, demand, footprint, self._table.running_load)
+        duration_s = estimate_run_time_s(self._network, demand, footprint, self._compute_competing_load(footprint))
         if capacity := self._conditions.capacity:
             # A saturated cluster gives each running program about an equal share of its goodput.
             running = self._table.list_running()
