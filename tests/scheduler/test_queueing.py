@@ -59,3 +59,13 @@ def test_halves_that_wait_for_a_swap_count_as_load_on_the_communication_qubits()
     # The later of two pairs is born after 3 ms, and a slot serves again 0.61 ms after that.
     assert end_s == pytest.approx(3.61e-3, rel=0.1)
     assert swap_s == pytest.approx(2 * 3.61e-3, rel=0.1)
+
+
+def test_link_of_a_program_that_is_about_to_end_is_cheaper():
+    ending = run_steps(plan_on_idle_network(load_policy("load-aware"), NETWORK, build_demand(pinned=(2, 3), depth=300)))
+    load, _ = solve_contention(1)
+    load.add_footprint(ending.footprint, 1.0)
+    load.update_remaining_fraction(ending.footprint, 1.0, 0.002)
+    contention = [load.estimate_contention() for _ in range(300)][-1]
+    prices_s = compute_link_prices(NETWORK, contention, DEMAND).link_external_s
+    assert 0 < prices_s[2] < prices_s[0] / 4

@@ -41,9 +41,16 @@ class Load:
         self.utilization[unused] = self.backlog_s[unused] = 0
         if len(resources):
             self._queueing_model.add_footprint(footprint, sign)
+            if sign > 0:
+                self._queueing_model.set_remaining_fraction(footprint, remaining_fraction)
             self._footprint_count += sign
             if self._contention is not None:
                 self._adjust_contention(self._contention, footprint, sign)
+
+    def update_remaining_fraction(self, footprint: Footprint, old_fraction: float, new_fraction: float) -> None:
+        self.backlog_s[footprint.resources] += (new_fraction - old_fraction) * footprint.work_s
+        if len(footprint.resources):
+            self._queueing_model.set_remaining_fraction(footprint, new_fraction)
 
     def estimate_contention(self) -> Contention:
         if self._contention is None:

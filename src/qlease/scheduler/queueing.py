@@ -26,6 +26,10 @@ OWN_QUEUE_SHARE = 0.7
 # In steady state a wait grows with (1 + queue length) ** 2. A queue now says little about a program's whole life, so
 # prices replace one of the two factors by this constant.
 QUEUE_FACTOR = 4.0
+# A program counts less as its remaining duration falls below this many typical generation times. It will hardly overlap
+# a new one, and may have ended already.
+HORIZON_GENERATION_COUNT = 75.0
+_MIN_WEIGHT = 1e-3
 _ITERATION_COUNT = 2
 _MAX_QUEUE_GROWTH = 1.5
 
@@ -45,7 +49,7 @@ class _FootprintTable:
     """Footprints as contiguous columns. `resources` and `visits` have `entry_counts[i]` rows for footprint i."""
 
     def __init__(self) -> None:
-        self._footprints: list[Footprint] = []
+        self.footprints: list[Footprint] = []
         self.entry_counts: IntArray = np.zeros(0, dtype=np.intp)
         self.resources: IntArray = np.zeros(0, dtype=np.intp)
         self.visits: FloatArray = np.zeros(0)
@@ -53,7 +57,7 @@ class _FootprintTable:
         self.parallelisms: FloatArray = np.zeros(0)
 
     def append(self, footprint: Footprint) -> None:
-        self._footprints.append(footprint)
+        self.footprints.append(footprint)
         self.entry_counts = np.append(self.entry_counts, len(footprint.resources))
         self.resources = np.append(self.resources, footprint.resources)
         self.visits = np.append(self.visits, footprint.visits)
@@ -61,8 +65,8 @@ class _FootprintTable:
         self.parallelisms = np.append(self.parallelisms, footprint.parallelism)
 
     def remove(self, footprint: Footprint) -> None:
-        index = self._footprints.index(footprint)
-        del self._footprints[index]
+        index = self.footprints.index(footprint)
+        del self.footprints[index]
         start = int(self.entry_counts[:index].sum())
         rows = slice(start, start + len(footprint.resources))
         self.entry_counts = np.delete(self.entry_counts, index)
@@ -84,9 +88,14 @@ class QueueingModel:
         self._table = _FootprintTable()
         # What has been added and removed since the last update.
         self._changes: Counter[Footprint] = Counter()
+        self._remaining_s: dict[Footprint, float] = {}
+
+    def set_remaining_fraction(self, footprint: Footprint, fraction: float) -> None:
+        self._remaining_s[footprint] = fraction * footprint.duration_s
 
     def add_footprint(self, footprint: Footprint, sign: int) -> None:
         """Add a program that has remote operations, or remove it if `sign` is -1."""
+        self._remaining_s.pop(footprint, None)
         self._changes[footprint] += sign
         if not self._changes[footprint]:
             del self._changes[footprint]
@@ -103,19 +112,28 @@ class QueueingModel:
         resources, visits, idle_steps_s = table.resources, table.visits, table.steps_s
         starts = table.entry_counts.cumsum() - table.entry_counts
         entry_steps_s = idle_steps_s.repeat(table.entry_counts)
+        weights = self._compute_weights()
         for _ in range(_ITERATION_COUNT):
             waits_s = (CRITICAL_WAIT_SHARE * self._queue_lengths * self._service_s)[resources]
             # A step is the root mean square of the operations' latencies, because the slowest edges set the pace.
             squares = idle_steps_s**2 + np.add.reduceat(visits * waits_s * (waits_s + 2 * entry_steps_s), starts)
             steps_s = np.sqrt(squares)
-            rates = (table.parallelisms / steps_s).repeat(table.entry_counts)
+            rates = (weights * table.parallelisms / steps_s).repeat(table.entry_counts)
             loads = np.bincount(resources, visits * rates, count) * self._service_s
             self._queue_lengths = np.minimum(loads**self._exponents, _MAX_QUEUE_GROWTH) * (1 + self._queue_lengths)
-        slopes = np.bincount(resources, visits * (entry_steps_s + waits_s) / squares.repeat(table.entry_counts), count)
+        entry_slopes = visits * (entry_steps_s + waits_s) * (weights / squares).repeat(table.entry_counts)
+        slopes = np.bincount(resources, entry_slopes, count)
         sensitivities = np.multiply(CRITICAL_WAIT_SHARE, slopes, dtype=np.float64)
         return Contention(
             self._service_s, self._queue_lengths, sensitivities, float(np.sort(steps_s)[len(steps_s) // 2])
         )
+
+    def _compute_weights(self) -> FloatArray:
+        """Return how much each program counts. The mean is 1, because others replace the programs that end."""
+        remaining_s = [self._remaining_s.get(footprint, footprint.duration_s) for footprint in self._table.footprints]
+        horizon_s = HORIZON_GENERATION_COUNT * self._network.typical_generation_s
+        weights: FloatArray = _MIN_WEIGHT - np.expm1(-np.array(remaining_s) / horizon_s)
+        return weights / compute_mean(weights)
 
 
 def compute_usable_link_share(network: Network) -> float:

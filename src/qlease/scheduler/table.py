@@ -136,8 +136,7 @@ class ProgramTable:
 
     def set_remaining_fraction(self, program: ScheduledProgram, fraction: float) -> None:
         if program.plan is not None and program.is_running:
-            change_s = (fraction - program.remaining_fraction) * program.plan.footprint.work_s
-            self.running_load.backlog_s[program.plan.footprint.resources] += change_s
+            self.running_load.update_remaining_fraction(program.plan.footprint, program.remaining_fraction, fraction)
         program.remaining_fraction = fraction
 
     def _list_indexes(self, program: ScheduledProgram) -> tuple[dict[str, ScheduledProgram], ...]:
