@@ -346,7 +346,7 @@ def test_admitted_deadline_is_protected_from_later_programs():
     urgent = scheduler.admit_program("urgent", build_demand(deadline_s=2.45))
     with pytest.raises(OverloadedError, match="to its deadline"):
         scheduler.admit_program("other", build_demand(deadline_s=100.0))
-    assert scheduler.admit_program("light").delay_allowance_ns > urgent.delay_allowance_ns == 0
+    assert scheduler.admit_program("light").is_running and urgent.delay_allowance_ns == 0
 
 
 def test_program_that_needs_a_drained_processor_is_retryable_unless_impossible():

@@ -43,3 +43,30 @@ def test_tightest_admitted_deadline_is_met(shape, other_count):
     status = job.status
     assert status.state == "completed"
     assert status.deadline_s / 3 < status.finished_at - status.submitted_at <= status.deadline_s
+
+
+    # Admission assumes that a busy link is shared, but the deadline can win all of it.
+    min_share = 1 / 4 if other_count else 1 / 3
+    assert min_share * status.deadline_s < status.finished_at - status.submitted_at <= status.deadline_s
+
+
+@pytest.mark.parametrize("shape", [(1, 1, 300), (1, 20, 20), (1, 10, 270)], ids=["chain", "wide", "long"])
+def test_tightest_deadline_is_met_although_later_programs_share_its_link(shape):
+    cluster = SimulatedCluster(build_layout(build_line_testbed(2), coordinator_count=1))
+    cluster.wait_until_ready()
+    job = submit_with_tightest_deadline(cluster, build_submission(*shape))
+    for index in range(2):
+        cluster.submit(build_submission(1, 4, 300), f"other-{index}")
+    assert cluster.simulator.wait_until(lambda: job.is_done, 60 * SECOND)
+    assert job.status.finished_at - job.status.submitted_at <= job.status.deadline_s
+
+
+@pytest.mark.parametrize(("deadline_s", "has_priority"), [(4.0, True), (60.0, False)])
+def test_only_a_program_that_needs_it_for_its_deadline_takes_over_a_link(deadline_s, has_priority):
+    cluster = SimulatedCluster(build_layout(build_line_testbed(2), coordinator_count=1))
+    cluster.wait_until_ready()
+    job = cluster.submit(replace(build_submission(1, 10, 50), deadline_s=deadline_s))
+    cluster.submit(build_submission(1, 10, 25), "other")
+    assert cluster.run_until_done(10 * SECOND)
+    # The link needs 1 s for this program, and 1.5 s for both.
+    assert (job.status.finished_at - job.status.submitted_at < 1.3) == has_priority

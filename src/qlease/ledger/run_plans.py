@@ -7,12 +7,18 @@ from qlease.ledger.resumption import StartingPoint
 from qlease.ledger.state import LedgerState
 from qlease.model.frame import choose_tracking_part
 from qlease.model.node import MILLISECOND
+from qlease.model.pacing import MAX_REPORT_INTERVAL_NS, compute_renewal_interval_ns
 from qlease.model.program_codec import FIRST_PART_SECTION, FRAME_SECTION
 from qlease.model.reports import Lease, PartPlan, RunPlan
 from qlease.model.testbed import Testbed
 
 # A program with a deadline goes ahead of others by at least the first value, and by up to the second when it is late.
-DEADLINE_LEAD_RANGE_NS = (50 * MILLISECOND, 400 * MILLISECOND)
+DEADLINE_LEAD_RANGE_NS = (80 * MILLISECOND, 400 * MILLISECOND)
+# That stalls the others on its links and idles their other links. So it gets no lead while it is ahead of a schedule
+# with this start and duration, as shares of its deadline. See journal/placement-with-frames.md.
+SCHEDULE_START_SHARE = 1 / 16
+SCHEDULE_DURATION_SHARE = 1 / 3
+_MAX_RENEWAL_NS = compute_renewal_interval_ns(MAX_REPORT_INTERVAL_NS)
 # A wait costs a program less if it has more parallel operations. So one without a deadline yields for the first value
 # times the logarithm of its parallelism, which counts up to the second.
 PARALLELISM_ALLOWANCE_NS = 50 * MILLISECOND
@@ -20,18 +26,30 @@ MAX_PARALLELISM = 10
 
 
 def build_lease(program: Program, run: int, rank_limit: int, log_time_ns: int, testbed: Testbed) -> Lease:
-    record, progress = program.record, program.progress
-    demand, allowance_ns = program.compiled.demand, record.delay_allowance_ns
-    if (deadline_s := demand.deadline_s) is None:
-        parallelism = min(max(demand.parallelism, 1), MAX_PARALLELISM)
-        allowance_ns += testbed.scale(PARALLELISM_ALLOWANCE_NS * math.log(parallelism))
-    else:
-        path_ns = progress.get_path_ns(record.progress.committed_count)
-        remaining_path_ns = path_ns + (program.compiled.executions - 1) * progress.get_path_ns(0)
-        slack_ns = 1000 * record.submitted_us + round(deadline_s * 1e9) - log_time_ns - remaining_path_ns
-        least_ns, most_ns = map(testbed.scale, DEADLINE_LEAD_RANGE_NS)
-        allowance_ns -= max(least_ns, min(most_ns - slack_ns, most_ns))
-    return Lease(run, rank_limit, allowance_ns)
+    allowance_ns = program.record.delay_allowance_ns
+    if lead_ns := _compute_deadline_lead_ns(program, log_time_ns, testbed):
+        return Lease(run, rank_limit, allowance_ns - lead_ns)
+    parallelism = min(max(program.compiled.demand.parallelism, 1), MAX_PARALLELISM)
+    return Lease(run, rank_limit, allowance_ns + testbed.scale(PARALLELISM_ALLOWANCE_NS * math.log(parallelism)))
+
+
+def _compute_deadline_lead_ns(program: Program, log_time_ns: int, testbed: Testbed) -> int:
+    """Return how far `program` goes ahead of others, which is 0 without a deadline or while it is ahead of schedule."""
+    record, progress, demand = program.record, program.progress, program.compiled.demand
+    if demand.deadline_s is None:
+        return 0
+    least_ns, most_ns = map(testbed.scale, DEADLINE_LEAD_RANGE_NS)
+    deadline_ns, elapsed_ns = round(demand.deadline_s * 1e9), log_time_ns - 1000 * record.submitted_us
+    committed_count, execution_path_ns = record.progress.committed_count, progress.get_path_ns(0)
+    total_path_ns = program.compiled.executions * execution_path_ns
+    done_path_ns = execution_path_ns - progress.get_path_ns(committed_count)
+    done_share = min(committed_count / demand.operation_count, done_path_ns / max(total_path_ns, 1))
+    # This lease applies until the next renewal.
+    renewal_ns = elapsed_ns + max(testbed.scale(_MAX_RENEWAL_NS), _MAX_RENEWAL_NS)
+    if renewal_ns < (SCHEDULE_START_SHARE + SCHEDULE_DURATION_SHARE * done_share) * deadline_ns:
+        return 0
+    slack_ns = deadline_ns - elapsed_ns - (total_path_ns - done_path_ns)
+    return max(least_ns, min(most_ns - slack_ns, most_ns))
 
 
 class PlanBuilder:

@@ -19,8 +19,6 @@ FREE_UTILIZATION = 0.5
 FREE_MEAN_FACTOR = 2.0
 ALLOWANCE_PER_UTILIZATION_NS = 260 * MILLISECOND
 MAX_ALLOWANCE_NS = 400 * MILLISECOND
-# Added for a program that starts on a resource which a program with a deadline uses.
-DEADLINE_ALLOWANCE_NS = 30 * MILLISECOND
 # An update costs a commit in the catalog and one in the shard, so smaller changes are not made.
 _MIN_CHANGE_NS = 40 * MILLISECOND
 # One review covers, and changes, the allowances of at most this many programs.
@@ -55,14 +53,10 @@ class AllowanceReview:
 
 def compute_allowance_ns(table: ProgramTable, network: Network, program: ScheduledProgram, footprint: Footprint) -> int:
     """Return the allowance of a program that is about to start with `footprint`."""
-    if program.demand.deadline_s is not None:
+    if program.demand.deadline_s is not None or (load := table.user_loads.get(program.user)) is None:
         return 0
-    allowance_ns = 0.0
-    if (load := table.user_loads.get(program.user)) is not None:
-        allowance_ns = _compute_share_allowance_ns(table, program.user, load.utilization[footprint.resources])
-    deadline_plans = (other.plan for other in table.list_running_with_deadline())
-    should_yield = any(plan and plan.footprint.shares_resource(footprint) for plan in deadline_plans)
-    return network.testbed.scale(allowance_ns + should_yield * DEADLINE_ALLOWANCE_NS)
+    allowance_ns = _compute_share_allowance_ns(table, program.user, load.utilization[footprint.resources])
+    return network.testbed.scale(allowance_ns)
 
 
 def _find_changed_allowance_ns(table: ProgramTable, network: Network, program: ScheduledProgram) -> int | None:
