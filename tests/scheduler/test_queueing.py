@@ -68,4 +68,4 @@ def test_link_of_a_program_that_is_about_to_end_is_cheaper():
     load.update_remaining_fraction(ending.footprint, 1.0, 0.002)
     contention = [load.estimate_contention() for _ in range(300)][-1]
     prices_s = compute_link_prices(NETWORK, contention, DEMAND).link_external_s
-    assert 0 < prices_s[2] < prices_s[0] / 4
+    assert 0 < prices_s[2] < prices_s[0] / 2

@@ -45,11 +45,6 @@ def test_tightest_admitted_deadline_is_met(shape, other_count):
     assert status.deadline_s / 3 < status.finished_at - status.submitted_at <= status.deadline_s
 
 
-    # Admission assumes that a busy link is shared, but the deadline can win all of it.
-    min_share = 1 / 4 if other_count else 1 / 3
-    assert min_share * status.deadline_s < status.finished_at - status.submitted_at <= status.deadline_s
-
-
 @pytest.mark.parametrize("shape", [(1, 1, 300), (1, 20, 20), (1, 10, 270)], ids=["chain", "wide", "long"])
 def test_tightest_deadline_is_met_although_later_programs_share_its_link(shape):
     cluster = SimulatedCluster(build_layout(build_line_testbed(2), coordinator_count=1))

@@ -21,7 +21,7 @@ HOP_EXTERNAL_FACTOR = 2.0
 HOP_WAIT_SHARE = 0.7
 # The price, in steps, of all data qubits of a processor is the first number times its occupancy to the power of the
 # second. Only the last free qubits are expensive, since a later program may need exactly them to close a cycle.
-DATA_QUBIT_PRICE = 70.0
+DATA_QUBIT_PRICE = 35.0
 DATA_QUBIT_EXPONENT = 9
 _UNUSABLE_PRICE = 1e7
 

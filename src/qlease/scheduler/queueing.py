@@ -26,6 +26,9 @@ OWN_QUEUE_SHARE = 0.7
 # In steady state a wait grows with (1 + queue length) ** 2. A queue now says little about a program's whole life, so
 # prices replace one of the two factors by this constant.
 QUEUE_FACTOR = 4.0
+# The programs that a new one delays will change during its life. So this share of a used resource's sensitivity is that
+# of the mean link.
+MEAN_SENSITIVITY_SHARE = 0.7
 # A program counts less as its remaining duration falls below this many typical generation times. It will hardly overlap
 # a new one, and may have ended already.
 HORIZON_GENERATION_COUNT = 75.0
@@ -124,9 +127,17 @@ class QueueingModel:
         entry_slopes = visits * (entry_steps_s + waits_s) * (weights / squares).repeat(table.entry_counts)
         slopes = np.bincount(resources, entry_slopes, count)
         sensitivities = np.multiply(CRITICAL_WAIT_SHARE, slopes, dtype=np.float64)
+        self._blend_with_mean(sensitivities)
         return Contention(
             self._service_s, self._queue_lengths, sensitivities, float(np.sort(steps_s)[len(steps_s) // 2])
         )
+
+    def _blend_with_mean(self, sensitivities: FloatArray) -> None:
+        """Move `sensitivities` toward their mean over the links. A slow link serves fewer programs."""
+        network = self._network
+        mean_s = compute_mean(sensitivities[: network.link_count] * network.generation_s)
+        means = mean_s / np.append(network.generation_s, np.full(network.processor_count, network.typical_generation_s))
+        sensitivities += MEAN_SENSITIVITY_SHARE * (sensitivities > 0) * (means - sensitivities)
 
     def _compute_weights(self) -> FloatArray:
         """Return how much each program counts. The mean is 1, because others replace the programs that end."""
