@@ -12,6 +12,7 @@ import os
 import signal
 import sys
 from collections.abc import Callable, Coroutine
+from functools import partial
 from pathlib import Path
 from typing import Any, Final
 
@@ -112,7 +113,9 @@ def _build_replica(runner: SocketRunner, config: ClusterConfig, directory: Clust
     if is_ledger:
         from qlease.ledger.service import LedgerService
 
-        return RoutedNode(runner, layout, lambda environment: LedgerService(environment, layout, storage))
+        router = RoutedNode(runner, layout, lambda environment: LedgerService(environment, layout, storage))
+        router.node.set_coalescing = partial(setattr, runner, "coalescing_ns")
+        return router
 
     from qlease.catalog.failover import CatalogNode
     from qlease.catalog.service import CatalogService

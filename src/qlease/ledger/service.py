@@ -44,6 +44,9 @@ RETENTION_INTERVAL_NS = SECOND
 RECORD_WRITE_INTERVAL_NS = 500 * MILLISECOND
 RETENTION_BATCH_SIZE = 200
 POLL_INTERVAL_NS = 50 * MILLISECOND
+# A leader sleeps for this fraction of the time for which it holds reports, unless that is below the minimum.
+COALESCING_DIVISOR = 8
+MIN_COALESCING_NS = 4 * MILLISECOND
 # A request that carries no blob is small, and an entry with a longer command would stall every replica.
 MAX_COMMAND_BYTES = 4 * api.MAX_INLINE_COUNTS_BYTES
 # The catalog's reads have a fair share of their own, under a name that no user can have.
@@ -98,6 +101,8 @@ class LedgerService(ReplicatedService):
         )
         self.replica.max_snapshot_grace_ns, self.replica.max_load_grace_ns = 0, timeouts.max_grace_ns
         self._leases: LeaseService | None = None
+        # The driver sets this. For the given time before a deadline, it then lets no message wake the process.
+        self.set_coalescing: Callable[[int], None] | None = None
         self._forwarder = Forwarder(environment)
         self.replica.applier.restores_off_loop = True
         self.replica.delta_state_machine = self.state
@@ -136,6 +141,16 @@ class LedgerService(ReplicatedService):
             super().handle_message(sender, payload)
 
     def advance(self) -> int:
+        """A wake-up costs more than the messages that it brings, so a busy leader reads them at intervals."""
+        due_ns = self._advance_if_due()
+        if self.set_coalescing is None:
+            return due_ns
+        duration_ns = 0 if self._leases is None else self._leases.batcher.pacing.hold_ns // COALESCING_DIVISOR
+        is_coalescing = duration_ns >= MIN_COALESCING_NS and bool(self.state.live_runs)
+        self.set_coalescing(duration_ns * is_coalescing)
+        return min(due_ns, self.environment.read_clock() + duration_ns) if is_coalescing else due_ns
+
+    def _advance_if_due(self) -> int:
         """Most wake-ups of a leader bring only reports, which it holds for the next batch."""
         has_new_report, self._has_new_report = self._has_new_report, False
         is_disk_ready = self.storage.log.jobs.has_finished_job or self.storage.bulk_jobs.has_finished_job
