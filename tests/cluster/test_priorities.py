@@ -6,6 +6,7 @@ import platform
 import re
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import pytest
 
@@ -88,3 +89,20 @@ def test_a_leader_without_real_time_priority_lowers_its_niceness(monkeypatch):
     for is_leading, decrement in ((True, priorities.LEADER_NICENESS_DECREMENT), (False, 0)):  # noqa: B007
         update_priority()
         assert set(requested.values()) == {os.nice(0) - decrement}
+
+
+@pytest.mark.parametrize(
+    ("cpu_share", "priority", "expected"), [(1.0, 2, [0, "yield", 2] * 3), (0.5, 2, []), (1.0, 0, [])]
+)
+def test_only_a_saturated_real_time_thread_yields_its_core(monkeypatch, cpu_share, priority, expected):
+    calls, now_s = [], 0.0
+    clocks = SimpleNamespace(monotonic=lambda: now_s, thread_time=lambda: cpu_share * now_s)
+    monkeypatch.setattr(priorities, "time", clocks)
+    monkeypatch.setattr(priorities, "request_real_time_priority", calls.append)
+    monkeypatch.setattr(os, "sched_getparam", lambda pid: os.sched_param(priority))
+    monkeypatch.setattr(os, "sched_yield", lambda: calls.append("yield"))
+    yield_core = priorities.build_core_yielder()
+    for _ in range(6):
+        now_s += 0.6 * priorities.YIELD_INTERVAL_S
+        yield_core()
+    assert calls == expected

@@ -22,6 +22,7 @@ from qlease.cluster import priorities
 from qlease.cluster.config import AddressBook, ClusterConfig
 from qlease.cluster.credentials import load_credentials, load_server_context
 from qlease.cluster.directory import ClusterDirectory, create_directory
+from qlease.cluster.garbage import collect_garbage_when_idle
 from qlease.cluster.options import count_usable_cores
 from qlease.cluster.probe import ProbeService
 from qlease.cluster.trace_file import TraceWriter
@@ -41,8 +42,6 @@ CATALOG_SNAPSHOT_INTERVAL_BYTES: Final = 1 << 20
 PROGRAMS_PER_CORE: Final = 8
 # The same if workers outnumber the cores.
 PROGRAMS_PER_CROWDED_CORE: Final = 0.5
-# Young collections stay short, and full collections, which would stall a worker, become rare.
-GC_THRESHOLDS: Final = (10_000, 20, 100)
 # A replica's storage thread gets the interpreter lock within this time.
 THREAD_SWITCH_INTERVAL_S: Final = 0.001
 MEMORY_RELEASE_INTERVAL_S: Final = 20.0
@@ -171,7 +170,7 @@ async def serve_node(
     runner.network.get_epoch = addresses.build_epoch_getter(name)
     probes = ProbeService(runner, credentials, addresses.resolve_address, data_directory)
     runner.handle_probe = probes.handle_message
-    coroutines = [runner.wait_for_failure()]
+    coroutines = [runner.wait_for_failure(), collect_garbage_when_idle()]
     if get_role(name) in ("gateway", "sampler"):
         probe_interval_ns = compute_probe_interval_ns(config.layout.settings.election_timeout_ms)
         client = AsyncRequestClient(runner, runner.wake, probe_interval_ns)
@@ -181,6 +180,8 @@ async def serve_node(
         coroutines += (build_service(client, probe_client, config, directory), runner.step_meter.run_ticker())
     else:
         probes.router = node = build_protocol_node(runner, config, directory, cleanup)
+        if config.layout.settings.real_time_priority:
+            _add_step_hook(runner, priorities.build_core_yielder())
         runner.start(node)
     if get_role(name) in ("ledger", "catalog"):
         coroutines.append(_release_memory_periodically())
@@ -191,6 +192,15 @@ async def serve_node(
     logger.info("started", extra={"pid": os.getpid()})
     cleanup.callback(asyncio.create_task(priorities.lower_session_share(name)).cancel)
     await _run_until_signal(coroutines)
+
+
+def _add_step_hook(runner: SocketRunner, hook: Callable[[], None]) -> None:
+    def run_hooks() -> None:
+        for item in hooks:
+            item()
+
+    hooks = [*filter(None, (runner.before_write, hook))]
+    runner.before_write = run_hooks if len(hooks) > 1 else hook
 
 
 async def _release_memory_periodically() -> None:
@@ -216,7 +226,6 @@ async def _run_until_signal(coroutines: list[Coroutine[Any, Any, None]]) -> None
 def run_node(name: str, directory: ClusterDirectory, create_runner: Callable[..., SocketRunner] = SocketRunner) -> int:
     """Configure this process, run the node and return the exit status."""
     gc.disable()
-    gc.set_threshold(*GC_THRESHOLDS)
     sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
     configure_logging(name)
     os.nice(priorities.NICENESS_BY_ROLE[get_role(name)])

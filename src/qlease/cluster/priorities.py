@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import threading
+import time
 from collections.abc import Callable
 from typing import Final
 
@@ -27,6 +28,9 @@ SESSION_ATTEMPT_COUNT: Final = 300
 # Below that of workers and relays. With fewer cores, real-time leaders could starve their own followers.
 LEADER_PRIORITY: Final = 1
 MIN_LEADER_CORE_COUNT: Final = 8
+# A real-time thread yields its core after each interval of which it has used this share.
+YIELD_INTERVAL_S: Final = 0.01
+SATURATED_CPU_SHARE: Final = 0.9
 # Otherwise a leader gets about four times a follower's share of a core. See journal/slow-leaders.md.
 LEADER_NICENESS_DECREMENT: Final = 6
 
@@ -87,6 +91,29 @@ def build_priority_updater(is_leading: Callable[[], bool], is_real_time: bool = 
                 _request_niceness(niceness - LEADER_NICENESS_DECREMENT * was_leading)
 
     return update_priority
+
+
+def build_core_yielder() -> Callable[[], None]:
+    """Return a function for each step of a loop. It lets ordinary threads run on a saturated real-time thread's core.
+
+    The kernel cannot move its own per-core threads, and every fsync of the machine may wait for one of them.
+    See journal/bulk-data.md.
+    """
+    checked_at, checked_cpu_s = time.monotonic(), time.thread_time()
+
+    def yield_core() -> None:
+        nonlocal checked_at, checked_cpu_s
+        if (elapsed_s := time.monotonic() - checked_at) < YIELD_INTERVAL_S:
+            return
+        cpu_s = time.thread_time()
+        is_saturated = cpu_s - checked_cpu_s > SATURATED_CPU_SHARE * elapsed_s
+        if is_saturated and (priority := os.sched_getparam(0).sched_priority):
+            request_real_time_priority(0)
+            os.sched_yield()
+            request_real_time_priority(priority)
+        checked_at, checked_cpu_s = time.monotonic(), cpu_s
+
+    return yield_core
 
 
 def _request_niceness(niceness: int) -> None:
