@@ -54,8 +54,8 @@ def test_crossing_routes_finish_and_leave_no_state(protocol, swapping):
     for processor in list_processors(cluster):
         ports = processor.table.ports.values()
         assert not processor.table.attempts
-        assert not any(port.held_count or port.booked_priorities for port in ports)
-        assert min(port.lent_count for port in ports) >= 1
+        assert not any(port.held_count or port.bookings or port.one_hop_count for port in ports)
+        assert all(port.lent_count <= port.dedicated_count for port in ports)
         assert sum(port.lent_count for port in ports) + len(processor.slots.free_times_ns) == 8
 
 
@@ -122,13 +122,13 @@ def test_only_sequential_swapping_heralds_in_route_order(swapping, is_ordered):
 
 def test_throttled_worker_lowers_the_booking_rate():
     counts = []
-    for lag_ns in (0, SECOND):
+    for is_late in (False, True):
         cluster = create_cluster(build_line_testbed(3), 1, 1)
         throttle = list_workers(cluster)[0]._host.throttle
         add_sample = throttle.add_sample
-        throttle.add_sample = lambda _, add_sample=add_sample, lag_ns=lag_ns: add_sample(lag_ns)
+        throttle.add_sample = lambda _, add_sample=add_sample, is_late=is_late: add_sample(is_late)
         for _ in range(100):
-            add_sample(lag_ns)
+            add_sample(is_late)
         submit_pinned_programs(cluster, [(0, 2)] * 2, 10, 400)
         cluster.run_until(2 * SECOND)
         counts.append(list_workers(cluster)[0].get_status().on_time_count)

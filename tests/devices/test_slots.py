@@ -74,6 +74,7 @@ def create_pool(link_count):
     credited_links = []
     ports = {link: Port(link, 0, 0) for link in range(link_count)}
     for port in ports.values():
+        port.one_hop_count = 1
         port.send_to_generator = lambda credit: credited_links.append(credit.link)
     testbed = Testbed(TestbedSpec(processor_count=link_count + 1, links=links))
     return SlotPool(testbed, 0, ports), ports, credited_links

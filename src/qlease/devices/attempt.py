@@ -42,7 +42,7 @@ TRANSITIONS: Final = {
 class Attempt:
     """State at one `stop` of a route. `halves` are the heralds that it has had, by link.
 
-    A booked attempt starts at `start_ns`, in calendar `period`; its booking travelled in the direction `booking_step`.
+    A booked attempt starts at `start_ns`; its booking travelled in the direction `booking_step`.
     It has a `priority` once it has started. `transit_ns`, `margin_ns` and `is_refusable` are those of its `Booking`.
     """
 
@@ -53,7 +53,6 @@ class Attempt:
         "is_refusable",
         "key",
         "margin_ns",
-        "period",
         "priority",
         "run",
         "start_ns",
@@ -74,7 +73,6 @@ class Attempt:
         self.stop = stop
         self.state = REQUESTED
         self.halves: dict[int, Herald] = {}
-        self.period: int | None = None
         self.priority: int | None = None
 
     def enter_state(self, state: int) -> None:

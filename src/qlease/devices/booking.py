@@ -14,12 +14,14 @@ from qlease.devices.attempt import BOOKED, GENERATING, HOLDING, REQUESTED, Attem
 from qlease.devices.channel import Handlers
 from qlease.devices.host import KEY_BITS, DeviceHost, Run
 from qlease.devices.joining import Joiner
-from qlease.devices.messages import Booking, Cancel, Herald, Probe, Request, RouteMessage
+from qlease.devices.messages import Booking, Cancel, Herald, Offer, Probe, Request, RouteMessage
+from qlease.devices.offers import OfferMatcher
 from qlease.devices.open_attempts import OpenAttempts
 from qlease.devices.pair_source import PairSource
 from qlease.devices.route_stop import RouteStop
-from qlease.devices.slots import Port
+from qlease.devices.slots import BOOKED_PRIORITY_OFFSET, Port
 from qlease.devices.teleportation import Teleporter
+from qlease.model.node import CLOCK_DRIFT_DIVISOR
 from qlease.model.reports import Outcome
 
 DROPPED_HALF_COUNT = 256
@@ -31,6 +33,10 @@ class BookingAgent(PairSource):
         self._is_sequential = host.layout.settings.swapping == "sequential"
         # By attempt ID, when the first end's probe arrived before this end was ready.
         self._ready_peers: dict[int, int] = {}
+        slot_count = host.testbed.processors[table.processor].communication_qubits
+        for port in table.ports.values():
+            if port.hosts_generator is False:
+                port.matcher = OfferMatcher(slot_count, partial(self._accept_offer, port))
         # A sequential hop is requested by one end alone, so its herald can overtake the booking to the other.
         self._dropped_attempt_ids: deque[int] = deque(maxlen=DROPPED_HALF_COUNT * self._is_sequential)
 
@@ -45,6 +51,9 @@ class BookingAgent(PairSource):
                 attempt.run.number,
                 attempt.execution.compute_deadline(attempt.index, time_ns),
             )
+            port.one_hop_count += 1
+            if port.lent_count == port.held_count:
+                self._table.slots.top_up(port, time_ns)
             port.send_request(
                 Request(port.link, port.side, time_ns + port.delay_ns, run, attempt.key, 0, priority, True)
             )
@@ -93,7 +102,7 @@ class BookingAgent(PairSource):
         if attempt is not None and (stop := attempt.stop).is_one_hop:
             assert type(attempt) is EndAttempt
             attempt.halves[herald.link] = herald
-            port.booked_streak = 0
+            port.one_hop_count -= 1
             bits_ns = time_ns + stop.peer_measurement_ns + stop.peer_delay_ns
             self._teleporter.measure_end(attempt, time_ns, bits_ns, time_ns - port.delay_ns)
         elif attempt is not None and attempt.state != REQUESTED:
@@ -104,16 +113,20 @@ class BookingAgent(PairSource):
         else:
             # The booking may still wait for its own time.
             self._events.schedule(time_ns, self._handle_due_herald, herald)
-        if port.lent_count - port.held_count < port.credit_target:
+        if port.bookings or port.lent_count - port.held_count < port.credit_target:
             table.slots.top_up(port, time_ns)
 
     def withdraw_attempt(self, attempt: Attempt, time_ns: int) -> None:
         is_one_hop = attempt.stop.is_one_hop
         for port in attempt.stop.ports:
-            if is_one_hop or port.booked_priorities.pop(attempt.attempt_id, None) is not None:
+            if is_one_hop or port.bookings.pop(attempt.attempt_id, None) is not None:
                 cancel = Cancel(port.link, port.side, time_ns + port.delay_ns, attempt.run.number, attempt.key)
                 port.send_to_generator(cancel)
-            if not is_one_hop and port.link not in attempt.halves:
+            if port.link in attempt.halves:
+                continue
+            if is_one_hop:
+                port.one_hop_count -= 1
+            else:
                 self._release_link(attempt, port, time_ns)
 
     def stop_run(self, run: int) -> None:
@@ -142,11 +155,22 @@ class BookingAgent(PairSource):
         self._table.add_latency(probe)
         self._pass_probe(probe)
 
+    def _accept_offer(self, port: Port, offer: Offer, delay_ns: int | None) -> None:
+        """Count the half at once. Its use waits for an event, because the slot pool may be the caller."""
+        if delay_ns is not None and not offer.is_lost:
+            offer.time_ns += delay_ns
+            offer.start_ns += delay_ns
+            offer.birth_ns += delay_ns - delay_ns // CLOCK_DRIFT_DIVISOR - 1
+            port.backlog, port.herald_ns = offer.backlog, offer.time_ns
+            port.held_count += 1
+            port.bookings.pop(offer.run << KEY_BITS | offer.key, None)
+            self._events.schedule(offer.time_ns, self._handle_due_herald, offer)
+
     def _handle_due_herald(self, herald: Herald) -> None:
         self.handle_herald(herald, is_due=True)
 
     def _accept_booked_half(self, attempt: Attempt, port: Port, herald: Herald) -> None:
-        port.booked_priorities.pop(attempt.attempt_id, None)
+        port.bookings.pop(attempt.attempt_id, None)
         if herald.is_delayed and type(attempt) is SwapAttempt:
             self._table.release_half(port, herald, herald.time_ns, True)
             self._table.abort(attempt, Outcome.TOO_OLD, herald.time_ns)
@@ -209,7 +233,7 @@ class BookingAgent(PairSource):
         attempt.start_ns = max(booking.start_ns, booking.time_ns + attempt.stop.request_lead_ns)
         attempt.booking_step, attempt.is_refusable = booking.step, booking.is_refusable
         attempt.transit_ns, attempt.margin_ns = booking.transit_ns, booking.margin_ns
-        attempt.priority = booking.start_ns + attempt.stop.priority_offset_ns
+        attempt.priority = booking.start_ns - BOOKED_PRIORITY_OFFSET
         self._schedule_start(attempt, booking.time_ns)
         self._table.pass_message(booking)
 
@@ -233,7 +257,7 @@ class BookingAgent(PairSource):
                 is_after_hop = stop.position > 0 and port is stop.ports[0]
                 if self._is_sequential:
                     is_requester = stop.position == (attempt.booking_step > 0)
-                elif attempt.is_refusable and port.is_remote and port.hosts_generator is not None:
+                elif attempt.is_refusable and port.neighbor_latency and port.hosts_generator is not None:
                     is_requester = port.hosts_generator
                 else:
                     is_requester = is_after_hop == (attempt.booking_step > 0)
@@ -242,7 +266,10 @@ class BookingAgent(PairSource):
     def _expect_pair(self, attempt: Attempt, port: Port, should_request: bool, time_ns: int) -> None:
         """Provide slots for the pair of `port`. Only one of the link's ends requests it."""
         assert attempt.priority is not None
-        port.booked_priorities[attempt.attempt_id] = attempt.priority
+        port.bookings[attempt.attempt_id] = time_ns
+        if port.herald_ns:
+            generation_ns = self._host.testbed.links[port.link].mean_generation_ns
+            port.in_flight_count = int(self._host.pacing.hop_ns // generation_ns)
         self._table.slots.top_up(port, time_ns)
         if should_request:
             header = (port.link, port.side, time_ns + port.delay_ns, attempt.run.number, attempt.key)

@@ -1,20 +1,30 @@
-"""The start times that multi-hop operations have booked on a processor's links.
+"""The intervals that multi-hop operations have booked on a processor's links.
 
-Network time is divided into periods of about one mean generation time. A set of periods is a bit mask
-whose bit 0 is a given first period.
+Network time is divided into short periods. A set of periods is a bit mask whose bit 0 is a given first period.
+Generation times are random, so bookings need not follow each other exactly. A few may overlap on a link, each for as
+many generation times, which lets a route find a common start sooner at the same rate.
 """
 
-import math
 from statistics import median
 
 from qlease.model.testbed import Testbed
 
+PERIODS_PER_GENERATION = 3
+MAX_OVERLAP_COUNT = 3
+# A link is behind when its unserved bookings need this share of the pair lifetime, and number at least the minimum.
+BACKLOG_LIFETIME_SHARE = 0.22
+MIN_BACKLOG_LIMIT = 2
 # Past periods are forgotten this many at a time.
-_TRIM_PERIOD_COUNT = 32
+_TRIM_PERIOD_COUNT = 64
 
 
-def compute_period_ns(testbed: Testbed, slack: float) -> int:
-    return max(1, round(slack * median([link.mean_generation_ns for link in testbed.links] or [0])))
+def compute_period_ns(testbed: Testbed) -> int:
+    return max(1, round(median([link.mean_generation_ns for link in testbed.links] or [0]) / PERIODS_PER_GENERATION))
+
+
+def compute_backlog_limit(testbed: Testbed, link: int) -> int:
+    limit = BACKLOG_LIFETIME_SHARE * testbed.lifetime_ns / testbed.links[link].mean_generation_ns
+    return max(round(limit), MIN_BACKLOG_LIMIT)
 
 
 def find_free_period(busy_mask: int, skipped_count: int) -> int:
@@ -24,66 +34,82 @@ def find_free_period(busy_mask: int, skipped_count: int) -> int:
     return (~busy_mask & (busy_mask + 1)).bit_length() - 1
 
 
+class _Occupancy:
+    """The bookings of a resource that has room for `capacity`. Item n of `masks` has the periods with more than n."""
+
+    __slots__ = ("capacity", "masks")
+
+    def __init__(self, capacity: int) -> None:
+        self.capacity = capacity
+        self.masks = [0] * capacity
+
+    def add_periods(self, periods: int) -> None:
+        masks = self.masks
+        for count, mask in enumerate(masks):
+            masks[count] = mask | periods
+            if not (periods := mask & periods):
+                return
+        masks.append(periods)
+
+    def remove_periods(self, periods: int) -> None:
+        masks = self.masks
+        for count in range(len(masks) - 1, -1, -1):
+            if removed := masks[count] & periods:
+                masks[count] ^= removed
+                periods ^= removed
+
+
 class Calendar:
-    """The bookings of one processor. A weak link takes several periods for each booking."""
+    """The bookings of one processor, on each link and, if it has too many links for its slots, on those."""
 
     def __init__(self, testbed: Testbed, processor: int, period_ns: int, slack: float) -> None:
-        links = testbed.neighbors[processor].values()
-        self._widths = {
-            link: max(1, math.ceil(slack * testbed.links[link].mean_generation_ns / period_ns - 0.1)) for link in links
+        self._links = {
+            link: _Occupancy(min(compute_backlog_limit(testbed, link) - 1, MAX_OVERLAP_COUNT))
+            for link in testbed.neighbors[processor].values()
         }
-        self._masks = dict.fromkeys(links, 0)
+        self._widths = {
+            link: occupancy.capacity * slack * testbed.links[link].mean_generation_ns / period_ns
+            for link, occupancy in self._links.items()
+        }
         # A generating link needs one slot, and about one more for the half that waits for its swap.
-        self._max_link_count = max(2, testbed.processors[processor].communication_qubits // 2)
-        # Item n marks the periods with more than n booked links. Only a processor with too many links needs them.
-        self._count_masks = [0] * len(links) if len(links) > self._max_link_count else []
+        max_link_count = max(2, testbed.processors[processor].communication_qubits // 2)
+        self._slots = _Occupancy(MAX_OVERLAP_COUNT * max_link_count) if len(self._links) > max_link_count else None
         self._first_period = 0
 
     def advance_to(self, period: int) -> None:
         """Allow the bookings before `period` to be forgotten."""
         if (shift := period - self._first_period) >= _TRIM_PERIOD_COUNT:
-            self._masks = {link: mask >> shift for link, mask in self._masks.items()}
-            self._count_masks = [mask >> shift for mask in self._count_masks]
+            for occupancy in filter(None, (*self._links.values(), self._slots)):
+                occupancy.masks = [mask >> shift for mask in occupancy.masks]
             self._first_period = period
 
-    def get_busy_mask(self, link: int, first_period: int, link_count: int, *, is_spaced: bool = False) -> int:
-        """Return the periods in which a booking of `link` cannot start, as one of `link_count` at this processor.
+    def compute_width(self, link: int, stretch: float) -> int:
+        """Return how many periods a booking takes, if bookings are to be `stretch` times as far apart as usual."""
+        return round(stretch * self._widths[link]) or 1
 
-        With `is_spaced`, a free period must separate it from the link's other bookings.
-        """
-        mask = self._masks[link]
-        if is_spaced:
-            mask |= mask << 1 | mask >> 1
-        if self._count_masks:
-            mask |= self._count_masks[self._max_link_count - link_count]
-        if (width := self._widths[link]) > 1:
-            for _ in range(1, width):
-                mask |= mask >> 1
+    def get_busy_mask(self, link: int, first_period: int, width: int, link_count: int) -> int:
+        """Return the periods in which a booking of `link` cannot start, as one of `link_count` at this processor."""
+        occupancy = self._links[link]
+        mask = occupancy.masks[occupancy.capacity - 1]
+        if self._slots:
+            mask |= self._slots.masks[self._slots.capacity - link_count * (MAX_OVERLAP_COUNT // occupancy.capacity)]
         shift = first_period - self._first_period
-        return mask >> shift if shift >= 0 else mask << -shift
+        mask = mask >> shift if shift >= 0 else mask << -shift
+        while mask and width > 1:
+            mask |= mask >> (width >> 1)
+            width -= width >> 1
+        return mask
 
     def is_out_of_slots(self, period: int) -> bool:
         """Return whether so many links are booked in `period` that two more would leave swaps without slots."""
         shift = period - self._first_period
-        return bool(self._count_masks and shift >= 0 and self._count_masks[self._max_link_count - 2] >> shift & 1)
+        return bool(self._slots and shift >= 0 and self._slots.masks[self._slots.capacity - 2] >> shift & 1)
 
-    def set_booked(self, link: int, period: int, is_booked: bool) -> None:
-        if period < self._first_period:
-            return
-        mask = self._masks[link]
-        changed = ((1 << self._widths[link]) - 1) << (period - self._first_period) & (~mask if is_booked else mask)
-        self._masks[link] = mask ^ changed
-        if self._count_masks:
-            self._count_links(changed, is_booked)
-
-    def _count_links(self, periods: int, is_booked: bool) -> None:
-        """Add or subtract one link in each of `periods`."""
-        masks = self._count_masks
-        for count in range(len(masks)):
-            if not periods:
-                return
-            if is_booked:
-                masks[count], periods = masks[count] | periods, masks[count] & periods
-            else:
-                higher = masks[count + 1] & periods if count + 1 < len(masks) else 0
-                masks[count], periods = masks[count] & ~periods | higher, higher
+    def set_booked(self, link: int, period: int, width: int, is_booked: bool) -> None:
+        shift, occupancy = period - self._first_period, self._links[link]
+        periods = (1 << width) - 1 << shift if shift >= 0 else (1 << width) - 1 >> -shift
+        update = _Occupancy.add_periods if is_booked else _Occupancy.remove_periods
+        update(occupancy, periods)
+        if self._slots:
+            for _ in range(MAX_OVERLAP_COUNT // occupancy.capacity):
+                update(self._slots, periods)

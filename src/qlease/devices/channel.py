@@ -143,7 +143,7 @@ class Channel:
         self._received_sequence = frame.sequence
         handlers = self._handlers
         for message in frame.messages:
-            if type(message) is Herald:
+            if isinstance(message, Herald):
                 age_ns = frame.sent_ns - message.birth_ns
                 message.birth_ns = frame.echo_ns - age_ns - abs(age_ns) // CLOCK_DRIFT_DIVISOR
                 if message.report_sequence:

@@ -26,7 +26,7 @@ class LinkGenerator(ABC):
     """`_slots` has a heap for each end, of the times from which its credits count.
 
     A subclass keeps the requests and gives each pair its owner. `herald_senders` and `senders` reach the two ends, and
-    the wiring sets them.
+    the wiring sets them. A subclass that sets `_offer_side` may go ahead of that end's credits.
     """
 
     herald_senders: tuple[Sender, Sender]
@@ -55,6 +55,7 @@ class LinkGenerator(ABC):
         self._demand_priorities = [NEVER_NS, NEVER_NS]
         # The previous birth, and the start and the duration of the generation in progress, if any.
         self._free_ns, self._start_ns, self._duration_ns = 0, NEVER_NS, 0
+        self._offer_side: int | None = None
         self.herald_count = 0
 
     @abstractmethod
@@ -77,7 +78,12 @@ class LinkGenerator(ABC):
     def resume_unleased(self) -> None:
         """Serve again the requests whose lease had expired, after a renewal."""
 
+    def check_timeouts(self) -> None:  # noqa: B027
+        """Fault the runs whose pairs this generator can no longer account for."""
+
     def handle_credit(self, credit: Credit) -> None:
+        if not self._slots[credit.side]:
+            self._postpone_generation(credit.time_ns)
         heappush(self._slots[credit.side], credit.time_ns)
         self._demand_priorities[credit.side] = NEVER_NS
         if self._start_ns > credit.time_ns or self._sharing_sides:
@@ -101,16 +107,41 @@ class LinkGenerator(ABC):
     def _assign_pair(self, start_ns: int, birth_ns: int, delay_ns: int) -> None:
         """Herald a pair, if there is a use for it. The real clock has postponed it by `delay_ns`."""
 
+    def _get_offer_time_ns(self) -> int:
+        """Like `_get_request_time_ns`, for the requests whose pairs may be offered."""
+        raise NotImplementedError
+
+    def _offer_pair(self, side: int, start_ns: int, birth_ns: int, delay_ns: int) -> None:
+        """Like `_assign_pair`, without a credit of `side`."""
+        raise NotImplementedError
+
+    def _postpone_generation(self, time_ns: int) -> None:
+        """Have the generation in progress planned again, with the same duration, if it starts before `time_ns`."""
+        if -NEVER_NS < self._start_ns < time_ns:
+            self._start_ns = NEVER_NS - 1
+
+    def _return_surplus_credits(self, side: int, time_ns: int) -> None:
+        """Give back what an end has lent for requests that are gone. Another link may have no slot otherwise."""
+        slots = self._slots[side]
+        slots.sort()
+        while len(slots) > max(self._dedicated_counts[side], CREDIT_TARGET):
+            self.senders[side](SlotReturn(self._link, side, max(time_ns + self._spec.delay_ns, slots.pop())))
+
     def _plan_birth(self, input_ns: int) -> None:
         """Start the next generation as early as the inputs allow. The last of them took effect at `input_ns`."""
         first_slots, second_slots = self._slots
         if first_slots and second_slots:
             start_ns = self._get_request_time_ns()
+        elif self._offer_side is not None and self._slots[1 - self._offer_side]:
+            start_ns = self._get_offer_time_ns()
+        else:
+            start_ns = NEVER_NS
+        if start_ns < NEVER_NS:
             if self._free_ns > start_ns:
                 start_ns = self._free_ns
-            if first_slots[0] > start_ns:
+            if first_slots and first_slots[0] > start_ns:
                 start_ns = first_slots[0]
-            if second_slots[0] > start_ns:
+            if second_slots and second_slots[0] > start_ns:
                 start_ns = second_slots[0]
             if start_ns < self._start_ns:
                 if self._start_ns == NEVER_NS:
@@ -156,6 +187,8 @@ class LinkGenerator(ABC):
         self._start_ns = -NEVER_NS
         if self._slots[0] and self._slots[1]:
             self._assign_pair(start_ns + delay_ns, birth_ns, delay_ns)
+        elif self._offer_side is not None and self._slots[1 - self._offer_side]:
+            self._offer_pair(self._offer_side, start_ns + delay_ns, birth_ns, delay_ns)
         self._start_ns = NEVER_NS
         self._plan_birth(birth_ns)
 

@@ -23,9 +23,9 @@ from qlease.model.testbed import Testbed
 # An attempt's ID within a worker is `run << KEY_BITS | key`.
 KEY_BITS: Final = 40
 
-# A worker closes calendar periods until it has fallen behind the real clock at this share of the samples.
+# A worker spaces its bookings until it has fallen behind the real clock at this share of the samples.
 LATE_SAMPLE_SHARE = 1 / 12
-LAG_THROTTLE_STEP = 0.33
+LAG_THROTTLE_STEP = 0.04
 
 # Sends a `LinkMessage` to one device.
 Sender = Callable[[Any], None]
@@ -91,7 +91,7 @@ class DeviceHost:
         self.timeline, self.events, self.pacing = clocks
         self.random = random
         self.relay = relay
-        self.throttle = Throttle(0, LAG_THROTTLE_STEP, LATE_SAMPLE_SHARE)
+        self.throttle = Throttle(LAG_THROTTLE_STEP, LATE_SAMPLE_SHARE)
         self.is_tracing = trace is not None
         self._trace = trace
         self.fault_run = fault_run

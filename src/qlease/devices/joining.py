@@ -89,7 +89,9 @@ class Joiner:
         pacing = self._host.pacing
         if not pacing.hop_ns:
             return attempt.cutoff_ns
-        return attempt.cutoff_ns + self._events.lookahead_ns - pacing.min_lead_ns + pacing.hop_ns
+        round_trips_ns = [port.neighbor_latency.round_trip_ns for port in attempt.stop.ports if port.neighbor_latency]
+        hop_ns = pacing.compute_hop_ns(max(round_trips_ns, default=0))
+        return attempt.cutoff_ns + self._events.lookahead_ns - pacing.min_lead_ns + hop_ns
 
     def _check_cutoff(self, attempt: SwapAttempt) -> None:
         if attempt.state == HOLDING:

@@ -59,6 +59,19 @@ class Herald(LinkMessage, tag=3):
     is_delayed: bool = False
 
 
+class Offer(Herald, tag=11):
+    """To a processor on another worker: this herald holds, postponed until a credit after the first `credit_count`.
+
+    The generation lasts `duration_ns`. It does not take place if it would be postponed by more than `max_delay_ns`.
+    With `is_lost`, the pair is lost in memory and uses no credit.
+    """
+
+    duration_ns: int = 0
+    max_delay_ns: int = 0
+    credit_count: int = 0
+    is_lost: bool = False
+
+
 class SlotDemand(LinkMessage, tag=4):
     """To a processor: the generator has work and needs a shared slot. It replaces the link's earlier demand."""
 
@@ -92,12 +105,11 @@ class PlanningMessage(RouteMessage):
 class Probe(PlanningMessage, tag=6):
     """The sending end is ready. Bit i of `busy_mask` is set if a link so far is booked at `first_period + i`.
 
-    `throttle_level` is the highest of the processors and workers so far.
+    `has_backlog` is set if one-hop requests wait at one of those links.
     """
 
     first_period: int = 0
     busy_mask: bytes = b""
-    throttle_level: int = 0
     has_backlog: bool = False
 
 
@@ -154,7 +166,8 @@ class Withdrawal(Cancel, tag=22):
     sequence: int
 
 
-_FramedMessage = Request | Cancel | Credit | Herald | SlotDemand | SlotReturn | Probe | Booking | Joined | Abort | Claim
+_SlotMessage = Request | Cancel | Credit | Herald | Offer | SlotDemand | SlotReturn
+_RouteMessage = Probe | Booking | Joined | Abort | Claim
 _PoolMessage = PairDemand | Assignment | Withdrawal
 
 
@@ -172,7 +185,7 @@ class Frame(msgspec.Struct, array_like=True, gc=False):
     network_time_ns: int
     acknowledged_sequence: int
     sequence: int
-    messages: list[_FramedMessage | _PoolMessage]
+    messages: list[_SlotMessage | _RouteMessage | _PoolMessage]
     stall_ns: int = 0
     lookahead_ns: int = 0
 

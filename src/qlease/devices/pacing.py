@@ -11,9 +11,6 @@ FRAME_INTERVAL_SHARE = 2
 MAX_FRAME_INTERVAL_NS = 5 * MILLISECOND
 # A worker that computes for less than this share of the time shortens the interval in proportion.
 FULL_INTERVAL_BUSY_FRACTION = 0.25
-# Bits that no operation waits for are held for this long, and for this many frame intervals more.
-MIN_BULK_HOLD_NS = 6 * MILLISECOND
-BULK_HOLD_FRAME_COUNT = 3
 # The real time that a correction is given, from the computation of its pair: this many nominal trips, and this many of
 # the longest recent stalls, or the least allowance.
 TRIP_ALLOWANCE_COUNT = 2
@@ -68,7 +65,6 @@ class Pacing:
         interval_ns = round(load * min(FRAME_INTERVAL_SHARE * round_trip_ns, MAX_FRAME_INTERVAL_NS))
         self.frame_interval_ns = interval_ns if self._runs_ahead else 0
         self.tick_ns = max(self.min_tick_ns, self.frame_interval_ns)
-        self.bulk_hold_ns = MIN_BULK_HOLD_NS + BULK_HOLD_FRAME_COUNT * interval_ns
         self.hop_ns = (round_trip_ns + self.frame_interval_ns + self.min_tick_ns) // 2 * self._has_peers
         self.relay_ns = round_trip_ns + 2 * self.frame_interval_ns + self.min_tick_ns
         self.clock_margin_ns = 3 * clock_error_ns // 2 * self._has_peers

@@ -39,7 +39,9 @@ class Processor:
 
     def __init__(self, host: DeviceHost, index: int, ports: dict[int, Port], source_type: type[PairSource]) -> None:
         self._host = host
-        self.slots = SlotPool(host.testbed, index, ports, source_type.lends_slots_ahead)
+        # A sequential swap asks for its second slot only when it holds a half, so that slot must not be lent elsewhere.
+        lends_ahead = source_type.lends_slots_ahead and host.layout.settings.swapping != "sequential"
+        self.slots = SlotPool(host.testbed, index, ports, lends_ahead)
         self.table = table = OpenAttempts(host, index, ports, self.slots)
         self.teleporter = Teleporter(host, table)
         self.joiner = Joiner(host, table, self.teleporter)

@@ -26,6 +26,10 @@ CLOCK_REFRESH_INTERVAL_NS = 250 * MILLISECOND
 MAX_WAITING_BATCH_COUNT = 256
 # Every candidate relay sends to the neighboring workers this often, so that a failover finds those paths open.
 PATH_KEEPALIVE_INTERVAL_NS = 10 * SECOND
+# Bits that no operation waits for are held for these shares of the lookahead, here and by the relay. A relay sends to
+# many more workers than it hears from.
+SENDER_HOLD_SHARE = 0.15
+RELAY_HOLD_SHARE = 0.3
 # A batch that this many later ones of its sender have overtaken counts as lost.
 SEQUENCE_WINDOW = 1024
 
@@ -115,8 +119,9 @@ class RelayClient:
         """Send the outbox, which must not be empty, if it is due `within_ns`. Otherwise return when it is due."""
         now_ns, pacing = self._timeline.now_ns, self._pacing
         self._first_message_ns = min(self._first_message_ns, now_ns)
-        latest_ns = now_ns if self._is_urgent else self._deadline_ns - self._events.offset_ns - pacing.relay_ns
-        due_ns = min(self._first_message_ns + pacing.bulk_hold_ns, latest_ns)
+        lookahead_ns, trip_ns = self._events.lookahead_ns, pacing.relay_ns + pacing.min_lead_ns // 2
+        latest_ns = now_ns if self._is_urgent else self._deadline_ns - self._events.offset_ns - trip_ns
+        due_ns = min(self._first_message_ns + round(SENDER_HOLD_SHARE * lookahead_ns), latest_ns)
         if (due_ns := max(due_ns, self._flushed_ns + pacing.frame_interval_ns)) > now_ns + within_ns:
             return due_ns
         self._sequence += 1
@@ -124,7 +129,9 @@ class RelayClient:
         offsets_ns = {clock.incarnation: clock.get_lower_bound_ns(now_ns) for clock in clocks}
         header = (self._incarnation, self._sequence, now_ns, offsets_ns if self.has_birth_times else None)
         batches = {worker: RelayBatch(*header, messages) for worker, messages in self.outbox.items()}
-        self._send_frame(self._selected, batches, min(max(latest_ns - now_ns, 0), pacing.bulk_hold_ns))
+        self._send_frame(
+            self._selected, batches, min(max(latest_ns - now_ns, 0), round(RELAY_HOLD_SHARE * lookahead_ns))
+        )
         self.outbox.clear()
         self._flushed_ns = now_ns
         self._is_urgent = self.has_birth_times = False

@@ -17,7 +17,7 @@ from qlease.model.reports import SEQUENCE_COUNT, RunPlan
 MAX_DELAY_SHARE = 0.01
 
 # (priority, attempt ID, time of effect, delay by the real clock, next sequence, request, run)
-_Entry = tuple[int, int, int, int, int, Request, Run]
+QueueEntry = tuple[int, int, int, int, int, Request, Run]
 
 
 class RequestGenerator(LinkGenerator):
@@ -30,9 +30,9 @@ class RequestGenerator(LinkGenerator):
         super().__init__(host, link)
         self._max_delay_ns = round(MAX_DELAY_SHARE * host.testbed.coherence_ns)
         self._requests: dict[int, Request] = {}
-        self._arriving: list[tuple[int, _Entry]] = []
-        self._queue: list[_Entry] = []
-        self._unleased: list[_Entry] = []
+        self._arriving: list[tuple[int, QueueEntry]] = []
+        self._queue: list[QueueEntry] = []
+        self._unleased: list[QueueEntry] = []
 
     def list_handlers(self) -> Handlers:
         return {Cancel: self.handle_cancel}
@@ -58,6 +58,7 @@ class RequestGenerator(LinkGenerator):
         if cancel.run not in self._host.runs:
             self._host.defer(cancel.run, partial(self.handle_cancel, cancel))
         self._requests.pop(cancel.run << KEY_BITS | cancel.key, None)
+        self._return_surplus_credits(cancel.side, cancel.time_ns)
 
     def start_run(self, run: Run, plan: RunPlan) -> None:
         """This generator needs nothing of a run before a request."""
@@ -82,7 +83,7 @@ class RequestGenerator(LinkGenerator):
         entries = (*self._queue[:3], *(entry for _, entry in self._arriving))
         return sorted(entry[0] for entry in entries)[:CREDIT_TARGET]
 
-    def _pop_leased_entry(self, birth_ns: int) -> _Entry | None:
+    def _pop_leased_entry(self, birth_ns: int) -> QueueEntry | None:
         arriving, queue = self._arriving, self._queue
         attempt_ns = birth_ns - self._spec.attempt_period_ns
         while arriving and arriving[0][0] <= attempt_ns:
@@ -96,11 +97,16 @@ class RequestGenerator(LinkGenerator):
         return None
 
     def _assign_pair(self, start_ns: int, birth_ns: int, delay_ns: int) -> None:
-        if (entry := self._pop_leased_entry(birth_ns)) is None:
-            return
+        if (entry := self._pop_leased_entry(birth_ns)) is not None:
+            is_lost = self._host.random.random() < self._spec.memory_loss_probability
+            self._herald_pair(entry, start_ns, birth_ns, is_lost, delay_ns + entry[3] > self._max_delay_ns, None)
+
+    def _herald_pair(
+        self, entry: QueueEntry, start_ns: int, birth_ns: int, is_lost: bool, is_delayed: bool, offer_side: int | None
+    ) -> None:
+        """Report a pair and tell its ends. If it was offered, it has its slots, and the end `offer_side` knows."""
         priority, attempt_id, requested_ns, request_delay_ns, sequence, request, run = entry
         host, link, key, hop, session = self._host, self._link, request.key, request.hop, run.session
-        is_lost = host.random.random() < self._spec.memory_loss_probability
         clock_ns = birth_ns - self._events.offset_ns
         self.herald_count += 1
         # `is_lost` is also the `RowKind`.
@@ -110,18 +116,18 @@ class RequestGenerator(LinkGenerator):
             session.latest_ns = clock_ns
         if host.is_tracing:
             pair_id = run.format_pair_id(key, hop, sequence)
-            host.write_trace(
-                HeraldTrace(*host.date_trace(run, birth_ns), pair_id, link, is_lost, birth_ns, requested_ns)
-            )
+            header = (*host.date_trace(run, birth_ns), pair_id, link)
+            host.write_trace(HeraldTrace(*header, is_lost, birth_ns, requested_ns, is_after_stop=not run.is_active))
         if not is_lost:
-            del self._requests[attempt_id]
-            is_delayed = delay_ns + request_delay_ns > self._max_delay_ns
+            self._requests.pop(attempt_id, None)
             fields = (birth_ns + self._spec.delay_ns, run.number, key, sequence, clock_ns, start_ns, hop)
             report_sequence, backlog = session.next_sequence, len(self._queue)
-            is_first_kept = self._use_slot(0, birth_ns, request.is_one_hop)
-            is_second_kept = self._use_slot(1, birth_ns, request.is_one_hop)
-            self.herald_senders[0](Herald(link, 0, *fields, report_sequence, backlog, is_first_kept, is_delayed))
-            self.herald_senders[1](Herald(link, 1, *fields, report_sequence, backlog, is_second_kept, is_delayed))
+            is_first_kept = offer_side is None and self._use_slot(0, birth_ns, request.is_one_hop)
+            is_second_kept = offer_side is None and self._use_slot(1, birth_ns, request.is_one_hop)
+            if offer_side != 0:
+                self.herald_senders[0](Herald(link, 0, *fields, report_sequence, backlog, is_first_kept, is_delayed))
+            if offer_side != 1:
+                self.herald_senders[1](Herald(link, 1, *fields, report_sequence, backlog, is_second_kept, is_delayed))
         elif sequence + 1 < SEQUENCE_COUNT:
             heappush(self._queue, (priority, attempt_id, requested_ns, request_delay_ns, sequence + 1, request, run))
         else:

@@ -9,11 +9,6 @@ from qlease.model.timing import compute_route_timing
 
 Route = tuple[int, ...]
 
-# Subtracted from the priority of a booked request, which goes before every one-hop request.
-BOOKED_PRIORITY_OFFSET = 1 << 60
-# A request's priority is its start plus this share of its route's window. Urgent routes go first, but with the whole
-# window later bookings would fill the slots that an earlier one needs.
-PRIORITY_WINDOW_SHARE = 0.5
 # In mean generation times, the window that a hop on an idle link misses in under 1% of its attempts.
 RELIABLE_WINDOW_FACTOR = 5
 MAX_CACHED_ROUTES = 1024
@@ -23,8 +18,7 @@ class RouteStop:
     """`ports` lists the hop before `position` and the hop after it, if any.
 
     `offset_ns` is the propagation time from the first end, and `reach_ns` that to the farther end. The herald of a link
-    must arrive within `hop_cutoffs_ns[link]` of the oldest birth. A booking's requests have its start plus
-    `priority_offset_ns` as their priority. Bits from here go to `recipient_workers`.
+    must arrive within `hop_cutoffs_ns[link]` of the oldest birth. Bits from here go to `recipient_workers`.
 
     At an end, `peer_measurement_ns` and `peer_delay_ns` are the other end's measurement and coordinator delay.
     """
@@ -43,7 +37,6 @@ class RouteStop:
         "peer_measurement_ns",
         "ports",
         "position",
-        "priority_offset_ns",
         "propagation_ns",
         "reach_ns",
         "recipient_workers",
@@ -71,7 +64,6 @@ class RouteStop:
         can_swap_fail = any(testbed.processors[index].swap_success_probability < 1 for index in route[1:-1])
         self.is_reliable = self.window_ns > RELIABLE_WINDOW_FACTOR * generation_ns and not can_swap_fail
         self.hop_cutoffs_ns = {port.link: timing.hop_windows_ns[self.get_hop(port)] + port.delay_ns for port in ports}
-        self.priority_offset_ns = int(PRIORITY_WINDOW_SHARE * self.window_ns) - BOOKED_PRIORITY_OFFSET
         recipients = {self.first, self.last} - {route[position]}
         self.recipient_workers = sorted({layout.processor_workers[end] for end in recipients})
         peer = testbed.processors[self.first if position else self.last]

@@ -8,7 +8,7 @@ from bisect import bisect_left
 
 from qlease.devices.attempt import DONE, MEASURED, Attempt, EndAttempt, SwapAttempt
 from qlease.devices.host import KEY_BITS, DeviceHost
-from qlease.devices.messages import Bits
+from qlease.devices.messages import Bits, Offer
 from qlease.devices.open_attempts import OpenAttempts
 from qlease.devices.open_report import pack_row
 from qlease.devices.slots import Port
@@ -108,7 +108,8 @@ class Teleporter:
         if host.is_tracing:
             times_ns = host.date_trace(attempt.run, max(start_ns, self._events.real_ns))
             pair_id = _format_pair_id(attempt, port, half.sequence)
-            host.write_trace(MeasurementTrace(*times_ns, pair_id, self._table.processor, bit, start_ns))
+            fields = (*times_ns, pair_id, self._table.processor, bit, start_ns)
+            host.write_trace(MeasurementTrace(*fields, is_offered=type(half) is Offer))
         if host.is_tracing or not half.is_slot_kept:
             self._table.release_half(port, half, start_ns + self.measurement_ns, not attempt.stop.is_one_hop)
         return bit

@@ -15,7 +15,10 @@ class TraceRecord(msgspec.Struct, array_like=True, tag=True):
 
 
 class HeraldTrace(TraceRecord):
-    """A link made a pair, for a request that took effect at network time `requested_ns`."""
+    """A link made a pair, for a request that took effect at network time `requested_ns`.
+
+    With `is_after_stop`, the pair was offered before its run stopped, and the credit arrived afterwards.
+    """
 
     pair_id: str
     link: int
@@ -23,16 +26,21 @@ class HeraldTrace(TraceRecord):
     declared_ns: int | None = None
     requested_ns: int | None = None
     computed_ns: int | None = None
+    is_after_stop: bool = False
 
 
 class MeasurementTrace(TraceRecord):
-    """A processor began to measure its half of a pair, at an end or in a swap."""
+    """A processor began to measure its half of a pair, at an end or in a swap.
+
+    With `is_offered`, it computed the birth itself.
+    """
 
     pair_id: str
     processor: int
     measured_bit: int
     declared_ns: int | None = None
     computed_ns: int | None = None
+    is_offered: bool = False
 
 
 class CorrectionTrace(TraceRecord):

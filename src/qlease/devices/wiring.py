@@ -53,8 +53,8 @@ class Wiring:
             port.send_to_generator = self._connect(owner, port.link, port.side)
             port.send_request = self._connect(owner, port.link, port.side, messages.Request)
             port.send_to_neighbor = self._connect_end(port.link, 1 - port.side)
-            if port.is_remote:
-                port.neighbor_latency = self.channels[self._get_end_worker(port.link, 1 - port.side)].latency
+            if (neighbor_worker := self._get_end_worker(port.link, 1 - port.side)) != worker:
+                port.neighbor_latency = self.channels[neighbor_worker].latency
         self._reset_links(worker)
 
     def _get_end_worker(self, link: int, side: int) -> int:
@@ -66,7 +66,7 @@ class Wiring:
         neighbor_worker = self._get_end_worker(link, 1 - side)
         owner = self._host.layout.link_workers[link]
         hosts_generator = owner == self._worker if owner in (self._worker, neighbor_worker) else None
-        return Port(link, side, spec.delay_ns, neighbor_worker != self._worker, hosts_generator)
+        return Port(link, side, spec.delay_ns, hosts_generator)
 
     def _connect_end(self, link: int, side: int, is_for_heralds: bool = False) -> Sender:
         return self._connect(self._get_end_worker(link, side), link, side, messages.Herald if is_for_heralds else None)
@@ -98,6 +98,7 @@ class Wiring:
             deferred |= generator.list_handlers()
         if (processor := self.processors.get(self._host.testbed.links[link].ends[side])) is not None:
             immediate[messages.Herald] = processor.source.handle_herald
+            immediate[messages.Offer] = processor.slots.handle_offer
             immediate[messages.Joined] = processor.joiner.handle_joined
             deferred |= processor.source.list_handlers()
             deferred[messages.SlotDemand] = processor.slots.handle_demand

@@ -247,6 +247,8 @@ class Worker:
             self._busy_ns, self._window_start_ns = 0, now_ns
         for processor in self._processors.values():
             processor.check_timeouts()
+        for generator in self._wiring.generators.values():
+            generator.check_timeouts()
         for channel in self._channels:
             channel.run_timers()
         self._witness.report_heralds()
@@ -260,7 +262,7 @@ class Worker:
         """Sample how far the oldest event has fallen back, and follow the network's round trip."""
         events, pacing = self._events, self._pacing
         late_ns, buffer_ns = self._timeline.now_ns - events.get_next_due_ns(), events.lookahead_ns - pacing.min_lead_ns
-        self._host.throttle.add_sample(late_ns - buffer_ns)
+        self._host.throttle.add_sample(late_ns > buffer_ns)
         self._lag_ns += (min(max(late_ns - buffer_ns, 0), MAX_LAG_SAMPLE_NS) - self._lag_ns) // 8
         pacing.stall_ns = max(pacing.stall_ns, timer_delay_ns)
         latencies = (self._relay.latency, *(channel.latency for channel in self._channels))

@@ -37,7 +37,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # queueing-delay experiment. See journal/scale-failures.md.
     feed_forward: Literal["relay", "ledger"] = "relay"
     # Calendar spacing, as a multiple of the mean generation time.
-    calendar_slack: Positive = 0.95
+    calendar_slack: Positive = 0.8
     # `wait` has every successor wait for its corrections, and `local` defers them only within a processor. They exist
     # for comparison: dependent programs take several times longer. See journal/pauli-frames.md.
     corrections: CorrectionMode = "frame"
@@ -84,6 +84,11 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def correction_mode(self) -> CorrectionMode:
         """A pool's pairs are older than their operations, so they could not outlast the corrections before them."""
         return "wait" if self.is_pooling else self.corrections
+
+    @property
+    def booked_work_factor(self) -> float:
+        """A booked pair's share of its link, in generation times. Closer bookings do not make a link faster."""
+        return max(self.calendar_slack, 1)
 
     @property
     def is_pooling(self) -> bool:

@@ -71,7 +71,7 @@ class FootprintBuilder:
             share = operation_count * repeat_count / len(routes)
             hop_count = len(profile.links)
             # A multi-hop attempt books a whole calendar interval on each of its links.
-            booked_count = share * profile.attempt_count * (model.settings.calendar_slack if hop_count > 1 else 1)
+            booked_count = share * profile.attempt_count * (model.settings.booked_work_factor if hop_count > 1 else 1)
             for link in profile.links:
                 self._link_pair_counts[link] += booked_count
             if hop_count > 1:

@@ -126,7 +126,7 @@ class TraceChecker:
             delay_ns = get_herald_delay_ns(self._testbed, event.record.link) if "-pool-" in pair_id else 0
             reported_delay_ns = reported_delays_ns.get(event.process, -1)
             if (pair := self._pairs.get(pair_id)) is None:
-                is_excusable = event.may_be_unreported and delay_ns > reported_delay_ns
+                is_excusable = event.record.is_after_stop or (event.may_be_unreported and delay_ns > reported_delay_ns)
                 if problem := self._find_revocation_problem(event) if is_excusable else "the ledger never saw it":
                     yield Violation("P5", f"pair {pair_id}", f"link {link} heralded it, but {problem}")
                 continue
@@ -157,7 +157,13 @@ class TraceChecker:
         for uses, action in ((self._measurements, "measured"), (self._corrections, "corrected")):
             for (pair_id, processor), event in uses.items():
                 subject, herald = f"pair {pair_id}", self._heralds.get(pair_id)
-                if herald is None:
+                if herald is None and isinstance(event.record, MeasurementTrace) and event.record.is_offered:
+                    # The generator never received the credit, so this end alone computed the birth.
+                    if not self._is_herald_lost(pair_id, processor, event) and (
+                        problem := self._find_revocation_problem(event)
+                    ):
+                        yield Violation("P5", subject, f"processor {processor} {action} it, but {problem}")
+                elif herald is None:
                     if not (event.may_be_unreported or self._is_herald_lost(pair_id, processor, event)):
                         yield Violation("P1", subject, f"processor {processor} {action} it, but no link heralded it")
                 elif (age_ns := self._compute_age_ns(herald, event)) > self._testbed.lifetime_ns:

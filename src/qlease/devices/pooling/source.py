@@ -99,7 +99,7 @@ class PoolSource(PairSource):
             onward.send_to_generator(
                 Withdrawal(onward.link, onward.side, time_ns + onward.delay_ns, number, key, sequence)
             )
-            assignment.transit_ns += onward.is_remote * self._host.pacing.hop_ns
+            assignment.transit_ns += (onward.neighbor_latency is not None) * self._host.pacing.hop_ns
             table.pass_message(copy(assignment))
         attempt_id = number << KEY_BITS | key
         if 0 < position < len(route) - 1 and (run := self._host.runs.get(number)) is not None:

@@ -1,0 +1,99 @@
+"""The generator's side of `offers`."""
+
+from collections import deque
+from heapq import heappop, heappush
+
+from qlease.devices.events import NEVER_NS
+from qlease.devices.host import DeviceHost
+from qlease.devices.messages import Credit, Offer
+from qlease.devices.offers import OfferMatcher
+from qlease.devices.request_generator import QueueEntry, RequestGenerator
+from qlease.model.node import MILLISECOND
+
+# The remote end may hold the pair of an offer that is still open this long after its latest birth. Only a rollback
+# makes that pair final.
+OFFER_TIMEOUT_NS = 200 * MILLISECOND
+
+
+class OfferingGenerator(RequestGenerator):
+    """Offers the pairs of booked requests if exactly one end is on another worker, and both lend without a demand."""
+
+    def __init__(self, host: DeviceHost, link: int) -> None:
+        super().__init__(host, link)
+        layout, ends = host.layout, self._spec.ends
+        remote_sides = [side for side in (0, 1) if layout.processor_workers[ends[side]] != layout.link_workers[link]]
+        self._remote_side = remote_sides[0] if len(remote_sides) == 1 and not self._sharing_sides else None
+        self._matcher = OfferMatcher(1, self._close_offer)
+        self._offered_entries: deque[QueueEntry] = deque()
+
+    def handle_credit(self, credit: Credit) -> None:
+        if credit.side == self._offer_side:
+            self._matcher.add_credit(credit.time_ns)
+            if not self._matcher.credit_times_ns:
+                self._plan_birth(credit.time_ns)
+                return
+            self._matcher.credit_times_ns.clear()
+        RequestGenerator.handle_credit(self, credit)
+
+    def reset_side(self, side: int) -> None:
+        if side == self._remote_side:
+            # Both workers count credits from here on.
+            self._offer_side = side
+            for offer in self._matcher.offers:
+                heappush(self._slots[1 - side], offer.start_ns)
+            runs = [entry[6] for entry in self._offered_entries]
+            self._matcher.reset()
+            self._offered_entries.clear()
+            self._return_surplus_credits(1 - side, self._free_ns)
+            # The process that ended may have used these pairs, so their IDs must never be heralded again.
+            for run in runs:
+                self._host.timeline.schedule(0, self._host.fault_run, run)
+        super().reset_side(side)
+
+    def check_timeouts(self) -> None:
+        limit_ns = self._events.real_ns - OFFER_TIMEOUT_NS
+        for offer, entry in list(zip(self._matcher.offers, self._offered_entries, strict=True)):
+            if offer.time_ns + offer.max_delay_ns < limit_ns:
+                self._host.fault_run(entry[6])
+
+    def _get_offer_time_ns(self) -> int:
+        if self._queue and not self._queue[0][5].is_one_hop:
+            return 0
+        return min([time_ns for time_ns, entry in self._arriving if not entry[5].is_one_hop], default=NEVER_NS)
+
+    def _offer_pair(self, side: int, start_ns: int, birth_ns: int, delay_ns: int) -> None:
+        if (entry := self._pop_leased_entry(birth_ns)) is None:
+            return
+        _, _, _, request_delay_ns, sequence, request, run = entry
+        if request.is_one_hop:
+            heappush(self._queue, entry)
+            return
+        clock_ns = birth_ns - self._events.offset_ns
+        offer = Offer(
+            *(self._link, side, birth_ns + self._spec.delay_ns, run.number, request.key, sequence, clock_ns, start_ns),
+            hop=request.hop,
+            backlog=len(self._queue),
+            is_delayed=delay_ns + request_delay_ns > self._max_delay_ns,
+            duration_ns=birth_ns - start_ns,
+            max_delay_ns=min(run.session.expires_ns - clock_ns - 1, self._host.testbed.lifetime_ns),
+            credit_count=self._matcher.credit_count,
+            is_lost=self._host.random.random() < self._spec.memory_loss_probability,
+        )
+        heappop(self._slots[1 - side])
+        self._offered_entries.append(entry)
+        self._matcher.add_offer(offer)
+        self.senders[side](offer)
+
+    def _close_offer(self, offer: Offer, delay_ns: int | None) -> None:
+        entry = self._offered_entries.popleft()
+        if delay_ns is None or offer.is_lost:
+            heappush(self._slots[1 - offer.side], offer.start_ns)
+            self._return_surplus_credits(1 - offer.side, offer.time_ns)
+        if delay_ns is None:
+            heappush(self._queue, entry)
+            return
+        start_ns = offer.start_ns + delay_ns
+        birth_ns = start_ns + offer.duration_ns
+        self._free_ns = max(self._free_ns, birth_ns)
+        self._postpone_generation(birth_ns)
+        self._herald_pair(entry, start_ns, birth_ns, offer.is_lost, offer.is_delayed, offer.side)

@@ -1,0 +1,109 @@
+from random import Random
+
+import pytest
+
+from qlease.devices.booking import BookingAgent
+from qlease.devices.messages import Offer
+from qlease.devices.offering_generator import OfferingGenerator
+from qlease.devices.offers import OfferMatcher
+from qlease.model.node import MILLISECOND, SECOND
+from qlease.verify.simulated_audit import SimulatedAuditor
+from qlease.verify.simulated_cluster import SimulatedCluster
+from tests.devices.test_booking import (
+    CROSSING_ENDS,
+    assert_right_answers,
+    build_grid_testbed,
+    list_processors,
+    list_workers,
+    submit_pinned_programs,
+)
+from tests.verify.harness import create_cluster
+
+
+def build_offer(start_ns, credit_count, max_delay_ns=100, is_lost=False):
+    limits = {"duration_ns": 10, "max_delay_ns": max_delay_ns}
+    return Offer(0, 0, 0, 0, 0, 0, 0, start_ns, credit_count=credit_count, is_lost=is_lost, **limits)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_births_do_not_depend_on_how_offers_and_credits_cross(seed):
+    offers = [build_offer(0, 0), build_offer(10, 0, is_lost=True), build_offer(20, 0, 1), build_offer(20, 0)]
+    credit_times_ns, delays_ns = [5, 7], []
+    matcher = OfferMatcher(8, lambda _, delay_ns: delays_ns.append(delay_ns))
+    for is_offer in Random(seed).sample([True] * 4 + [False] * 2, 6):
+        matcher.add_offer(offers.pop(0)) if is_offer else matcher.add_credit(credit_times_ns.pop(0))
+    assert delays_ns == [5, 5, None, 5]
+    assert not matcher.credit_times_ns
+
+
+def test_offer_does_not_use_a_credit_that_the_generator_had_received():
+    delays_ns = []
+    matcher = OfferMatcher(8, lambda _, delay_ns: delays_ns.append(delay_ns))
+    matcher.add_credit(0)
+    matcher.add_offer(build_offer(0, 1))
+    matcher.add_credit(30)
+    assert delays_ns == [30]
+
+
+def start_slow_network(seed):
+    layout = create_cluster(build_grid_testbed(memory_loss_probability=0.05), 6, 1).layout
+    cluster = SimulatedCluster(layout, seed, latency_ns=2 * MILLISECOND, jitter_ns=MILLISECOND)
+    auditor = SimulatedAuditor(cluster)
+    # Workers measure the latency first.
+    cluster.run_until(SECOND)
+    submit_pinned_programs(cluster, [*CROSSING_ENDS, (4, 5), (5, 6)], 8, 40)
+    return cluster, auditor
+
+
+def run_until_offer_is_open(cluster):
+    """Return the workers of the generator and of the remote end."""
+    while cluster.time_ns < 10 * SECOND:
+        cluster.simulator.run_for(MILLISECOND)
+        for index, worker in enumerate(list_workers(cluster)):
+            for link, generator in worker._wiring.generators.items():
+                if offers := generator._matcher.offers:
+                    end = cluster.layout.testbed.links[link][offers[0].side]
+                    return f"worker-{index}", f"worker-{cluster.layout.processor_workers[end]}"
+    raise AssertionError("no generator made an offer")
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("fault", ["none", "generator restart", "end restart", "partition"])
+def test_open_offers_keep_every_promise(fault, seed):
+    cluster, auditor = start_slow_network(seed)
+    simulator, workers = cluster.simulator, run_until_offer_is_open(cluster)
+    if fault == "partition":
+        simulator.interceptor = lambda source, target, payload: None if (target, source) == workers else payload
+        simulator.run_for(3 * SECOND)
+        simulator.interceptor = None
+    elif fault != "none":
+        simulator.crash_node(name := workers[fault == "end restart"])
+        simulator.run_for(50 * MILLISECOND)
+        simulator.start_node(name)
+    assert_right_answers(cluster)
+    assert auditor.audit_after_recovery().violations == []
+    assert fault != "none" or not any(job.status.rollback_count for job in cluster.jobs)
+    for processor in list_processors(cluster):
+        assert all(
+            port.held_count == 0 <= port.lent_count <= port.dedicated_count for port in processor.table.ports.values()
+        )
+
+
+def test_audit_finds_an_end_that_ignores_the_delay_of_an_offer(monkeypatch):
+    accept_offer = BookingAgent._accept_offer
+    monkeypatch.setattr(
+        BookingAgent,
+        "_accept_offer",
+        lambda self, port, offer, delay_ns: accept_offer(self, port, offer, delay_ns and 0),
+    )
+    cluster, auditor = start_slow_network(0)
+    cluster.run_until_done(60 * SECOND)
+    assert "timing" in {violation.promise for violation in auditor.audit_after_recovery().violations}
+
+
+def test_audit_finds_a_generator_that_reports_no_offered_pair(monkeypatch):
+    monkeypatch.setattr(OfferingGenerator, "_close_offer", lambda self, *_: self._offered_entries.popleft())
+    cluster, auditor = start_slow_network(0)
+    cluster.run_until(3 * SECOND)
+    monkeypatch.undo()
+    assert "P5" in {violation.promise for violation in auditor.audit_after_recovery().violations}
