@@ -33,3 +33,19 @@ weakly connected qubits are moved if a part is empty or too large.
 Result on random 72-qubit circuits: 0.2-0.4 µs per operation at 20,000 operations and about 3 µs at 2,000, which alone
 is the whole budget. An own spectral or Kernighan-Lin partitioner for small graphs was not built or measured. The
 largest case tried, 24,576 qubits in 96 parts, took 4.5-6.7 s.
+
+## Counting hops
+A minimum cut of the benchmark's chains of four parts has 16% fewer remote gates than the chain, but joins every part to every other.
+Mean remote gates and pairs of 60 circuits:
+
+| Partition | On a path | On a square |
+|---|---|---|
+| The generating chain | 1,446; 1,446 | 1,446; 1,446 |
+| Minimum cut | 1,208; 1,630 | 1,208; 1,438 |
+| Then the best exchanges of two qubits (built) | 1,351; 1,425 | 1,218; 1,422 |
+| Then 2,000 steps of tabu search instead | 1,357; 1,420 | 1,299; 1,399 |
+
+The compiler does not know the load, so it takes the median of the embeddings in five neighborhoods. Remote gates rise by 1% on the grid and by 6 to 7%
+on the irregular testbeds, which is 0.5 points of `mixed`'s gain there. A lone program gets the testbed's best processors and not typical ones: on idle
+`hub-heavy`, which has four mutual neighbors, it needs 7% more pairs than before. On the grid, eight algorithm circuits on four processors need 0 to 5% fewer as
+written; rewritten, six are unchanged, one needs 702 pairs instead of 712, and one 51 instead of 48. The number of parts stays the user's, or the fewest that fit.

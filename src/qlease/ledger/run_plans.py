@@ -15,7 +15,7 @@ from qlease.model.testbed import Testbed
 # A program with a deadline goes ahead of others by at least the first value, and by up to the second when it is late.
 DEADLINE_LEAD_RANGE_NS = (80 * MILLISECOND, 400 * MILLISECOND)
 # That stalls the others on its links and idles their other links. So it gets no lead while it is ahead of a schedule
-# with this start and duration, as shares of its deadline. See journal/placement-with-frames.md.
+# with this start and duration, as shares of its deadline. See journal/placement-horizon.md.
 SCHEDULE_START_SHARE = 1 / 16
 SCHEDULE_DURATION_SHARE = 1 / 3
 _MAX_RENEWAL_NS = compute_renewal_interval_ns(MAX_REPORT_INTERVAL_NS)

@@ -13,13 +13,13 @@ OPERATIONS_PER_ROUTE = 12
 # The price of one more hop, in typical generation times. It keeps routes minimal unless links are congested.
 HOP_PENALTY = 30.0
 # In the same unit, the price of communication qubits that cost other programs as much as the mean link does.
-SLOT_PRICE = 8.0
+SLOT_PRICE = 5.0
 _MIN_EXTERNAL_PRICE = 0.05
 # Neighbors may take a detour only if their link is this many times slower than a typical one, or worse than two hops.
 WEAK_LINK_FACTOR = 6.0
 # The coefficients of `compute_congestion`.
-QUADRATIC_PRICE = 1.2
-CUBIC_PRICE = 2.4
+QUADRATIC_PRICE = 2.0
+CUBIC_PRICE = 4.0
 
 
 def compute_congestion(relative_load: FloatArray | float) -> FloatArray | float:
