@@ -33,6 +33,8 @@ from qlease.model.testbed import Testbed
 TICK_NS = 25 * MILLISECOND
 STALL_CHECK_INTERVAL_NS = 500 * MILLISECOND
 DEADLINE_HORIZON_NS = 3 * STALL_CHECK_INTERVAL_NS
+# A grant has at most one plan with more edges, because a worker decodes it in one step.
+WIDE_PLAN_EDGE_COUNT = 256
 PLAN_RESEND_INTERVAL_NS = 300 * MILLISECOND
 MAX_BACKLOG_BYTES = 64 << 20
 
@@ -287,6 +289,7 @@ class LeaseService:
         contact.renewal_due_ns = now_ns + self._renewal_interval_ns - TICK_NS // 2
         log_time_ns, incarnation = self._replica.read_log_time(), state.get_incarnation(worker)
         leases, plans, pieces, plans_sent_ns, granted_runs = [], [], [], {}, {}
+        has_wide_plan = False
         if request is not None and (requested := state.programs.get(request.program_id)) is not None:
             pieces += select_pieces(requested.packed, [request.section], request.first_index)
         for program in self._programs_by_worker.get(worker, ()):
@@ -299,6 +302,11 @@ class LeaseService:
                 if run not in contact.plans_sent_ns and (contact.status or run >= self._first_run):
                     if not self._plans.prepare_run(program, run):
                         continue
+                    is_wide = len(program.compiled.demand.edges) > WIDE_PLAN_EDGE_COUNT
+                    if is_wide and has_wide_plan:
+                        contact.renewal_due_ns = now_ns
+                        continue
+                    has_wide_plan |= is_wide
                     plans.append(self._plans.build_plan(program, run, worker))
                     if not self._has_pieces(contact, program):
                         pieces += select_pieces(program.packed, plans[-1].section_sizes)
