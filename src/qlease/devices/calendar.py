@@ -73,7 +73,8 @@ class Calendar:
         }
         # A generating link needs one slot, and about one more for the half that waits for its swap.
         max_link_count = max(2, testbed.processors[processor].communication_qubits // 2)
-        self._slots = _Occupancy(MAX_OVERLAP_COUNT * max_link_count) if len(self._links) > max_link_count else None
+        self.books_slots = len(self._links) > max_link_count
+        self._slots = _Occupancy(MAX_OVERLAP_COUNT * max_link_count) if self.books_slots else None
         self._first_period = 0
 
     def advance_to(self, period: int) -> None:

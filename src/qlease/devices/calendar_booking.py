@@ -48,6 +48,7 @@ LEAD_TRANSIT_COUNT = 1.5
 SKIPPED_TRANSIT_SHARE = 0.7
 MAX_SHIFT_PERIODS = 8 * PERIODS_PER_GENERATION
 
+_get_one_hop_count = attrgetter("one_hop_count")
 _get_last_start_ns = attrgetter("last_start_ns")
 
 
@@ -68,6 +69,7 @@ class CalendarAgent(BookingAgent):
         self._generation_ns = {link: testbed.links[link].mean_generation_ns for link in table.ports}
         self._late_share = self._transit_ns = 0.0
         self._stretch = 1.0
+        self._slot_count = testbed.processors[table.processor].communication_qubits
 
     def _release_link(self, attempt: Attempt, port: Port, time_ns: int) -> None:
         intervals = self._intervals[port.link]
@@ -92,9 +94,14 @@ class CalendarAgent(BookingAgent):
 
     def _compute_width(self, port: Port) -> int:
         stretch = max(self._stretch, self._host.throttle.stretch)
-        if port.one_hop_count and port.backlog - len(port.bookings) >= SPACING_BACKLOG:
+        if (port.one_hop_count and port.backlog - len(port.bookings) >= SPACING_BACKLOG) or self._has_slot_backlog():
             stretch = max(stretch, SPACING_STRETCH)
         return self._calendar.compute_width(port.link, stretch)
+
+    def _has_slot_backlog(self) -> bool:
+        """Return whether one-hop requests queue for the slots of a hub, where few wait at any single link."""
+        ports = self._table.ports.values()
+        return self._calendar.books_slots and sum(map(_get_one_hop_count, ports)) >= self._slot_count
 
     def _choose_route(self, attempt: EndAttempt, time_ns: int) -> RouteStop:
         """Return the route whose latest booking is earliest. Its calendars are probably the shortest."""

@@ -104,7 +104,7 @@ class LoadAwareRouter:
         link_load = utilization[: network.link_count] / load_unit
         # On an idle testbed the program's own load only breaks ties, so it never pays for a detour with fidelity.
         own_weight = min(1.0, 0.25 + compute_mean(link_load))
-        self._load_per_work_s = own_weight * network.model.settings.calendar_slack / duration_s / load_unit
+        self._load_per_work_s = own_weight * network.model.settings.booked_work_factor / duration_s / load_unit
         mean_price_s = max(compute_mean(prices.link_external_s), _MIN_EXTERNAL_PRICE * typical_s)
         self._link_load = link_load
         hop_prices = HOP_PENALTY * (1 + network.noise.link_excess)
@@ -117,7 +117,7 @@ class LoadAwareRouter:
         """Return usable routes that share `operation_count` operations equally; empty if none was found."""
         direct = (source, destination)
         if self._is_direct_link_adequate(direct):
-            self._add_load(direct, operation_count / self._network.model.settings.calendar_slack)
+            self._add_load(direct, operation_count / self._network.model.settings.booked_work_factor)
             return [direct]
         route_count = min(MAX_ROUTE_COUNT, 1 + operation_count // OPERATIONS_PER_ROUTE)
         routes: list[Route] = []
