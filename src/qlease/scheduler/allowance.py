@@ -9,10 +9,8 @@ from qlease.scheduler.preemption import MIN_HOLDER_SHARE
 from qlease.scheduler.table import ProgramTable, ScheduledProgram
 
 # Priorities cost goodput, most of all where they differ between a user's programs (journal/fair-share.md). So a user
-# who runs `MIN_HOLDER_SHARE` of the programs on contended links gets one small allowance for all of them. It grows up
-# to `FULL_HOLDER_SHARE`, because at once it would slow that user's programs enough to keep them above the threshold.
+# who runs `MIN_HOLDER_SHARE` of the programs on contended links gets one small allowance for all of them.
 HOLDER_ALLOWANCE_NS = 50 * MILLISECOND
-FULL_HOLDER_SHARE = 0.4
 # A user who floods single links gets more. That grows with the load that their other programs put on a program's
 # resources per unit of weight, beyond FREE_UTILIZATION plus FREE_MEAN_FACTOR times the mean load of a link.
 FREE_UTILIZATION = 0.5
@@ -73,6 +71,5 @@ def _find_changed_allowance_ns(table: ProgramTable, network: Network, program: S
 def _compute_share_allowance_ns(table: ProgramTable, user: str, utilization: FloatArray) -> float:
     weight, mean_utilization = table.get_user(user).weight, table.get_mean_utilization()
     excess = float(utilization.max(initial=0)) / weight - FREE_UTILIZATION - FREE_MEAN_FACTOR * mean_utilization
-    share = table.running_counts[user] / (weight * max(table.running_count, 1))
-    level = min(max(share - MIN_HOLDER_SHARE, 0) / (FULL_HOLDER_SHARE - MIN_HOLDER_SHARE), 1) * (mean_utilization > 1)
-    return min(max(excess * ALLOWANCE_PER_UTILIZATION_NS, level * HOLDER_ALLOWANCE_NS), MAX_ALLOWANCE_NS)
+    is_holder = mean_utilization > 1 and table.running_counts[user] >= MIN_HOLDER_SHARE * weight * table.running_count
+    return min(max(excess * ALLOWANCE_PER_UTILIZATION_NS, is_holder * HOLDER_ALLOWANCE_NS), MAX_ALLOWANCE_NS)
