@@ -55,7 +55,7 @@ it is behind a schedule that ends at 40% of its deadline, so a deadline under 4.
 the lead is 30 ms longer instead. Three programs with their tightest admitted deadlines and two later competitors took 0.62, 0.87 and 0.90 of them.
 
 **The heaviest user.** Zipf arrivals sometimes give one user a quarter of the programs. The allowance then slowed them enough to keep them there for 10 s, which cost
-`adjacent` 1% of a 20 s window. It now grows from a share of 25% to one of 40%.
+`adjacent` 1% of a 20 s window. Raising it gradually up to a share of 40% slowed a chain beside four users' wide programs 2.3 times, so I reverted that.
 
 ## What did not help
 

@@ -93,11 +93,14 @@ class SlotPool:
     """The slots of one processor. `ports` is keyed by link, and `free_times_ns` lists the unlent slots in order.
 
     While a slot is free, no port needs a credit and no generator demands one. Without `lends_ahead`, a link gets more
-    than its dedicated slots only on demand, and never fewer.
+    than its dedicated slots only on demand, and never fewer. Nor does it get every slot: its halves would wait for
+    pairs of the next hop, which could not be generated.
     """
 
     def __init__(self, testbed: Testbed, processor: int, ports: dict[int, Port], lends_ahead: bool = True) -> None:
         self._ports = ports
+        slot_count = testbed.processors[processor].communication_qubits
+        self._max_lent_count = slot_count if lends_ahead or len(ports) == 1 else max(slot_count - 1, 1)
         self.free_times_ns = [0] * count_shared_slots(testbed, processor)
         self._demands: dict[int, SlotDemand] = {}
         # By link, the ports that needed a credit when no slot was free, with the time of that need.
@@ -176,9 +179,9 @@ class SlotPool:
         while free_times_ns:
             for link in [link for link in waiting if not ports[link].needs_credit()]:
                 del waiting[link]
-            if not (waiting or demands):
+            if not (links := [link for link in (*waiting, *demands) if ports[link].lent_count < self._max_lent_count]):
                 return
-            _, _, need_ns, link = min(map(self._rank_borrower, (*waiting, *demands)))
+            _, _, need_ns, link = min(map(self._rank_borrower, links))
             port = ports[link]
             if port.herald_ns > need_ns:
                 need_ns = port.herald_ns
