@@ -57,6 +57,26 @@ the lead is 30 ms longer instead. Three programs with their tightest admitted de
 **The heaviest user.** Zipf arrivals sometimes give one user a quarter of the programs. The allowance then slowed them enough to keep them there for 10 s, which cost
 `adjacent` 1% of a 20 s window. Raising it gradually up to a share of 40% slowed a chain beside four users' wide programs 2.3 times, so I reverted that.
 
+## Bookings at hubs
+
+Bookings are spaced while three one-hop requests wait at their link. At a hub the requests wait for slots, one or two on each of many links, so that rule seldom applied.
+On a star with four two-hop and eight one-hop programs, the latter got 4% of the pairs. Bookings are now also spaced while a hub has as many open one-hop requests as slots, which
+gives them 63%, and the hub makes a third more pairs. Simulator, with the overlapping calendars, from 10 s to 20 s; cells are operations/s and pairs/s.
+
+| Variant | `random` | `hub-heavy` |
+|---|---|---|
+| By link only | 45,955; 59,725 | 30,500; 38,056 |
+| Also by hub, spaced 1.8 times | | 32,475; 39,949 |
+| 2.5 times (built) | 47,679; 60,684 | 33,937; 40,542 |
+| 3.2 times, on links too | 47,810; 59,233 | 34,324; 39,695 |
+
+The last row only postpones work: by 30 s, `hub-heavy` has 59 `pinned` programs and makes 32,200/s.
+
+## A deadlock that looked like a wrong estimate
+
+Three random lone programs with `sequential` swapping took 2 to 8 times their estimate, and I expected a fault of the route model. All crossed the center of a star with two slots. It lent
+both to the first link, and the two halves waited for the second hop until their cutoff. No link gets every slot now, and they take 0.75 to 0.9 of their estimate.
+
 ## What did not help
 
 Model, `mixed`, unless it says otherwise.
