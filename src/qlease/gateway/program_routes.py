@@ -15,6 +15,9 @@ from qlease.gateway.responses import build_json_response
 from qlease.model.ledger_api import CancelProgram, DeleteProgram, GetProgram
 from qlease.model.program import FINAL_STATES, ProgramStatus
 
+# A listing encodes and frees this many programs in one turn of the event loop.
+PROGRAMS_PER_TURN = 500
+
 
 class ProgramQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     wait_s: Annotated[float, Meta(ge=0)] = 0.0
@@ -60,7 +63,12 @@ async def fetch_program(call: Call, wait_ms: int = 0) -> ProgramStatus:
 async def list_programs(call: Call) -> web.Response:
     query = decode_query(call.request.query, ListQuery)
     programs = await call.gateway.backend.list_programs(call.owner_filter, query.limit, query.before, query.unfinished)
-    return build_json_response({"programs": programs})
+    encoded = []
+    while programs:
+        await call.gateway.turns.wait_for_turn(call.user)
+        encoded.append(msgspec.json.encode(programs[:PROGRAMS_PER_TURN])[1:-1])
+        del programs[:PROGRAMS_PER_TURN]
+    return web.Response(body=b'{"programs":[%b]}' % b",".join(encoded), content_type="application/json")
 
 
 async def cancel_program(call: Call) -> web.StreamResponse:
