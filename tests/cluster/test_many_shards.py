@@ -18,7 +18,7 @@ def test_catalog_follows_many_shards_through_the_loss_of_its_leader():
     assert status.running_count == 0 and all(shard.is_reachable for shard in status.shards)
 
 
-def test_leased_worker_contacts_only_the_leader_and_its_successor(monkeypatch):
+def test_leased_worker_contacts_only_the_leader_and_its_two_successors(monkeypatch):
     cluster = create_cluster(coordinator_count=5)
     transmit, destinations = cluster.simulator.transmit, set()
 
@@ -30,7 +30,7 @@ def test_leased_worker_contacts_only_the_leader_and_its_successor(monkeypatch):
     monkeypatch.setattr(cluster.simulator, "transmit", record_destination)
     submit_mirror_program(cluster, gate_count=200)
     assert cluster.run_until_done()
-    assert destinations == set(cluster.layout.rank_ledger_replicas(0)[:2])
+    assert destinations == set(cluster.layout.rank_ledger_replicas(0)[:3])
 
 
 def test_new_shard_leader_probes_no_idle_workers_while_the_preferred_leader_is_dead():

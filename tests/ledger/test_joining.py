@@ -149,7 +149,7 @@ def test_attempts_join_when_runs_times_hops_exceed_the_bits_of_a_sort_key():
         heralds = [HeraldReport(run, 0, hop, 0, 0, 0, False) for hop in range(hop_count)]
         swaps = [SwapReport(run, 0, position, 0, 0, 0) for position in range(1, hop_count)]
         table.add_rows(pack_report(Report(0, 1, heralds=heralds, ends=ends, swaps=swaps)).rows)
-    assert table.merge_rows(np.arange(2000), 0) == []
+    assert table.merge_rows(np.arange(2000), 0, lambda heralds: heralds) == []
     assert (table.list_complete_attempts().operation_ids >> NUMBER_BITS).tolist() == runs
 
 

@@ -251,14 +251,17 @@ class Replica(Member):
         return NEVER
 
     def _apply_entries(self, start_ns: int) -> bool:
-        """Apply committed, durable entries for one time slice. Return whether more are ready."""
-        log, applier, records = self.log, self.applier, self.storage.records
+        """Apply committed, durable entries for one time slice. Return whether more are ready.
+
+        A leader whose steps are slow takes a longer slice, because each entry would otherwise wait for a whole step.
+        """
+        log, applier, records, grace_ns = self.log, self.applier, self.storage.records, self.load_grace_ns
         if self._snapshotter.is_installing or (self._follower and self._follower.receiver.is_active(start_ns)):
             return False
         while applier.applied_index < log.applicable_index:
             if records.unwritten_bytes > self.limits.unwritten_record_bytes:
                 return False
-            if self._leader is not None and self._leader.deltas is not None and self._leader.deltas.is_due(start_ns):
+            if self._leader and self._leader.deltas and self._leader.deltas.is_due(start_ns) and not grace_ns:
                 # A delta gets a step of its own.
                 return True
             if (deltas := self._deltas) is not None:
@@ -278,9 +281,9 @@ class Replica(Member):
             self.apply_cost.add_entry(byte_count, min(duration_ns, self.election_timeout_ns))
             if self._leader is not None:
                 if self._leader.deltas is not None:
-                    self._leader.deltas.add_entry(start_ns, byte_count, duration_ns, self.load_grace_ns)
+                    self._leader.deltas.add_entry(start_ns, byte_count, duration_ns, grace_ns)
                 self._leader.proposals.complete(index, results)
-            if self.environment.read_clock() - start_ns > _APPLY_SLICE_NS:
+            if self.environment.read_clock() - start_ns > max(_APPLY_SLICE_NS, grace_ns // 2):
                 return True
         return False
 

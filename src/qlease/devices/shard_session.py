@@ -17,9 +17,10 @@ HEARTBEAT_INTERVAL_NS = 100 * MILLISECOND
 # An acknowledgement comes with the next renewal, and may be this much later.
 ACKNOWLEDGEMENT_MARGIN_NS = 150 * MILLISECOND
 MIN_LEADER_TIMEOUT_NS = 600 * MILLISECOND
-# The likely next leader gets a heartbeat this often. A new leader on one core that had to connect to all its workers at
+# The likely next leaders get a heartbeat this often. A new leader on one core that had to connect to all its workers at
 # once stalled for longer than the election timeout; see journal/scaling.md.
 SUCCESSOR_INTERVAL_NS = 20 * SECOND
+SUCCESSOR_COUNT = 2
 MAX_RESENT_REPORTS = 128
 # Network time differs between workers by about their one-way latency.
 OFFSET_TOLERANCE_NS = 2 * MILLISECOND
@@ -150,7 +151,7 @@ class ShardSession:
             recipients = self._replicas
         elif now_ns >= self._successor_due_ns and self.leased_runs:
             self._successor_due_ns = now_ns + SUCCESSOR_INTERVAL_NS
-            recipients += [replica for replica in self._replicas if replica != self._leader][:1]
+            recipients += [replica for replica in self._replicas if replica != self._leader][:SUCCESSOR_COUNT]
         for replica in recipients:
             self._send(replica, payload)
 

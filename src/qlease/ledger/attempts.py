@@ -5,6 +5,7 @@ one final state.
 """
 
 from collections import Counter
+from collections.abc import Callable
 from struct import calcsize
 from typing import Final, NamedTuple
 
@@ -13,7 +14,17 @@ import numpy as np
 from qlease.ledger.dating import correct_end_times
 from qlease.ledger.finality import REPORT_TIMEOUT_NS
 from qlease.ledger.records import JoinRecord, OpenPair
-from qlease.ledger.tables import REPORT_ROW, Mask, Rows, Table, compute_by_products, expand_ranges, find_values
+from qlease.ledger.tables import (
+    REPORT_ROW,
+    Mask,
+    Rows,
+    Table,
+    compute_by_products,
+    expand_ranges,
+    find_values,
+    mark_starts,
+    pack_rows,
+)
 from qlease.model.report_codec import ROW, ROW_FIELDS, RowKind, read_herald
 from qlease.model.reports import ATTEMPT_BITS, ATTEMPT_COUNT, NUMBER_BITS, HeraldReport, Outcome
 from qlease.model.testbed import Testbed
@@ -30,6 +41,17 @@ class Discard(NamedTuple):
     ordinal: int
     herald: HeraldReport
     outcome: int
+
+
+class RemovedPairs(NamedTuple):
+    """The rows of heralds, in the order of their `OpenPair`s."""
+
+    attempt_ordinals: Table
+    heralds: Rows
+
+    def list_pairs(self) -> list[OpenPair]:
+        items = zip(self.attempt_ordinals.tolist(), self.heralds.tolist(), strict=True)
+        return [OpenPair(ordinal, row[-2], read_herald(row)) for ordinal, row in items]
 
 
 class Attempts(NamedTuple):
@@ -78,8 +100,11 @@ class AttemptTable:
         self._record.ordinal_count += count
         return self._record.ordinal_count - count
 
-    def merge_rows(self, live_runs: Table, now_us: int) -> list[Discard]:
-        """Sort the queued rows into the table, and remove the pairs that cannot be consumed."""
+    def merge_rows(self, live_runs: Table, now_us: int, take_revoked: Callable[[Rows], Rows]) -> list[Discard]:
+        """Sort the queued rows into the table, and remove the pairs that cannot be consumed.
+
+        `take_revoked` gets the heralds that are lost or have no live run, and returns those that it has not listed.
+        """
         rows = self._append_new_rows(now_us)
         slots, is_live = find_values(live_runs, rows["run"])
         attempt_ids = (slots << NUMBER_BITS + ATTEMPT_BITS | rows["key"]) << 1 | rows["is_joined"]
@@ -88,7 +113,7 @@ class AttemptTable:
         is_open, discards = is_live & (rows["kind"] != RowKind.LOST_HERALD), []
         if not is_open.all():
             order = order[is_open[order]]
-            closed = rows.compress(~is_open & (rows["kind"] <= RowKind.LOST_HERALD))
+            closed = take_revoked(rows.compress(~is_open & (rows["kind"] <= RowKind.LOST_HERALD)))
             discards = [Discard(row[-2], row[-2], read_herald(row), Outcome.MEMORY_LOSS) for row in closed.tolist()]
         self._set_rows(rows.take(order))
         self._sort_keys = sort_keys[order]
@@ -143,10 +168,10 @@ class AttemptTable:
         return Consumption(
             rows["run"][firsts],
             compute_by_products(hop_counts, hops[2]),
-            _pack_rows(remotes),
+            pack_rows(remotes),
             pairs["run"],
-            _pack_rows(hops),
-            _pack_rows(identities + states),
+            pack_rows(hops),
+            pack_rows(identities + states),
         )
 
     def remove_overdue_attempts(self, oldest_us: int) -> tuple[list[OpenPair], set[int]]:
@@ -162,9 +187,9 @@ class AttemptTable:
         is_start[1:] = (rows["key"][1:] != rows["key"][:-1]) | (rows["run"][1:] != rows["run"][:-1])
         is_overdue = np.logical_or.reduceat(is_overdue, is_start.nonzero()[0])[is_start.cumsum() - 1]
         used_runs = set(rows["run"][is_overdue & (rows["kind"] == RowKind.END)].tolist())
-        return self._remove_rows(is_overdue), used_runs
+        return self._remove_rows(is_overdue).list_pairs(), used_runs
 
-    def remove_run(self, run: int) -> list[OpenPair]:
+    def remove_run(self, run: int) -> RemovedPairs:
         """Return the live pairs of `run`, none of whose rows may be queued."""
         return self._remove_rows(self._rows["run"] == run)
 
@@ -232,16 +257,17 @@ class AttemptTable:
             self._sort_keys = self._sort_keys[is_kept]
         return discards
 
-    def _remove_rows(self, is_removed: Mask) -> list[OpenPair]:
+    def _remove_rows(self, is_removed: Mask) -> RemovedPairs:
         removed = self._rows.compress(is_removed)
+        if not len(removed):
+            return RemovedPairs(removed["ordinal"], removed)
         self._set_rows(self._rows.compress(~is_removed))
-        pairs = removed.compress(removed["kind"] == RowKind.HERALD).tolist()
-        if not pairs:
-            return []
-        first_ordinals: dict[tuple[int, int], int] = {}
-        for run, key, *_, ordinal, _ in removed.tolist():
-            first_ordinals[run, key] = min(ordinal, first_ordinals.get((run, key), ordinal))
-        return [OpenPair(first_ordinals[row[:2]], row[-2], read_herald(row)) for row in pairs]
+        removed = removed.take(np.lexsort((removed["ordinal"], removed["key"], removed["run"])))
+        is_start = mark_starts(removed["key"]) | mark_starts(removed["run"])
+        first_ordinals = removed["ordinal"][is_start][is_start.cumsum() - 1]
+        (heralds,) = (removed["kind"] == RowKind.HERALD).nonzero()
+        heralds = heralds[first_ordinals[heralds].argsort(kind="stable")]
+        return RemovedPairs(first_ordinals[heralds], removed.take(heralds))
 
 
 def _compute_sort_keys(attempt_ids: Table, slot_count: int, positions: Table) -> Table:
@@ -251,11 +277,3 @@ def _compute_sort_keys(attempt_ids: Table, slot_count: int, positions: Table) ->
         # Ranks cannot overflow, but take a sort of their own.
         attempt_ids = np.unique(attempt_ids, return_inverse=True)[1]
     return attempt_ids * stride + positions
-
-
-def _pack_rows(columns: tuple[Table | int, ...]) -> bytes:
-    """Return the int64 rows of `columns`. The first must be an array."""
-    rows = np.empty((np.size(columns[0]), len(columns)), "<i8")
-    for index, column in enumerate(columns):
-        rows[:, index] = column
-    return rows.tobytes()

@@ -19,7 +19,7 @@ from qlease.model.pacing import POOL_PACING, ShardPacing, choose_pacing
 # A log entry takes at most this many bytes of uncompressed reports, which a fast core joins in about 6 ms.
 MAX_BATCH_BYTES: Final = 384 << 10
 # The limit on unapplied reports until a new leader has measured its speed.
-INITIAL_UNAPPLIED_BYTES: Final = 64 << 10
+INITIAL_UNAPPLIED_BYTES: Final = 8 << 10
 LATENCY_SAMPLE_COUNT: Final = 16
 # For at least this long, a new leader logs as promptly as an idle one, because reports and requests have waited for it.
 RECOVERY_NS: Final = 250 * MILLISECOND
@@ -105,6 +105,9 @@ class ReportBatcher:
             self._replica.apply_time_ns - self._apply_time_ns,
             self._replica.apply_time_ns,
         )
+        if not self.applied_bytes:
+            # The first sample replaces the guess.
+            self._max_unapplied_bytes = byte_count * MAX_UNAPPLIED_NS / max(duration_ns, MILLISECOND)
         self.applied_bytes += byte_count
         self._max_unapplied_bytes = (self._max_unapplied_bytes + byte_count) / (1 + duration_ns / MAX_UNAPPLIED_NS)
 

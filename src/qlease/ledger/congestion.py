@@ -22,6 +22,8 @@ DECREASE_FACTOR: Final = 0.7
 # After n of these periods the window has doubled n * n times. After the last one, only the committed leases limit it.
 GROWTH_PERIOD_NS: Final = 2000 * MILLISECOND
 GROWTH_PERIOD_COUNT: Final = 3
+# The periods are this many times longer while the leader's steps are so slow that it would see a backlog too late.
+SATURATED_SLOWDOWN: Final = 4
 # A run starts only if each would have this much of the window.
 MIN_BYTES_PER_RUN: Final = 32 << 10
 MIN_RUN_LIMIT: Final = 16
@@ -37,8 +39,8 @@ class CongestionWindow:
         )
         # The time at which the present backlog began, and the bytes that were applied by then.
         self._backlog_start: tuple[int, int] | None = None
-        self._opened_ns = 0
-        self._initial_bytes = 0.0
+        self._updated_ns = 0
+        self._initial_bytes = self._period_count = 0.0
         self.is_closed = False
         self.byte_count: float | None = None
 
@@ -50,9 +52,9 @@ class CongestionWindow:
             return MAX_RUN_LIMIT
         return max(int(self.byte_count / MIN_BYTES_PER_RUN), MIN_RUN_LIMIT)
 
-    def update_window(self, now_ns: int, has_backlog: bool, applied_bytes: int) -> bool:
+    def update_window(self, now_ns: int, has_backlog: bool, applied_bytes: int, is_saturated: bool = False) -> bool:
         """Take the total of the term's applied reports. Return whether the window has just closed or opened."""
-        was_closed = self.is_closed
+        was_closed, elapsed_ns, self._updated_ns = self.is_closed, now_ns - self._updated_ns, now_ns
         if has_backlog:
             self._backlog_start = self._backlog_start or (now_ns, applied_bytes)
             self.is_closed = now_ns - self._backlog_start[0] >= self._max_backlog_ns
@@ -62,9 +64,10 @@ class CongestionWindow:
             start_ns, start_bytes = self._backlog_start
             served_bytes = (applied_bytes - start_bytes) * self._cycle_ns / (now_ns - start_ns)
             self.byte_count = min(served_bytes, DECREASE_FACTOR * (self.byte_count or float("inf")))
-            self._initial_bytes, self._opened_ns = self.byte_count, now_ns
+            self._initial_bytes, self._period_count = self.byte_count, 0.0
         elif self.byte_count is not None:
-            period_count = (now_ns - self._opened_ns) / self._growth_period_ns
+            self._period_count += elapsed_ns / self._growth_period_ns / (SATURATED_SLOWDOWN if is_saturated else 1)
+            period_count = self._period_count
             self.byte_count = self._initial_bytes * 2**period_count**2 if period_count < GROWTH_PERIOD_COUNT else None
         self._backlog_start, self.is_closed = None, False
         return was_closed

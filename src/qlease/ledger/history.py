@@ -6,7 +6,17 @@ from qlease.ledger.archive import Archive
 from qlease.ledger.pages import PAGE_ROW_COUNT, PairPage, ResultPage, compute_fidelities
 from qlease.ledger.progress import FINISH_TIME_SHIFT
 from qlease.ledger.records import FORMAT_VERSION, LiveProgramRecord
-from qlease.ledger.tables import HOP_ROW, PAIR_ROW, REMOTE_ROW, RESULT_ROW, Table, pack_columns, read_columns
+from qlease.ledger.tables import (
+    HOP_ROW,
+    PAIR_ROW,
+    REMOTE_ROW,
+    RESULT_ROW,
+    Rows,
+    Table,
+    pack_columns,
+    pack_rows,
+    read_columns,
+)
 from qlease.model.circuit import Gate, view_int32
 from qlease.model.program import CompiledProgram
 from qlease.model.reports import HeraldReport, Outcome
@@ -52,9 +62,18 @@ class History:
 
     def add_revoked_pair(self, pair: HeraldReport, epoch: int, finalized_us: int) -> None:
         """List a pair whose entry a client may already have read as discarded. So it is never shown as live."""
-        size = self.count_confirmed_bytes()
-        self._tail.pairs[size:size] = _pack_pair(pair, epoch, Outcome.LEASE_REVOKED, max(finalized_us, pair.birth_us))
-        self._record.outcome_counts[Outcome.LEASE_REVOKED] += 1
+        self._insert_revoked_rows(_pack_pair(pair, epoch, Outcome.LEASE_REVOKED, max(finalized_us, pair.birth_us)))
+
+    def add_revoked_pairs(self, heralds: Rows, epoch: int, time_us: int, is_confirmed: bool) -> None:
+        """Like `add_revoked_pair` for many report rows or, unless `is_confirmed`, like `add_final_pair`."""
+        times_us = np.maximum(heralds["time_us"], time_us) if is_confirmed else time_us
+        identities = (heralds["key"], epoch, heralds["position"] >> 1, heralds["sequence"], heralds["link"])
+        rows = pack_rows((*identities, heralds["time_us"], times_us, int(Outcome.LEASE_REVOKED)))
+        if is_confirmed:
+            self._insert_revoked_rows(rows)
+        else:
+            self._tail.pairs += rows
+            self._count_final_pairs(Outcome.LEASE_REVOKED, len(heralds))
 
     def confirm_pairs(self, entry_us: int, commit_us: int) -> None:
         """Give the pairs that became final in the entries up to `entry_us` the time of their commit.
@@ -186,6 +205,11 @@ class History:
 
     def count_confirmed_bytes(self) -> int:
         return len(self._tail.pairs) - PAIR_ROW.size * (self._tail.unconfirmed_count or 0)
+
+    def _insert_revoked_rows(self, rows: bytes) -> None:
+        size = self.count_confirmed_bytes()
+        self._tail.pairs[size:size] = rows
+        self._record.outcome_counts[Outcome.LEASE_REVOKED] += len(rows) // PAIR_ROW.size
 
     def _count_final_pairs(self, outcome: int, count: int) -> None:
         self._record.outcome_counts[outcome] += count

@@ -1,6 +1,6 @@
 """Joins the reports of one log entry, for all programs of a shard at once, and turns them into results."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from itertools import pairwise
 
@@ -11,7 +11,7 @@ from qlease.ledger.frontier import NUMBER_MASK, Commits, Frontier
 from qlease.ledger.program import Program
 from qlease.ledger.progress import encode_states
 from qlease.ledger.records import JoinRecord, OpenPair
-from qlease.ledger.tables import HOP_ROW, PAIR_ROW, REMOTE_ROW, RESULT_ROW, Table, find_values
+from qlease.ledger.tables import HOP_ROW, PAIR_ROW, REMOTE_ROW, RESULT_ROW, Rows, Table, find_values
 from qlease.model.report_codec import PackedReport
 from qlease.model.reports import NUMBER_BITS
 from qlease.model.testbed import Testbed
@@ -64,7 +64,7 @@ class ReportJoiner:
         Return the programs that have new results.
         """
         self._record.joined_us, frontier, table = now_us, self._frontier, self.attempts
-        for _, _, herald, outcome in table.merge_rows(frontier.live_runs, now_us):
+        for _, _, herald, outcome in table.merge_rows(frontier.live_runs, now_us, self._list_revoked_heralds):
             if (program := self.live_runs.get(herald.run)) is not None:
                 program.history.add_final_pair(herald, program.record.epoch, outcome, now_us)
             elif (program := self.runs.get(herald.run)) is not None:
@@ -92,6 +92,19 @@ class ReportJoiner:
         for pair in pairs:
             pairs_by_run[pair.herald.run].append(pair)
         return pairs_by_run, used_runs
+
+    def _list_revoked_heralds(self, heralds: Rows) -> Rows:
+        """List in bulk the heralds that were in a backlog when their run was revoked, and return the others."""
+        runs = [run for run in set(heralds["run"].tolist()) - self.live_runs.keys() if run in self.runs]
+        run_counts = Counter(self.runs[run] for run in runs)
+        for run in runs:
+            program = self.runs[run]
+            record, is_dated = program.record.runs[run], program.record.history.unconfirmed_count is not None
+            if is_dated and record.finalized_us is not None and not record.witnesses and run_counts[program] == 1:
+                is_listed = heralds["run"] == run
+                listed, heralds = heralds.compress(is_listed), heralds.compress(~is_listed)
+                program.history.add_revoked_pairs(listed, record.epoch, record.finalized_us, is_confirmed=True)
+        return heralds
 
     def _take_local_operations(self) -> tuple[Table, Table]:
         """Return the IDs and the finish times of the reported local operations."""

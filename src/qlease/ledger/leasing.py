@@ -164,7 +164,8 @@ class LeaseService:
             self._reservations.send_reservations(now_ns)
         self._plans.scan_chunk()
         self.batcher.record_commit()
-        if self.window.update_window(now_ns, self.batcher.has_backlog, self.batcher.applied_bytes):
+        is_saturated = self._replica.load_grace_ns >= self._timeouts.max_grace_ns > 0
+        if self.window.update_window(now_ns, self.batcher.has_backlog, self.batcher.applied_bytes, is_saturated):
             state.changed_workers.update(self._programs_by_worker)
         if state.changed_workers:
             self._index_programs()

@@ -101,8 +101,11 @@ class Program:
         run.revoked_us, run.rank_limit = now_us, record.rank_limit
         if record.history.unconfirmed_count is None:
             run.finalized_us = now_us
-        pairs = self._attempts.remove_run(record.run) + (self.pool.remove_all_pairs() if self.pool else [])
-        self._finalize_pairs(pairs, Outcome.LEASE_REVOKED, now_us)
+        removed = self._attempts.remove_run(record.run)
+        if self.pool is not None:
+            self._finalize_pairs(removed.list_pairs() + self.pool.remove_all_pairs(), Outcome.LEASE_REVOKED, now_us)
+        elif len(removed.heralds):
+            self.history.add_revoked_pairs(removed.heralds, record.epoch, now_us, is_confirmed=False)
         record.run, record.initial_commits = None, b""
         self.history.store_results()
         record.epoch += 1

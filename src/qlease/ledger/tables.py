@@ -79,3 +79,11 @@ def unpack_columns(data: bytes) -> Table:
         column[:, : len(column_planes)] = column_planes.T
     unsigned = planes.view("<u8")[:, :, 0]
     return np.cumsum((unsigned >> 1).astype(np.int64) ^ -(unsigned & 1).astype(np.int64), axis=1)
+
+
+def pack_rows(columns: tuple[Table | int, ...]) -> bytes:
+    """Return the int64 rows of `columns`. The first must be an array."""
+    rows = np.empty((np.size(columns[0]), len(columns)), "<i8")
+    for index, column in enumerate(columns):
+        rows[:, index] = column
+    return rows.tobytes()
