@@ -76,7 +76,35 @@ Transport was under a fifth of a worker's profile, nearly all of it system calls
   1.27 and 1.17 s, against 0.85 and 0.83 s with a fixed pause of half the last slice.
 - Elections that seemed to come from catch-up were crashes of the profiler.
 
+## Where the slowest Bell circuits waited
+
+All figures are single runs at ten times the size and 70% load on 8 cores of the shared machine.
+
+| Cause | Evidence | Change | Bell p99, s |
+|---|---|---|---|
+| Another user's medium jobs held every sampling process, and a new interpreter needs 0.5 s of CPU time | 1.12 of 1.40 s in sampling beside `large-counts` | Each pool forks from a server that has done the imports, in 10 ms. The rules about spares, first slices and restarts are deleted | 1.31 to 0.49 |
+| Saturated real-time workers starved threads on which the file system waits | Beside `all-pairs`, two cores were idle, and an unrelated process's `fdatasync` on other cores took up to 545 ms. Without real-time priority it took 8 ms | A real-time thread that has used 90% of 10 ms yields once as an ordinary one. The same probe then saw at most 70 ms | 1.32 to 0.61 and 0.66; 35 late final states to none |
+| Collections of the second generation | 72 to 100 ms of a worker's longest steps beside `all-pairs`, with rollbacks. The workers' 161 collections found 64 objects | Only young collections are automatic | Worker's step from 114 to 22 ms, together with other changes to the devices |
+
+Without real-time priority that scenario had a p99 of 0.48 s, but unprivileged-scheduling.md shows what the priority is worth beside other jobs.
+`multiprocessing`'s fork server was not used, because a process has only one and its children do not die with their parent.
+
+Wrong guesses: the 100 ms of a worker were blamed on starting a program with 4,560 routes, which takes 2 ms. Letting the throttle close 15 of 16
+periods instead of 13 did not help (1.39 s against 1.24). Slow commits first looked like other jobs on the shared disk.
+
+## Steps of the gateway and the catalog
+
+| Step | Before, ms | Change | After, ms |
+|---|---|---|---|
+| A turn covered formatting, but not the writes of the hundreds of tasks that it woke | 37 | A turn resumes one task per loop iteration and measures all of it. Throughput was 3.3 GB in 6 s either way | 17 |
+| Decoding 400 statuses with counts at once | 28 | They count among a user's pending reads | 12 to 20 |
+| Planning ten wide programs, with 20 ms per turn; ten updates of their allowances in one entry; old collections | 48 to 82 | One slow step per turn, one wide update per tick, and the collector's change | 12 to 27 |
+
+Bodies of 1 to 4 MiB are now decoded in a process, and listings are encoded in turns; neither was timed alone. The catalog's slice for requests fell from 60 to 8 ms.
+`catalog_load.py --rate 500 --slowdown 2.5` completed 209 programs/s before, 209 with the shorter turn and 253 with both.
+
 ## Open
 
-Steps are bounded but not at 10 ms: a loaded shard leader reaches 30 to 55 ms for a join, the pages that it seals and a delta together, and a gateway
-20 to 30 ms under 2,000 downloads. A worker takes 100 ms to start a program with 4,560 routes, and the catalog 30 ms to plan it.
+Steps are bounded but not all at 10 ms. A gateway reaches 25 ms when it frees bodies of 60 MiB or accepts 400 requests at once, and the catalog 27 ms beside
+programs of 4,560 routes, each of which is 14,000 tuples. Packing routes into bytes would change stored formats. Under load, a compilation of 990,000
+random gates does not finish within 30 s on 8 cores.

@@ -88,3 +88,18 @@ the correction mode and the lookahead, kill processes, close connections, and su
 | Latency refusals in the catalog | Replaced by the test that a program without progress fails with the reason |
 | Lease window of the estimate, divided by 8 | Equivalent, because a lone program gets 8 windows |
 | Audit: final states by commit time; no excuse for slow networks | Stricter. Three of 250 slow-network seeds now fail: `reserve-after-herald` stalls when the real round trip exceeds `latency_margin_ms` |
+
+A second model reviewed the changed tests that this check had left out.
+
+| Test | Verdict |
+|---|---|
+| Tightest deadline, lower bound from 1/3 to 1/4 | Weaker. Admission assumed an equal share of a link, although a deadline with a backlog gets at least half. It now counts that, the share rose from 0.33-0.37 to 0.47-0.51 over several seeds, and the bound is 1/3 again. A narrower program beside 24 others still used only 0.16 of its tightest deadline |
+| Error of the twirl | Could not fail for any defect: it compared two reference models, with a bound of 0.37 to 0.61. It now bounds the sampled counts by the documented 0.13 |
+| Export of 2,004 results, replaced by the status's count | Needlessly weaker, since its circuit runs as written. Restored |
+| Sampler service | As strict. The claim limit became one per user with preemption, and a test bounds the running jobs by the cores |
+| Sweeps and explanations with `optimize=False`; the tutorial's source operations; profiles with stated paths | Equivalent, and rewriting has its own cases |
+| Workload sizes without `algorithms`; profile of `deep` | That workload is new, and `deep` no longer has a generated profile to compare |
+| Compile queue | Exact turns became turns by measured duration. The decay of past use was deleted with its feature |
+| Sampling plans and the sparse limit | Changed product limits; arithmetic now runs on three methods |
+| Cluster options, lifecycle, deployment, planner | As strict or stricter. The doctor's tests moved to their own file, and exact layouts went with the old planner |
+| Scaling with pinned workers; the catalog's partition with 4,500 gates | Both hid faults, and both are restored; see scaling.md and worker-failover.md |

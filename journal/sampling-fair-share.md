@@ -35,3 +35,6 @@ Bell circuits over 14 s, half of them with `deadline_s` 2. Admission accepted 11
   instead, and gives back a long job that an old request brought.
 - A test run hung once. The likely cause is `asyncio.wait_for` swallowing a cancellation in Python 3.11; it has not recurred with
   `asyncio.timeout`.
+
+## Later
+Spare processes and the long first slice still left a Bell circuit behind medium jobs. Forking a process on demand replaced both; see bulk-data.md.
