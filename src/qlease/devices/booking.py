@@ -200,8 +200,8 @@ class BookingAgent(PairSource):
         The booking must also really arrive first, and leave real time for the `Joined` messages and the bits.
         """
         stop, pacing = attempt.stop, self._host.pacing
-        lifetime_ns = self._host.testbed.lifetime_ns
-        join_ns = 3 * attempt.transit_ns // 2 + pacing.relay_ns + attempt.margin_ns - lifetime_ns
+        lifetime_ns = self._host.testbed.lifetime_ns - attempt.margin_ns
+        join_ns = 3 * attempt.transit_ns // 2 + pacing.relay_ns + pacing.allowed_stall_ns - lifetime_ns
         lead_ns = 5 * attempt.transit_ns // 4 + max(pacing.min_lead_ns, join_ns)
         if isinstance(attempt, EndAttempt) and attempt.last_outcome == Outcome.TOO_OLD:
             lead_ns += self._events.lookahead_ns

@@ -112,8 +112,9 @@ class Joiner:
                     self._pass_joined(attempt, joined)
 
     def _is_out_of_real_time(self, attempt: Attempt, oldest_ns: int) -> bool:
-        """Return whether the workers are so far behind that the corrections would really arrive too late."""
-        stop, remaining_ns = attempt.stop, self._host.pacing.relay_ns + attempt.margin_ns
+        """Return whether the workers are so far behind that one more stall would make the corrections too late."""
+        stop, pacing = attempt.stop, self._host.pacing
+        remaining_ns = pacing.relay_ns + pacing.allowed_stall_ns + attempt.margin_ns
         remaining_ns += attempt.transit_ns * max(stop.position, stop.hop_count - stop.position) // stop.hop_count
         return self._events.real_ns + remaining_ns > oldest_ns + self._max_age_ns
 

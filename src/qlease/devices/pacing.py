@@ -52,7 +52,7 @@ class Pacing:
         self._runs_ahead = runs_ahead
         self.min_tick_ns = compute_min_tick_ns(settings)
         self._min_lookahead_ns = max(round(settings.lookahead_ms * MILLISECOND) * runs_ahead, 2 * self.min_tick_ns)
-        self.stall_ns = self.peer_stall_ns = self._allowed_stall_ns = 0
+        self.stall_ns = self.peer_stall_ns = self.allowed_stall_ns = 0
         self.update_durations(0, INITIAL_CLOCK_ERROR_NS, 0)
 
     def compute_hop_ns(self, round_trip_ns: int) -> int:
@@ -69,10 +69,10 @@ class Pacing:
         self.relay_ns = round_trip_ns + 2 * self.frame_interval_ns + self.min_tick_ns
         self.clock_margin_ns = 3 * clock_error_ns // 2 * self._has_peers
         stall_ns = min(max(self.stall_ns, self.peer_stall_ns), MAX_STALL_NS)
-        self._allowed_stall_ns = min(stall_ns, self._allowed_stall_ns + MAX_STALL_INCREASE_NS)
+        self.allowed_stall_ns = min(stall_ns, self.allowed_stall_ns + MAX_STALL_INCREASE_NS)
         self.stall_ns = round(STALL_DECAY_FACTOR * min(self.stall_ns, MAX_STALL_NS))
         self.peer_stall_ns = round(STALL_DECAY_FACTOR * min(self.peer_stall_ns, MAX_STALL_NS))
-        stalls_ns = STALL_ALLOWANCE_COUNT * self._allowed_stall_ns
+        stalls_ns = STALL_ALLOWANCE_COUNT * self.allowed_stall_ns
         budget_ns = max(stalls_ns, MIN_STALL_ALLOWANCE_NS) + TRIP_ALLOWANCE_COUNT * (self.hop_ns + self.relay_ns)
         # A herald must also really reach the far end before that end's declared measurement.
         lead_ns = max(budget_ns - self._lifetime_ns, (round_trip_ns + self.frame_interval_ns) * self._has_peers)

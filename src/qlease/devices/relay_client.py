@@ -98,6 +98,8 @@ class RelayClient:
         self._sequence = 0
         # By a sender's incarnation: its highest sequence, and a bit for each one up to that which has arrived.
         self._received: dict[int, tuple[int, int]] = {}
+        # By a sender's incarnation: a lower bound on this clock minus the sender's, and the sender's time of that.
+        self._sender_shifts_ns: dict[int, tuple[int, int]] = {}
         self._is_urgent = self.has_birth_times = False
         self._first_message_ns = self._deadline_ns = NEVER_NS
         self.outbox: defaultdict[int, list[RelayMessage]] = defaultdict(list)
@@ -209,6 +211,10 @@ class RelayClient:
             shift_ns = offset_ns - clock.get_upper_bound_ns(now_ns)
             # The two bounds hold at different times.
             shift_ns -= abs(now_ns - batch.sent_ns - shift_ns) // CLOCK_DRIFT_DIVISOR
+            # An earlier batch, through a less busy relay, may have given a tighter bound.
+            known_ns, known_sent_ns = self._sender_shifts_ns.get(batch.incarnation, (shift_ns, 0))
+            shift_ns = max(shift_ns, known_ns - abs(batch.sent_ns - known_sent_ns) // CLOCK_DRIFT_DIVISOR - 1)
+            self._sender_shifts_ns[batch.incarnation] = (shift_ns, batch.sent_ns)
             for message in messages:
                 if type(message) is Bits and message.birth_ns is not None:
                     message.birth_ns += shift_ns - abs(message.birth_ns - batch.sent_ns) // CLOCK_DRIFT_DIVISOR
