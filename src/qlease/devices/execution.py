@@ -133,7 +133,8 @@ class PartExecution:
     def compute_deadline(self, index: int, ready_ns: int) -> int:
         """Return the deadline of an open remote operation. Its slack is relative to the most critical of them."""
         slack_ns = SLACK_FACTOR * (max(self._open_paths_ns.values()) - self._open_paths_ns[index])
-        return ready_ns + self.run.lease.delay_allowance_ns + min(slack_ns, self._max_slack_ns)
+        allowance_ns = self.run.lease.delay_allowance_ns + self.run.backpressure.offset_ns
+        return ready_ns + allowance_ns + min(slack_ns, self._max_slack_ns)
 
     def _find_row(self, number: int) -> int | None:
         operation = number % self.run.operation_count

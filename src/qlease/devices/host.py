@@ -6,6 +6,7 @@ from typing import Any, Final
 
 import msgspec
 
+from qlease.devices.backpressure import Backpressure
 from qlease.devices.events import EventQueue
 from qlease.devices.pacing import Pacing
 from qlease.devices.relay_client import RelayClient
@@ -40,6 +41,7 @@ class Run:
     """
 
     __slots__ = (
+        "backpressure",
         "epoch",
         "is_active",
         "is_urgent",
@@ -66,6 +68,7 @@ class Run:
         self.leased_ns = leased_ns
         self.session = session
         self.mean_wait_ns = INITIAL_WAIT_NS
+        self.backpressure = Backpressure()
         self.is_active = True
         self.is_urgent = plan.is_urgent
 

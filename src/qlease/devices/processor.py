@@ -21,8 +21,9 @@ _FIRST_ATTEMPT = int(Outcome.LIVE)
 class _RouteChoices(dict[int, _RouteChoice]):
     """One run's routes by the kind of a remote operation. A wide program has thousands, so each is prepared on use."""
 
-    def __init__(self, table: OpenAttempts, plan: RunPlan) -> None:
+    def __init__(self, table: OpenAttempts, run: Run, plan: RunPlan) -> None:
         super().__init__()
+        self._run = run
         self._table = table
         self._routes = plan.placement.routes
 
@@ -30,6 +31,7 @@ class _RouteChoices(dict[int, _RouteChoice]):
         edge, is_last_end = divmod(kind - REMOTE, 2)
         end, table = -1 if is_last_end else 0, self._table
         stops = [table.stops[route if route[end] == table.processor else route[::-1]] for route in self._routes[edge]]
+        self._run.backpressure.ports |= {stop.ports[0].link: stop.ports[0] for stop in stops}
         choice = self[kind] = (stops, [stop for stop in stops if not stop.is_one_hop])
         return choice
 
@@ -53,7 +55,7 @@ class Processor:
         self._route_choices: dict[int, _RouteChoices] = {}
 
     def start_part(self, run: Run, plan: RunPlan, part: PartPlan) -> None:
-        self._route_choices[plan.run] = _RouteChoices(self.table, plan)
+        self._route_choices[plan.run] = _RouteChoices(self.table, run, plan)
         self.executions[run.number] = PartExecution(self._host, run, plan, part, self._start_operation)
 
     def stop_run(self, run: int) -> None:

@@ -5,6 +5,7 @@ from statistics import median_low
 
 import msgspec
 
+from qlease.devices.backpressure import MAX_RANGE_NS
 from qlease.devices.channel import Channel
 from qlease.devices.events import EventQueue
 from qlease.devices.feed_forward import FeedForward
@@ -249,6 +250,11 @@ class Worker:
             processor.check_timeouts()
         for generator in self._wiring.generators.values():
             generator.check_timeouts()
+        # A run that yields to none, such as a chain or one with a deadline, has no offset.
+        max_range_ns = self._host.testbed.scale(MAX_RANGE_NS)
+        for run in self._host.runs.values():
+            range_ns = min(max(run.lease.delay_allowance_ns, 0), max_range_ns)
+            run.backpressure.update_offset(self._events.real_ns, range_ns)
         for channel in self._channels:
             channel.run_timers()
         self._witness.report_heralds()
