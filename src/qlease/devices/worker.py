@@ -216,6 +216,7 @@ class Worker:
         for generator in self._wiring.generators.values():
             generator.start_run(run, plan)
         self._timeline.run_in_chunks(_call_actions, host.deferred.pop(plan.run, ()))
+        self._fire_leased_operations(run)
 
     def _fire_leased_operations(self, run: Run) -> None:
         for processor in self._processors.values():
