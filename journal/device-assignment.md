@@ -44,3 +44,17 @@ Consecutive workers share their two relays, and a relay sends one frame to a wor
 a row of the grid, so most neighbors used other relays. They are now numbered in compact groups of eight. On `large` with 40 relays a
 worker hears from 3.9 relays instead of 5.8. In the simulator, with 160 processors and 20 relays, the relays' frames per worker fell
 from 517 to 381 a second at equal goodput. Giving each group a pair of relays of its own changed the 3.9 by less than 0.1.
+
+## A relay's peers
+
+With the planner's own worker counts, 28 on `reference` and 91 on `large`, the busiest relay had 29 and 84 peers. The scaling test had hidden
+that by pinning one worker per processor, and no longer does. In the simulator:
+
+| Change, cumulative | Relay's peers | Messages of the busiest worker on `large` |
+|---|---|---|
+| 0.4.0: each worker's five relays are a sliding window | 29; 84 | 259 |
+| The five relays of one index serve one region, from a recursive bisection | 24; 61 | 261 |
+| Annealing also counts pairs of workers that share a link, and relays are sized for the workers that the planner adds last | 24; 38 | 185 |
+
+Annealing had scattered small groups, so that a worker had up to 12 neighbors; now it has 6. With a weight of 1 instead of 0.5 the
+busiest worker of `hub-heavy` had a load of 22.7 instead of 19.5, against 18.4 before.
