@@ -88,12 +88,16 @@ class Calendar:
         """Return how many periods a booking takes, if bookings are to be `stretch` times as far apart as usual."""
         return round(stretch * self._widths[link]) or 1
 
-    def get_busy_mask(self, link: int, first_period: int, width: int, link_count: int) -> int:
-        """Return the periods in which a booking of `link` cannot start, as one of `link_count` at this processor."""
+    def get_busy_mask(self, link: int, first_period: int, width: int, link_count: int, slot_share: float = 1) -> int:
+        """Return the periods in which a booking of `link` cannot start, as one of `link_count` at this processor.
+
+        Bookings get `slot_share` of a hub's usual capacity, but at least room for this one.
+        """
         occupancy = self._links[link]
         mask = occupancy.masks[occupancy.capacity - 1]
         if self._slots:
-            mask |= self._slots.masks[self._slots.capacity - link_count * (MAX_OVERLAP_COUNT // occupancy.capacity)]
+            needed_count = link_count * (MAX_OVERLAP_COUNT // occupancy.capacity)
+            mask |= self._slots.masks[max(round(slot_share * self._slots.capacity) - needed_count, 0)]
         shift = first_period - self._first_period
         mask = mask >> shift if shift >= 0 else mask << -shift
         while mask and width > 1:

@@ -35,6 +35,8 @@ AVERAGED_BOOKING_COUNT = 128
 # Bookings go before one-hop requests, so while this many of those wait at a link, bookings are spaced by this factor.
 SPACING_BACKLOG = 3
 SPACING_STRETCH = 2.5
+# While one-hop requests wait for a hub's slots, bookings get this share of their usual capacity there.
+HUB_SLOT_SHARE = 0.6
 # A booking that starts too soon to be refused without waste is refused only at a link that has this many.
 CONFLICT_BOOKING_COUNT = 2
 # Later attempts of an operation are never released, so a long route cannot starve.
@@ -94,7 +96,7 @@ class CalendarAgent(BookingAgent):
 
     def _compute_width(self, port: Port) -> int:
         stretch = max(self._stretch, self._host.throttle.stretch)
-        if (port.one_hop_count and port.backlog - len(port.bookings) >= SPACING_BACKLOG) or self._has_slot_backlog():
+        if port.one_hop_count and port.backlog - len(port.bookings) >= SPACING_BACKLOG:
             stretch = max(stretch, SPACING_STRETCH)
         return self._calendar.compute_width(port.link, stretch)
 
@@ -120,13 +122,16 @@ class CalendarAgent(BookingAgent):
     def _read_calendars(self, stop: RouteStop, probe: Probe) -> int:
         """Return the busy periods of the route up to here. They follow the last heralds, so `probe` then does too."""
         busy_mask = int.from_bytes(probe.busy_mask)
+        slot_share = HUB_SLOT_SHARE if self._has_slot_backlog() else 1
         for port in stop.ports:
             if port.herald_ns > probe.time_ns:
                 probe.time_ns = port.herald_ns
             if port.one_hop_count and port.backlog > len(port.bookings):
                 probe.has_backlog = True
             period = self._get_period(stop, port, probe.first_period)
-            busy_mask |= self._calendar.get_busy_mask(port.link, period, self._compute_width(port), len(stop.ports))
+            busy_mask |= self._calendar.get_busy_mask(
+                port.link, period, self._compute_width(port), len(stop.ports), slot_share
+            )
         return busy_mask
 
     def _claim_route(self, attempt: EndAttempt, probe: Probe) -> None:
