@@ -151,8 +151,8 @@ def test_lone_program_is_refused_or_finishes_within_its_estimate(first_seed):
     assert 0.5 < mean(ratios) < 1.5
 
 
-@pytest.mark.parametrize("seed", [188, 920, 2614])
-def test_sequential_hops_do_not_deadlock_at_a_processor_with_two_slots(seed):
+@pytest.mark.parametrize("seed", [188, 920, 1258, 2614])
+def test_hops_do_not_deadlock_at_a_processor_with_two_slots(seed):
     assert run_random_case(seed)[1] < 1.5
 
 

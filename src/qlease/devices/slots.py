@@ -93,14 +93,14 @@ class SlotPool:
     """The slots of one processor. `ports` is keyed by link, and `free_times_ns` lists the unlent slots in order.
 
     While a slot is free, no port needs a credit and no generator demands one. Without `lends_ahead`, a link gets more
-    than its dedicated slots only on demand, and never fewer. Nor does it get every slot: its halves would wait for
-    pairs of the next hop, which could not be generated.
+    than its dedicated slots only on demand, and never fewer.
     """
 
     def __init__(self, testbed: Testbed, processor: int, ports: dict[int, Port], lends_ahead: bool = True) -> None:
         self._ports = ports
         slot_count = testbed.processors[processor].communication_qubits
-        self._max_lent_count = slot_count if lends_ahead or len(ports) == 1 else max(slot_count - 1, 1)
+        self._max_lent_count = slot_count if len(ports) == 1 else max(slot_count - 1, 1)
+        self._lends_ahead = lends_ahead
         self.free_times_ns = [0] * count_shared_slots(testbed, processor)
         self._demands: dict[int, SlotDemand] = {}
         # By link, the ports that needed a credit when no slot was free, with the time of that need.
@@ -179,7 +179,7 @@ class SlotPool:
         while free_times_ns:
             for link in [link for link in waiting if not ports[link].needs_credit()]:
                 del waiting[link]
-            if not (links := [link for link in (*waiting, *demands) if ports[link].lent_count < self._max_lent_count]):
+            if not (links := [link for link in (*waiting, *demands) if self._may_borrow(ports[link])]):
                 return
             _, _, need_ns, link = min(map(self._rank_borrower, links))
             port = ports[link]
@@ -191,6 +191,10 @@ class SlotPool:
             demands.pop(link, None)
             port.lent_count += 1
             port.send_credit(free_ns if free_ns > need_ns else need_ns)
+
+    def _may_borrow(self, port: Port) -> bool:
+        """If a link of a longer route had every slot, its halves would wait for pairs that cannot be generated."""
+        return port.lent_count < self._max_lent_count or (self._lends_ahead and not port.bookings)
 
     def _rank_borrower(self, link: int) -> tuple[int, int, int, int]:
         """Return a link's unused credits, the priority and time of the request that needs the next one, and `link`."""
