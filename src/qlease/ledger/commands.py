@@ -38,14 +38,18 @@ class SetIncarnation(msgspec.Struct, tag=True):
     incarnation: int
 
 
-class Sweep(msgspec.Struct, tag=True):
+class Sweep(msgspec.Struct, tag="Sweep4"):
     """At the end of this entry, finalize pairs older than `timeout_us` and revoke runs with reports that late.
 
-    `run_limit` replaces the shard's. Logs of format 3 and earlier have none.
+    `run_limit` replaces the shard's. Each term begins with a sweep, whose tag earlier releases refuse.
     """
 
     timeout_us: int
     run_limit: int | None = None
+
+
+class Format3Sweep(Sweep, tag="Sweep"):
+    """A sweep of format 3 or earlier, which has no `run_limit`."""
 
 
 class StartTerm(msgspec.Struct, tag=True):
@@ -73,6 +77,7 @@ Command = (
     | Evict
     | SetIncarnation
     | Sweep
+    | Format3Sweep
     | StartTerm
     | ConfirmCommit
     | PostponeStall
