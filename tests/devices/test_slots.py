@@ -4,7 +4,7 @@ import pytest
 
 from qlease.devices.messages import SlotDemand
 from qlease.devices.slots import Port, SlotPool
-from qlease.model.node import MICROSECOND, SECOND
+from qlease.model.node import MICROSECOND, MILLISECOND, SECOND
 from qlease.model.testbed import Testbed, TestbedSpec
 from qlease.verify.circuits import generate_mirror_program
 from tests.verify.harness import create_cluster
@@ -52,6 +52,20 @@ def test_cancellation_frees_slots_and_data_qubits_within_a_second():
     assert not any(p.table.slots.count_occupied() or p.table.attempts or p.executions for p in processors)
     assert cluster.get_cluster_status().running_count == 0
     assert {pair.state for pair in cluster.read_pairs(job)} <= {"consumed", "discarded"}
+
+
+@pytest.mark.parametrize("cancel_time_ms", range(200, 400, 20))
+def test_cancelled_requests_keep_no_slot_of_a_hub(cancel_time_ms):
+    links = ((0, 1), (0, 2), (0, 3), (0, 4), (1, 5), (2, 6))
+    cluster = create_cluster(TestbedSpec(processor_count=7, links=links, communication_qubits=2), 3, 1)
+    cluster.run_until(SECOND)
+    job = cluster.submit(generate_mirror_program(Random(0), (5, 6) * 8, 200, pinned=True).submission)
+    cluster.cancel(job, SECOND + cancel_time_ms * MILLISECOND)
+    cluster.run_until(3 * SECOND)
+    assert count_claimed_slots(cluster, 0) == 0
+    job = cluster.submit(generate_mirror_program(Random(0), (3, 4), 5, pinned=True).submission)
+    assert cluster.run_until_done(5 * SECOND)
+    assert job.status.state == "completed" and job.status.remote_operation_count
 
 
 def test_swaps_at_a_hub_get_their_second_slot_ahead_of_waiting_one_hop_operations():
@@ -110,3 +124,14 @@ def test_hub_serves_a_first_credit_before_a_more_urgent_second_one():
     ports[0].held_count = 1
     pool.release(ports[0], 0, False)
     assert credited_links[8:] == [6]
+
+
+def test_idle_link_keeps_a_slot_if_a_shared_slot_of_its_other_end_may_wait_for_it():
+    testbed = Testbed(build_two_hub_testbed(2))
+    port, sent_credits = Port(testbed.neighbors[2][0], 1, 0), []
+    port.send_to_generator = sent_credits.append
+    pool = SlotPool(testbed, 2, {port.link: port})
+    port.held_count = 2
+    for _ in range(2):
+        pool.release(port, 0, True)
+    assert port.lent_count == len(sent_credits) == 1

@@ -13,10 +13,10 @@ from qlease.devices.channel import Handlers
 from qlease.devices.events import NEVER_NS
 from qlease.devices.host import DeviceHost, Run, Sender
 from qlease.devices.messages import Credit, Request, SlotDemand, SlotReturn
-from qlease.devices.slots import CREDIT_TARGET
+from qlease.devices.slots import CREDIT_TARGET, lends_on_demand
 from qlease.model.node import MILLISECOND
 from qlease.model.reports import RunPlan
-from qlease.model.slots import count_dedicated_slots, count_shared_slots
+from qlease.model.slots import count_dedicated_slots
 
 # A generator repeats its demand for a slot when its most urgent request becomes this much more urgent.
 DEMAND_UPDATE_NS = 10 * MILLISECOND
@@ -40,11 +40,7 @@ class LinkGenerator(ABC):
         self._spec = spec = host.testbed.links[link]
         self._log_failure = log(1 - spec.success_probability) if spec.success_probability < 1 else float("-inf")
         self._dedicated_counts = [count_dedicated_slots(host.testbed, end) for end in spec.ends]
-        self._sharing_sides = [
-            side
-            for side, end in enumerate(spec.ends)
-            if self._dedicated_counts[side] < CREDIT_TARGET and count_shared_slots(host.testbed, end)
-        ]
+        self._sharing_sides = [side for side, end in enumerate(spec.ends) if lends_on_demand(host.testbed, end)]
         # Shared slots are acquired in one order of all processors, so waits form no cycle. The scarcest come last.
         self._last_side = max((0, 1), key=lambda side: (len(host.testbed.neighbors[spec.ends[side]]), spec.ends[side]))
         # From a birth until its slot serves the link again: the herald, a gate, a measurement and the way back.
@@ -120,11 +116,11 @@ class LinkGenerator(ABC):
         if -NEVER_NS < self._start_ns < time_ns:
             self._start_ns = NEVER_NS - 1
 
-    def _return_surplus_credits(self, side: int, time_ns: int) -> None:
+    def _return_surplus_credits(self, side: int, time_ns: int, needed_count: int = CREDIT_TARGET) -> None:
         """Give back what an end has lent for requests that are gone. Another link may have no slot otherwise."""
         slots = self._slots[side]
         slots.sort()
-        while len(slots) > max(self._dedicated_counts[side], CREDIT_TARGET):
+        while len(slots) > max(self._dedicated_counts[side], needed_count):
             self.senders[side](SlotReturn(self._link, side, max(time_ns + self._spec.delay_ns, slots.pop())))
 
     def _plan_birth(self, input_ns: int) -> None:
@@ -150,20 +146,19 @@ class LinkGenerator(ABC):
                 self._start_ns = start_ns
                 self._events.schedule(start_ns + self._duration_ns, self._finish_generation, start_ns)
         if self._sharing_sides:
-            self._exchange_shared_slots(max(input_ns, self._free_ns) + self._spec.delay_ns)
+            self._exchange_shared_slots(max(input_ns, self._free_ns))
 
     def _exchange_shared_slots(self, time_ns: int) -> None:
         priorities = self._list_priorities()
         for side in self._sharing_sides:
             slots, needed_count = self._slots[side], self._count_needed_credits(side, len(priorities))
             if len(slots) > max(self._dedicated_counts[side], needed_count):
-                slots.sort()
-                self.senders[side](SlotReturn(self._link, side, max(time_ns, slots.pop())))
+                self._return_surplus_credits(side, time_ns, needed_count)
             elif len(slots) < needed_count:
                 priority = priorities[len(slots)]
                 if priority < self._demand_priorities[side] - self._demand_update_ns:
                     self._demand_priorities[side] = priority
-                    self.senders[side](SlotDemand(self._link, side, time_ns, priority))
+                    self.senders[side](SlotDemand(self._link, side, time_ns + self._spec.delay_ns, priority))
 
     def _count_needed_credits(self, side: int, request_count: int) -> int:
         """Return one credit for the next pair, and while that is being generated, one for the pair after it."""

@@ -4,6 +4,7 @@ Each link is entitled to an equal number of *dedicated* slots. The remainder is 
 priority. A link reuses its dedicated slots for one-hop pairs by itself, because their measurements follow from the
 births. A half of a multi-hop attempt can wait several generation times for its swap, which leaves its link short of
 credits. Its slot then goes to the link that needs it most, although a link with a one-hop request keeps one slot.
+So does a link whose other end lends on demand, because that end's slot waits at the generator for this one.
 A slot belongs to a link and never to a waiting operation, so an operation holds nothing before its pair exists.
 
 Every slot carries the declared time from which it is empty, so slots are never exceeded in whatever order events run.
@@ -23,6 +24,11 @@ from qlease.model.testbed import Testbed
 CREDIT_TARGET = 2
 # A booked request's priority is its start less this, so it goes before every one-hop request.
 BOOKED_PRIORITY_OFFSET = 1 << 60
+
+
+def lends_on_demand(testbed: Testbed, processor: int) -> bool:
+    """Return whether the links of `processor` have so few dedicated slots that their generators demand shared ones."""
+    return count_dedicated_slots(testbed, processor) < CREDIT_TARGET and count_shared_slots(testbed, processor) > 0
 
 
 class Port:
@@ -45,6 +51,7 @@ class Port:
         "held_count",
         "herald_ns",
         "hosts_generator",
+        "idle_kept_count",
         "in_flight_count",
         "kept_count",
         "lent_count",
@@ -68,7 +75,7 @@ class Port:
         self.hosts_generator = hosts_generator
         self.neighbor_latency: RoundTripEstimator | None = None
         self.matcher: OfferMatcher | None = None
-        self.dedicated_count = self.kept_count = self.credit_target = self.in_flight_count = 0
+        self.dedicated_count = self.kept_count = self.idle_kept_count = self.credit_target = self.in_flight_count = 0
         self.lent_count = self.held_count = self.backlog = self.one_hop_count = self.herald_ns = 0
         self.bookings: dict[int, int] = {}
 
@@ -109,6 +116,8 @@ class SlotPool:
             port.lent_count = port.dedicated_count = count_dedicated_slots(testbed, processor)
             port.kept_count = min(1, port.dedicated_count) if lends_ahead else port.dedicated_count
             port.credit_target = min(CREDIT_TARGET, port.dedicated_count) * lends_ahead
+            if not lends_ahead or lends_on_demand(testbed, testbed.links[port.link].ends[1 - port.side]):
+                port.idle_kept_count = port.kept_count
 
     def count_occupied(self) -> int:
         return sum(port.held_count for port in self._ports.values())
@@ -139,7 +148,7 @@ class SlotPool:
         """Free a slot that holds a half until `time_ns`."""
         port.held_count -= 1
         is_contended = is_booked or self._waiting_times_ns
-        kept_count = port.kept_count if port.one_hop_count or not port.credit_target else 0
+        kept_count = port.kept_count if port.one_hop_count else port.idle_kept_count
         self._reclaim(port, time_ns, kept_count if is_contended else port.dedicated_count)
 
     def handle_demand(self, demand: SlotDemand) -> None:
