@@ -47,7 +47,10 @@ GENERATOR_SHARE: Final = 1 / 3
 # Over all relays. The limit is per worker with processors.
 RELAY_COST: Final = Cost(1e-6, 200e-6, 0.11)
 LEADER_COST: Final = Cost(22e-6, 150e-6, 0.4)
-FOLLOWER_COST: Final = Cost(5e-6, 30e-6, 0.1)
+# With a worker for each link too, a leader has so many peers that it cannot batch their reports enough.
+PER_DEVICE_LEADER_COST: Final = Cost(22e-6, 230e-6, 1.0)
+# A shard with little load writes its entries more often, so a follower's cost hardly falls with more shards.
+FOLLOWER_COST: Final = Cost(5e-6, 120e-6, 0.12)
 CATALOG_LEADER_COST: Final = Cost(2.5e-6, 8e-6, 0.2)
 CATALOG_FOLLOWER_COST: Final = Cost(1.5e-6)
 GATEWAY_COST: Final = Cost(28e-6)
@@ -65,9 +68,8 @@ def compute_link_rate(spec: TestbedSpec) -> float:
 
 
 def estimate_leader_cost(processor_workers: Sequence[int], link_workers: Sequence[int]) -> Cost:
-    """With a worker for each link too, a leader has so many peers that it cannot batch their reports enough."""
     has_link_workers = not set(link_workers) <= set(processor_workers)
-    return LEADER_COST._replace(max_frame_cores=1.0) if has_link_workers else LEADER_COST
+    return PER_DEVICE_LEADER_COST if has_link_workers else LEADER_COST
 
 
 def estimate_node_costs(layout: Layout, lost_coordinator: int | None = None) -> dict[str, Cost]:
