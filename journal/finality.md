@@ -112,7 +112,9 @@ leader limits a report's times to its arrival before proposing it. It decodes a 
 Under `reserve-after-herald` ends still do not report a lost generator's heralds. Prompt reports overtake one another, so a herald cannot name its
 report. The shard would have to store each link's last herald per run, which is a new snapshot format.
 
-## Still open: 28 late pairs on 420 hosts
+## 28 late pairs on 420 hosts
+
+slow-leaders.md has a later explanation, and the present budget.
 
 With one coordinator down, a shard's leader stalled. Nothing became final for 0.34 s, and 28 pairs then timed out at ages of up to 1.062 s, where the limit is 1.04.
 The run's data was not kept. In 100 simulator runs with one replica down, a paused leader and sometimes a paused worker, no pair was older than 0.61 s, so the cause is unknown.
