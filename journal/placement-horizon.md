@@ -60,22 +60,39 @@ the lead is 30 ms longer instead. Three programs with their tightest admitted de
 ## Bookings at hubs
 
 Bookings are spaced while three one-hop requests wait at their link. At a hub the requests wait for slots, one or two on each of many links, so that rule seldom applied.
-On a star with four two-hop and eight one-hop programs, the latter got 4% of the pairs. Bookings are now also spaced while a hub has as many open one-hop requests as slots, which
-gives them 63%, and the hub makes a third more pairs. Simulator, with the overlapping calendars, from 10 s to 20 s; cells are operations/s and pairs/s.
+On a star with four two-hop and eight one-hop programs, the latter got 4% of the pairs. I tried two remedies, which apply while a hub has as many open one-hop requests
+as slots. Simulator, with the overlapping calendars, one run each:
 
-| Variant | `random` | `hub-heavy` |
-|---|---|---|
-| By link only | 45,955; 59,725 | 30,500; 38,056 |
-| Also by hub, spaced 1.8 times | | 32,475; 39,949 |
-| 2.5 times (built) | 47,679; 60,684 | 33,937; 40,542 |
-| 3.2 times, on links too | 47,810; 59,233 | 34,324; 39,695 |
+| Variant | `random`, 10-20 s | 10-40 s | `hub-heavy`, 10-20 s | 10-60 s | Its `pinned` programs at 60 s |
+|---|---|---|---|---|---|
+| Neither | 45,955 | | 30,500 | | |
+| The hub spaces all bookings 2.5 times | 48,835 | 47,865 | 34,412 | 31,877 | 73 |
+| Bookings get 2/3 of their capacity there | 47,517 | 47,100 | 33,512 | 32,632 | 42 |
+| Half, with two overlapping bookings on spaced links | | | 33,238 | 32,301 | 58 |
 
-The last row only postpones work: by 30 s, `hub-heavy` has 59 `pinned` programs and makes 32,200/s.
+I first built the spacing, from the short window. It postponed work, and had fallen to 29,300/s by 60 s. The share is now 0.6, between the last two rows, because 2/3
+leaves the star's one-hop programs only 15%.
+
+## Real processes
+
+32 cores, 5 coordinators, 5 shards, fsync on, `time_scale` 1, unfinished programs cancelled, no wrong answer. *After* includes other changes to the devices.
+Only the first row had an idle machine, where the versions alternated.
+
+| `mixed` | Window | 0.4.0 | After, 16 workers | After, 22 workers |
+|---|---|---|---|---|
+| Grid, seed 4 | 50 s | 48,653; 48,519; 48,724 | 48,168; 48,845; 50,044 | |
+| Grid | 15 s | | 50,250; 48,722 | 51,909; 53,475 |
+| `random` | 15 s | 40,133 | 42,735 | 45,302 |
+| `random`, seed 4 | 60 s | | 40,670 | |
+| `hub-heavy`, seed 4 | 60 s | 28,827 (15 s) | 30,201 | |
+
+The simulator's gain on the grid hardly appears. The 16 workers are 81 to 84% busy there, and goodput follows their CPU time per operation.
 
 ## A deadlock that looked like a wrong estimate
 
 Three random lone programs with `sequential` swapping took 2 to 8 times their estimate, and I expected a fault of the route model. All crossed the center of a star with two slots. It lent
 both to the first link, and the two halves waited for the second hop until their cutoff. No link gets every slot now, and they take 0.75 to 0.9 of their estimate.
+Seed 1258 then showed the same deadlock with `parallel` swapping under `wound-wait`. With that fixed too, none of the 1,018 programs that ran among seeds 120 to 1,499 failed.
 
 ## What did not help
 
