@@ -222,6 +222,7 @@ def test_report_before_a_cancellation_in_the_same_entry_commits(shard):
 
 
 def test_successor_keeps_its_executed_time_and_frame_while_it_waits(shard):
+    shard.apply_entry(commands.encode_command(commands.StartTerm(600_000)))
     run = shard.start_program("a", "cx q[0],q[1]; h q[0];")
     shard.send_items(FrameReport(run, 0, 0x81), FrameReport(run, 1, 2), LocalReport(run, [1, 41_500]))
     shard.restart()

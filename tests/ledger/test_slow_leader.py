@@ -73,3 +73,17 @@ def test_overloaded_leader_whose_entries_are_short_finalizes_in_time(monkeypatch
         slow_down_leaders(context, cluster, load)
         cluster.simulator.run_for(4 * SECOND)
     assert cluster.auditor.audit_after_recovery().violation_counts == {}
+
+
+def test_leader_that_becomes_too_slow_for_its_reports_rolls_nothing_back(monkeypatch):
+    monkeypatch.setattr(batching, "MAX_BATCH_BYTES", 4000)
+    cluster = create_cluster(coordinator_count=1)
+    auditor, state = SimulatedAuditor(cluster), cluster.simulator.get_node(LEADER).state
+    for partition in [(0, 1), (2, 3)] * 3:
+        submit_mirror_program(cluster, partition, gate_count=400, executions=6)
+    assert cluster.simulator.wait_until(lambda: len(state.live_runs) == 6, 5 * SECOND)
+    with monkeypatch.context() as context:
+        slow_down_leaders(context, cluster, load=5)
+        cluster.simulator.run_for(6 * SECOND)
+    report = auditor.audit_after_recovery()
+    assert report.violations == [] and report.counts["rollbacks"] == 0

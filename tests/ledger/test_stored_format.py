@@ -5,7 +5,7 @@ these tests, make the code read the old format. A new format version gets its ow
 
 Each replica has a snapshot and a log tail. The ledger holds an archived program, a running program in its snapshot
 and another that its log tail creates. `programs.jsonl` has what a client read from them just before the power loss.
-Versions 2 and 3 are those of the ledger, so they have no catalog replica.
+Versions 2 to 4 are those of the ledger, so they have no catalog replica.
 
 `format_v*_faults/` has replicas from simulations with faults, under both reservation policies. `digests.json` has what
 that version itself replayed from them.
@@ -42,7 +42,7 @@ from qlease.verify.replica_reader import decode_program, export_replica
 from qlease.verify.simulated_cluster import SimulatedCluster
 
 
-@pytest.fixture(params=["format_v1", "format_v2", "format_v3"])
+@pytest.fixture(params=["format_v1", "format_v2", "format_v3", "format_v4"])
 def directory(request, tmp_path):
     return shutil.copytree(Path(__file__).parent / request.param, tmp_path / "data")
 
@@ -130,6 +130,8 @@ def compute_digest(program):
         "format_v1_faults/pool_snapshot",
         "format_v2_faults/leases",
         "format_v2_faults/pools",
+        "format_v3_faults/leases",
+        "format_v3_faults/pools",
     ],
     indirect=True,
 )
@@ -137,6 +139,13 @@ def test_replay_of_an_earlier_version_gives_the_same_lines_in_the_same_order(dir
     programs = export_replica(directory / "ledger-0-c0", layout, False, bytes).programs
     digests = {program_id: compute_digest(decode_program(encoded)) for program_id, encoded in programs.items()}
     assert digests == msgspec.json.decode((directory / "digests.json").read_bytes())
+
+
+@pytest.mark.parametrize("directory", ["format_v1", "format_v2"], indirect=True)
+def test_replayed_local_result_has_the_executed_time_that_a_snapshot_would_give(directory, layout):
+    programs = export_replica(directory / "ledger-0-c0", layout, False, bytes).programs
+    results = [result for encoded in programs.values() for result in decode_program(encoded).results]
+    assert {result.executed_at == result.finished_at for result in results if not result.pairs} == {True}
 
 
 def test_later_version_is_refused(directory, layout):

@@ -58,10 +58,10 @@ class ReportJoiner:
             self._record.local_groups.append(report.local_groups)
             self._record.local_operations.append(report.local_operations)
 
-    def join_reports(self, now_us: int, reorder: CommitOrder | None = None) -> list[Program]:
+    def join_reports(self, now_us: int, reorder: CommitOrder | None, is_format2: bool) -> list[Program]:
         """Append the results that the reports complete, and consume their pairs in the same step.
 
-        Return the programs that have new results.
+        Return the programs that have new results. `is_format2` is set while a log of format 2 or 1 is replayed.
         """
         self._record.joined_us, frontier, table = now_us, self._frontier, self.attempts
         for _, _, herald, outcome in table.merge_rows(frontier.live_runs, now_us, self._list_revoked_heralds):
@@ -80,6 +80,10 @@ class ReportJoiner:
             np.concatenate((executed_times_ns, local_times_ns)),
         )
         joined = table.join_attempts(complete, is_first[: len(complete.firsts)])
+        if is_format2:
+            # Another replica may have these results in a snapshot, which kept only their finish times.
+            is_local = ~find_values(joined.operation_ids, commits.ids)[1]
+            commits.executed_times_ns[is_local] = 1000 * commits.finish_times_us[is_local]
         if reorder is not None:
             order = commits.ids.searchsorted(reorder(commits.ids))
             commits = Commits(*(column[order] for column in commits))

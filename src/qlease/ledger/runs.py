@@ -103,7 +103,8 @@ class RunController:
     def join_reports(self, reorder: CommitOrder | None = None) -> None:
         """Commit what the queued reports complete, and then roll back the runs that they fault."""
         if self._joiner.has_reports:
-            for program in self._joiner.join_reports(self._record.time_us, reorder):
+            is_format2 = self._record.report_timeout_us is None
+            for program in self._joiner.join_reports(self._record.time_us, reorder, is_format2):
                 self._record_commits(program, self._record.time_us)
         faulted_runs = self._record.joining.faulted_runs
         for run in faulted_runs:
