@@ -65,3 +65,9 @@ With steal much of the gain disappears. I did not find out why. One run on the s
 
 The 100 ms that bulk-data.md reports for 4,560 routes did not appear in either version here. In the last two rows the longest steps were long turns, whose limit I then lowered from 9 to 5.5 ms.
 Dropping a run is still one step, of up to 6 ms: it closes every open attempt, and data qubits bound their number.
+
+## Final runs
+
+With the changes to placement and generators, on the shared machine: 15 s windows, seeds 411 to 413, 101 to 105 processes, neither drained nor audited. Goodput was
+81,712, 81,809 and 82,010/s at 177, 174 and 161 us, of which the workers took 93, 92 and 85. Nothing rolled back. Four lone programs of seed 101 took 2.02 s on `adjacent`,
+4.06 s on `all-pairs` and 9.87 s on `deep`, about as in 0.4.0.
