@@ -89,6 +89,20 @@ def test_open_offers_keep_every_promise(fault, seed):
         )
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_pair_is_listed_if_its_credit_arrives_long_after_its_program_was_cancelled(seed):
+    cluster, auditor = start_slow_network(seed)
+    simulator, workers = cluster.simulator, run_until_offer_is_open(cluster)
+    simulator.interceptor = lambda source, target, payload: None if (target, source) == workers else payload
+    for job in cluster.jobs:
+        cluster.cancel(job)
+    simulator.run_for(5 * SECOND)
+    simulator.interceptor = None
+    assert auditor.audit_after_recovery().violations == []
+    herald_count = sum(sum(worker.get_status().link_herald_counts.values()) for worker in list_workers(cluster))
+    assert sum(len(cluster.read_pairs(job)) for job in cluster.jobs) == herald_count
+
+
 def test_audit_finds_an_end_that_ignores_the_delay_of_an_offer(monkeypatch):
     accept_offer = BookingAgent._accept_offer
     monkeypatch.setattr(

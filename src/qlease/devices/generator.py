@@ -77,6 +77,10 @@ class LinkGenerator(ABC):
     def check_timeouts(self) -> None:  # noqa: B027
         """Fault the runs whose pairs this generator can no longer account for."""
 
+    def has_open_offer(self, run: int) -> bool:
+        """Return whether a pair may still be heralded for `run`, even if that has stopped."""
+        return False
+
     def handle_credit(self, credit: Credit) -> None:
         if not self._slots[credit.side]:
             self._postpone_generation(credit.time_ns)

@@ -56,6 +56,9 @@ class OfferingGenerator(RequestGenerator):
             if offer.time_ns + offer.max_delay_ns < limit_ns:
                 self._host.fault_run(entry[6])
 
+    def has_open_offer(self, run: int) -> bool:
+        return any(offer.run == run for offer in self._matcher.offers)
+
     def _get_offer_time_ns(self) -> int:
         if self._queue and not self._queue[0][5].is_one_hop:
             return 0

@@ -117,7 +117,7 @@ class RequestGenerator(LinkGenerator):
         if host.is_tracing:
             pair_id = run.format_pair_id(key, hop, sequence)
             header = (*host.date_trace(run, birth_ns), pair_id, link)
-            host.write_trace(HeraldTrace(*header, is_lost, birth_ns, requested_ns, is_after_stop=not run.is_active))
+            host.write_trace(HeraldTrace(*header, is_lost, birth_ns, requested_ns))
         if not is_lost:
             self._requests.pop(attempt_id, None)
             fields = (birth_ns + self._spec.delay_ns, run.number, key, sequence, clock_ns, start_ns, hop)

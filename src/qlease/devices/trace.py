@@ -15,10 +15,7 @@ class TraceRecord(msgspec.Struct, array_like=True, tag=True):
 
 
 class HeraldTrace(TraceRecord):
-    """A link made a pair, for a request that took effect at network time `requested_ns`.
-
-    With `is_after_stop`, the pair was offered before its run stopped, and the credit arrived afterwards.
-    """
+    """A link made a pair, for a request that took effect at network time `requested_ns`."""
 
     pair_id: str
     link: int
@@ -26,7 +23,6 @@ class HeraldTrace(TraceRecord):
     declared_ns: int | None = None
     requested_ns: int | None = None
     computed_ns: int | None = None
-    is_after_stop: bool = False
 
 
 class MeasurementTrace(TraceRecord):

@@ -88,6 +88,7 @@ class Worker:
         self._feed_forward = FeedForward(host, self._processors)
         self._timer_due_ns = self._window_start_ns = timeline.now_ns
         self._turn_start_ns: int | None = None
+        self._stopped_run_sessions: dict[int, ShardSession] = {}
         self._is_idle = True
         self._lag_ns = self._busy_ns = self._turn_interval_ns = 0
         self._busy_fraction = 0.0
@@ -183,9 +184,10 @@ class Worker:
         plans = session.complete_plans(grant)
         leased_runs = {lease.run for lease in grant.leases}
         for number in sorted(session.leased_runs - leased_runs):
-            session.report.stopped_runs.append(number)
+            self._stopped_run_sessions[number] = session
             if number in host.runs:
                 self._stop_run(host.runs[number])
+        self._report_stopped_runs()
         session.missing_runs = (session.missing_runs & leased_runs) | (leased_runs - session.leased_runs)
         session.leased_runs, session.next_run = leased_runs, grant.next_run
         session.expires_ns = max(session.expires_ns, grant.expires_ns)
@@ -238,6 +240,12 @@ class Worker:
         for generator in self._wiring.generators.values():
             generator.stop_run(run.number)
 
+    def _report_stopped_runs(self) -> None:
+        """The report lets the shard archive the program, so it waits for the heralds of the run's open offers."""
+        for number in list(self._stopped_run_sessions):
+            if not any(generator.has_open_offer(number) for generator in self._wiring.generators.values()):
+                self._stopped_run_sessions.pop(number).report.stopped_runs.append(number)
+
     def _run_timers(self, due_ns: int) -> None:
         if due_ns != self._timer_due_ns:
             return
@@ -251,6 +259,7 @@ class Worker:
             processor.check_timeouts()
         for generator in self._wiring.generators.values():
             generator.check_timeouts()
+        self._report_stopped_runs()
         # A run that yields to none, such as a chain or one with a deadline, has no offset.
         max_range_ns = self._host.testbed.scale(MAX_RANGE_NS)
         for run in self._host.runs.values():

@@ -126,7 +126,7 @@ class TraceChecker:
             delay_ns = get_herald_delay_ns(self._testbed, event.record.link) if "-pool-" in pair_id else 0
             reported_delay_ns = reported_delays_ns.get(event.process, -1)
             if (pair := self._pairs.get(pair_id)) is None:
-                is_excusable = event.record.is_after_stop or (event.may_be_unreported and delay_ns > reported_delay_ns)
+                is_excusable = event.may_be_unreported and delay_ns > reported_delay_ns
                 if problem := self._find_revocation_problem(event) if is_excusable else "the ledger never saw it":
                     yield Violation("P5", f"pair {pair_id}", f"link {link} heralded it, but {problem}")
                 continue
