@@ -72,6 +72,10 @@ class Offer(Herald, tag=11):
     is_lost: bool = False
 
 
+class OfferReceipt(Herald, tag=12):
+    """To the worker that got an offer, for its `HeraldWitness` only: the generator has computed that birth too."""
+
+
 class SlotDemand(LinkMessage, tag=4):
     """To a processor: the generator has work and needs a shared slot. It replaces the link's earlier demand."""
 
@@ -166,7 +170,7 @@ class Withdrawal(Cancel, tag=22):
     sequence: int
 
 
-_SlotMessage = Request | Cancel | Credit | Herald | Offer | SlotDemand | SlotReturn
+_SlotMessage = Request | Cancel | Credit | Herald | Offer | OfferReceipt | SlotDemand | SlotReturn
 _RouteMessage = Probe | Booking | Joined | Abort | Claim
 _PoolMessage = PairDemand | Assignment | Withdrawal
 

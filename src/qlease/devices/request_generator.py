@@ -7,7 +7,7 @@ from qlease.devices.channel import Handlers
 from qlease.devices.events import NEVER_NS
 from qlease.devices.generator import LinkGenerator
 from qlease.devices.host import KEY_BITS, DeviceHost, Run
-from qlease.devices.messages import Cancel, Herald, Request
+from qlease.devices.messages import Cancel, Herald, OfferReceipt, Request
 from qlease.devices.open_report import pack_row
 from qlease.devices.slots import CREDIT_TARGET
 from qlease.devices.trace import HeraldTrace
@@ -122,12 +122,15 @@ class RequestGenerator(LinkGenerator):
             self._requests.pop(attempt_id, None)
             fields = (birth_ns + self._spec.delay_ns, run.number, key, sequence, clock_ns, start_ns, hop)
             report_sequence, backlog = session.next_sequence, len(self._queue)
-            is_first_kept = offer_side is None and self._use_slot(0, birth_ns, request.is_one_hop)
-            is_second_kept = offer_side is None and self._use_slot(1, birth_ns, request.is_one_hop)
-            if offer_side != 0:
+            if offer_side is None:
+                is_first_kept = self._use_slot(0, birth_ns, request.is_one_hop)
+                is_second_kept = self._use_slot(1, birth_ns, request.is_one_hop)
                 self.herald_senders[0](Herald(link, 0, *fields, report_sequence, backlog, is_first_kept, is_delayed))
-            if offer_side != 1:
                 self.herald_senders[1](Herald(link, 1, *fields, report_sequence, backlog, is_second_kept, is_delayed))
+            else:
+                self.herald_senders[offer_side](OfferReceipt(link, offer_side, *fields, report_sequence))
+                side = 1 - offer_side
+                self.herald_senders[side](Herald(link, side, *fields, report_sequence, backlog, False, is_delayed))
         elif sequence + 1 < SEQUENCE_COUNT:
             heappush(self._queue, (priority, attempt_id, requested_ns, request_delay_ns, sequence + 1, request, run))
         else:

@@ -99,6 +99,7 @@ class Wiring:
         if (processor := self.processors.get(self._host.testbed.links[link].ends[side])) is not None:
             immediate[messages.Herald] = processor.source.handle_herald
             immediate[messages.Offer] = processor.slots.handle_offer
+            immediate[messages.OfferReceipt] = lambda _: None
             immediate[messages.Joined] = processor.joiner.handle_joined
             deferred |= processor.source.list_handlers()
             deferred[messages.SlotDemand] = processor.slots.handle_demand
