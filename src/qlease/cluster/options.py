@@ -135,7 +135,9 @@ def build_local_config(options: ClusterOptions, core_count: int) -> ClusterConfi
     spec = options.testbed or TestbedSpec()
     if options.is_embedded:
         core_count = min(core_count, 11)
-    worker_count = options.worker_count or max(1, min(core_count // 2, math.ceil(spec.processor_count / 4)))
+    # The other roles need half of the cores, but no more than 12.
+    worker_core_count = max(core_count // 2, core_count - 12)
+    worker_count = options.worker_count or max(1, min(worker_core_count, math.ceil(spec.processor_count / 4)))
     layout = Layout(
         spec,
         *assign_workers(spec, worker_count),

@@ -25,11 +25,11 @@ from qlease.devices.slots import Port
 from qlease.devices.teleportation import Teleporter
 from qlease.model.reports import ATTEMPT_COUNT, Outcome
 
-# The later a release would arrive, the less it saves, and the more the spacing of bookings must keep queues short. From
-# the first to the second transit time, in mean generation times, the spacing grows by up to this factor.
-STRETCHED_TRANSIT_RANGE = (1.5, 6)
-LATENCY_STRETCH = 2.0
-# The spacing also grows by this many times the share of recent pairs that missed their route's window.
+# The later a release would arrive, the less it saves. Between these transit times, in mean generation times, the
+# *slowness* of the network goes from 0 to 1, and spacing takes over from releases and refusals.
+SLOW_TRANSIT_RANGE = (3, 6)
+# On a slow network the spacing grows by this share, and by this many times the share of pairs that missed their window.
+SLOW_STRETCH = 0.8
 LATENESS_GAIN = 5
 AVERAGED_BOOKING_COUNT = 128
 # Bookings go before one-hop requests, so while this many of those wait at a link, bookings are spaced by this factor.
@@ -43,8 +43,8 @@ CONFLICT_BOOKING_COUNT = 2
 RELEASABLE_ATTEMPT_COUNT = 4
 # With this many busy periods a route is contended, and its bookings start late enough to be refused without waste.
 CONTENDED_PERIOD_COUNT = 4 * PERIODS_PER_GENERATION
-# Such a booking starts this many transit times beyond the events that are computed already.
-LEAD_TRANSIT_COUNT = 1.5
+# Such a booking starts this many transit times beyond the events that are computed already, less the slowness.
+LEAD_TRANSIT_COUNT = 2.5
 # Others see the same free periods until a booking has really crossed its route. So it skips free periods at random, for
 # up to this share of its transit time. A link that is full nonetheless counts it in a later interval.
 SKIPPED_TRANSIT_SHARE = 0.7
@@ -69,7 +69,7 @@ class CalendarAgent(BookingAgent):
         self._should_release = settings.claim_protocol == "calendar-release" and not self._is_sequential
         self._backlog_limits = {link: compute_backlog_limit(testbed, link) for link in table.ports}
         self._generation_ns = {link: testbed.links[link].mean_generation_ns for link in table.ports}
-        self._late_share = self._transit_ns = 0.0
+        self._late_share = self._transit_ns = self._slowness = 0.0
         self._stretch = 1.0
         self._slot_count = testbed.processors[table.processor].communication_qubits
 
@@ -87,9 +87,10 @@ class CalendarAgent(BookingAgent):
 
     def _update_stretch(self, transit_ns: int) -> None:
         self._transit_ns += (transit_ns - self._transit_ns) / 8
-        low, high = STRETCHED_TRANSIT_RANGE
+        low, high = SLOW_TRANSIT_RANGE
         share = (self._transit_ns / (PERIODS_PER_GENERATION * self._period_ns) - low) / (high - low)
-        self._stretch = (1 + (LATENCY_STRETCH - 1) * min(max(share, 0), 1)) * (1 + LATENESS_GAIN * self._late_share)
+        self._slowness = slowness = min(max(share, 0), 1)
+        self._stretch = (1 + SLOW_STRETCH * slowness) * (1 + max(LATENESS_GAIN * slowness, 1) * self._late_share)
 
     def _get_period(self, stop: RouteStop, port: Port, first_period: int) -> int:
         return first_period + (self._stride and self._stride * stop.get_hop(port))
@@ -141,7 +142,8 @@ class CalendarAgent(BookingAgent):
         time_ns = probe.time_ns + probe.has_backlog * attempt.transit_ns
         # A refusal must reach every processor before any of them has computed its request.
         computed_ns = max(probe.time_ns, self._events.horizon_ns) if attempt.transit_ns else probe.time_ns
-        refusable_ns = computed_ns + stop.propagation_ns + round(LEAD_TRANSIT_COUNT * attempt.transit_ns)
+        lead_ns = round((LEAD_TRANSIT_COUNT - self._slowness) * attempt.transit_ns)
+        refusable_ns = computed_ns + stop.propagation_ns + lead_ns
         max_skipped_count = 0
         if busy_mask.bit_count() >= CONTENDED_PERIOD_COUNT:
             time_ns = refusable_ns
@@ -182,10 +184,7 @@ class CalendarAgent(BookingAgent):
         if not booking.is_refusable and len(self._intervals[port.link]) < CONFLICT_BOOKING_COUNT:
             return self._calendar.is_out_of_slots(period)
         shift = find_free_period(self._calendar.get_busy_mask(port.link, period, self._compute_width(port), 2), 0)
-        # Booking again would take two transit times.
-        return shift > min(
-            max(2 * (booking.transit_ns // self._period_ns - PERIODS_PER_GENERATION), 0), MAX_SHIFT_PERIODS
-        )
+        return shift > self._slowness * MAX_SHIFT_PERIODS
 
     def _schedule_start(self, attempt: Attempt, time_ns: int) -> None:
         if self._should_release and (check_ns := self._compute_check_ns(attempt)) > time_ns:
@@ -202,8 +201,8 @@ class CalendarAgent(BookingAgent):
         if attempt.state == BOOKED and attempt.key % ATTEMPT_COUNT < RELEASABLE_ATTEMPT_COUNT:
             for port in attempt.stop.ports:
                 # A slow network brings the check forward, and the link catches up at about half its rate.
-                served_count = round(attempt.transit_ns / 2 / self._generation_ns[port.link]) + port.in_flight_count
-                if len(port.bookings) - served_count >= self._backlog_limits[port.link]:
+                served_count = round(self._slowness * attempt.transit_ns / 2 / self._generation_ns[port.link])
+                if len(port.bookings) - port.in_flight_count - served_count >= self._backlog_limits[port.link]:
                     check_ns = max(self._compute_check_ns(attempt), *[port.herald_ns for port in attempt.stop.ports])
                     self._table.abort(attempt, Outcome.BOOKING_CONFLICT, check_ns)
                     return

@@ -37,7 +37,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # queueing-delay experiment. See journal/scale-failures.md.
     feed_forward: Literal["relay", "ledger"] = "relay"
     # Calendar spacing, as a multiple of the mean generation time.
-    calendar_slack: Positive = 0.8
+    calendar_slack: Positive = 0.9
     # `wait` has every successor wait for its corrections, and `local` defers them only within a processor. They exist
     # for comparison: dependent programs take several times longer. See journal/pauli-frames.md.
     corrections: CorrectionMode = "frame"
