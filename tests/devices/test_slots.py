@@ -135,3 +135,11 @@ def test_idle_link_keeps_a_slot_if_a_shared_slot_of_its_other_end_may_wait_for_i
     for _ in range(2):
         pool.release(port, 0, True)
     assert port.lent_count == len(sent_credits) == 1
+
+
+def test_slot_that_a_restarted_generator_had_is_not_free_before_its_credit():
+    pool, _, _ = create_pool(9)
+    pool.free_times_ns[:] = [500] * 8
+    pool.handle_demand(SlotDemand(0, 0, 0, 0))
+    pool.reset_link(0, 100)
+    assert pool.free_times_ns == [500] * 8

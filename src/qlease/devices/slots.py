@@ -45,6 +45,7 @@ class Port:
     __slots__ = (
         "backlog",
         "bookings",
+        "credit_ns",
         "credit_target",
         "dedicated_count",
         "delay_ns",
@@ -76,7 +77,7 @@ class Port:
         self.neighbor_latency: RoundTripEstimator | None = None
         self.matcher: OfferMatcher | None = None
         self.dedicated_count = self.kept_count = self.idle_kept_count = self.credit_target = self.in_flight_count = 0
-        self.lent_count = self.held_count = self.backlog = self.one_hop_count = self.herald_ns = 0
+        self.lent_count = self.held_count = self.backlog = self.one_hop_count = self.herald_ns = self.credit_ns = 0
         self.bookings: dict[int, int] = {}
 
     def needs_credit(self) -> bool:
@@ -91,6 +92,8 @@ class Port:
         return self.matcher is not None and len(self.matcher.offers) > 0
 
     def send_credit(self, time_ns: int) -> None:
+        if time_ns > self.credit_ns:
+            self.credit_ns = time_ns
         self.send_to_generator(Credit(self.link, self.side, time_ns + self.delay_ns))
         if self.matcher is not None:
             self.matcher.add_credit(time_ns + self.delay_ns)
@@ -125,6 +128,8 @@ class SlotPool:
     def reset_link(self, link: int, time_ns: int) -> None:
         """Give a generator that has just started the credits of its link's dedicated slots."""
         port = self._ports[link]
+        # Another link may have used a slot until the time of its credit.
+        time_ns = max(time_ns, port.credit_ns)
         self._demands.pop(link, None)
         if port.matcher is not None:
             port.matcher.reset()
