@@ -388,3 +388,32 @@ a pause within its turn, and the crash stored a write that it would have made af
 After both changes only the test suite's seeds were run again.
 
 Not checked: device traces on separate machines, old, corrupt or full disks and wrong clocks there, a restart of every coordinator, fair share, batches, deadlines and large blobs.
+
+## Sixth check
+
+For 0.5.0, by a checker who had written none of the system. That checker then wrote the two changes below, which nobody else has reviewed. The promises and checks are those of the first table.
+The load and fault schedule are those of the fifth check, with new seeds, on 60 one-core hosts as the planner lays them out: 7 for each coordinator, 6 shards, 23 workers and 2 spares. TLS and fsync were on,
+traces off and `time_scale` 1. The hosts stalled often: the worst worker's round trip to its relay was mostly 20 to 60 ms. Both runs had the same hosts and seeds.
+
+| Code | Goodput | Refused, of 9,562 | Pairs | Late without a majority | Late with one |
+|---|---|---|---|---|---|
+| a4e618b | 27,696 | 4,106 | 8.1 million | 38,151, up to 2.98 s old | 40, up to 1.13 s old |
+| 72896ab with finding 11's change | 48,664 | 1,061 | 12.8 million | 5,753, up to 1.61 s old | 7,260, up to 1.46 s old |
+
+In the first run, the audit and the checker found nothing against the other promises, and all 5,311 checked `adjacent` answers were right. No request that was sent later than 0.41 s after a pair's expiry showed it
+as not final. That is weak evidence: the load was above 50,000/s only at times, the gateways were saturated, and about 90% of the recorders' reads got no answer. The recorders poll queued programs too, so they added to that load.
+145 submissions of the benchmark exhausted their retries. It also counted 8 of 266 result streams as wrong, which includes failed downloads; their messages were truncated, so I could not confirm that cause.
+The 40 late pairs were on one shard, 10 s after a coordinator's restart. One replica's copy did not reach the audit.
+
+In the second run, too, only P5 was violated. All 8,561 answers and 485 result streams were right, and no program failed. Of the pairs that were late with a majority, 4,172 followed the loss of two coordinators within a second, 1,369 their
+restart and 599 the return of the empty one. Another 1,120 were heralded in the second before replicas were killed. No request sent later than 0.67 s after an expiry showed a pair as not final, but 28% of the pair reads got no answer,
+and the first read of a final state came up to 4.7 s after the expiry. An audit of other data shared the clients' hosts, at low priority.
+
+11. **Admission takes stalls for overload.** Workers were 10 to 25% busy, but stalls gave a quarter of them a lag of over 0.8 ms now and then, and caused about 4 rollbacks a second at any load. The controller divides those
+    by the running programs, so each decrease made the next likelier. The limit fell to 4 programs once, and later stayed mostly between 2 and 20 for 80 s. The second row ignores lag while the workers' upper quartile is under 50% busy.
+    That threshold was chosen from this one run and not tried on one machine.
+12. **The audit's clock bounds did not know about offers.** With traces from separate hosts it reported 229 violations of P2 among 4.7 million pairs. It assumed that a herald is computed before its measurements, but the remote end
+    measures an offered pair first. One stalled generator thus shifted the bound of neighboring pairs, in the inspected case by 33 ms. The change keeps such heralds from bounding the clocks through measurements. With that change the same traces are clean. Without it, shards with many long routes had over 30,000 reports each.
+13. **Accepted programs on long routes failed,** with a reason: 7 of 200, without any fault. See scaling.md.
+
+Not checked: the catalog's replicas by the audit, old, corrupt or full disks, wrong clocks, fair share, batches and large blobs.

@@ -215,3 +215,37 @@ different clocks as if they were real events. With traces that record when an ev
 
 `tests/cluster/test_scaling.py` pins one worker per processor. Without that pin its relay case fails: the busiest relay has 29 peers on `reference` and 84 on `large`,
 and the test allows a factor of 2. The other five cases pass. The pin therefore hides this growth. It is not fixed, and the test should cover both layouts once it is.
+
+## Measurements for 0.5.0
+
+Commit a4e618b, the planner's layouts, one-core hosts, 5 coordinators, TLS, fsync on, `time_scale` 1. Offered 150 hosts, the planner used 137. It predicted 76,424/s for both
+`reference` layouts. The hosts were noisy: during `pinned`, the three worst of 52 workers lost 32, 36 and 54% of their time to the hypervisor, and the median one was 61% busy.
+0.4.0 was not run on these hosts, so a lower figure than its own does not prove a regression. The 137 hosts had a limit of 200 running programs. Added latency at p99 was at most 0.25 ms wherever it was read.
+
+| Hosts | Workload, seed | Traces | Goodput | Running | On time, % | Consumed, % | Rollbacks | Completed |
+|---|---|---|---|---|---|---|---|---|
+| 60 | `adjacent` at 56/s, 611 | On | 39,013 | 87 | 99.975 | 98.1 | 424 | All 1,144 |
+| 60 | 612 | On | 53,380 | 123 | 99.985 | 99.3 | 248 | All 1,083 |
+| 60 | 613 | On | 42,619 | 83 | 99.986 | 97.6 | 501 | 1,098; 5 refused |
+| 137 | `adjacent` at 56/s, 621 | Off | 67,252 | 177 | 99.994 | 99.0 | 187 | All 1,357 |
+| 137 | 622 | Off | 71,366 | 165 | 99.999 | 99.7 | 48 | All 1,388 |
+| 137 | 623 | On | 70,751 | 181 | 99.984 | 99.1 | 303 | All 1,352 |
+| 137 | `mixed` at peak, 631 | Off | 35,239 | 200 | 99.983 | 93.6 | 666 | 1,082; 297 refused |
+| 137 | 632 | Off | 37,130 | 200 | 99.993 | 91.8 | 326 | 1,107; 233 refused |
+| 137 | 633, not drained | On | 36,059 | 184 | 99.992 | 95.3 | 81 | 555; 565 refused |
+| 137 | `pinned` at peak, 1, not drained | Off | 2,525 | 108 | 99.858 | 80.0 | 339 | 24 |
+| 137 | The same | Off | 2,437 | 82 | 99.868 | 80.2 | 394 | 21 |
+| 137 | The same | On | 1,830 | 74 | 99.624 | 75.8 | 507 | 25 |
+| 137 | `adjacent` at 37/s, 641 | On | 50,001 | 89 | 99.999 | 99.5 | 50 | All 917 |
+| 137 | `mixed` at 21/s, 641 | On | 27,304 | 90 | 99.994 | 84.0 | 283 | 513; 6 cancelled |
+| 137 | `adjacent` at 37/s, 642, a worker's power loss, not drained | On | 50,106 | 109 | 99.995 | 97.3 | 366 | 986 |
+
+- Admission held the 60 hosts and `pinned` far below 200 running programs. promise-check.md, finding 11, has the likely cause.
+- The six cancelled `mixed` programs had 5 to 10 hops. On an otherwise idle cluster they made 6 to 12 operations/s each, and lost about half of their pairs as `too_old` or `route_timeout`.
+- **Crossing routes.** 200 programs of 2,000 operations were pinned along rows (4 to 6 hops) and columns (3 to 7), and submitted at once. 188 completed, half of them within 28 s and the last after 134 s.
+  77% of the pairs were consumed. Seven failed after 70 s without one remote operation: their attempts ended as `too_old` or `route_timeout` at a steady rate, also after the load had gone. Each had
+  pairs at processor 55 or 67. Five more had 47 to 180 rollbacks and were unfinished when a timeout in my script stopped the cluster after 170 s, so the benchmark checked no answer of this run. The cause is unknown.
+
+With the correction of finding 12, the traced audit of the three runs on 60 hosts was clean (4.7 million pairs). On 137 hosts, the shards whose audit finished had late pairs only during the accidental stop.
+
+`large` and one device per host were not run.
