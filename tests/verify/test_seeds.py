@@ -83,3 +83,8 @@ def test_simulate_command_names_the_failed_seed(capsys, monkeypatch):
         main(["simulate", "--seeds", "1"])
     assert exit_info.value.code == 1
     assert "seed 1 FAILED" in capsys.readouterr().out
+
+
+def test_new_leader_does_not_slow_the_transfer_that_its_quorum_needs():
+    result = run_seed(42537)
+    assert (result.fault_counts, result.report.violations) == ({"full disk": 2}, [])

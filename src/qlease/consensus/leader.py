@@ -104,7 +104,8 @@ class Leader:
         due_ns = self._batch_ns if self._has_batch() else NEVER
         grace_ns, load_grace_ns, is_transfer_active = self._compute_grace(), self.load_grace_ns, False
         for progress in self._progress.values():
-            due_ns = min(due_ns, progress.advance(now_ns, grace_ns, load_grace_ns))
+            pause_ns = load_grace_ns // 2 if progress.transfer and self._has_quorum_without_transfers(now_ns) else 0
+            due_ns = min(due_ns, progress.advance(now_ns, grace_ns, load_grace_ns, pause_ns))
             is_transfer_active |= progress.transfer is not None and progress.transfer.source.snapshot is not None
         self._snapshotter.is_transfer_active = is_transfer_active
         self._due_ns = max(due_ns, now_ns)
@@ -178,6 +179,15 @@ class Leader:
             return False
         self._successor, self._handover_deadline_ns = successor, now_ns + member.election_timeout_ns // 2
         return True
+
+    def _has_quorum_without_transfers(self, now_ns: int) -> bool:
+        """Otherwise nothing commits until a transfer ends, so none may be slowed."""
+        storing_count = sum(
+            progress.is_counted and progress.transfer is None and progress.free_disk_bytes is not None
+            for progress in self._progress.values()
+            if now_ns - progress.contact_ns < self._member.election_timeout_ns + self.load_grace_ns
+        )
+        return 2 * storing_count >= len(self._progress)
 
     def _is_caught_up(self, progress: PeerProgress) -> bool:
         expected_index = self._member.log.commit_index if self.deltas is None else self.deltas.base_index

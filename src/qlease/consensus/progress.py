@@ -65,8 +65,8 @@ class PeerProgress:
                     self._rewind(resume_index, now_ns)
                 self.transfer = None
 
-    def advance(self, now_ns: int, grace_ns: int, load_grace_ns: int) -> int:
-        """A new `grace_ns` is announced at once. `load_grace_ns` waits for the next append, and slows a transfer."""
+    def advance(self, now_ns: int, grace_ns: int, load_grace_ns: int, pause_ns: int) -> int:
+        """A new `grace_ns` is announced at once. `load_grace_ns` waits for an append. `pause_ns` slows a transfer."""
         member, log, self._load_grace_ns = self._member, self._member.log, load_grace_ns
         if grace_ns != self._grace_ns:
             self._grace_ns, self._heartbeat_ns = grace_ns, now_ns
@@ -92,7 +92,7 @@ class PeerProgress:
         return (
             self._heartbeat_ns
             if self.transfer is None
-            else min(self._heartbeat_ns, self.transfer.advance(now_ns, load_grace_ns // 2))
+            else min(self._heartbeat_ns, self.transfer.advance(now_ns, pause_ns))
         )
 
     def _needs_transfer(self) -> bool:
