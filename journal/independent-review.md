@@ -13,9 +13,14 @@ It did not read the placement heuristics or the planner.
 | An offered pair was never listed if its credit arrived after the program was archived | The audit had a new excuse for it | A worker reports a stop only when the run has no open offer. The excuse is gone |
 | Results of 0.2.0 and 0.3.0 had another `executed_at` on a replica that replayed them than on one that had them in a snapshot | P3 violations in the audit of both upgrades with snapshots. The code dates from 0.4.0 | Replay gives what a snapshot gives. Rows that 0.4.0 has already migrated are not repaired |
 | 0.4.0 would have ignored the sweep's new field, and replayed a newer log differently | Reading | A new tag, which 0.4.0 refuses |
+| After a generator's restart, a hub exceeded its slots in declared time | 1 of 1,000 fuzzer runs | A reclaimed slot keeps its credit's time |
+| A new leader slowed the snapshot transfer that its quorum needed, and broke P5 | Seed 42537 | A transfer pauses only if a quorum stores without it |
 
 Left:
 
+- Seed 50042 breaks P5 by 60 ms. Elections that failed under 30% packet loss leave a backoff of over a second, which outlasts the loss.
+- Stalls of up to 80 ms on a line did not reproduce the long routes that made no progress on real hosts (scaling.md).
+- One fuzzer run rolled back twice without a fault, for late corrections at 2 ms of latency.
 - Lone seed 2859 misses its bound. Under `reserve-after-herald` its three hops take 2.4 times the estimate on average, and 2.7 on 0.4.0.
 - `wound-wait` with sequential swaps, two slots and 30% loss collapses on a contended line. Two of three runs did not finish in 60 s; 0.4.0 took up to 30 s.
 - If a generator dies before an offer's credit reaches it, the pair that the other end computed is not listed. Its ID reads as discarded.
@@ -47,3 +52,6 @@ Left:
 | README and tutorial of 0.3.0 and 0.4.0, without `make` | Run |
 
 The SIGKILL of 0.3.0 ran on d36bf94, and the shell block of 0.4.0's tutorial on 72896ab. On 52e1d70, 200 replicas from 0.4.0's fault seeds replayed to the same lines.
+
+On 72896ab, seeds 20000-27999 and 2000600-2002599 and 500 more dynamic circuits were clean, and the lone seeds gave the same counts. On a5c71c3, seeds 40000-49999 are clean.
+Among 50000-59999, 50042 is the first failure; I cut off the rest of that output, so there may be others.
