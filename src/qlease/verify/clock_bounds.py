@@ -8,24 +8,35 @@ effect can really precede its cause by the error of network time.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from itertools import pairwise
 
 from qlease.model.node import CLOCK_DRIFT_DIVISOR
 from qlease.verify.evidence import DeviceEvent
 
+_UNBOUNDED_NS = 1 << 80
+
 
 class ClockBounds:
-    """`dependencies` lists (cause, effect). Each event's `time_ns` is on the monotonic clock of its own process."""
+    """`dependencies` lists (cause, effect). Each event's `time_ns` is on the monotonic clock of its own process.
 
-    def __init__(self, dependencies: Iterable[tuple[DeviceEvent, DeviceEvent]]) -> None:
+    A dependency bounds the clocks only if `is_computed_in_order`. The others use the bounds of those that do.
+    """
+
+    def __init__(
+        self,
+        dependencies: Iterable[tuple[DeviceEvent, DeviceEvent]],
+        is_computed_in_order: Callable[[DeviceEvent, DeviceEvent], bool] = lambda cause, effect: True,
+    ) -> None:
         # By the two processes, and then by the time of the cause.
         self._max_offsets_ns: defaultdict[tuple[int, int], dict[int, int]] = defaultdict(dict)
         for cause, effect in dependencies:
             if cause.process != effect.process:
                 offsets_ns = self._max_offsets_ns[cause.process, effect.process]
                 cause_ns = _get_computed_ns(cause)
-                offset_ns = _get_computed_ns(effect) - cause_ns
+                offset_ns = (
+                    _get_computed_ns(effect) - cause_ns if is_computed_in_order(cause, effect) else _UNBOUNDED_NS
+                )
                 offsets_ns[cause_ns] = min(offsets_ns.get(cause_ns, offset_ns), offset_ns)
         for offsets_ns in self._max_offsets_ns.values():
             times_ns = sorted(offsets_ns)

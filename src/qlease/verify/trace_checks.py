@@ -37,7 +37,7 @@ class TraceChecker:
         """`events` must list the events of each process in their order."""
         yield from self._index_events(events)
         if not self._context.has_shared_clock:
-            self._clock_bounds = ClockBounds(self._list_dependencies())
+            self._clock_bounds = self._build_clock_bounds()
         yield from self._check_heralds()
         yield from self._check_uses()
         for result, halves in self._list_result_halves():
@@ -52,6 +52,17 @@ class TraceChecker:
             route, pairs = result.route, result.pairs
             if route and pairs and len(route) == len(pairs) + 1:
                 yield result, [(pair_id, route[hop + side]) for hop, pair_id in enumerate(pairs) for side in (0, 1)]
+
+    def _build_clock_bounds(self) -> ClockBounds:
+        """An offered pair can be measured before its generator computes the herald. Corrections still follow that."""
+        records = (event.record for event in self._measurements.values())
+        offered_ids = {item.pair_id for item in records if isinstance(item, MeasurementTrace) and item.is_offered}
+
+        def is_computed_in_order(cause: DeviceEvent, effect: DeviceEvent) -> bool:
+            is_offered = isinstance(cause.record, HeraldTrace) and cause.record.pair_id in offered_ids
+            return not (is_offered and isinstance(effect.record, MeasurementTrace))
+
+        return ClockBounds(self._list_dependencies(), is_computed_in_order)
 
     def _list_dependencies(self) -> Iterator[tuple[DeviceEvent, DeviceEvent]]:
         """Yield (cause, effect): a use follows its herald, and a correction the whole route's measurements.
