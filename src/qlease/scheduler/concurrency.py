@@ -15,6 +15,8 @@ _LAGGING_WORKER_SHARE = 0.25
 _NORMAL_LAG_NS = 800 * MICROSECOND
 _SATURATED_LAG_NS = 4 * MILLISECOND
 _BUSY_FRACTION = 0.85
+# Below this busy fraction, lag comes from stalls of the hosts, which fewer programs would not remove.
+_MIN_LAGGING_BUSY_FRACTION = 0.5
 # Rollbacks per running program and second. Hosts that cause more lose their work, and so fall further behind.
 _MAX_ROLLBACK_RATE = 0.03
 _SEVERE_FACTOR = 10
@@ -122,6 +124,8 @@ class ConcurrencyController:
 
     def _classify_sample(self, sample: LoadSample) -> _Level:
         lag_ns = _get_worker_quantile(sample.worker_lags_ns)
+        if 0 < _get_worker_quantile(sample.worker_busy_fractions) < _MIN_LAGGING_BUSY_FRACTION:
+            lag_ns = 0
         # Without lag, corrections are late for a reason that fewer programs would not remove.
         lateness = sample.late_share / self._max_late_share if lag_ns > self._normal_lag_ns else 0.0
         delay = (sample.commit_latency_ns - self._log_batch_ns) / self._max_commit_delay_ns
