@@ -76,3 +76,12 @@ def test_idle_hosts_do_not_raise_the_limit():
     for _ in range(100):
         controller.update_limit(build_sample(2))
     assert controller.running_limit == 16
+
+
+@pytest.mark.parametrize("busy_fraction", [0.99, 0.2])
+def test_lag_lowers_the_limit_only_while_the_workers_are_busy(busy_fraction):
+    def measure_sample(count):
+        return build_sample(count, lag_ms=5)._replace(rollback_rate=4.0, worker_busy_fractions=[busy_fraction])
+
+    counts = run_overloaded_hosts(build_controller(200), measure_sample)
+    assert (min(counts) < 200) == (busy_fraction > 0.9)
