@@ -391,7 +391,7 @@ Not checked: device traces on separate machines, old, corrupt or full disks and 
 
 ## Sixth check
 
-For 0.5.0, by a checker who had written none of the system. That checker then wrote the two changes below, which nobody else has reviewed. The promises and checks are those of the first table.
+For 0.5.0, by a checker who had written none of the system. That checker then wrote the two changes below; only that of finding 12 was reviewed. The promises and checks are those of the first table.
 The load and fault schedule are those of the fifth check, with new seeds, on 60 one-core hosts as the planner lays them out: 7 for each coordinator, 6 shards, 23 workers and 2 spares. TLS and fsync were on,
 traces off and `time_scale` 1. The hosts stalled often: the worst worker's round trip to its relay was mostly 20 to 60 ms. Both runs had the same hosts and seeds.
 

@@ -246,6 +246,14 @@ Commit a4e618b, the planner's layouts, one-core hosts, 5 coordinators, TLS, fsyn
   77% of the pairs were consumed. Seven failed after 70 s without one remote operation: their attempts ended as `too_old` or `route_timeout` at a steady rate, also after the load had gone. Each had
   pairs at processor 55 or 67. Five more had 47 to 180 rollbacks and were unfinished when a timeout in my script stopped the cluster after 170 s, so the benchmark checked no answer of this run. The cause is unknown.
 
-With the correction of finding 12, the traced audit of the three runs on 60 hosts was clean (4.7 million pairs). On 137 hosts, the shards whose audit finished had late pairs only during the accidental stop.
+With the correction of finding 12, the traced audit of the three runs on 60 hosts was clean (4.7 million pairs). On 137 hosts, that of all traced runs (8.2 million pairs) reported only 7 pairs under P5, which were open during the accidental stop.
 
-`large` and one device per host were not run.
+On 430 other hosts, one run each, without traces:
+
+| Testbed, load, seed | Goodput | Predicted peak | On time, % | Consumed, % | Rollbacks | Completed |
+|---|---|---|---|---|---|---|
+| `large`, `adjacent` at 158/s for 55 s, 661 | 208,199 | 254,745 | 99.996 | 99.2 | 963 | All 8,715 |
+| `reference` with a worker per device and 45 shards, `adjacent` at 56/s, 671 | 68,609 | 76,424 | 99.985 | 99.0 | 284 | All 1,163 |
+
+On `large`, the coordinator that the catalog prefers was cut off from 12 to 24 s, and lost power at 42 s. The partition took up to 6 s to reach every host, and its end 4 s.
+The audit of all 30 shards was clean: none of 12.2 million pairs was late. The second run was not audited.
