@@ -52,6 +52,26 @@ The rollbacks came from the few hosts that lost 10 to 36% of their time to the h
 On one large machine the simulator went from 6,814/s to 6,969 with the slot rules, 7,117 with a spacing of 0.8, 7,233 with offers and 7,281 with overlaps. A spacing of 0.8 alone gave
 7,128, so most of that gain needed none of the rest. Ordering requests by their start alone, not by their route's window, changed nothing and removed a constant.
 
+## Real processes on one machine gained nothing
+
+I trusted those 7,281/s for too long. Real processes, 22 workers, from 3 s to 11 s, alternating on an idle machine:
+
+| Code | Goodput | Consumed, % | Workers' cores |
+|---|---|---|---|
+| 0.4.0 | 7,948; 7,787; 7,807 | 96 to 97 | 12.4 |
+| The defaults above | 7,640; 7,651; 7,665 | 94 to 95 | 14.4 |
+| A lead of 2.5 transit times, a stricter release, a kept slot and the earlier order | 7,548; 7,498; 7,579 | 95 to 96 | 14.2 |
+| That without offers, and with no wider spacing below 6 ms of transit | 7,500; 7,518; 7,511 | 94 | 14.5 |
+| That with offers, no later intervals, the strictest release and a spacing of 0.9 | 7,821; 7,788; 7,915 | 96 | 15.9 |
+
+So the tolerances now apply only on a slow network; the kept slot and the earlier order did not return. Over 60 s that gives 6,755/s, as 0.4.0 did, for about a third more CPU time with 20 workers instead of 16.
+
+## A later set of machines was far worse
+
+On hosts with up to 54% steal, `pinned` made 1,830 to 2,525/s, and seven crossing programs never consumed a pair (scaling.md). 0.4.0 did not run there, so a regression is not excluded. Under simulated pauses of 10 to 80 ms
+all programs finish, with about twice the route timeouts of 0.4.0. One path with 48 ms of latency each way gives such a livelock in both versions, probably because the bound on a birth is then wider than the lifetime; a longer lookahead changed
+nothing. Whether the machines had such a path is unknown.
+
 ## What did not help
 
 | Idea | Result |

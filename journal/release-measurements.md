@@ -87,3 +87,17 @@ may be a regression on real workers. Steal and the shorter window were not separ
 ## Not measured
 
 The overload experiment on real processes, peak `deep` and `all-pairs`, 30 minutes at peak, and goodput of 468ff5d.
+
+## Version 0.5.0
+
+docs/performance.md has the figures. The first series alternated commit 72896ab with 0.3.0, whose windows were 8 s and not drained. I lost its third round, except for the failover
+trials, because their progress lines displaced the rest of the output. The second alternated 69e3660 with the first version, whose windows were 7 s.
+
+| Series | New | Steal per round | Old | Steal per round |
+|---|---|---|---|---|
+| `adjacent`, seeds 501 to 503 | 79,895; 81,740; lost | 800; 47; 9 | 72,272; 72,758; 70,844, at 344, 329 and 339 us | 6; 13; 58 |
+| `mixed`, same rounds | 41,340; 46,930; lost | | 41,165; 40,149; 38,724 | |
+| Against 468ff5d on `adjacent` | 81,543; then `hub-heavy` and `pinned` | 103; 66; 0 | 36,944; 47,169; 49,665 | 149; 56; 12 |
+
+Lone programs used seeds 101 and 102, and turnaround under load seed 202, so that series 1 and 2 above give the shares. `mixed` on the grid is no faster than with 0.4.0, although the simulator
+gained 3% and short windows with more workers gained 3 to 10%. Thirty minutes at peak, `wide` and 8 cores were not measured again.
