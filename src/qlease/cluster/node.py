@@ -72,6 +72,10 @@ def build_protocol_node(
     return router
 
 
+def _set_coalescing(runner: SocketRunner, duration_ns: int) -> None:
+    runner.coalescing_ns = duration_ns
+
+
 def _build_worker_host(runner: SocketRunner, layout: Layout, directory: ClusterDirectory) -> WorkerHost:
     from qlease.devices.worker import Worker
 
@@ -81,16 +85,13 @@ def _build_worker_host(runner: SocketRunner, layout: Layout, directory: ClusterD
         for writer in trace_writers:
             writer.flush()
 
-    def set_coalescing(duration_ns: int) -> None:
-        runner.coalescing_ns = duration_ns
-
     def create_worker(environment: Environment, cleanup: contextlib.ExitStack) -> Node:
         if not layout.settings.trace:
-            return Worker(environment, layout, None, set_coalescing)
+            return Worker(environment, layout, None, partial(_set_coalescing, runner))
         create_directory(trace_directory := directory.get_node_directory(environment.name))
         trace_writers.append(writer := cleanup.enter_context(contextlib.closing(TraceWriter(trace_directory))))
         cleanup.callback(trace_writers.remove, writer)
-        return Worker(environment, layout, writer.append_record, set_coalescing)
+        return Worker(environment, layout, writer.append_record, partial(_set_coalescing, runner))
 
     if layout.settings.trace:
         runner.before_write = flush_traces
@@ -113,7 +114,7 @@ def _build_replica(runner: SocketRunner, config: ClusterConfig, directory: Clust
         from qlease.ledger.service import LedgerService
 
         router = RoutedNode(runner, layout, lambda environment: LedgerService(environment, layout, storage))
-        router.node.set_coalescing = partial(setattr, runner, "coalescing_ns")
+        router.node.set_coalescing = partial(_set_coalescing, runner)
         return router
 
     from qlease.catalog.failover import CatalogNode

@@ -97,7 +97,7 @@ class CalendarAgent(BookingAgent):
 
     def _compute_width(self, port: Port) -> int:
         stretch = max(self._stretch, self._host.throttle.stretch)
-        if port.one_hop_count and port.backlog - len(port.bookings) >= SPACING_BACKLOG:
+        if port.count_one_hop_backlog() >= SPACING_BACKLOG:
             stretch = max(stretch, SPACING_STRETCH)
         return self._calendar.compute_width(port.link, stretch)
 
@@ -127,7 +127,7 @@ class CalendarAgent(BookingAgent):
         for port in stop.ports:
             if port.herald_ns > probe.time_ns:
                 probe.time_ns = port.herald_ns
-            if port.one_hop_count and port.backlog > len(port.bookings):
+            if port.count_one_hop_backlog() > 0:
                 probe.has_backlog = True
             period = self._get_period(stop, port, probe.first_period)
             busy_mask |= self._calendar.get_busy_mask(

@@ -91,6 +91,10 @@ class Port:
             return credit_count < self.backlog or not credit_count
         return self.matcher is not None and len(self.matcher.offers) > 0
 
+    def count_one_hop_backlog(self) -> int:
+        """Return an estimate of the one-hop requests that wait at the generator. It can be negative."""
+        return self.backlog - len(self.bookings) if self.one_hop_count else 0
+
     def send_credit(self, time_ns: int) -> None:
         if time_ns > self.credit_ns:
             self.credit_ns = time_ns
