@@ -66,6 +66,13 @@ I trusted those 7,281/s for too long. Real processes, 22 workers, from 3 s to 11
 
 So the tolerances now apply only on a slow network; the kept slot and the earlier order did not return. Over 60 s that gives 6,755/s, as 0.4.0 did, for about a third more CPU time with 20 workers instead of 16.
 
+## Changes without a figure of their own
+
+- A swap allows for one more stall before the ends measure, and a worker keeps the tightest bound on each sender's clock. Both causes appeared among the rollbacks on machines. The four lost runs were their measurement.
+- A cutoff waits for its own path's latency, not the median. Without the kept slot, one path of 15 ms had timed out 377 attempts and finished no program.
+- The default on 32 cores is 20 workers instead of 16. In single short runs on a busy machine, 21 gave 52,670/s of `mixed` against 47,912, and 6,817/s of `pinned` against 5,915. A series of 16, 20 and 24 on another machine had
+  too much steal to compare. I chose 20 to limit the CPU time of `adjacent`; 60 s runs then showed no gain over 0.4.0.
+
 ## A later set of machines was far worse
 
 On hosts with up to 54% steal, `pinned` made 1,830 to 2,525/s, and seven crossing programs never consumed a pair (scaling.md). 0.4.0 did not run there, so a regression is not excluded. Under simulated pauses of 10 to 80 ms
