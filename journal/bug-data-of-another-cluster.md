@@ -19,13 +19,18 @@ The file has a checksum, so damage reads as no identity, which is then written a
 `collect.yml` omits the directories of replicas that now run on another host. It was run with its systemd tasks replaced.
 
 Earlier releases and backups have no `identity`, so their snapshot and log are read first. The encoding gives the role, program IDs give the shard, and the catalog's first command gives the cluster.
-On one machine, a group's committed entries must also fit one log: an index has one term and time, and neither decreases. The record database is not opened, because SQLite changes files even as a reader.
+The record database is not opened, because SQLite changes files even as a reader.
 
-A start costs one small synced file for each replica, and up to three more reads of a log without an `identity`. These mistakes stay undetected:
+The first version then only looked for a conflict between the committed entries of peers on one machine. Three of 21 tested replacements had none: snapshots left no index in common, and the times were in order.
+A log now needs positive evidence, which is an entry with the same index, term and nanosecond in a majority's logs or in that of a peer with an identity. The newest log of an intact group always has that.
+A log without it that is older than a verified one is either foreign or far behind. Refusing it would block a legitimate upgrade, and joining would mix its records with the group's, so its files are set aside.
+A newer one is refused. In a deployment, the replicas exchange these positions through probes before they open their storage, and `force-recovery` ends a wait for a missing peer.
+
+A start costs one small synced file for each replica, and up to three more reads of a log without an `identity`. A replica that was far behind at the upgrade needs a full transfer, and disk space for both copies.
+If another one is empty or damaged at the same time, the operator must empty the former. These mistakes stay undetected:
 
 - A replica moved into a copy that was taken while the original ran, from that same run.
-- An earlier release's directory with no program of another shard, if its peers are on other hosts or were replaced with it.
-- The same if snapshots leave it no index in common with its peers, and the times are in order, so that one side looks like an old disk. Three of 21 tested replacements are such, and are expected to fail.
+- An earlier release's directories that replace all data of a group, or a majority with a later log, if they have no program of another shard and no first admin token. No file of the cluster is overwritten then.
 
 ## Tests
 

@@ -20,8 +20,13 @@ That record ends with a reboot, so groups with data are also marked outside the 
 
 A restored replica now waits for all its peers, as its first election did already.
 
-**Still open.** If the hosts were started without `deploy.yml`, no such command has used the plan, and every running host is new, then all inputs of `init` equal those of a new deployment, so it founds empty groups.
-The restored replica then stays out, unchanged, and logs why. Requiring `init` for every first start would close this, but would break the documented start of a deployment.
+A plan of an earlier release has no markers although its deployment has served, so `init` refuses it until the operator states that it is new.
+
+**Still open.** If the hosts were started without `deploy.yml`, no such command has used the plan, and every running host is new, then `init` founds empty groups. The restored replica stays out, unchanged, and logs why.
+
+No fix keeps both documented ways to start. Hosts start without the plan's machine, so serving need not change the plan. New hosts have only the plan's files, and a host that is down sends nothing.
+Every input of `init` then equals that of a new deployment with a missing host, which it must found. `restore` cannot leave evidence either, because it may run after `init`.
+A required flag would only repeat what running `init` already states.
 
 ## Test
 

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import shutil
 import socket
 import subprocess
@@ -18,6 +19,7 @@ from qlease.cluster.deployment import write_deployment
 from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.doctor import examine_cluster
 from qlease.cluster.group_markers import MARKER_DIRECTORY
+from qlease.cluster.identity import IDENTITY_FILE
 from qlease.cluster.launcher import open_cluster
 from qlease.cluster.partial_restore import PENDING_FILE
 from qlease.cluster.voter_records import get_record_path
@@ -34,6 +36,8 @@ from tests.cluster.harness import (
     run_qlease,
     wait_until,
 )
+from tests.cluster.test_identity import replace_directory
+from tests.upgrade.test_histories import ARCHIVES, History
 
 pytestmark = pytest.mark.cluster
 
@@ -148,6 +152,12 @@ def test_init_founds_no_group_while_the_restored_host_is_down(tmp_path, has_new_
         shutil.rmtree(tmp_path / "old" / host)
     simulate_reboot(cluster)
     check_init_founds_no_group(cluster, tmp_path / ("new" if has_new_hosts else "old"), hosts[1:], "is not new")
+
+
+def test_init_founds_no_group_from_a_plan_that_could_not_record_a_start(tmp_path):
+    hosts = list(write_plan(tmp_path, "--no-tls")["hosts"])[:3]
+    (cluster := open_cluster(tmp_path / "plan")).directory.marker_support_file.unlink()
+    check_init_founds_no_group(cluster, tmp_path, hosts[1:], "0.5.0 or earlier")
 
 
 def test_init_founds_no_group_beside_a_restored_replica_that_waits(tmp_path):
@@ -266,6 +276,33 @@ def test_deployment_serves_only_after_every_host_of_a_coordinator_is_restored(tm
     arguments = ["--config-dir", other_plan.path, "--data-dir", tmp_path / ledger_host, "--host", ledger_host]
     assert "another cluster or plan" in run_qlease("node", *arguments, expected_status=2).stderr
     with run_hosts():
+        cluster.wait_until_ready()
+        assert read_counts(cluster, program_id) == {"11": 10}
+
+
+def test_replica_without_an_identity_joins_only_with_a_log_of_its_group(tmp_path):
+    hosts = list(write_plan(tmp_path, "--no-tls")["hosts"])
+    cluster = open_cluster(tmp_path / "plan")
+    with contextlib.ExitStack() as stack:
+        for host in hosts:
+            stack.enter_context(run_host(tmp_path, host))
+        cluster.wait_until_ready()
+        program_id = run_circuit(cluster)
+    for path in tmp_path.glob(f"127.*/nodes/*/{IDENTITY_FILE}"):
+        path.unlink()
+    (directory,) = tmp_path.glob("127.*/nodes/ledger-0-c0")
+    replace_directory(History(ARCHIVES[0], tmp_path / "other").directory / "nodes/ledger-0-c0", directory)
+    files = read_files(directory)
+    with contextlib.ExitStack() as stack:
+        with (log_path := tmp_path / "hosts.log").open("wb") as log:
+            for host in hosts:
+                stack.enter_context(run_host(tmp_path, host, log))
+        cluster.wait_until_ready(cluster.layout.list_catalog_replicas())
+        wait_until(lambda: re.search("waits: ledger-0-c0 (and|has no)", log_path.read_text()), 60)
+        assert read_files(directory) == files
+        (host_handle := open_cluster(directory.parent.parent)).stop_node(directory.name)
+        shutil.rmtree(directory)
+        host_handle.start_node(directory.name)
         cluster.wait_until_ready()
         assert read_counts(cluster, program_id) == {"11": 10}
 

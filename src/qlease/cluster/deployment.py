@@ -39,6 +39,7 @@ def write_deployment(config: ClusterConfig, output_directory: Path) -> None:
     for name in TEMPLATE_NAMES:
         template = resources.files("qlease.cluster") / "templates" / name
         write_file_atomically(directory.path / name, template.read_bytes())
+    write_file_atomically(directory.marker_support_file, b"")
     issue_certificates(directory, _list_gateway_hosts(config))
     write_file_atomically(directory.path / ANSIBLE_INVENTORY_NAME, _build_ansible_inventory(config))
     write_config(config, directory.cluster_file)

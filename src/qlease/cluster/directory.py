@@ -29,6 +29,7 @@ class ClusterDirectory:
         self.gateway_key_file = self.credentials / "gateway.pem"
         self.ca_key_file = self.path / "ca.key"
         self.founders_file = self.path / "founders.json"
+        self.marker_support_file = self.path / "records-starts"
         self.cluster_id_file = self.path / "cluster.id"
         self.start_history_file = self.path / "start-history"
         self.no_restart_file = self.path / "no-restart"

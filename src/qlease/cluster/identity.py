@@ -5,6 +5,7 @@ A log's terms and indices cannot show that, because every group counts from 1.
 
 import contextlib
 import hashlib
+import logging
 import secrets
 from collections.abc import Collection
 from pathlib import Path
@@ -14,15 +15,22 @@ import msgspec
 
 from qlease.cluster.config import ClusterConfig, get_group_name, list_replica_groups, list_replicas
 from qlease.cluster.directory import ClusterDirectory, create_directory, tolerate_full_disk, write_file_atomically
-from qlease.cluster.replica_content import find_conflicting_replicas, read_replica_content
-from qlease.consensus.file_system import DiskFileSystem
-from qlease.consensus.recovery import read_replaceable_content
+from qlease.cluster.log_comparison import StoredPositions, Verdict, judge_stopped_group
+from qlease.cluster.replica_content import read_replica_content
+from qlease.consensus.file_system import DiskFileSystem, sync_path
+from qlease.consensus.recovery import SEGMENT_PREFIX, SNAPSHOT_FILE, read_replaceable_content
 from qlease.model.errors import DOWNGRADE_HINT, InvalidInputError
 from qlease.model.layout import get_role
 from qlease.model.testbed import Testbed
 
 IDENTITY_FILE: Final = "identity"
 FORMAT_VERSION: Final = 1
+UNVERIFIED_PREFIX: Final = "unverified-"
+FOREIGN_LOG_HINT: Final = (
+    "so one may hold the data of another group, cluster or copy; put the replica's own directory there, or an empty one"
+)
+
+logger = logging.getLogger(__name__)
 
 Record = TypeVar("Record", bound=msgspec.Struct)
 
@@ -93,15 +101,29 @@ class IdentityChecker:
                 "put the replica's own directory there, or an empty one"
             )
 
-    def check_common_history(self, names: Collection[str]) -> None:
-        """Raise `InvalidInputError` if the stopped peers `names` lack an identity and their logs conflict."""
-        if all(map(self._read_identity, names)):
-            return
-        if conflict := find_conflicting_replicas({name: self._directory.get_node_directory(name) for name in names}):
-            raise InvalidInputError(
-                f"{' and '.join(conflict)} in {self._directory.nodes} have different committed entries, so one holds "
-                "the data of another group, cluster or copy; put the replica's own directory there, or an empty one"
-            )
+    def has_identity(self, name: str) -> bool:
+        return self._read_identity(name) is not None
+
+    def compare_logs(self, names: Collection[str]) -> dict[str, Verdict]:
+        """Return the verdict on each of the stopped peers `names` that has no identity. Nothing is changed.
+
+        Raise `InvalidInputError` if one of them may hold the newest log, and may also be of another cluster.
+        """
+        verified_names = set(filter(self.has_identity, names))
+        if verified_names.issuperset(names):
+            return {}
+        logs = {name: StoredPositions(self._directory.get_node_directory(name)) for name in names}
+        verdicts = judge_stopped_group(logs, verified_names)
+        if reasons := [verdict.reason for verdict in verdicts.values() if verdict.state == "refused"]:
+            raise InvalidInputError(f"in {self._directory.nodes}, {'; '.join(reasons)}, {FOREIGN_LOG_HINT}")
+        return {name: verdict for name, verdict in verdicts.items() if name not in verified_names}
+
+    def apply_verdict(self, name: str, verdict: Verdict) -> None:
+        """Claim the directory of the stopped replica `name`, after moving obsolete files into a subdirectory."""
+        if verdict.state == "obsolete":
+            destination = _set_files_aside(self._directory.get_node_directory(name))
+            logger.warning("%s and is older, so it starts empty; its files are in %s", verdict.reason, destination)
+        self.claim_replica(name)
 
     def claim_replica(self, name: str) -> None:
         """Check the directory of replica `name`, create it if it is missing, and store its identity."""
@@ -117,13 +139,14 @@ class IdentityChecker:
         names = list_replicas(self._config.layout)
         for name in names:
             self.check_replica(name)
+        verdicts: dict[str, Verdict] = {}
         for group in list_replica_groups(self._config.layout):
-            self.check_common_history(group)
+            verdicts |= self.compare_logs(group)
         if self._start_ids:
             self._check_groups_exist()
-        else:
-            for name in names:
-                self.claim_replica(name)
+        for name in names:
+            if name in verdicts or not self._start_ids:
+                self.apply_verdict(name, verdicts.get(name, Verdict("verified")))
         self._start_ids.append(secrets.token_hex(8))
         with tolerate_full_disk(self._directory.start_history_file):
             _write_record(self._directory.start_history_file, _StartHistory(self._start_ids))
@@ -172,6 +195,17 @@ def claim_host_directory(directory: ClusterDirectory, config: ClusterConfig) -> 
         write_file_atomically(path, f"{cluster_id}\n".encode())
     elif path.read_bytes().strip() != cluster_id.encode():
         raise InvalidInputError(f"{directory.path} holds the data of another plan; use a new data directory")
+
+
+def _set_files_aside(directory: Path) -> Path:
+    """Move the files to a new subdirectory. The log moves last, from its end, so an interruption leaves it obsolete."""
+    paths = sorted((path for path in directory.iterdir() if not path.name.startswith(UNVERIFIED_PREFIX)), reverse=True)
+    (destination := directory / f"{UNVERIFIED_PREFIX}{secrets.token_hex(4)}").mkdir(mode=0o700)
+    for path in sorted(paths, key=lambda path: (path.name == SNAPSHOT_FILE, path.name.startswith(SEGMENT_PREFIX))):
+        path.rename(destination / path.name)
+        for synced_path in (destination, directory):
+            sync_path(synced_path)
+    return destination
 
 
 def _compute_checksum(line: bytes) -> bytes:

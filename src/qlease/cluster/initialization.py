@@ -98,6 +98,11 @@ def _find_history(cluster: ClusterHandle, replica_name: str, origins: Mapping[st
     for name, origin in origins.items():
         if origin in ("backup", "erased"):
             return f"{name} was {'restored' if origin == 'backup' else 'erased'}"
+    if not (path := cluster.directory.marker_support_file).exists():
+        return (
+            "the plan is of release 0.5.0 or earlier, which recorded no start. If the deployment has never served, "
+            f"create the empty file {path}"
+        )
     return None
 
 
@@ -107,6 +112,6 @@ def _describe_failure(cluster: ClusterHandle, groups: Groups, running_names: Col
     return (
         f"no leader after {timeout_s:g} s in the groups of {', '.join(list(groups)[:10])}; "
         f"no answer from {', '.join(missing_names[:20]) or '-'}. "
-        + (f"The deployment is not new: {history}. " if history else "")
+        + (f"The deployment is not new, or not known to be: {history}. " if history else "")
         + "A new group needs a majority of its replicas. One that has had a leader before and has restarted needs all"
     )

@@ -8,7 +8,9 @@ from typing import Final
 
 from qlease.cluster.config import list_replica_groups, list_replicas
 from qlease.cluster.control import ControlCommand, send_command
-from qlease.cluster.handle import ClusterHandle
+from qlease.cluster.handle import QUERY_TIMEOUT_S, ClusterHandle
+from qlease.cluster.identity import IdentityChecker
+from qlease.cluster.log_comparison import GetLogSummary, LogSummary
 from qlease.cluster.probe import RestartProcess
 from qlease.cluster.queries import query_nodes
 from qlease.consensus.service import TransferLeadership
@@ -49,6 +51,7 @@ def force_recovery(cluster: ClusterHandle) -> list[str]:
         statuses = cluster.query_replicas(group)
         if not any(status.is_leader for status in statuses.values()):
             names += [name for name, status in statuses.items() if name in processes and not status.is_voter]
+            names += _claim_undecided_replicas(cluster, [name for name in group if name in processes])
     _restart_nodes(cluster, names, is_forced=True)
     return names
 
@@ -72,6 +75,17 @@ def check_protocol_version(cluster: ClusterHandle) -> None:
             f"the running nodes use protocol version {running_version} and the installed release uses "
             f"{PROTOCOL_VERSION}; stop every node and then start them all (`cluster down`, then `cluster up`)"
         )
+
+
+def _claim_undecided_replicas(cluster: ClusterHandle, names: list[str]) -> list[str]:
+    """Give an identity to those of `names` that wait only for a missing peer to verify their logs, and return them."""
+    checker = IdentityChecker(cluster.directory, cluster.config)
+    requests = {name: GetLogSummary(()) for name in names if not checker.has_identity(name)}
+    summaries = query_nodes(cluster.directory, requests, LogSummary, QUERY_TIMEOUT_S, PROBE_PREFIX)
+    names = [name for name, summary in summaries.items() if summary.state == "undecided"]
+    for name in names:
+        checker.claim_replica(name)
+    return names
 
 
 def _split_into_batches(names: list[str]) -> list[list[str]]:

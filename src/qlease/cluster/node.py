@@ -19,12 +19,14 @@ from typing import Any, Final
 import uvloop
 
 from qlease.cluster import priorities
-from qlease.cluster.config import AddressBook, ClusterConfig
+from qlease.cluster.config import AddressBook, ClusterConfig, list_replica_groups
 from qlease.cluster.credentials import load_credentials, load_server_context
 from qlease.cluster.directory import ClusterDirectory, create_directory
 from qlease.cluster.garbage import collect_garbage_when_idle
 from qlease.cluster.group_markers import is_group_marked, mark_group_after_first_write
 from qlease.cluster.identity import IdentityChecker
+from qlease.cluster.log_comparison import StoredPositions, summarize_log
+from qlease.cluster.log_verification import LogVerifier
 from qlease.cluster.options import count_usable_cores
 from qlease.cluster.partial_restore import PENDING_FILE, WaitingNode, confirm_restore
 from qlease.cluster.probe import ProbeService, RestartRequestedError
@@ -193,8 +195,8 @@ async def serve_node(
     credentials = load_credentials(directory, config.use_tls)
     data_directory = directory.get_node_directory(name)
     create_directory(data_directory)
-    if (data_directory / PENDING_FILE).exists():
-        await _wait_for_restored_groups(name, addresses, credentials, data_directory)
+    if is_replica := get_role(name) in ("ledger", "catalog"):
+        await _wait_until_verified(name, addresses, credentials, directory)
     runner = create_runner(name, credentials, addresses.resolve_address)
     runner.network.get_epoch = get_epoch
     probes = ProbeService(runner, credentials, addresses.resolve_address, data_directory)
@@ -212,7 +214,9 @@ async def serve_node(
         if config.layout.settings.real_time_priority:
             _add_step_hook(runner, priorities.build_core_yielder())
         runner.start(node)
-    if get_role(name) in ("ledger", "catalog"):
+    if is_replica:
+        assert isinstance(probes.router, RoutedNode)
+        probes.summarize_log = partial(summarize_log, probes.router.node.storage.log, "verified")
         probes.has_voted_before = has_voted_before(directory, config, name)
         if not config.is_local:
             probes.has_voted_before |= is_group_marked(directory, config, name)
@@ -229,18 +233,29 @@ async def serve_node(
     await _run_until_signal([runner.wait_for_failure(), collect_garbage_when_idle(), *coroutines])
 
 
-async def _wait_for_restored_groups(
-    name: str, addresses: AddressBook, credentials: NodeCredentials, data_directory: Path
+async def _wait_until_verified(
+    name: str, addresses: AddressBook, credentials: NodeCredentials, directory: ClusterDirectory
 ) -> None:
+    """Answer only probes for as long as the data of replica `name` may be of another history than its peers'."""
+    data_directory, layout = directory.get_node_directory(name), addresses.config.layout
+    (checker := IdentityChecker(directory, addresses.config)).check_replica(name)
+    verifier = None
+    if not (data_directory / PENDING_FILE).exists():
+        if checker.has_identity(name) or not (log := StoredPositions(data_directory)).commit_index:
+            return
+        group = next(group for group in list_replica_groups(layout) if name in group)
+        verifier = LogVerifier(checker, name, [peer for peer in group if peer != name], log)
     with contextlib.closing(SocketRunner(name, credentials, addresses.resolve_address)) as runner:
-        runner.handle_probe = ProbeService(
-            runner, credentials, addresses.resolve_address, data_directory
-        ).handle_message
+        probes = ProbeService(runner, credentials, addresses.resolve_address, data_directory)
+        probes.summarize_log = verifier.build_summary if verifier else None
+        runner.handle_probe = probes.handle_message
         runner.start(WaitingNode(runner.read_clock))
         address = addresses.config.addresses[name]
         await runner.network.listen(address.listen_host, address.port)
         async with open_client(credentials, addresses.resolve_address, PROBE_PREFIX) as client:
-            await confirm_restore(client, addresses.config.layout, name, data_directory)
+            await (
+                verifier.wait_for_verdict(client) if verifier else confirm_restore(client, layout, name, data_directory)
+            )
 
 
 def _add_step_hook(runner: SocketRunner, hook: Callable[[], None]) -> None:

@@ -10,6 +10,7 @@ from typing import Annotated, Final
 
 import msgspec
 
+from qlease.cluster.log_comparison import GetLogSummary, LogSummary
 from qlease.cluster.partial_restore import GetDataOrigin, read_origin_report
 from qlease.model.errors import QleaseError
 from qlease.model.node import MILLISECOND
@@ -89,7 +90,9 @@ class HostMeasurement(msgspec.Struct, frozen=True):
     disk_error: str | None = None
 
 
-_Probe = GetNodeStatistics | GetLongestStep | GetDataOrigin | RestartProcess | FindUnreachable | MeasureHost
+_Probe = (
+    GetNodeStatistics | GetLongestStep | GetDataOrigin | GetLogSummary | RestartProcess | FindUnreachable | MeasureHost
+)
 _decoder: msgspec.msgpack.Decoder[_Probe] = msgspec.msgpack.Decoder(_Probe)
 
 
@@ -101,6 +104,7 @@ class ProbeService:
     ) -> None:
         self.router: Router | None = None
         self.has_voted_before = False
+        self.summarize_log: Callable[[Sequence[int]], LogSummary] | None = None
         self._runner = runner
         self._credentials = credentials
         self._resolve_address = resolve_address
@@ -116,6 +120,9 @@ class ProbeService:
             reply.send(self._runner.step_meter.find_longest_step(request.window_s))
         elif isinstance(request, GetDataOrigin):
             reply.send(read_origin_report(self._data_directory, self.has_voted_before))
+        elif isinstance(request, GetLogSummary):
+            if self.summarize_log is not None:
+                reply.send(self.summarize_log(request.indices))
         elif isinstance(request, RestartProcess):
             reply.send(None)
             asyncio.get_running_loop().call_later(RESTART_DELAY_S, self._runner.fail, RestartRequestedError())

@@ -1,18 +1,15 @@
 """What the snapshot and log of a replica show about its owner. Releases up to 0.5.0 stored no identity."""
 
 import contextlib
-from collections.abc import Mapping
-from itertools import pairwise
 from pathlib import Path
 from typing import Final
 
 import msgspec
 
-from qlease.consensus.encoding import Position
 from qlease.consensus.file_system import DiskFileSystem
 from qlease.consensus.inspection import load_memory_disk
 from qlease.consensus.memory_storage import MemoryDisk
-from qlease.consensus.recovery import SNAPSHOT_FILE, list_segments, read_content, read_log, read_snapshot
+from qlease.consensus.recovery import SNAPSHOT_FILE, list_segments, read_content
 
 # A catalog's command is a MessagePack map. A shard's begins with a `Kind`, which is below this byte.
 _MIN_MAP_BYTE: Final = 0x80
@@ -81,25 +78,3 @@ def read_replica_content(directory: Path) -> ReplicaContent:
         contextlib.closing(load_memory_disk(disk, lambda _: ReplicaContent())) as replica,
     ):
         return replica.state_machine
-
-
-def find_conflicting_replicas(directories: Mapping[str, Path]) -> list[str]:
-    """Return two keys of `directories` whose committed entries cannot be of one log, or an empty list.
-
-    In one log, a committed index has one term and log time, and neither decreases with the index.
-    """
-    positions = [(position, name) for name, path in directories.items() for position in _list_committed_positions(path)]
-    positions.sort(key=lambda item: (item[0].index, -item[0].term, -item[0].time_ns))
-    for (first, first_name), (second, second_name) in pairwise(positions):
-        if first_name != second_name and (first.term > second.term or first.time_ns > second.time_ns):
-            return sorted([first_name, second_name])
-    return []
-
-
-def _list_committed_positions(directory: Path) -> list[Position]:
-    if not directory.is_dir():
-        return []
-    snapshot = read_snapshot(files := DiskFileSystem(directory))
-    log = read_log(files, snapshot.position if snapshot else Position())
-    entries = enumerate(log.entries[: log.commit_index - log.base.index], log.base.index + 1)
-    return [log.base, *(Position(index, entry.term, entry.time_ns) for index, entry in entries)]

@@ -75,7 +75,10 @@ def copy_stopped_group(cluster: ClusterHandle, group: list[str], backup: Cluster
                 ends[name] = end
             else:
                 failures[name] = "it has no data here"
-    checker.check_common_history(ends)
+    for name, verdict in checker.compare_logs(ends).items():
+        if verdict.state == "obsolete":
+            failures[name] = verdict.reason
+            del ends[name]
     commit_index = max((end.commit_index for end in ends.values()), default=0)
     for name in sorted(ends, key=ends.__getitem__, reverse=True):
         if 2 * sum(max(end[:2], end.detached_end) <= ends[name][:2] for end in ends.values()) <= len(group):

@@ -1,0 +1,129 @@
+"""Decides whether the log of a replica without an identity is its group's. See journal/bug-data-of-another-cluster.md.
+
+Log time has nanoseconds, so two logs that share a `Position` have one origin. Without one, a log may be foreign.
+"""
+
+from collections.abc import Collection, Mapping
+from itertools import product
+from pathlib import Path
+from typing import Literal, NamedTuple, Protocol
+
+import msgspec
+
+from qlease.consensus.encoding import CorruptionError, Position
+from qlease.consensus.file_system import DiskFileSystem
+from qlease.consensus.recovery import StoredLog, read_log, read_snapshot
+
+# "obsolete": a verified peer has committed more, so the replica loses nothing by starting empty.
+# "undecided": the peers that have not answered decide.
+LogState = Literal["verified", "obsolete", "undecided", "refused"]
+
+
+class LogReader(Protocol):
+    @property
+    def base(self) -> Position: ...
+
+    @property
+    def commit_index(self) -> int: ...
+
+    @property
+    def last_index(self) -> int: ...
+
+    def get_position(self, index: int) -> Position: ...
+
+
+class StoredPositions:
+    """The `LogReader` of a stopped replica. A missing or unreadable log is empty."""
+
+    def __init__(self, directory: Path) -> None:
+        try:
+            snapshot = read_snapshot(files := DiskFileSystem(directory))
+            log = read_log(files, snapshot.position if snapshot else Position())
+        except (FileNotFoundError, CorruptionError):
+            log = StoredLog(Position())
+        self.base, self.commit_index = log.base, log.commit_index
+        self.last_index = log.base.index + len(log.entries)
+        entries = enumerate(log.entries, log.base.index + 1)
+        self._positions = [log.base, *(Position(index, entry.term, entry.time_ns) for index, entry in entries)]
+
+    def get_position(self, index: int) -> Position:
+        return self._positions[index - self.base.index]
+
+
+class GetLogSummary(msgspec.Struct, frozen=True, tag=True):
+    """A probe of a replica -> LogSummary, with its positions at `indices`."""
+
+    indices: tuple[int, ...]
+
+
+class LogSummary(msgspec.Struct, frozen=True):
+    """`positions` also has the log's first and last committed one. Two committed ranges that overlap share an end."""
+
+    state: LogState
+    commit_index: int
+    positions: list[Position]
+
+
+class Verdict(NamedTuple):
+    state: LogState
+    reason: str = ""
+
+
+def list_end_indices(log: LogReader) -> tuple[int, ...]:
+    return log.base.index, log.commit_index
+
+
+def summarize_log(log: LogReader, state: LogState, indices: Collection[int]) -> LogSummary:
+    first_index = max(log.base.index, 1)
+    indices = sorted({*list_end_indices(log), *indices})
+    positions = (log.get_position(index) for index in indices if first_index <= index <= log.last_index)
+    # The position of a snapshot has further fields.
+    return LogSummary(state, log.commit_index, [Position(item.index, item.term, item.time_ns) for item in positions])
+
+
+def judge_log(name: str, log: LogReader, peers: Mapping[str, LogSummary | None]) -> Verdict:
+    """Compare the log of replica `name` with the summary of each peer, which is None if the peer does not answer."""
+    if not log.commit_index:
+        return Verdict("verified")
+    related: dict[str, LogSummary] = {}
+    unrelated: dict[str, LogSummary] = {}
+    for peer, summary in peers.items():
+        if summary is None or not summary.commit_index:
+            continue
+        own = summarize_log(log, "undecided", [position.index for position in summary.positions])
+        if _have_conflict(own, summary):
+            return Verdict("refused", f"{name} and {peer} have different committed entries")
+        (related if any(position in own.positions for position in summary.positions) else unrelated)[peer] = summary
+    if any(item.state == "verified" for item in related.values()) or 2 * (len(related) + 1) > len(peers) + 1:
+        return Verdict("verified")
+    if unrelated:
+        is_obsolete = any(
+            item.state == "verified" and item.commit_index > log.commit_index for item in unrelated.values()
+        )
+        reason = f"{name} has no log entry in common with {', '.join(unrelated)}"
+        return Verdict("obsolete" if is_obsolete else "refused", reason)
+    if silent_names := [peer for peer, summary in peers.items() if summary is None]:
+        return Verdict("undecided", f"{', '.join(silent_names)} do not answer")
+    return Verdict("verified")
+
+
+def judge_stopped_group(logs: Mapping[str, LogReader], verified_names: Collection[str]) -> dict[str, Verdict]:
+    """Return the verdict on each of a group's `logs`. Only `verified_names` have an identity."""
+    verdicts = {name: Verdict("verified" if name in verified_names else "undecided") for name in logs}
+    # A verified log can verify another, so the longest chain takes one round for each.
+    for _, name in product(logs, logs):
+        if verdicts[name].state != "verified":
+            indices = list_end_indices(logs[name])
+            peers = {peer: summarize_log(logs[peer], verdicts[peer].state, indices) for peer in logs if peer != name}
+            verdicts[name] = judge_log(name, logs[name], peers)
+    return verdicts
+
+
+def _have_conflict(first: LogSummary, second: LogSummary) -> bool:
+    """In one log, a committed index has one term and log time, and neither decreases with the index."""
+    committed = ([item for item in log.positions if item.index <= log.commit_index] for log in (first, second))
+    return any(_is_misordered(one, other) or _is_misordered(other, one) for one, other in product(*committed))
+
+
+def _is_misordered(earlier: Position, later: Position) -> bool:
+    return earlier.index <= later.index and (earlier.term > later.term or earlier.time_ns > later.time_ns)
