@@ -11,16 +11,22 @@ nothing used later.
   one AND on its frames, so it is exact in every method, whatever follows.
 - Any other wait is amplitude damping of strength s in a share p of the shots, and Z errors. The greatest s that T2 allows keeps p
   near t / T1, so shots still share simulations. The branching sampler applies the Kraus operators to all four kinds of state.
-- The plan uses this if it fits the budget. Otherwise, and for programs of earlier releases, `sampling_note` says "approximate counts".
+- If T2 <= T1, s is 1, so the damping is a reset. The stabilizer method then runs Stim's tableau once for each pattern of resets, and still
+  updates the frames of up to 1,024 shots together. A frame alone cannot do it, because a reset changes the stabilizer group.
+- The plan decides for each independent component, cheapest first, until the budget is spent. For the others (`twirled_qubits`), and for programs
+  of earlier releases, `sampling_note` says "approximate counts". Copies are still removed if only components without copies are damped.
 
-**Still open.** Damping is no Clifford operation, so circuits that need the stabilizer method stay twirled, as do those with too many
-shots. `test_relaxation_is_exact_in_a_wide_clifford_circuit` shows it. Two sound methods are untried. The plan could decide for each
-independent component, so that a small one stays exact beside a large one. And if T2 <= T1 the damping is a reset, which a tableau for
-each shot can apply.
+**Why the rest stays approximate.** With T2 > T1, a wait of t takes |+> to the Bloch vector x = exp(-t / T2), z = 1 - exp(-t / T1), so x + z > 1.
+That is outside the octahedron of stabilizer states, so no mixture of Clifford operations is this channel. Every such state can be distilled to a magic state
+(Reichardt, "Quantum universality from magic states distillation applied to CSS codes", 2005). Clifford gates, feed-forward and delays on one processor with T1,
+beside a noiseless one, are therefore universal, and a polynomial exact sampler for them would simulate any quantum computer. The same holds for a wide
+non-Clifford component at any T2. A sum over stabilizer states would be exact but exponential in a shot's damping events, so it would only move the limit; it was not built.
+With T2 <= T1 the limit is the CPU budget alone, and fewer shots are exact. One case of `test_relaxation_is_exact_within_a_wide_clifford_component` shows the rest.
 
-**Cost.** CPU seconds for 1,024 shots on `superconducting`, one run each on a busy machine: GHZ of 40 qubits 0.03, 60 random CX on 10
-qubits 2.1, and a distance-3 surface code 2.5 (0.01 if twirled). Planning took up to 0.6 s. Batches with exact relaxation between
-gates are sampled point by point. Seeded counts differ from those of 0.5.0.
+**Cost.** CPU seconds on `superconducting`, one run each on a busy machine, with the plan's estimate in parentheses. Surface codes of d rounds and
+1,024 shots: d = 3 0.05 (0.06), d = 5 0.6 (0.5), d = 9 7.7 (15); d = 15 exceeds the budget. d = 3 with 100,000 shots 4.1 (4.7). Sixty qubits with 480 random CZ and
+10,000 shots 8.2 (5.0). Planning took up to 0.65 s. Batches with exact relaxation between gates are sampled point by point. Seeded counts differ from those of 0.5.0.
+A stored program has one more optional field.
 
 **Tests.** `tests/sampler/test_relaxation.py` requires Aer's exact distribution and rejects the twirled one; `test_equivalence.py`
 runs whole programs. The first version failed for rewritten Stim circuits, whose copies and added bits are now simulated.

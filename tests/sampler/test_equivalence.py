@@ -143,11 +143,37 @@ def build_wide_source(ending=""):
     return f"{QASM3}qubit[60] q; bit[60] c; {layer * 4} c = measure q; {ending}"
 
 
-@pytest.mark.xfail(reason="the stabilizer method twirls relaxation between gates", raises=AssertionError, strict=True)
 def test_relaxation_is_exact_in_a_wide_clifford_circuit():
     source = build_wide_source("qubit r; bit d; x r; delay[200ms] r; z r; d = measure r;")
     counts = run_source(RELAXING_SPEC, source, 1000, processor_count=1).counts
     assert sum(count for key, count in counts.items() if key[0] == "1") / 1000 == pytest.approx(math.exp(-2), abs=0.05)
+
+
+@pytest.mark.parametrize("partition", [[0] * 61, [0] * 30 + [1] * 31])
+def test_an_independent_qubit_relaxes_exactly_beside_a_twirled_component(partition):
+    fan_out = "for int i in [30:59] cx q[0], q[i]; c = measure q;"
+    source = build_wide_source(fan_out + "qubit r; bit d; x r; delay[200ms] r; t r; d = measure r;")
+    result = run_source(replace(RELAXING_SPEC, data_qubits=100), source, 1000, partition=partition, optimize=True)
+    assert (result.source_operation_count is not None) == any(partition)
+    assert result.sampling_note == APPROXIMATION_NOTE
+    assert compute_one_probability(result.counts, 61) == pytest.approx(math.exp(-2), abs=0.05)
+
+
+@pytest.mark.parametrize(
+    "t2_ms",
+    [
+        60,
+        100,
+        pytest.param(
+            200, marks=pytest.mark.xfail(reason="damping is no Clifford channel", raises=AssertionError, strict=True)
+        ),
+    ],
+)
+def test_relaxation_is_exact_within_a_wide_clifford_component(t2_ms):
+    source = build_wide_source("qubit r; bit d; x r; cz q[0], r; delay[200ms] r; cz r, q[1]; d = measure r;")
+    result = run_source(replace(RELAXING_SPEC, t2_ms=t2_ms), source, 1000, processor_count=1)
+    assert compute_one_probability(result.counts, 61) < math.exp(-2) + 0.05
+    assert result.sampling_note is None
 
 
 def test_twirled_counts_say_that_they_are_approximate():

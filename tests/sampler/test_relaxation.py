@@ -1,15 +1,23 @@
 """Exact relaxation against Aer's density matrix, for each method that has it."""
 
 import math
+from random import Random
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from qlease.model.circuit import Condition, Gate, NoiseChannel, tabulate_noise
-from qlease.model.testbed import TestbedSpec
+from qlease.model.testbed import ProcessorOverride, TestbedSpec
 from qlease.sampler.sampling import sample_counts
-from tests.sampler.circuits import BRANCHING_METHODS, METHODS, Operation, assert_probabilities, measure_qubits
+from tests.sampler.circuits import (
+    BRANCHING_METHODS,
+    METHODS,
+    Operation,
+    assert_probabilities,
+    assert_same_distribution,
+    measure_qubits,
+)
 from tests.sampler.test_qubit_noise import (
     NOISY_SPEC,
     build_scheduled_job,
@@ -33,6 +41,51 @@ def test_counts_match_exact_relaxation(seed, t2_ms, method):
     observed = np.array([counts.get(f"{key:04b}", 0) for key in range(16)])
     assert (np.abs(observed - shots * exact) <= 4.5 * np.sqrt(shots * exact) + 1).all()
     assert (np.abs(observed - shots * twirled) > 4.5 * np.sqrt(shots * twirled) + 1).any()
+
+
+RESETTING_SPEC = replace(
+    NOISY_SPEC, t1_ms=40, t2_ms=40, processor_overrides=(ProcessorOverride(1, t1_ms=25, t2_ms=20, readout_error=0.03),)
+)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_the_stabilizer_method_has_exact_relaxation_if_t2_is_at_most_t1(seed):
+    operations, times_ms = create_scheduled_circuit(seed, is_clifford=True)
+    schedules, shots = [times_ms / 2, times_ms], 10_000
+    exact, twirled = (
+        np.mean([compute_density_matrix_probabilities(operations, row, RESETTING_SPEC, flag) for row in schedules], 0)
+        for flag in (False, True)
+    )
+    job = replace(build_scheduled_job(operations, schedules, RESETTING_SPEC, shots), is_relaxation_exact=True)
+    counts = sample_counts(job, "stabilizer")
+    assert_probabilities(counts, {f"{key:04b}": probability for key, probability in enumerate(exact)})
+    observed = np.array([counts.get(f"{key:04b}", 0) for key in range(16)])
+    assert (np.abs(observed - shots * twirled) > 4.5 * np.sqrt(shots * twirled) + 1).any()
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_resets_of_a_tableau_match_a_state_vector_with_feed_forward(seed):
+    random, operations = Random(seed), []
+    for _ in range(40):
+        gate = random.choice([Gate.H, Gate.X, Gate.S, Gate.SX, Gate.CX, Gate.CX, Gate.CZ, Gate.MEASURE, Gate.RESET])
+        first, second = random.sample(range(3), 2)
+        condition = Condition("equals", (random.randrange(4),), (1,)) if random.random() < 0.2 else None
+        second, clbit = (
+            second if gate in (Gate.CX, Gate.CZ) else -1,
+            random.randrange(4) if gate == Gate.MEASURE else -1,
+        )
+        operations.append(Operation(gate, first, second, clbit, condition=condition))
+    operations += [Operation(Gate.MEASURE, qubit, clbit=qubit + 1) for qubit in range(3)]
+    job = build_scheduled_job(operations, [2 * np.arange(len(operations))], RESETTING_SPEC, 3000)
+    job = replace(job, is_relaxation_exact=True)
+    assert_same_distribution(sample_counts(job, "stabilizer"), sample_counts(job, "state vector"))
+
+
+def test_a_planned_tableau_is_replaced_if_the_placed_processor_has_a_longer_t2():
+    operations = [(Gate.H, 0), (Gate.H, 0), *measure_qubits(1)]
+    job = build_scheduled_job(operations, [[0, 10, 10]], TestbedSpec(t1_ms=10), 20_000)
+    counts = sample_counts(replace(job, is_relaxation_exact=True, methods=("stabilizer",)))
+    assert_probabilities(counts, {"0": (1 + math.exp(-0.5)) / 2, "1": (1 - math.exp(-0.5)) / 2})
 
 
 @pytest.mark.parametrize("method", METHODS)

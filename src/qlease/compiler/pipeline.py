@@ -130,6 +130,7 @@ def _add_sampling_plan(program: CompiledProgram, shots: int | None, testbed: Tes
         sampling_limit_s=plan.limit_s,
         processor_specs=tuple(testbed.processors) if forecast.processor_specs else (),
         is_relaxation_exact=plan.is_relaxation_exact,
+        twirled_qubits=plan.twirled_qubits,
     )
 
 

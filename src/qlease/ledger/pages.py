@@ -176,6 +176,7 @@ def build_sampling_job(program_id: str, program: CompiledProgram, summaries: Ite
         processor_specs=program.processor_specs,
         processors=summary.processors[order].tobytes() if program.processor_specs else b"",
         is_relaxation_exact=program.is_relaxation_exact,
+        twirled_qubits=program.twirled_qubits,
         note=program.sampling_note,
         start_times_ns=np.concatenate(starts).tobytes(),
     )

@@ -135,8 +135,9 @@ class CompiledProgram(msgspec.Struct, frozen=True):
     sampling_methods: tuple[str, ...] = ()
     sampling_limit_s: float | None = None
     processor_specs: tuple[ProcessorSpec, ...] = ()
-    # `SamplingPlan.is_relaxation_exact`.
+    # `SamplingPlan.is_relaxation_exact` and `.twirled_qubits`.
     is_relaxation_exact: bool = False
+    twirled_qubits: tuple[int, ...] = ()
 
 
 class Placement(msgspec.Struct, frozen=True):

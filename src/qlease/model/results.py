@@ -116,8 +116,9 @@ class SamplingJob(msgspec.Struct, frozen=True):
     limit_s: float | None = None
     processor_specs: tuple[ProcessorSpec, ...] = ()
     processors: bytes = b""
-    # `CompiledProgram.is_relaxation_exact` and `.sampling_note`.
+    # `CompiledProgram.is_relaxation_exact`, `.twirled_qubits` and `.sampling_note`.
     is_relaxation_exact: bool = False
+    twirled_qubits: tuple[int, ...] = ()
     note: str | None = None
     # An operation and its start (int64) for each remote operation and each leading delay of the first execution.
     start_times_ns: bytes = b""

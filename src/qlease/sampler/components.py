@@ -18,7 +18,7 @@ def split_components(operations: Operations, is_clifford: Flags) -> list[tuple[I
         return []
     if is_clifford.all():
         return [(np.arange(len(operations)), operations.drop_unused_qubits())]
-    labels = _label_qubits(operations)[operations.first_qubits]
+    labels = label_qubits(operations)[operations.first_qubits]
     rows = np.flatnonzero(np.isin(labels, labels[is_measurement], kind="table"))
     non_clifford_labels = np.unique(labels[~is_clifford])
     ranks = np.arange(len(non_clifford_labels))
@@ -32,7 +32,7 @@ def split_components(operations: Operations, is_clifford: Flags) -> list[tuple[I
     return [(part, operations.select_rows(part).drop_unused_qubits()) for part in np.split(rows, boundaries)]
 
 
-def _label_qubits(operations: Operations) -> Integers:
+def label_qubits(operations: Operations) -> Integers:
     """Return a component label for each qubit, by union-find over qubits, classical bits and conditions."""
     clbit_offset = operations.qubit_count
     condition_offset = clbit_offset + operations.clbit_count

@@ -20,9 +20,9 @@ import numpy as np
 from qlease.model.circuit import Copies, Gate
 from qlease.sampler.channels import (
     BIT_FLIP,
-    DECAY,
     FIRST_X,
     FIRST_Z,
+    KIND_MASK,
     ROW_SHIFT,
     SECOND_X,
     SECOND_Z,
@@ -317,7 +317,7 @@ class _Derivation:
             angles=np.where(is_kept, kept.angles, ANGLE_TABLE[:, np.maximum(gates, 0)]),
         )
         kept_rows = np.stack((rows[is_kept], np.flatnonzero(is_kept)), axis=1).astype(np.int64)
-        kept_errors = (kept_rows[:, None] << ROW_SHIFT | np.arange(DECAY + 1)[:, None]).reshape(-1, 2)
+        kept_errors = (kept_rows[:, None] << ROW_SHIFT | np.arange(KIND_MASK + 1)[:, None]).reshape(-1, 2)
         singles = np.concatenate((kept_errors, np.array(self._single_errors, dtype=np.int64).reshape(-1, 2)))
         ranges, end = [], len(singles)
         for holder in self._holders:

@@ -41,6 +41,9 @@ _WINDOW_COUNT = 4
 _WINDOW_LENGTH = 64
 # Exponents are capped here, far past any budget, so that the estimates stay finite.
 _MAX_EXPONENT = 200
+# With resets, each shot can have its own tableau. These limit the shots that are simulated together.
+_MAX_RESET_BATCH_SHOTS = 1024
+_MAX_RESET_BATCH_BYTES = 1 << 25
 
 
 @dataclass(frozen=True)
@@ -85,6 +88,8 @@ def list_cost_models(circuit: NoisyCircuit, shots: int) -> list[list[CostModel]]
             candidates.append([_model_stabilizer(component)])
             continue
         models, share = [model_state_vector(component, hit_count)], len(component.operations) / row_count
+        if component.is_tableau_suitable:
+            models.append(_model_stabilizer_with_resets(component))
         for method, limit_s in TRIAL_LIMITS_S.items():
             best = min(models, key=lambda model: model.estimate_cost_s(shots, circuit.batch_size))
             best_s = best.estimate_cost_s(shots, circuit.batch_size)
@@ -104,16 +109,7 @@ def _model_stabilizer(component: Component) -> CostModel:
     operations, site_count = component.operations, len(component.error_rows)
     row_count, qubit_count = len(operations), operations.qubit_count
     collapse_count, conditional_count = int(operations.is_collapse.sum()), int(operations.is_conditional.sum())
-    split_count = int((operations.is_conditional & ~operations.is_pauli).sum())
-    # Each random outcome uses up one superposition. Stim transposes the tableau for a run of measurements with one.
-    random_count = min(collapse_count, int(operations.creates_superposition.sum()))
-    run_count = min(random_count, int((operations.is_collapse[1:] & (np.diff(operations.gates) != 0)).sum()))
-    # A transposition is up to ten times slower for a tableau that exceeds the caches.
-    transposition_s = 0.5e-9 * min(max(qubit_count / 2000, 1), 10)
-    tableau_s = (
-        row_count * qubit_count * 0.1e-9 + (random_count * 0.02e-9 + run_count * transposition_s) * qubit_count**2
-    )
-    split_s = split_count * 6e-6 + min(split_count, collapse_count) * collapse_count * 5e-9
+    tableau_s, split_s = _estimate_tableau_s(operations, 0), _estimate_splits_s(operations)
     step_s = (row_count + site_count) * 0.2e-6 + conditional_count * 3e-6 + collapse_count * 5e-7
     return CostModel(
         "stabilizer",
@@ -121,8 +117,48 @@ def _model_stabilizer(component: Component) -> CostModel:
         simulation_s=2e-5 + step_s + tableau_s + split_s + _estimate_conditions_s(operations),
         shot_s=row_count * 0.05e-9 + site_count * 0.2e-9,
         state_bytes=qubit_count**2 / 2,
-        outcome_bits=min(split_count, collapse_count),
+        outcome_bits=min(_count_splits(operations), collapse_count),
     )
+
+
+def _count_splits(operations: Operations) -> int:
+    return int((operations.is_conditional & ~operations.is_pauli).sum())
+
+
+def _estimate_splits_s(operations: Operations) -> float:
+    """Return the time to stop one reference run at each conditional operation that is no Pauli gate."""
+    split_count, collapse_count = _count_splits(operations), int(operations.is_collapse.sum())
+    return split_count * 6e-6 + min(split_count, collapse_count) * collapse_count * 5e-9
+
+
+def _estimate_tableau_s(operations: Operations, reset_count: float) -> float:
+    """Return Stim's time for one reference run with `reset_count` inserted resets."""
+    row_count, qubit_count = len(operations), operations.qubit_count
+    # Each random outcome uses up one superposition. Stim transposes the tableau for a run of measurements with one.
+    random_count = min(int(operations.is_collapse.sum()) + reset_count, int(operations.creates_superposition.sum()))
+    run_count = int((operations.is_collapse[1:] & (np.diff(operations.gates) != 0)).sum()) + reset_count
+    # A transposition is up to ten times slower for a tableau that exceeds the caches.
+    transposition_s = 0.5e-9 * min(max(qubit_count / 2000, 1), 10)
+    collapses_s = (random_count * 0.02e-9 + min(random_count, run_count) * transposition_s) * qubit_count**2
+    return row_count * qubit_count * 0.1e-9 + collapses_s
+
+
+def count_reset_batch_shots(qubit_count: int) -> int:
+    """Return how many shots the stabilizer method simulates together if each can need its own tableau."""
+    return max(1, min(_MAX_RESET_BATCH_SHOTS, 2 * _MAX_RESET_BATCH_BYTES // qubit_count**2))
+
+
+def _model_stabilizer_with_resets(component: Component) -> CostModel:
+    """Model a reference run for each shot with a reset. Its frames are separate only if conditions split the shots."""
+    operations, reset_count = component.operations, _count_dampings(component)
+    model, batch_shots = _model_stabilizer(component), count_reset_batch_shots(operations.qubit_count)
+    reference_s = 2e-5 + len(operations) * 0.2e-6 + reset_count * 2e-6 + _estimate_tableau_s(operations, reset_count)
+    branch_count = min(batch_shots, 2.0 ** min(model.outcome_bits, _MAX_EXPONENT))
+    # The frame updates of a branch visit each reset three times.
+    frames_s = 1e-4 + model.simulation_s + int(component.is_damping.sum()) * 0.5e-6
+    reference_s += _estimate_splits_s(operations)
+    shot_s = model.shot_s + frames_s * branch_count / batch_shots - math.expm1(-reset_count) * reference_s
+    return dataclasses.replace(model, shot_s=shot_s, outcome_bits=0)
 
 
 def _model_branching(

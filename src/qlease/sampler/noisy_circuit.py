@@ -6,9 +6,10 @@ from functools import cached_property
 
 import numpy as np
 
+from qlease.model.circuit import Copies
 from qlease.model.results import SamplingJob
 from qlease.sampler.channels import FIRST_DAMPING, KIND_MASK, NO_ERRORS, ROW_SHIFT, Errors
-from qlease.sampler.components import split_components
+from qlease.sampler.components import label_qubits, split_components
 from qlease.sampler.copies import remove_copies
 from qlease.sampler.noise import InjectedErrors, NoiseModel
 from qlease.sampler.operations import Flags, Floats, Integers, Operations
@@ -43,6 +44,11 @@ class Component:
         return bool(self.operations.is_clifford.all()) and not self.is_damping.any()
 
     @cached_property
+    def is_tableau_suitable(self) -> bool:
+        """Whether the gates are Clifford gates, and each damping error is a reset, as it is where T2 <= T1."""
+        return bool(self.operations.is_clifford.all() and (self.damping_strengths == 1).all())
+
+    @cached_property
     def can_err(self) -> Flags:
         """Whether an error can follow each row."""
         return np.bincount(self.error_rows, minlength=len(self.operations)) > 0
@@ -54,16 +60,21 @@ class NoisyCircuit:
     def __init__(self, job: SamplingJob, injected_errors: InjectedErrors | None = None) -> None:
         self.noise = NoiseModel(job, injected_errors)
         indices, rates = self.noise.compute_error_rates()
-        damped_rows = indices[indices & KIND_MASK >= FIRST_DAMPING] >> ROW_SHIFT
+        data_qubits, dampings = self.noise.data_qubits, _select_dampings(indices)
+        strengths = data_qubits.find_damping_strengths(dampings) if data_qubits and len(dampings) else np.zeros((0, 1))
+        copies = job.circuit.copies
         # Only Pauli errors can be mapped from a copy to its original.
-        copies = None if len(damped_rows) else job.circuit.copies
+        if copies and len(dampings) and _is_copy_connected(self.noise.operations, copies, dampings >> ROW_SHIFT):
+            copies = None
         operations, self._error_map = remove_copies(self.noise.operations, copies)
         self.operations = operations
         if self._error_map is not None:
             indices, rates = self._error_map.map_rates(indices, rates)
+            # The rows of a component without copies keep their order, so `strengths` still corresponds.
+            dampings = _select_dampings(indices)
         self.mean_error_count = float(rates.sum())
         is_clifford = operations.is_clifford.copy()
-        is_clifford[damped_rows] = False
+        is_clifford[dampings >> ROW_SHIFT] = False
         parts = split_components(operations, is_clifford)
         # The position of each row among those of all components; the other rows follow them.
         row_offsets = np.cumsum([0, *(len(rows) for rows, _ in parts)])
@@ -82,7 +93,7 @@ class NoisyCircuit:
                 error_positions[span] - offset,
                 indices[span] & KIND_MASK,
                 rates[span],
-                self._find_strengths(indices[span]),
+                strengths[dampings.searchsorted(_select_dampings(indices[span]))],
             )
             for (_, part), offset, span in zip(parts, row_offsets, spans, strict=False)
         ]
@@ -114,16 +125,19 @@ class NoisyCircuit:
             for span, offset in zip(spans, self._error_offsets, strict=False)
         ]
 
-    def _find_strengths(self, indices: Integers) -> Floats:
-        """Return the strengths of the damping errors among `indices`."""
-        indices = indices[indices & KIND_MASK >= FIRST_DAMPING]
-        if self.noise.data_qubits is None or not len(indices):
-            return np.zeros((0, 1))
-        return self.noise.data_qubits.find_damping_strengths(indices)
-
     @cached_property
     def _error_numbers(self) -> Integers:
         """By error index, its position among the errors of all components, or -1. The last entry serves index -1."""
         numbers = np.full((len(self.operations) << ROW_SHIFT) + 1, -1, dtype=np.int32)
         numbers[self._error_indices] = np.arange(len(self._error_indices))
         return numbers
+
+
+def _select_dampings(indices: Integers) -> Integers:
+    return indices[indices & KIND_MASK >= FIRST_DAMPING]
+
+
+def _is_copy_connected(operations: Operations, copies: Copies, rows: Integers) -> bool:
+    """Return whether one of `rows` is in a component with a copy."""
+    labels = label_qubits(operations)
+    return bool(np.isin(labels[operations.first_qubits[rows]], labels[copies.first_qubit :]).any())

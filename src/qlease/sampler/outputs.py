@@ -64,7 +64,7 @@ def _sample_job(job: SamplingJob) -> bytes:
                 f"shots reduced to {shots:,}: errors entangled the state more than in the trial run, and sampling "
                 f"reached its limit of {job.limit_s:.3g} s"
             )
-    can_be_twirled = job.processor_specs and not job.is_relaxation_exact
+    can_be_twirled = job.processor_specs and (job.twirled_qubits or not job.is_relaxation_exact)
     if can_be_twirled and APPROXIMATION_NOTE not in (note or "") and NoiseModel(job).is_twirled:
         note = join_notes(note, APPROXIMATION_NOTE)
     return encode_outputs(counts, outputs, (shots, note) if note and note != job.note else None)

@@ -6,6 +6,7 @@ This module imports no simulator library, because every compiler process loads i
 import bisect
 import dataclasses
 import math
+import operator
 
 import msgspec
 import numpy as np
@@ -13,11 +14,13 @@ import numpy as np
 from qlease.model.circuit import Circuit, Gate, view_int32
 from qlease.model.errors import ProgramRefusedError
 from qlease.model.results import SamplingJob
+from qlease.sampler.components import label_qubits
 from qlease.sampler.costs import CostModel, list_cost_models
 from qlease.sampler.ensemble import estimate_point_s, is_ensemble_suitable
 from qlease.sampler.meter import MAX_STATE_BYTES
 from qlease.sampler.methods import Method
 from qlease.sampler.noisy_circuit import NoisyCircuit
+from qlease.sampler.operations import load_operations
 
 DEFAULT_SHOTS = 1024
 EXPLICIT_BUDGET_S = 60.0
@@ -36,7 +39,8 @@ _MIN_DEFAULT_BUDGET_S = 5.0
 _MAX_DEFAULT_BUDGET_S = 30.0
 # A single shot shows no distribution, so it gets only the least budget.
 _MIN_LONG_BUDGET_SHOTS = 2
-# Exact relaxation is not planned, which takes trial runs, unless the budget has this much for each operation of a shot.
+# Exact relaxation is not planned for a component, which takes trial runs, unless the budget has this much for each
+# operation of a shot, counting at most `DEFAULT_SHOTS`.
 _MIN_EXACT_OPERATION_S = 1e-7
 
 
@@ -45,7 +49,7 @@ class SamplingPlan(msgspec.Struct, frozen=True):
 
     `methods` has the method of each non-Clifford component, so that the sampler repeats no trial run.
     With `shots` omitted, the sampler may return fewer after `limit_s`.
-    Unless `is_relaxation_exact`, only the relaxation before a measurement is exact, and the rest is twirled.
+    Unless `is_relaxation_exact`, and else on `twirled_qubits`, relaxation between gates is twirled.
     """
 
     shots: int
@@ -54,6 +58,7 @@ class SamplingPlan(msgspec.Struct, frozen=True):
     methods: tuple[Method, ...] = ()
     limit_s: float | None = None
     is_relaxation_exact: bool = False
+    twirled_qubits: tuple[int, ...] = ()
 
 
 def compute_counts_bytes(circuit: Circuit, shots: int) -> int:
@@ -83,11 +88,14 @@ class CostEstimator:
         self._candidates = [] if self._is_ensemble else list_cost_models(noisy_circuit, max_shots)
         for component, models in zip(noisy_circuit.components, self._candidates, strict=False):
             if component.is_damping.any():
-                # Shots of different executions share no simulation past a damping error.
+                # Shots of different executions share no state past a damping error, unless it is a tableau.
                 models[:] = [
                     dataclasses.replace(model, outcome_bits=model.outcome_bits + (executions - 1).bit_length())
+                    if model.method != "stabilizer"
+                    else model
                     for model in models
                 ]
+        self.is_twirled = noisy_circuit.noise.is_twirled
         has_qubit_noise = noisy_circuit.noise.data_qubits is not None
         self._setup_s = circuit.operation_count * executions * (1e-6 if has_qubit_noise else 2e-7)
         self._setup_s += circuit.noise.site_count * 4e-7 + circuit.count_condition_terms() * 1.5e-6
@@ -106,7 +114,22 @@ class CostEstimator:
 
     def choose_methods(self, shots: int) -> tuple[Method, ...]:
         """Return the cheapest method for each non-Clifford component."""
-        return tuple(model.method for model in self.choose_models(shots) if model.method != "stabilizer")
+        choices = zip(self._noisy_circuit.components, self.choose_models(shots), strict=False)
+        return tuple(model.method for component, model in choices if not component.is_clifford)
+
+    def find_costly_operations(self, shots: int, budget_s: float) -> list[int]:
+        """Return the operations of the components with damping errors, except the cheapest that fit `budget_s`."""
+        costs = [
+            (self._estimate_model_s(model, shots), component.operations.source_indices)
+            for component, model in zip(self._noisy_circuit.components, self.choose_models(shots), strict=False)
+            if component.is_damping.any()
+        ]
+        operations = []
+        for cost_s, indices in sorted(costs, key=operator.itemgetter(0)):
+            budget_s -= cost_s
+            if budget_s < 0:
+                operations += indices[indices >= 0].tolist()
+        return operations
 
     def estimate_cost_s(self, shots: int) -> float:
         """Return the CPU time, or infinity if the states of some component do not fit in memory."""
@@ -202,15 +225,17 @@ def plan_sampling(forecast: SamplingJob, executions: int, shots: int | None) -> 
         note = f"shots reduced to {max_shots:,}: {reason}{advice}"
     elif compute_counts_bytes(circuit, max_shots) > MAX_COUNTS_BYTES:
         note = f"detectors and observables only: the counts could exceed {MAX_COUNTS_BYTES >> 20} MiB"
-    is_exact = True
+    is_exact, twirled_qubits = True, forecast.twirled_qubits
     if noisy_circuit.noise.is_twirled:
         exact_budget_s = max(budget_s, _MAX_DEFAULT_BUDGET_S)
-        exact_estimator = _estimate_exact_relaxation(forecast, executions, max_shots, exact_budget_s)
-        estimator, is_exact = exact_estimator or estimator, exact_estimator is not None
-        note = note if is_exact else join_notes(note, APPROXIMATION_NOTE)
+        twirled_cost_s = estimator.estimate_cost_s(max_shots)
+        exact_plan = _plan_exact_relaxation(forecast, executions, max_shots, exact_budget_s, twirled_cost_s)
+        (estimator, twirled_qubits), is_exact = exact_plan or (estimator, ()), exact_plan is not None
+        if not is_exact or estimator.is_twirled:
+            note = join_notes(note, APPROXIMATION_NOTE)
     cost_s, methods = estimator.estimate_cost_s(max_shots), estimator.choose_methods(max_shots)
     limit_s = 2 * max(budget_s, cost_s) if shots is None else None
-    return SamplingPlan(max_shots, cost_s, note, methods, limit_s, is_exact)
+    return SamplingPlan(max_shots, cost_s, note, methods, limit_s, is_exact, twirled_qubits)
 
 
 def join_notes(*notes: str | None) -> str:
@@ -218,18 +243,33 @@ def join_notes(*notes: str | None) -> str:
     return "; ".join(filter(None, notes))
 
 
-def _estimate_exact_relaxation(
-    forecast: SamplingJob, executions: int, shots: int, budget_s: float
-) -> CostEstimator | None:
-    """Return the estimator for exact relaxation, or None if `shots` do not fit `budget_s` with it."""
+def _plan_exact_relaxation(
+    forecast: SamplingJob, executions: int, shots: int, budget_s: float, twirled_cost_s: float
+) -> tuple[CostEstimator, tuple[int, ...]] | None:
+    """Return the estimator for exact relaxation in as many components as fit `budget_s`, and the others' qubits.
+
+    Return None if no component fits. `twirled_cost_s` is the cost of `shots` with every component twirled.
+    """
     circuit = forecast.circuit
     # All points together then fit one program, so exact relaxation never causes the refusal of a batch.
     budget_s = min(budget_s, EXPLICIT_BUDGET_S / (circuit.points.count if circuit.points else 1))
-    if circuit.operation_count * shots * _MIN_EXACT_OPERATION_S > budget_s:
-        return None
-    noisy_circuit = NoisyCircuit(msgspec.structs.replace(forecast, is_relaxation_exact=True))
-    estimator = CostEstimator(circuit, noisy_circuit, shots, executions)
-    return estimator if estimator.estimate_cost_s(shots) <= budget_s else None
+    labels = label_qubits(load_operations(circuit))
+    operation_labels = labels[view_int32(circuit.first_qubits)]
+    max_size = budget_s / (min(shots, DEFAULT_SHOTS) * _MIN_EXACT_OPERATION_S)
+    is_twirled = np.bincount(operation_labels, minlength=labels.max() + 1) > max_size
+    # The first attempt finds the costly components, and the second omits them.
+    for _ in range(2):
+        if is_twirled[operation_labels].all():
+            break
+        qubits = tuple(np.flatnonzero(is_twirled[labels]).tolist())
+        job = msgspec.structs.replace(forecast, is_relaxation_exact=True, twirled_qubits=qubits)
+        estimator = CostEstimator(circuit, NoisyCircuit(job), shots, executions)
+        if estimator.estimate_cost_s(shots) <= budget_s:
+            return estimator, qubits
+        if not (operations := estimator.find_costly_operations(shots, budget_s - twirled_cost_s)):
+            break
+        is_twirled[operation_labels[operations]] = True
+    return None
 
 
 def _format_subject(shots: int) -> str:

@@ -109,6 +109,7 @@ class DataQubitNoise:
         self._decay_waits = waits.select_waits(can_decay[waits.ends])
         waits = waits.select_waits(~(can_decay | is_terminal)[waits.ends])
         is_damped = np.asarray(waits.t1_durations.any(axis=1)) & (job.is_relaxation_exact and not is_pauli)
+        is_damped &= ~np.isin(waits.qubits, job.twirled_qubits)
         self._twirled_waits, self._damped_waits = waits.select_waits(~is_damped), waits.select_waits(is_damped)
         self.is_twirled = bool(self._twirled_waits.t1_durations.any())
         x_errors = locator.locate_paulis(self._damped_waits.ends, self._damped_waits.qubits)[:, 0]

@@ -159,7 +159,11 @@ def _decode_keys(counts: Counter[bytes]) -> dict[str, int]:
 def _choose_methods(job: SamplingJob, circuit: NoisyCircuit) -> list[Method]:
     """Return each component's method. The planned ones do not apply to an earlier version's job, or to other noise."""
     planned = cast(tuple[Method, ...], job.methods)
-    if len(planned) != sum(not component.is_clifford for component in circuit.components):
+    components = [component for component in circuit.components if not component.is_clifford]
+    if len(planned) != len(components) or any(
+        method == "stabilizer" and not component.is_tableau_suitable
+        for method, component in zip(planned, components, strict=True)
+    ):
         estimator = CostEstimator(job.circuit, circuit, job.shots)
         if estimator.estimate_cost_s(job.shots) > MAX_CPU_TIME_S:
             max_shots = estimator.find_max_shots(job.shots, EXPLICIT_BUDGET_S)
@@ -174,10 +178,10 @@ def _create_sampler(
 ) -> ComponentSampler:
     if methods != ["stabilizer"]:
         return FallbackSampler(methods, component, meter, is_retained)
-    if not component.is_clifford:
-        raise ValueError("method 'stabilizer' needs a Clifford circuit")
+    if not component.is_tableau_suitable:
+        raise ValueError("method 'stabilizer' needs a Clifford circuit, and T2 <= T1 for exact relaxation")
     if len(component.error_rows) or component.operations.is_conditional.any():
-        return StabilizerSampler(component)
+        return StabilizerSampler(component, meter)
     return StimSampler(component.operations)
 
 
