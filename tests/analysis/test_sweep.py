@@ -74,6 +74,12 @@ def test_timeout_before_admission_fails_only_its_point(monkeypatch):
     assert "not yet admitted" in result.reason
 
 
+def test_program_runs_under_reserve_after_herald():
+    jobs = [WorkloadJob(0.0, "a", Submission(CHAIN))]
+    result = simulate_trial(Trial(TESTBED, Settings(policy="reserve-after-herald"), jobs, 0, 3.0))
+    assert (result.outcome, result.reason) == ("completed", None)
+
+
 def test_policy_class_places_the_program():
     result = sweep_chain({"placement": ["load-aware", DistantPolicy]}, seeds=1)
     assert result.summary["pair_count"][1] >= 3 * 30 > result.summary["pair_count"][0]

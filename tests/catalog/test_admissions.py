@@ -16,9 +16,9 @@ from qlease.model.catalog_api import (
 )
 from qlease.model.errors import OverloadedError, ProgramRefusedError
 from qlease.model.ledger_api import MemoryStatus
-from qlease.model.node import SECOND
+from qlease.model.node import MILLISECOND, SECOND
 from tests.catalog.harness import CatalogCluster
-from tests.scheduler.demands import build_demand
+from tests.scheduler.demands import build_demand, build_line_spec
 
 MEMBER_IDS = [f"{index:024x}" for index in range(100, 106)]
 
@@ -82,6 +82,30 @@ def test_programs_that_wait_for_sampling_count_toward_the_quota_and_the_backlog_
     assert cluster.get_status().sampler_backlog_s == 2.0
     with pytest.raises(OverloadedError, match="has 1 unfinished"):
         cluster.admit_program()
+
+
+def test_first_admission_of_a_new_leader_counts_the_programs_that_wait_for_sampling():
+    cluster = CatalogCluster()
+    cluster.call(CreateUser(User("user", max_active_programs=1), b"token"), User)
+    cluster.submit_program(build_demand(sampling_cost_s=6.0)).is_sampling = True
+    cluster.run_for(1)
+    cluster.crash_replica(cluster.get_status().leader)
+    cluster.simulator.crash_node(cluster.shard_name)
+    cluster.simulator.schedule(cluster.simulator.time_ns + SECOND, cluster.simulator.start_node, cluster.shard_name)
+    with pytest.raises(OverloadedError, match="has 1 unfinished"):
+        cluster.admit_program()
+
+
+def test_commit_latency_is_refused_for_good_only_after_a_leader_has_measured_it_for_long():
+    cluster = CatalogCluster(build_line_spec(4, coordinator_round_trip_ms=(1, 10)), policy="reserve-after-herald")
+    for fields in cluster.worker_fields.values():
+        fields["relay_round_trip_ns"] = 10 * MILLISECOND
+    cluster.crash_replica(cluster.get_status().leader)
+    with pytest.raises(OverloadedError, match="commit latency"):
+        cluster.admit_program(build_demand(pinned=(0, 3)))
+    cluster.run_for(21)
+    with pytest.raises(ProgramRefusedError, match="commit latency: on an idle testbed"):
+        cluster.admit_program(build_demand(pinned=(0, 3)))
 
 
 def test_program_that_has_just_finished_does_not_count_toward_the_quota():

@@ -297,9 +297,19 @@ def test_measured_condition_refuses_and_names_the_resource(name, value, resource
     assert (programs, error.resource) == ([], resource)
 
 
-def test_slow_commits_refuse_a_multi_hop_program_under_pooling():
+def build_pooling_scheduler(latencies_ms):
+    """Return a scheduler that has sampled one of `latencies_ms` per second. None is a second without a sample."""
     scheduler = Scheduler(build_line_spec(4, coordinator_round_trip_ms=(1, 10)), policy="reserve-after-herald")
-    scheduler.admission.conditions.commit_latency_ns = 15 * MILLISECOND
+    conditions = scheduler.admission.conditions
+    for index, latency_ms in enumerate(latencies_ms):
+        conditions.commit_latency_ns = (latency_ms or 15) * MILLISECOND
+        conditions.record_latencies(index * 1000 * MILLISECOND, is_valid=latency_ms is not None)
+    return scheduler
+
+
+@pytest.mark.parametrize("latencies_ms", [[15] * 21, [2] + [15] * 30], ids=["always high", "low 30 s ago"])
+def test_commit_latency_that_stays_too_high_gives_a_final_refusal(latencies_ms):
+    scheduler = build_pooling_scheduler(latencies_ms)
     with pytest.raises(
         ProgramRefusedError, match=r"^commit latency: on an idle testbed .* must leave 30\.0 ms"
     ) as caught:
@@ -309,22 +319,14 @@ def test_slow_commits_refuse_a_multi_hop_program_under_pooling():
     assert scheduler.admit_until_refused("user", build_demand(pinned=(0, 3)))[1].resource == "commit latency"
 
 
-def test_commit_latency_that_has_been_low_enough_gives_a_retryable_refusal():
-    scheduler = Scheduler(build_line_spec(4, coordinator_round_trip_ms=(1, 10)), policy="reserve-after-herald")
-    for latency_ms in (2, 15):
-        scheduler.admission.conditions.commit_latency_ns = latency_ms * MILLISECOND
-        scheduler.admission.conditions.record_latencies(0)
-    programs, error = scheduler.admit_until_refused("user", build_demand(pinned=(0, 3)))
+@pytest.mark.parametrize(
+    "latencies_ms",
+    [[None], [15] * 5, [15] * 30 + [2, 15], [15] * 30 + [None], [15] * 30 + [None, 15]],
+    ids=["no sample", "new leader", "recently low", "during an outage", "after an outage"],
+)
+def test_commit_latency_that_may_be_transient_gives_a_retryable_refusal(latencies_ms):
+    programs, error = build_pooling_scheduler(latencies_ms).admit_until_refused("user", build_demand(pinned=(0, 3)))
     assert (programs, error.resource) == ([], "commit latency")
-
-
-def test_commit_latency_that_stays_too_high_gives_a_final_refusal():
-    scheduler = Scheduler(build_line_spec(4, coordinator_round_trip_ms=(1, 10)), policy="reserve-after-herald")
-    for index, latency_ms in enumerate([2] + [15] * 30):
-        scheduler.admission.conditions.commit_latency_ns = latency_ms * MILLISECOND
-        scheduler.admission.conditions.record_latencies(index * 1000 * MILLISECOND)
-    with pytest.raises(ProgramRefusedError, match="commit latency: on an idle testbed"):
-        scheduler.admit_program("user", build_demand(pinned=(0, 3)))
 
 
 def test_sampler_backlog_of_another_user_does_not_refuse():

@@ -132,7 +132,13 @@ class CatalogLeader:
         return is_recent and any(shard.status is None for shard in self.keeper.shards)
 
     def is_awaiting_measurement(self, programs: Sequence[ScheduledProgram]) -> bool:
-        """Return whether an admission lacks a shard's memory, or under `reserve-after-herald` its commit latency."""
+        """Return whether an admission lacks an input that this leader has yet to get from the shards.
+
+        Those are the sampling programs for a quota, the memory, and under `reserve-after-herald` the commit latency.
+        """
+        has_quota = self.keeper.table.get_user(programs[0].user).max_active_programs is not None
+        if has_quota and (self.is_awaiting_shards or self.keeper.is_fetching_sampling_programs):
+            return True
         shards = {self._layout.get_shard(program.id) for program in programs}
         is_large = sum(program.memory_bytes for program in programs) > _MAX_UNMEASURED_BYTES
         if is_large and any(self.keeper.shards[shard].status is None for shard in shards):
@@ -227,8 +233,9 @@ class CatalogLeader:
         conditions.round_trip_ns = self.workers.median_round_trip_ns
         # A shard's first status may rest on one commit.
         self._measured_shards = {s.index for s in keeper.shards if s.is_reachable and s.status_count > 1}
-        if len(self._measured_shards) == len(keeper.shards) and conditions.round_trip_ns:
-            conditions.record_latencies(self.environment.read_clock())
+        is_measured = len(self._measured_shards) == len(keeper.shards) and conditions.round_trip_ns > 0
+        is_idle = not keeper.table.running_count
+        conditions.record_latencies(self.environment.read_clock(), is_valid=is_measured and is_idle)
         conditions.capacity = self._measure_capacity() if len(statuses) == len(keeper.shards) else None
 
     def _update_running_limit(self, statuses: list[tuple[int, ShardStatus]]) -> None:

@@ -73,6 +73,16 @@ class ProgramKeeper:
         self._versions: dict[str, int] = {}
         self._shard_ids: list[set[str]] = [set() for _ in self.shards]
 
+    @property
+    def is_fetching_sampling_programs(self) -> bool:
+        """Whether a reachable shard has reported a sampling program that `sampling` does not count yet."""
+        return any(
+            progress.is_sampling and program_id not in self.sampling
+            for shard in self.shards
+            if shard.is_reachable
+            for program_id, progress in shard.programs.items()
+        )
+
     def list_unfinished_demands(self) -> list[Demand]:
         return [program.demand for program in self.table.programs.values()] + self.sampling.list_demands()
 

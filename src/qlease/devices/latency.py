@@ -8,7 +8,7 @@ MIN_SAMPLE_COUNT = 6
 
 
 class RoundTripEstimator:
-    """`round_trip_ns` is the median of the samples, or 0 before the first.
+    """`round_trip_ns` is the median of the samples and at least 1, or 0 before the first.
 
     A stall does not move it. The latency margin covers variation, which averages out over the hops of a route.
     """
@@ -20,6 +20,6 @@ class RoundTripEstimator:
         self.round_trip_ns = 0
 
     def add_sample(self, sample_ns: int) -> None:
-        self._samples_ns.append(max(sample_ns, 0))
+        self._samples_ns.append(max(sample_ns, 1))
         count = len(self._samples_ns)
         self.round_trip_ns = sorted(self._samples_ns)[(count - 1) // 2 if count >= MIN_SAMPLE_COUNT else 0]

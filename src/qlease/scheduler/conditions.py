@@ -63,13 +63,18 @@ class Conditions:
     commit_latency_ns: int = 0
     # Between a worker and a coordinator.
     round_trip_ns: int = 0
-    # Samples of the time and those two, from the last `LATENCY_HISTORY_NS`.
+    # Consecutive samples of the time and those two. The first is the newest that is at least `LATENCY_HISTORY_NS` old.
     latency_samples_ns: deque[tuple[int, int, int]] = field(default_factory=deque)
 
-    def record_latencies(self, now_ns: int) -> None:
-        self.latency_samples_ns.append((now_ns, self.commit_latency_ns, self.round_trip_ns))
-        while self.latency_samples_ns[0][0] < now_ns - LATENCY_HISTORY_NS:
-            self.latency_samples_ns.popleft()
+    def record_latencies(self, now_ns: int, *, is_valid: bool) -> None:
+        """Add a sample if it `is_valid` for an idle cluster without faults. Any other restarts the history."""
+        samples = self.latency_samples_ns
+        if not is_valid:
+            samples.clear()
+            return
+        samples.append((now_ns, self.commit_latency_ns, self.round_trip_ns))
+        while len(samples) > 1 and samples[1][0] <= now_ns - LATENCY_HISTORY_NS:
+            samples.popleft()
 
     def check_disk(self, settings: Settings) -> None:
         free_bytes, minimum_mib = self.free_disk_bytes, settings.min_free_disk_mib
@@ -117,10 +122,11 @@ class Conditions:
             f"{spare_ns / MILLISECOND:.1f} ms (reserve-ahead needs no commit within it)"
         )
         # A commit that alone outlasts the pair points to a fault of the coordinators, which may pass. So may
-        # latencies that have recently been low enough.
-        is_permanent = all(
-            factor * (latency_ns + round_trip_ns * trip_count) > spare_ns
-            for _, latency_ns, round_trip_ns in self.latency_samples_ns
+        # latencies that have recently been low enough, or whose averages still include an election or a load.
+        samples = self.latency_samples_ns
+        is_history_complete = bool(samples) and samples[-1][0] - samples[0][0] >= LATENCY_HISTORY_NS
+        is_permanent = is_history_complete and all(
+            factor * (latency_ns + round_trip_ns * trip_count) > spare_ns for _, latency_ns, round_trip_ns in samples
         )
         if self.commit_latency_ns <= spare_ns and is_idle and is_permanent:
             raise ProgramRefusedError(f"commit latency: on an idle testbed {detail}")
