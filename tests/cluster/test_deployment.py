@@ -19,6 +19,7 @@ from qlease.cluster.deployment import write_deployment
 from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.doctor import examine_cluster
 from qlease.cluster.group_markers import MARKER_DIRECTORY
+from qlease.cluster.host_epochs import EPOCHS_FILE
 from qlease.cluster.identity import IDENTITY_FILE
 from qlease.cluster.launcher import open_cluster
 from qlease.cluster.partial_restore import PENDING_FILE
@@ -351,3 +352,32 @@ def test_node_of_a_replaced_host_does_not_restart_with_the_new_epoch(tmp_path):
         open_cluster(tmp_path / old_host).restart_node("worker-0")
         wait_until(lambda: "worker-0 has moved" in log_path.read_text() or cluster.query_statistics(["worker-0"]))
         assert not cluster.query_statistics(["worker-0"])
+
+
+def test_replica_with_a_stale_cluster_file_refuses_the_replaced_host(tmp_path):
+    write_plan(tmp_path, "--no-tls")
+    cluster = open_cluster(tmp_path / "plan")
+    old_host, stale_host, informed_host = (cluster.config.addresses[f"catalog-c{index}"].host for index in range(3))
+    shutil.copytree(tmp_path / "plan", tmp_path / "old/plan")
+    stale_cluster = open_cluster(tmp_path / "old/plan")
+
+    def list_leaders():
+        statuses = stale_cluster.query_replicas([f"{group}-c{index}" for group in groups for index in (0, 1)])
+        return [status.leader for status in statuses.values()]
+
+    groups = ("catalog", "ledger-0")
+    with contextlib.ExitStack() as stack:
+        processes = [stack.enter_context(run_host(tmp_path / "old", host)) for host in (old_host, stale_host)]
+        with run_host(tmp_path, informed_host):
+            cluster.wait_until_ready(list_replicas(cluster.layout))
+            processes[0].terminate()
+            processes[0].wait()
+            run_qlease("cluster", "replace-host", old_host, HOSTS[4], "--data-dir", tmp_path / "plan")
+            # The new host never runs, so only the informed peer can tell the stale one.
+            wait_until(lambda: len(list(tmp_path.glob(f"old/{stale_host}/nodes/*/{EPOCHS_FILE}"))) == 2, 30)
+        for group in groups:
+            open_cluster(tmp_path / "old" / stale_host).restart_node(f"{group}-c1")
+        stack.enter_context(run_host(tmp_path / "old", old_host))
+        wait_until(lambda: len(list_leaders()) == 4)
+        with pytest.raises(AssertionError):
+            wait_until(lambda: any(list_leaders()), 5)

@@ -109,12 +109,16 @@ def write_config(config: ClusterConfig, path: Path) -> None:
 
 
 class AddressBook:
-    """Resolves node names. It rereads a changed cluster file, so a node can move while its peers keep running."""
+    """Resolves node names. It rereads a changed cluster file, so a node can move while its peers keep running.
+
+    `learned_epochs` come from peers. The address of a node that has an earlier epoch in the file is unknown.
+    """
 
     def __init__(self, path: Path) -> None:
         self._path = path
         self._file_identity = self._read_file_identity()
         self.config = read_config(path)
+        self.learned_epochs: dict[str, int] = {}
 
     def reload_addresses(self) -> None:
         """Read the file if it has changed. A failed read leaves the last addresses in use, and is repeated."""
@@ -127,7 +131,9 @@ class AddressBook:
     def resolve_address(self, node_name: str) -> tuple[str, int] | None:
         self.reload_addresses()
         address = self.config.addresses.get(node_name)
-        return None if address is None else (address.host, address.port)
+        if address is None or address.epoch < self.learned_epochs.get(node_name, 0):
+            return None
+        return address.host, address.port
 
     def build_epoch_getter(self, own_name: str) -> Callable[[str], int]:
         """Return a function from a node's name to its present epoch. That of `own_name` stays as it is now."""
@@ -136,7 +142,7 @@ class AddressBook:
         def get_epoch(name: str) -> int:
             if name == own_name:
                 return own_epoch
-            return self.config.addresses[name].epoch if self.resolve_address(name) else 0
+            return self.config.addresses[name].epoch if self.resolve_address(name) else self.learned_epochs.get(name, 0)
 
         return get_epoch
 

@@ -24,6 +24,7 @@ from qlease.cluster.credentials import load_credentials, load_server_context
 from qlease.cluster.directory import ClusterDirectory, create_directory
 from qlease.cluster.garbage import collect_garbage_when_idle
 from qlease.cluster.group_markers import is_group_marked, mark_group_after_first_write
+from qlease.cluster.host_epochs import HostEpochs
 from qlease.cluster.identity import IdentityChecker
 from qlease.cluster.log_comparison import StoredPositions, summarize_log
 from qlease.cluster.log_verification import LogVerifier
@@ -191,14 +192,16 @@ async def serve_node(
     config = addresses.config
     if host not in (None, config.addresses[name].host):
         raise InvalidInputError(f"{name} has moved to {config.addresses[name].host}; stop the replaced host {host}")
-    get_epoch = addresses.build_epoch_getter(name)
     credentials = load_credentials(directory, config.use_tls)
     data_directory = directory.get_node_directory(name)
     create_directory(data_directory)
+    epochs = HostEpochs(addresses, name, data_directory)
     if is_replica := get_role(name) in ("ledger", "catalog"):
         await _wait_until_verified(name, addresses, credentials, directory)
     runner = create_runner(name, credentials, addresses.resolve_address)
-    runner.network.get_epoch = get_epoch
+    runner.network.get_epoch = epochs.get_epoch
+    runner.network.list_shared_epochs = epochs.list_shared_epochs
+    runner.network.adopt_epochs = epochs.adopt_epochs
     probes = ProbeService(runner, credentials, addresses.resolve_address, data_directory)
     runner.handle_probe = probes.handle_message
     coroutines: list[Coroutine[Any, Any, None]] = []

@@ -75,6 +75,10 @@ class PeerConnection(asyncio.Protocol):
     def peer_epoch(self) -> int:
         return self._handshake.peer_epoch
 
+    @property
+    def shared_epochs(self) -> dict[str, int]:
+        return self._handshake.shared_epochs
+
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
         self.transport.set_write_buffer_limits(MAX_WRITE_BUFFER_BYTES, MAX_WRITE_BUFFER_BYTES // 2)

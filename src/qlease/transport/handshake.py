@@ -27,22 +27,33 @@ class Hello(msgspec.Struct, frozen=True, array_like=True):
     destination: NodeName
     nonce: bytes
     epoch: int = 0
+    shared_epochs: dict[str, int] = {}
 
 
 class Challenge(msgspec.Struct, frozen=True, array_like=True):
     nonce: bytes
     proof: bytes
+    shared_epochs: dict[str, int] = {}
 
 
 class Handshake:
     """One side of a handshake. `peer_name` is given for the dialer and learned by the acceptor.
 
     `get_epoch` returns the epoch of a node's address. A dialer with an earlier one runs on a host that was replaced.
+    `list_shared_epochs` returns the epochs that a peer must know before it sends or receives a message.
     """
 
     def __init__(
-        self, secret: bytes, local_name: str, peer_name: str = "", get_epoch: Callable[[str], int] = lambda _: 0
+        self,
+        secret: bytes,
+        local_name: str,
+        peer_name: str = "",
+        get_epoch: Callable[[str], int] = lambda _: 0,
+        list_shared_epochs: Callable[[str], dict[str, int]] = lambda _: {},
     ) -> None:
+        self._list_shared_epochs = list_shared_epochs
+        # The highest epochs that either side has sent.
+        self.shared_epochs = list_shared_epochs(peer_name)
         self._get_epoch = get_epoch
         self.peer_name = peer_name
         # The epoch of the peer's host: for the dialer, that of the address that it has just resolved.
@@ -57,7 +68,12 @@ class Handshake:
     def create_hello(self) -> bytes:
         """Return the dialer's first payload."""
         hello = Hello(
-            PROTOCOL_VERSION, self._local_name, self.peer_name, self._nonce, self._get_epoch(self._local_name)
+            PROTOCOL_VERSION,
+            self._local_name,
+            self.peer_name,
+            self._nonce,
+            self._get_epoch(self._local_name),
+            self.shared_epochs,
         )
         self._transcript = msgspec.msgpack.encode(hello)
         return self._transcript
@@ -66,8 +82,9 @@ class Handshake:
         """Return the payload to send next, if any. Raises `ProtocolError` or `msgspec.DecodeError`."""
         if self.is_dialer:
             challenge = msgspec.msgpack.decode(payload, type=Challenge)
-            self._transcript += challenge.nonce
+            self._transcript += challenge.nonce + msgspec.msgpack.encode(challenge.shared_epochs)
             self._verify_proof(b"acceptor", challenge.proof)
+            self.shared_epochs = challenge.shared_epochs
             return self._compute_proof(b"dialer")
         if self._transcript:
             self._verify_proof(b"dialer", payload)
@@ -80,8 +97,13 @@ class Handshake:
         if hello.epoch < self._get_epoch(hello.source):
             raise ProtocolError(f"{hello.source} runs on a host that `cluster replace-host` has replaced; stop it")
         self.peer_name, self.peer_epoch = hello.source, hello.epoch
-        self._transcript = payload + self._nonce
-        return msgspec.msgpack.encode(Challenge(self._nonce, self._compute_proof(b"acceptor")))
+        self.shared_epochs = hello.shared_epochs | {
+            name: epoch
+            for name, epoch in self._list_shared_epochs(hello.source).items()
+            if epoch > hello.shared_epochs.get(name, 0)
+        }
+        self._transcript = payload + self._nonce + msgspec.msgpack.encode(self.shared_epochs)
+        return msgspec.msgpack.encode(Challenge(self._nonce, self._compute_proof(b"acceptor"), self.shared_epochs))
 
     def _compute_proof(self, role: bytes) -> bytes:
         return hmac.digest(self._secret, role + self._transcript, "sha256")

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from typing import Final
 
 from qlease.transport.connection import MessageHandler, PeerConnection, configure_socket
+from qlease.transport.framing import ProtocolError
 from qlease.transport.handshake import Handshake
 from qlease.transport.inbox import Inbox
 from qlease.transport.name_lookup import resolve_host
@@ -65,6 +66,9 @@ class PeerNetwork:
         # Gets the name of a peer from which bytes have arrived that complete no payload.
         self.report_partial_frame: Callable[[str], None] = lambda _: None
         self.get_epoch: Callable[[str], int] = lambda _: 0
+        self.list_shared_epochs: Callable[[str], dict[str, int]] = lambda _: {}
+        # Gets the epochs that a peer has sent, and returns whether one was new.
+        self.adopt_epochs: Callable[[dict[str, int]], bool] = lambda _: False
         self._name = name
         self._credentials = credentials
         self._resolve_address = resolve_address
@@ -116,14 +120,18 @@ class PeerNetwork:
             self.inbox.close()
 
     def close_replaced_connections(self) -> None:
-        """Close the connections to hosts whose nodes have moved to a later epoch."""
+        """Close the connections to hosts whose nodes have moved to a later epoch, and to peers that may not know so."""
         for connection in list(filter(self._is_replaced, self.connections)):
             connection.transport.abort()
 
     def register_connection(self, connection: PeerConnection) -> MessageHandler:
         peer_name = connection.peer_name
+        if self.adopt_epochs({peer_name: connection.peer_epoch} | connection.shared_epochs) or connection.shared_epochs:
+            self.close_replaced_connections()
+        if self._is_replaced(connection):
+            raise ProtocolError("a host was replaced during the handshake")
         self.connections.add(connection)
-        if self._is_closed or self._is_replaced(connection):
+        if self._is_closed:
             connection.transport.abort()
         elif self._should_route_through(connection):
             self._routes[peer_name] = connection
@@ -141,10 +149,12 @@ class PeerNetwork:
                 self.wake()
 
     def _is_replaced(self, connection: PeerConnection) -> bool:
-        return connection.peer_epoch < self.get_epoch(connection.peer_name)
+        epochs = self.list_shared_epochs(connection.peer_name)
+        is_peer_stale = any(epoch > connection.shared_epochs.get(name, 0) for name, epoch in epochs.items())
+        return is_peer_stale or connection.peer_epoch < self.get_epoch(connection.peer_name)
 
     def _create_handshake(self, peer_name: str = "") -> Handshake:
-        return Handshake(self._credentials.secret, self._name, peer_name, self.get_epoch)
+        return Handshake(self._credentials.secret, self._name, peer_name, self.get_epoch, self.list_shared_epochs)
 
     def _read_inbox(self, inbox: Inbox) -> None:
         inbox.deliver_payloads()
