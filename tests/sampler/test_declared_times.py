@@ -48,6 +48,8 @@ def test_idle_times_do_not_depend_on_the_estimates_of_log_time(monkeypatch, samp
     assert set((times_ns[:, 3:] - times_ns[:, 1:3]).flat) == {2 * MILLISECOND}
     # A remote gate has the time of its later end.
     assert set(times_ns[:, 1:3].max(axis=1) - times_ns[:, 0]) == {MILLISECOND}
+    leads_ns = np.frombuffer(sampling_jobs[-1].end_leads_ns, np.int64).reshape(-1, 2)[:-2:5]
+    assert set((times_ns[:, 1:3] - (times_ns[:, :1] - leads_ns)).flat) == {MILLISECOND}
 
 
 @pytest.mark.parametrize("fault", ["jump", "restart"])

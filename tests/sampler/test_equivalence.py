@@ -338,7 +338,6 @@ def test_the_earlier_end_of_a_remote_gate_relaxes_once(gates):
     assert_probabilities(job.result().counts, {"1": probability, "0": 1 - probability})
 
 
-@pytest.mark.xfail(reason="the gate is applied at its later end's time", raises=AssertionError, strict=True)
 def test_the_earlier_end_of_a_remote_gate_does_not_relax_while_the_other_measures():
     overrides = (ProcessorOverride(0, t1_ms=100), ProcessorOverride(1, measurement_duration_us=5000))
     spec = TestbedSpec(processor_count=2, links=((0, 1),), measurement_duration_us=100, processor_overrides=overrides)
@@ -349,6 +348,38 @@ def test_the_earlier_end_of_a_remote_gate_does_not_relax_while_the_other_measure
     excited = math.exp(-(times_s[1] - 4900e-6 - times_s[0]) / 0.1)
     flip = 2 / 3 * (1 - record.results["fidelity"].min())
     assert job.result().counts["1"] / 20_000 >= excited * (1 - flip) + (1 - excited) * flip - 0.01
+
+
+def measure_beside_slow_processor(body, duration_us):
+    """Return the counts of three points. Only q relaxes, and the measurements of r take `duration_us`."""
+    overrides = (ProcessorOverride(0, t1_ms=20), ProcessorOverride(1, measurement_duration_us=duration_us))
+    spec = replace(SPEC, success_probability=1, initial_fidelity=1, memory_coherence_ms=1e8)
+    job = VirtualCluster(replace(spec, measurement_duration_us=100, processor_overrides=overrides)).submit(
+        f"{QASM3}input float theta; qubit q; qubit r; bit c; {body} rz(theta) r;",
+        bindings={"theta": [0.1, 0.2, 0.3]},
+        partition=[0, 1],
+        pinned=True,
+        shots=20_000,
+        seed=1,
+    )
+    return job.result().point_counts
+
+
+@pytest.mark.parametrize("gate", ["cx q, r;", "h r; cz r, q; h r;"])
+def test_each_end_of_a_remote_gate_acts_at_its_own_time(gate):
+    """Only the relaxation before the gate reaches r, so the duration of its measurement must not matter."""
+    fast, slow = (measure_beside_slow_processor(f"x q; {gate} c = measure r;", duration) for duration in (100, 8000))
+    assert_same_distribution(fast[0], slow[0])
+
+
+@pytest.mark.parametrize("gate", ["cz q, r;", "cz r, q;"])
+def test_a_qubit_starts_the_next_point_after_its_own_end_of_a_remote_gate(gate):
+    declared_counts, gate_counts = (
+        measure_beside_slow_processor(f"{excitation} delay[20ms] q; c = measure q; {gate}", 8000)
+        for excitation in (format_bit_flip(0.5), "h q;")
+    )
+    for counts in zip(declared_counts, gate_counts, strict=True):
+        assert_same_distribution(*counts)
 
 
 @pytest.mark.usefixtures("tested_bit_lowering")

@@ -177,6 +177,8 @@ class Teleporter:
         if host.has_relaxation:
             operation_id = run.number << NUMBER_BITS | attempt.key >> ATTEMPT_BITS
             session.report.declared_end_rows += DECLARED_ROW.pack(operation_id, attempt.measured_ns, attempt.ready_ns)
+            end_times_ns = (0, attempt.measured_ns) if stop.position else (attempt.measured_ns, 0)
+            session.report.end_time_rows += DECLARED_ROW.pack(operation_id, *end_times_ns)
         if clock_ns > session.latest_ns:
             session.latest_ns = clock_ns
         if host.is_tracing:

@@ -22,6 +22,8 @@ from qlease.model.program import Placement
 
 _NO_ROWS: Final = bytearray()
 _COMPRESSION_LEVEL: Final = -1
+# The large tables of a `HistoryRecord`. All but the last belong to the results.
+_TABLE_NAMES: Final = ("results", "remotes", "hops", "declared_times", "end_times", "pairs")
 
 
 class _ProgramDelta(msgspec.Struct, array_like=True, gc=False):
@@ -171,14 +173,14 @@ class StateMirror:
             program.initial_commits, placement = mirrored.initial_commits, mirrored.placement
             decode: Callable[[bytes], Any] = msgspec.Raw if is_for_encoding else _placement_decoder.decode
             program.placement = decode(placement) if isinstance(placement, bytes) else placement
-            history = program.history
-            history.results, history.remotes, history.hops, history.declared_times, history.pairs = mirrored.tables
+            for name, table in zip(_TABLE_NAMES, mirrored.tables, strict=True):
+                setattr(program.history, name, table)
             record.programs[program_id] = program
         return record
 
 
 def _list_tables(history: HistoryRecord) -> list[bytearray]:
-    return [history.results, history.remotes, history.hops, history.declared_times, history.pairs]
+    return [getattr(history, name) for name in _TABLE_NAMES]
 
 
 def _mark_program(program: Program) -> _Mark:
@@ -186,12 +188,10 @@ def _mark_program(program: Program) -> _Mark:
     small_record = replace(
         record,
         progress=ProgressRecord(committed_count=record.progress.committed_count),
-        history=replace(
-            history, results=_NO_ROWS, remotes=_NO_ROWS, hops=_NO_ROWS, declared_times=_NO_ROWS, pairs=_NO_ROWS
-        ),
+        history=replace(history, **dict.fromkeys(_TABLE_NAMES, _NO_ROWS)),
         initial_commits=b"",
         placement=None,
     )
-    starts = [history.result_starts[-1]] * 4 + [history.pair_starts[-1]]
+    starts = [history.result_starts[-1]] * (len(_TABLE_NAMES) - 1) + [history.pair_starts[-1]]
     sizes = [*map(len, _list_tables(history)[:-1]), program.history.count_confirmed_bytes()]
     return _Mark(_encoder.encode(small_record), record.run, record.placement, starts, sizes)

@@ -24,6 +24,7 @@ class Commits(NamedTuple):
     """Newly committed operations. `frames` has the OR of each one's reported frame values.
 
     `declared_times` has a `DECLARED_TIMES_ROW` for each, with the later end's times. It is 0 if none was reported.
+    So is `end_times`, which has an `END_TIMES_ROW` for each.
     """
 
     ids: Table
@@ -31,6 +32,7 @@ class Commits(NamedTuple):
     executed_times_ns: Table
     frames: Table
     declared_times: Table
+    end_times: Table
 
 
 class _PendingValues:
@@ -72,11 +74,13 @@ class Frontier:
         self._waiting: Table = np.frombuffer(record.waiting, np.int64).reshape(-1, 3)
         self._frames = _PendingValues(record.frames, 1, np.bitwise_or)
         self._declared_times = _PendingValues(record.declared_rows, 2, np.maximum)
+        self._end_times = _PendingValues(record.end_time_rows, 2, np.maximum)
         self._index_runs()
 
     def update_record(self) -> None:
         self._record.waiting, self._record.frames = self._waiting.tobytes(), self._frames.rows.tobytes()
         self._record.declared_rows = self._declared_times.rows.tobytes()
+        self._record.end_time_rows = self._end_times.rows.tobytes()
 
     def add_run(self, run: int, progress: Progress) -> None:
         """`run` must be above the other live runs."""
@@ -88,6 +92,7 @@ class Frontier:
         self._waiting = self._waiting[self._waiting[:, 0] >> NUMBER_BITS != run]
         self._frames.remove_run(run)
         self._declared_times.remove_run(run)
+        self._end_times.remove_run(run)
         self._index_runs()
 
     def commit_operations(self, ids: Table, finish_times_us: Table, executed_times_ns: Table) -> tuple[Mask, Commits]:
@@ -120,7 +125,8 @@ class Frontier:
         committed_ids, record = committed[:, 0], self._record
         frames = self._frames.take_values(committed_ids, record.new_frames, self.live_runs)[:, 0]
         declared_times = self._declared_times.take_values(committed_ids, record.new_declared_rows, self.live_runs)
-        commits = Commits(committed_ids, times_us[is_committed], committed[:, 2], frames, declared_times)
+        end_times = self._end_times.take_values(committed_ids, record.new_end_time_rows, self.live_runs)
+        commits = Commits(committed_ids, times_us[is_committed], committed[:, 2], frames, declared_times, end_times)
         return is_first[old_count:], commits
 
     def _index_runs(self) -> None:

@@ -9,6 +9,7 @@ from qlease.ledger.progress import FINISH_TIME_SHIFT
 from qlease.ledger.records import FORMAT_VERSION, LiveProgramRecord
 from qlease.ledger.tables import (
     DECLARED_TIMES_ROW,
+    END_TIMES_ROW,
     HOP_ROW,
     PAIR_ROW,
     REMOTE_ROW,
@@ -119,6 +120,7 @@ class History:
             self._archive.put_page("results", page)
             tail.result_starts.append(page.next_start)
             tail.declared_times = tail.declared_times[DECLARED_TIMES_ROW.size * (page.next_start - page.first) :]
+            tail.end_times = tail.end_times[END_TIMES_ROW.size * remote_bytes // REMOTE_ROW.size :]
             tail.stored_log_fidelity = self.compute_log_fidelity()
             self._extend_physical_range()
             tail.results, tail.remotes, tail.hops = bytearray(), bytearray(), bytearray()
@@ -151,6 +153,8 @@ class History:
         hops = read_columns(tail.hops[len(tail.hops) - int(remotes[0].sum()) * HOP_ROW.size :], HOP_ROW)
         offset = DECLARED_TIMES_ROW.size * (start - tail.result_starts[-1])
         declared_times = tail.declared_times[offset : offset + DECLARED_TIMES_ROW.size * len(numbers)]
+        offset = END_TIMES_ROW.size * (len(tail.remotes) // REMOTE_ROW.size - remote_count)
+        end_times = tail.end_times[offset : offset + END_TIMES_ROW.size * remote_count]
         return ResultPage(
             program_id=record.program_id,
             operation_count=circuit.operation_count,
@@ -171,6 +175,7 @@ class History:
             remotes=pack_columns(remotes),
             hops=pack_columns(hops),
             declared_times=pack_columns(read_columns(declared_times, DECLARED_TIMES_ROW)) if declared_times else b"",
+            end_times=pack_columns(read_columns(end_times, END_TIMES_ROW)) if end_times else b"",
         )
 
     def build_pair_page(self, start: int, live_pairs: list[HeraldReport]) -> PairPage:

@@ -57,6 +57,8 @@ class ReportJoiner:
             self._record.new_frames.append(report.frames)
         if report.declared_rows:
             self._record.new_declared_rows.append(report.declared_rows)
+        if report.end_time_rows:
+            self._record.new_end_time_rows.append(report.end_time_rows)
         if report.local_groups:
             self._record.local_groups.append(report.local_groups)
             self._record.local_operations.append(report.local_operations)
@@ -159,6 +161,8 @@ class ReportJoiner:
                 )
                 if (declared_times := commits.declared_times[start:end]).any():
                     program.record.history.declared_times += declared_times.tobytes()
+                    if (end_times := commits.end_times[start:end][is_remote[start:end]]).any():
+                        program.record.history.end_times += end_times.tobytes()
                 programs.append(program)
                 if self.new_numbers is not None:
                     self.new_numbers.setdefault(program.record.program_id, []).append(numbers[start:end])

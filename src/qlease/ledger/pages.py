@@ -58,6 +58,7 @@ class ResultPage(Page, kw_only=True):
     nanoseconds from the executed time to the finish time, frame, and in a rewritten circuit the source operation.
     Before `format_version` 3 they end with the condition, and storage times are in microseconds.
     `declared_times` has a `DECLARED_TIMES_ROW` for each result. It is empty without relaxation, and before 0.6.0.
+    So is `end_times`, which has an `END_TIMES_ROW` for each remote result.
     """
 
     format_version: int = 2
@@ -69,6 +70,7 @@ class ResultPage(Page, kw_only=True):
     remotes: bytes = pack_empty_table(7)
     hops: bytes = pack_empty_table(3)
     declared_times: bytes = b""
+    end_times: bytes = b""
 
 
 class EpochLease(msgspec.Struct, array_like=True):
@@ -92,6 +94,7 @@ class ResultSummary(NamedTuple):
     """Columns for a `SamplingJob`. The first six have a row for every result, and the others for each remote one.
 
     `log_times_ns` has the executed times in log time. The other times are declared ones, if the page has those.
+    `end_leads_ns` says how long before the executed time each end measured, and is 0 where that is unknown.
     """
 
     numbers: Table
@@ -105,6 +108,7 @@ class ResultSummary(NamedTuple):
     residuals: Table
     fidelities: NDArray[np.float64]
     ready_times_ns: Table
+    end_leads_ns: Table
 
 
 def compute_fidelities(
@@ -124,6 +128,9 @@ def summarize_results(page: ResultPage) -> ResultSummary:
     if page.declared_times:
         declared_times = unpack_columns(page.declared_times)
         executed_times_ns, ready_times_ns = declared_times[0], declared_times[1, is_remote]
+    end_leads_ns = np.zeros((remotes.shape[1], 2), np.int64)
+    if page.end_times:
+        end_leads_ns = (executed_times_ns[is_remote] - unpack_columns(page.end_times)).T
     return ResultSummary(
         results[0],
         np.full(len(log_times_ns), page.epoch),
@@ -136,6 +143,7 @@ def summarize_results(page: ResultPage) -> ResultSummary:
         compute_by_products(remotes[0], hops[2]) ^ remotes[4],
         compute_fidelities(remotes, hops, page.links, page.coherence_ns),
         ready_times_ns,
+        end_leads_ns,
     )
 
 
@@ -156,6 +164,9 @@ def build_sampling_job(program_id: str, program: CompiledProgram, summaries: Ite
         remote_starts[summary.remote_numbers < program.circuit.operation_count],
         np.column_stack((delays, executed_times_ns[delays] - delays_ns)),
     )
+    end_leads_ns = np.zeros((len(order) if summary.end_leads_ns.any() else 0, 2), np.int64)
+    if len(end_leads_ns):
+        end_leads_ns[summary.remote_numbers] = summary.end_leads_ns
     return SamplingJob(
         program_id,
         program.circuit,
@@ -179,6 +190,7 @@ def build_sampling_job(program_id: str, program: CompiledProgram, summaries: Ite
         twirled_qubits=program.twirled_qubits,
         note=program.sampling_note,
         start_times_ns=np.concatenate(starts).tobytes(),
+        end_leads_ns=end_leads_ns.tobytes(),
     )
 
 

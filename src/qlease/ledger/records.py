@@ -40,6 +40,8 @@ class JoinRecord(msgspec.Struct):
     # Like `frames` and `new_frames`, for rows of `DECLARED_ROW`.
     declared_rows: bytes = b""
     new_declared_rows: list[bytes] = []
+    end_time_rows: bytes = b""
+    new_end_time_rows: list[bytes] = []
 
 
 class RunRecord(msgspec.Struct, array_like=True):
@@ -78,6 +80,8 @@ class HistoryRecord(msgspec.Struct):
     has_bounded_pages: bool = False
     # A `DECLARED_TIMES_ROW` for each of `results`, or none if the epoch's workers do not report them.
     declared_times: bytearray = bytearray()
+    # Likewise, an `END_TIMES_ROW` for each of `remotes`.
+    end_times: bytearray = bytearray()
 
 
 class ProgressRecord(msgspec.Struct):

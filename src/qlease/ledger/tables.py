@@ -18,6 +18,8 @@ RESULT_ROW = np.dtype([("number", "<i4"), ("frame", "u1"), ("executed_ns", "<i8"
 REMOTE_ROW = Struct("<7q")
 # The executed time, and a remote operation's ready time or else 0, in nanoseconds of declared time.
 DECLARED_TIMES_ROW = Struct("<2q")
+# The executed times of a remote operation's first and second end, in nanoseconds of declared time.
+END_TIMES_ROW = Struct("<2q")
 # Link, sequence, measured bits (Z basis at the hop's start + 2 * X basis at its end).
 HOP_ROW = Struct("<3q")
 # Key, epoch, hop, sequence, link, birth, time of the final state, outcome.

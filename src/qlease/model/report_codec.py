@@ -76,6 +76,8 @@ class PackedReport(msgspec.Struct, array_like=True, gc=False):
     herald_ranges: list[tuple[int, int]] = []
     # A `DECLARED_ROW` for each local operation and each end, if the testbed's data qubits relax.
     declared_rows: bytes = b""
+    # Then also one for each end, with the executed times of the first and the second end. The other end's is 0.
+    end_time_rows: bytes = b""
 
 
 class _Codecs(threading.local):
@@ -109,8 +111,8 @@ def encode_report(report: Report, max_lag_us: int = 0) -> bytes:
 def encode_packed_report(report: PackedReport) -> bytes:
     """The rows compress to about a fifth, and every replica receives and writes them."""
     fields = (report.worker, report.incarnation, report.sequence, report.acknowledged_sequence, report.offset_us)
-    # `declared_rows` is the last field, and is omitted if it is empty.
-    body = report if report.declared_rows else msgspec.structs.astuple(report)[:-1]
+    # `declared_rows` and `end_time_rows` are the last fields, and are omitted if they are empty.
+    body = report if report.declared_rows else msgspec.structs.astuple(report)[:-2]
     return _HEADER.pack(Kind.REPORT, *fields) + _codecs.compressor.compress(_encoder.encode(body))
 
 

@@ -122,5 +122,9 @@ class SamplingJob(msgspec.Struct, frozen=True):
     note: str | None = None
     # An operation and its start (int64) for each remote operation and each leading delay of the first execution.
     start_times_ns: bytes = b""
-    # In the job of a later point of a program: the `executed_times_ns` of the execution before the job's first.
+    # How long before its executed time each operation acts on its first and on its second qubit (int64, by number).
+    # Only the earlier end of a remote operation has a lead. The column is empty if none is known.
+    end_leads_ns: bytes = b""
+    # In the job of a later point of a program: the two columns for the execution before the job's first.
     previous_times_ns: bytes = b""
+    previous_leads_ns: bytes = b""

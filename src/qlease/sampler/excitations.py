@@ -48,6 +48,10 @@ def compute_initialization_times(job: SamplingJob, operations: Operations, proce
     last_rows = np.zeros(operations.qubit_count, dtype=np.intp)
     np.maximum.at(last_rows, qubits, rows)
     times_ns: Integers = executed_ns[last_rows, :-1]
+    if job.end_leads_ns:
+        leads_ns = np.frombuffer(job.previous_leads_ns + job.end_leads_ns, dtype=np.int64).reshape(-1, count, 2)
+        last_sides = (operands[last_rows, 1] == np.arange(operations.qubit_count)).astype(np.intp)
+        times_ns -= leads_ns[:-1, last_rows, last_sides].T
     if job.previous_times_ns:
         return times_ns
 

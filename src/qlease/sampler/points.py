@@ -13,7 +13,7 @@ _LISTED_COLUMNS = {
     "operation_numbers": {"residuals": 1, "fidelities": 8, "corrections": 1},
     "frame_numbers": {"frame_values": 1},
 }
-_OPERATION_COLUMNS = {"executed_times_ns": 8, "processors": 8}
+_OPERATION_COLUMNS = {"executed_times_ns": 8, "processors": 8, "end_leads_ns": 16}
 
 
 def compute_point_seed(job: SamplingJob, point: int) -> int | None:
@@ -47,6 +47,7 @@ def iterate_point_jobs(job: SamplingJob) -> Iterator[SamplingJob]:
         if point:
             stop = 8 * point * operation_count
             columns["previous_times_ns"] = job.executed_times_ns[stop - 8 * job.circuit.operation_count : stop]
+            columns["previous_leads_ns"] = job.end_leads_ns[2 * (stop - 8 * job.circuit.operation_count) : 2 * stop]
         parameters[indices] = angles[point]
         circuit = msgspec.structs.replace(job.circuit, parameters=parameters.tobytes(), points=None)
         seed = compute_point_seed(job, point)

@@ -202,12 +202,14 @@ class DataQubitNoise:
         return np.frombuffer(job.executed_times_ns, dtype=np.int64).reshape(-1, len(self._operations)).T
 
     def _compute_times(self, job: SamplingJob, uses: _Uses) -> Integers:
-        """Return when `uses` act. A remote gate has the time of its later end, which its other qubit need not await."""
+        """Return when `uses` act. Without `end_leads_ns`, later operations bound the time of an earlier end."""
         operations, rows = self._operations, uses.operations
         table_ns = np.array([(spec.gate_duration_ns, spec.measurement_duration_ns) for spec in job.processor_specs])
         durations_ns = table_ns[self._processors[rows, uses.sides], operations.is_collapse[rows, None].astype(np.intp)]
         is_remote = self._is_remote[rows, None]
         ends_ns = self._view_executed_times(job)[rows]
+        if job.end_leads_ns:
+            ends_ns -= np.frombuffer(job.end_leads_ns, np.int64).reshape(-1, len(operations), 2)[:, rows, uses.sides].T
         starts_ns = np.where(is_remote | uses.is_idle[:, None], ends_ns, ends_ns - durations_ns)
         # A measurement acts when it starts, because `readout_error` includes the decay while it lasts.
         times_ns = np.where((operations.gates == Gate.MEASURE)[rows, None], starts_ns, ends_ns)
