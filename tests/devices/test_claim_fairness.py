@@ -1,28 +1,58 @@
-"""One program's slot claims must not block another's."""
+"""One program's slot claims must not block another's. All times are virtual."""
 
 import pytest
 
 from qlease.model.node import SECOND
 from qlease.model.program import Submission
 from qlease.model.testbed import LinkOverride, TestbedSpec
-from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
+from qlease.verify.simulated_audit import SimulatedAuditor
+from tests.verify.test_lone_programs import build_chains, start_cluster
 
-HEADER = 'OPENQASM 2.0; include "qelib1.inc"; '
+SETTINGS = [{}, {"claim_protocol": "wound-wait"}, {"swapping": "sequential"}, {"policy": "reserve-after-herald"}]
 
 
-@pytest.mark.xfail(reason="all older claims on the hub's slots go first", raises=AssertionError, strict=True)
-def test_claims_on_a_slow_route_leave_a_turn_for_a_fast_one():
-    slow_links = tuple(LinkOverride((0, end), success_probability=0.0002) for end in (1, 2))
-    links = tuple((0, end) for end in range(1, 5))
-    spec = TestbedSpec(processor_count=5, links=links, communication_qubits=3, link_overrides=slow_links)
-    cluster = SimulatedCluster(build_layout(spec), 0)
-    cluster.wait_until_ready()
-    options = {"pinned": True, "optimize": False, "shots": 0}
-    slow = Submission(HEADER + "qreg a[8]; qreg b[8]; cx a, b;", partition=[1] * 8 + [2] * 8, **options)
-    slow_job = cluster.submit(slow, "alice")
-    cluster.simulator.run_for(SECOND)
-    job = cluster.submit(Submission(HEADER + "qreg q[2]; cx q[0], q[1];", partition=[3, 4], **options), "bob")
-    cluster.simulator.run_for(3 * SECOND)
-    if refusal := slow_job.refusal or job.refusal:
-        raise refusal
-    assert job.is_done
+def start_star(success_probability, slot_count, worker_count, settings):
+    """Return a cluster whose links from processor 0 to 1 and 2 have `success_probability`."""
+    testbed = TestbedSpec(
+        processor_count=5,
+        links=tuple((0, end) for end in range(1, 5)),
+        communication_qubits=slot_count,
+        coordinator_round_trip_ms=(5, 5),
+        link_overrides=tuple(LinkOverride((0, end), success_probability=success_probability) for end in (1, 2)),
+    )
+    return start_cluster(testbed, worker_count, **settings)
+
+
+def submit_parallel_gates(cluster, ends, gate_count, user):
+    source = f'include "qelib1.inc"; qreg a[{gate_count}]; qreg b[{gate_count}]; cx a, b;'
+    partition = [ends[0]] * gate_count + [ends[1]] * gate_count
+    return cluster.submit(Submission(source, partition=partition, pinned=True, optimize=False, shots=0), user)
+
+
+@pytest.mark.parametrize("settings", SETTINGS, ids=str)
+@pytest.mark.parametrize(
+    ("success_probability", "gate_count", "slot_count", "worker_count"),
+    [(0.0002, 8, 3, 2), (0.00005, 8, 3, 1), (0.0002, 32, 2, 3), (0.002, 32, 3, 1)],
+)
+def test_claims_on_a_slow_route_leave_a_turn_for_a_fast_one(
+    success_probability, gate_count, slot_count, worker_count, settings
+):
+    cluster = start_star(success_probability, slot_count, worker_count, settings)
+    slow_job = submit_parallel_gates(cluster, (1, 2), gate_count, "alice")
+    cluster.simulator.run_for(SECOND // 4)
+    for _ in range(3):
+        job = submit_parallel_gates(cluster, (3, 4), 1, "bob")
+        assert cluster.simulator.wait_until(lambda job=job: job.is_done, SECOND)
+        assert (job.status.state, job.status.rollback_count) == ("completed", 0)
+    assert cluster.get_status(slow_job).state == "running"
+
+
+@pytest.mark.parametrize("settings", SETTINGS, ids=str)
+def test_slow_routes_that_preempt_each_other_finish(settings):
+    cluster = start_star(0.001, 3, 2, settings)
+    auditor = SimulatedAuditor(cluster)
+    for ends in ((1, 2), (2, 1), (1, 3)):
+        cluster.submit(build_chains(ends, 1, 3, shots=1), f"user-{ends[0]}")
+    assert cluster.run_until_done(20 * SECOND)
+    assert {(job.status.state, job.status.rollback_count) for job in cluster.jobs} == {("completed", 0)}
+    assert auditor.audit_after_recovery().violations == []

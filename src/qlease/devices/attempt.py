@@ -27,6 +27,7 @@ MEASURED: Final = 16
 DONE: Final = 32
 ABORTED: Final = 64
 
+# One in this many attempts has the full lead, so a wrong estimate cannot fail all. Booking conflicts do not count.
 FULL_LEAD_INTERVAL: Final = 8
 
 # A one-hop end measures at its herald, and a pool assigns halves that exist. A neighbor may be the first to start.
@@ -46,12 +47,14 @@ class Attempt:
 
     A booked attempt starts at `start_ns`; its booking travelled in the direction `booking_step`.
     It has a `priority` once it has started. `is_refusable` and the latencies are those of its `Booking`.
+    With `has_full_lead`, it starts beyond the whole lookahead, and no estimate of real time aborts it.
     """
 
     __slots__ = (
         "attempt_id",
         "booking_step",
         "halves",
+        "has_full_lead",
         "is_refusable",
         "key",
         "lead_ns",
@@ -78,20 +81,13 @@ class Attempt:
         self.state = REQUESTED
         self.halves: dict[int, Herald] = {}
         self.priority: int | None = None
+        self.has_full_lead = False
 
     def enter_state(self, state: int) -> None:
         assert TRANSITIONS[self.state] & state, (
             f"attempt {self.attempt_id} cannot go from state {self.state} to {state}"
         )
         self.state = state
-
-    @property
-    def has_full_lead(self) -> bool:
-        """Whether the attempt starts beyond the whole lookahead, and no estimate of real time aborts it.
-
-        One in `FULL_LEAD_INTERVAL` attempts of an operation does, so a wrong estimate cannot fail all of them.
-        """
-        return (self.key + 1) % FULL_LEAD_INTERVAL == 0
 
     def adopt_latencies(self, message: PlanningMessage) -> None:
         self.transit_ns, self.margin_ns, self.lead_ns = message.transit_ns, message.margin_ns, message.lead_ns
@@ -124,15 +120,18 @@ class EndAttempt(Attempt):
     arrived, and `birth_ns` is a lower bound, on this worker's clock, on the births that those have reported. The
     correction is declared for `due_ns`, and the oldest pair was born at `oldest_ns`. With `is_deferred`, successors do
     not wait for it. `last_outcome` is that of the attempt before. Measuring clears `halves`, and keeps
-    the half's `sequence` and `storage_ns`.
+    the half's `sequence` and `storage_ns`. `claim_priority` is kept by the retry after a booking conflict, and
+    `failure_count` counts the operation's other aborts.
     """
 
     __slots__ = (
         "alternatives",
         "birth_ns",
+        "claim_priority",
         "correction",
         "due_ns",
         "execution",
+        "failure_count",
         "holding_ns",
         "index",
         "is_deferred",
@@ -171,5 +170,13 @@ class EndAttempt(Attempt):
         self.ready_ns = ready_ns
         self.alternatives = alternatives
         self.joined: Joined | None = None
-        self.sender_mask = self.correction = 0
+        self.claim_priority: int | None = None
+        self.sender_mask = self.correction = self.failure_count = 0
         self.birth_ns = NEVER_NS
+
+    def create_retry(self, is_conflict: bool) -> "EndAttempt":
+        retry = EndAttempt(self.execution, self.index, self.ready_ns, self.key + 1, self.stop, self.alternatives)
+        retry.claim_priority = self.claim_priority if is_conflict else None
+        retry.failure_count = self.failure_count + (not is_conflict)
+        retry.has_full_lead = (retry.failure_count + 1) % FULL_LEAD_INTERVAL == 0
+        return retry

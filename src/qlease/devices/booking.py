@@ -91,7 +91,7 @@ class BookingAgent(ClaimingSource):
             table.slots.top_up(port, time_ns)
 
     def withdraw_attempt(self, attempt: Attempt, time_ns: int) -> None:
-        self.claims.release_claim(attempt, time_ns)
+        self._release_claim(attempt, time_ns)
         is_one_hop = attempt.stop.is_one_hop
         for port in attempt.stop.ports:
             if is_one_hop or port.bookings.pop(attempt.attempt_id, None) is not None:
@@ -163,7 +163,7 @@ class BookingAgent(ClaimingSource):
         step = -1 if stop.position else 1
         header = (0, 0, time_ns, run, attempt.key, stop.route, stop.position, step)
         latency = (attempt.transit_ns, attempt.margin_ns, attempt.lead_ns)
-        self._decide_booking(attempt, Booking(*header, *latency, period, start_ns, is_refusable))
+        self._decide_booking(attempt, Booking(*header, *latency, period, start_ns, is_refusable, attempt.has_full_lead))
 
     def _decide_booking(self, attempt: Attempt, booking: Booking) -> None:
         self._follow_herald(booking)
@@ -176,6 +176,7 @@ class BookingAgent(ClaimingSource):
             return
         attempt.start_ns = max(booking.start_ns, booking.time_ns + attempt.stop.request_lead_ns)
         attempt.booking_step, attempt.is_refusable = booking.step, booking.is_refusable
+        attempt.has_full_lead = booking.has_full_lead
         attempt.adopt_latencies(booking)
         attempt.priority = booking.start_ns - BOOKED_PRIORITY_OFFSET
         self._schedule_start(attempt, booking.time_ns)

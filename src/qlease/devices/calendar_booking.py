@@ -157,6 +157,9 @@ class CalendarAgent(BookingAgent):
         period = earliest_ns // self._period_ns
         skipped_count = max_skipped_count and self._host.random.randint(0, min(max_skipped_count, MAX_SHIFT_PERIODS))
         period += find_free_period(busy_mask >> period - probe.first_period, skipped_count)
+        if stop.needs_claim:
+            # Its slots are idle until the start, and a booking of a slow link may have been withdrawn since the claim.
+            period = min(period, (earliest_ns + self._host.testbed.lifetime_ns) // self._period_ns)
         start_ns = max(period * self._period_ns, earliest_ns)
         is_refusable = start_ns > refusable_ns + stop.propagation_ns
         self._start_booking(attempt, probe.time_ns, start_ns, period, is_refusable)

@@ -3,16 +3,22 @@
 An attempt claims one slot for each of its links until its halves are measured, so a claimed route never holds a pair
 while another route has a slot that it needs. Conflicts follow wound-wait: a claim aborts younger holders that are not
 booked yet, and waits for all others. Waits therefore form no cycle, and the oldest claim always advances.
+
+A booked holder without a half is preempted after a time slice, and its retry is the youngest claim. Generation has no
+memory, so that loses no progress. One with a half ends at its cutoff. No wait therefore depends on a link's rate.
 """
 
 from collections import Counter
 from collections.abc import Callable
 
-from qlease.devices.attempt import REQUESTED, Attempt
+from qlease.devices.attempt import BOOKED, GENERATING, REQUESTED, Attempt
 from qlease.devices.events import EventQueue
 from qlease.devices.messages import Claim
 from qlease.devices.open_attempts import OpenAttempts
 from qlease.model.reports import Outcome
+
+# In pair lifetimes. The births of a successful attempt span less than one, so at least half of the slice is usable.
+TIME_SLICE_FACTOR = 2
 
 
 class _Usage:
@@ -77,6 +83,20 @@ class ClaimTable:
         if self.waiters:
             self._released_ns = max(self._released_ns, time_ns)
             self._events.schedule(time_ns, self._grant_claims, time_ns)
+
+    def preempt_holders(self, lifetime_ns: int) -> None:
+        """If a claim waits, abort the holders that have had no half for a time slice.
+
+        The slice ends on the real clock, because a herald that is computed ahead may still be on its way before.
+        """
+        if self.waiters:
+            real_ns = self._events.real_ns
+            for attempt in list(self.holders):
+                if (
+                    attempt.state & (BOOKED | GENERATING)
+                    and real_ns > attempt.start_ns + TIME_SLICE_FACTOR * lifetime_ns
+                ):
+                    self._table.abort(attempt, Outcome.ROUTE_TIMEOUT, self._compute_decision_ns(attempt, real_ns))
 
     def _compute_usage(self, attempts: list[Attempt]) -> _Usage:
         usage = _Usage(self._table, self._max_request_count)

@@ -12,6 +12,7 @@ from typing import ClassVar
 from qlease.devices.attempt import REQUESTED, Attempt, EndAttempt, SwapAttempt
 from qlease.devices.channel import Handlers
 from qlease.devices.claim_table import ClaimTable
+from qlease.devices.claim_window import ClaimWindows
 from qlease.devices.host import KEY_BITS, DeviceHost, Run
 from qlease.devices.joining import Joiner
 from qlease.devices.messages import Claim, Probe, RouteMessage
@@ -30,7 +31,8 @@ class ClaimingSource(PairSource):
         # By attempt ID, when the first end's probe arrived before this end was ready.
         self._ready_peers: dict[int, int] = {}
         self.claims = ClaimTable(host.events, table, self.max_request_count, self._pass_claim)
-        joiner.release_claim = self.claims.release_claim
+        self._windows = ClaimWindows(host.events, self._add_claim)
+        joiner.release_claim = self._release_claim
 
     def list_handlers(self) -> Handlers:
         return {Probe: self.handle_probe, Claim: self.handle_claim}
@@ -55,9 +57,13 @@ class ClaimingSource(PairSource):
         if run is None:
             self._host.defer(claim.run, partial(self.handle_claim, claim))
         elif (attempt := self._join_route(run, claim)) is not None:
-            self.claims.add_claim(attempt, claim, self._should_wait(attempt))
+            self._add_claim(attempt, claim)
+
+    def check_timeouts(self) -> None:
+        self.claims.preempt_holders(self._host.testbed.lifetime_ns)
 
     def stop_run(self, run: int) -> None:
+        self._windows.stop_run(run)
         for attempt_id in [attempt_id for attempt_id in self._ready_peers if attempt_id >> KEY_BITS == run]:
             del self._ready_peers[attempt_id]
 
@@ -97,20 +103,26 @@ class ClaimingSource(PairSource):
         self._pass_probe(probe)
 
     def _claim_route(self, attempt: EndAttempt, probe: Probe) -> None:
-        """Start the claim, at the end that `probe` has told that both ends are ready. Retries keep its priority."""
+        """Start the claim, at the end that `probe` has told that both ends are ready."""
         if not attempt.stop.needs_claim:
             self._book_route(attempt, probe)
             return
         time_ns = probe.time_ns + self._compute_backoff_ns(attempt)
         header = (0, 0, time_ns, probe.run, probe.key, probe.route, probe.position, -probe.step)
         claim = Claim(*header, probe.transit_ns, probe.margin_ns, probe.lead_ns)
-        claim.priority = attempt.ready_ns
         self._events.schedule(time_ns, self._start_claim, (attempt, claim))
 
-    def _start_claim(self, item: tuple[Attempt, Claim]) -> None:
+    def _start_claim(self, item: tuple[EndAttempt, Claim]) -> None:
         attempt, claim = item
         if attempt.state == REQUESTED:
-            self.claims.add_claim(attempt, claim, self._should_wait(attempt))
+            self._windows.add_claim(attempt, claim)
+
+    def _add_claim(self, attempt: Attempt, claim: Claim) -> None:
+        self.claims.add_claim(attempt, claim, self._should_wait(attempt))
+
+    def _release_claim(self, attempt: Attempt, time_ns: int) -> None:
+        self.claims.release_claim(attempt, time_ns)
+        self._windows.close_claim(attempt, time_ns)
 
     def _pass_claim(self, attempt: Attempt, claim: Claim) -> None:
         if 0 <= claim.position + claim.step < len(claim.route):

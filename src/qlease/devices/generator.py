@@ -185,7 +185,8 @@ class LinkGenerator(ABC):
                     attempt_count = int(log(1 - self._host.random.random()) / self._log_failure) + 1
                     self._duration_ns = attempt_count * self._spec.attempt_period_ns
                 self._start_ns = start_ns
-                self._events.schedule(start_ns + self._duration_ns, self._finish_generation, start_ns)
+                end_ns = start_ns + self._duration_ns
+                self._events.schedule(end_ns, self._finish_generation, end_ns)
         if self._sharing_sides:
             self._exchange_shared_slots(max(input_ns, self._free_ns))
         if self._cutoff_queries and self._start_ns != -NEVER_NS:
@@ -197,6 +198,9 @@ class LinkGenerator(ABC):
             slots, needed_count = self._slots[side], self._count_needed_credits(side, len(priorities))
             if len(slots) > max(self._dedicated_counts[side], needed_count):
                 self._return_surplus_credits(side, time_ns, needed_count)
+                if not slots and self._start_ns != -NEVER_NS:
+                    # The next generation draws its own duration, or a long one would outlast every later loan too.
+                    self._start_ns, self._free_ns = NEVER_NS, time_ns
             elif len(slots) < needed_count:
                 priority = priorities[len(slots)]
                 if priority < self._demand_priorities[side] - self._demand_update_ns:
@@ -214,8 +218,8 @@ class LinkGenerator(ABC):
         # A dedicated slot always comes back, so a credit may wait for it.
         return needed_count if other_count else min(needed_count, len(self._slots[side]))
 
-    def _finish_generation(self, start_ns: int) -> None:
-        if start_ns != self._start_ns:
+    def _finish_generation(self, end_ns: int) -> None:
+        if (start_ns := self._start_ns) + self._duration_ns != end_ns:
             return
         # However late this event runs, the pair keeps its whole lifetime: the generation starts later instead.
         delay_ns = self._events.real_ns + self._pacing.min_lead_ns - start_ns - self._duration_ns

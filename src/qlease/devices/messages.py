@@ -147,6 +147,7 @@ class Booking(PlanningMessage, tag=7):
     period: int
     start_ns: int
     is_refusable: bool
+    has_full_lead: bool = False
 
 
 class Joined(LinkMessage, tag=8):

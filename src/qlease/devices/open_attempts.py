@@ -9,7 +9,7 @@ from qlease.devices.messages import Abort, Herald, PlanningMessage, RouteMessage
 from qlease.devices.route_stop import RouteStops
 from qlease.devices.slots import Port, SlotPool
 from qlease.devices.trace import SlotTrace
-from qlease.model.reports import ATTEMPT_COUNT, AbortReport
+from qlease.model.reports import ATTEMPT_COUNT, AbortReport, Outcome
 
 MAX_EARLY_ABORT_COUNT = 256
 
@@ -111,13 +111,12 @@ class OpenAttempts:
         self._close(attempt, time_ns)
         if not isinstance(attempt, EndAttempt):
             return
-        key = attempt.key + 1
         # After its measurement, the data qubit of an end depends on bits that will never arrive.
-        if is_measured or key % ATTEMPT_COUNT == 0:
+        if is_measured or (attempt.key + 1) % ATTEMPT_COUNT == 0:
             if is_measured:
                 self._host.record_late_correction()
             self._host.fault_run(attempt.run)
             return
-        retry = EndAttempt(attempt.execution, attempt.index, attempt.ready_ns, key, attempt.stop, attempt.alternatives)
+        retry = attempt.create_retry(outcome == Outcome.BOOKING_CONFLICT)
         self.attempts[retry.attempt_id] = retry
         self.request_pairs(retry, max(time_ns, retry.ready_ns), outcome)

@@ -42,5 +42,9 @@ class PairSource(ABC):
         """Free what an attempt that was aborted before its measurement has requested or claimed."""
 
     @abstractmethod
+    def check_timeouts(self) -> None:
+        """Abort the attempts that have kept others waiting for too long. The worker calls this periodically."""
+
+    @abstractmethod
     def stop_run(self, run: int) -> None:
         """Forget a run, after its attempts have been withdrawn."""

@@ -66,6 +66,7 @@ class Processor:
 
     def check_timeouts(self) -> None:
         self.teleporter.check_timeouts()
+        self.source.check_timeouts()
         for execution in list(self.executions.values()):
             execution.check_timeouts()
 

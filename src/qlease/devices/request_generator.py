@@ -61,6 +61,8 @@ class RequestGenerator(LinkGenerator):
             self._host.defer(cancel.run, partial(self.handle_cancel, cancel))
         self._requests.pop(cancel.run << KEY_BITS | cancel.key, None)
         self._return_surplus_credits(cancel.side, cancel.time_ns)
+        if self._sharing_sides:
+            self._drop_withdrawn_entries(cancel.time_ns)
 
     def start_run(self, run: Run, plan: RunPlan) -> None:
         """This generator needs nothing of a run before a request."""
@@ -69,7 +71,7 @@ class RequestGenerator(LinkGenerator):
         for attempt_id in [attempt_id for attempt_id in self._requests if attempt_id >> KEY_BITS == run]:
             del self._requests[attempt_id]
         if self._sharing_sides:
-            self._drop_withdrawn_entries()
+            self._drop_withdrawn_entries(self._events.real_ns)
 
     def resume_unleased(self) -> None:
         if self._unleased:
@@ -79,15 +81,15 @@ class RequestGenerator(LinkGenerator):
                 heappush(self._arriving, (time_ns, (*entry[:2], time_ns, *entry[3:])))
             self._plan_birth(time_ns)
 
-    def _drop_withdrawn_entries(self) -> None:
-        """Return the shared slots of requests that are gone. A link with an unreachable end has no birth that would."""
+    def _drop_withdrawn_entries(self, time_ns: int) -> None:
+        """Return the shared slots of requests that are gone. The next birth would too, but may be far off."""
         entry_count = len(self._queue) + len(self._arriving)
         self._queue[:] = [entry for entry in self._queue if entry[1] in self._requests]
         self._arriving[:] = [item for item in self._arriving if item[1][1] in self._requests]
         if len(self._queue) + len(self._arriving) < entry_count:
             heapify(self._queue)
             heapify(self._arriving)
-            self._exchange_shared_slots(max(self._events.real_ns, self._free_ns))
+            self._exchange_shared_slots(max(time_ns, self._free_ns))
 
     def _is_queued(self, attempt_id: int) -> bool:
         return attempt_id in self._requests

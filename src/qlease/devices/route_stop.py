@@ -32,6 +32,7 @@ class RouteStop:
         "is_reliable",
         "last",
         "last_start_ns",
+        "max_claim_count",
         "max_delay_ns",
         "needs_claim",
         "offset_ns",
@@ -55,6 +56,10 @@ class RouteStop:
         self.ports = ports
         self.is_one_hop = len(route) == 2
         self.needs_claim = needs_slot_claim(testbed, layout.settings, route)
+        # The attempts for which every processor has slots at once, and one that waits for them.
+        self.max_claim_count = 1 + min(
+            testbed.processors[index].communication_qubits // (2 if index in route[1:-1] else 1) for index in route
+        )
         self.propagation_ns = timing.propagation_ns
         self.offset_ns = timing.offsets_ns[position]
         self.reach_ns = max(self.offset_ns, self.propagation_ns - self.offset_ns)

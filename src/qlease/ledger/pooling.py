@@ -50,8 +50,12 @@ class PoolLedger:
         pool.sequences[herald.link] = [*live, herald.sequence]
 
     def add_ready(self, ready: ReadyReport) -> None:
-        """Record that one end is ready. A retry also shows that the reservation before it has arrived."""
+        """Record that one end is ready, or has withdrawn. A retry also shows that its last reservation has arrived."""
         pool = self._pool
+        if not ready.route:
+            pool.first_ends.pop(ready.key, None)
+            pool.waiting = [item for item in pool.waiting if item.key != ready.key]
+            return
         pool.reservations.pop(ready.key >> ATTEMPT_BITS, None)
         # A claim may have aborted the attempt before when only this end had reported it.
         pool.first_ends.pop(ready.key - 1, None)

@@ -113,7 +113,10 @@ class AbortReport(msgspec.Struct, array_like=True, gc=False):
 
 
 class ReadyReport(msgspec.Struct, array_like=True, gc=False):
-    """From an end that waits for a reservation of pool pairs. `deadline_ns` is in network time."""
+    """From an end that waits for a reservation of pool pairs. `deadline_ns` is in network time.
+
+    An empty `route` withdraws the attempt.
+    """
 
     run: int
     key: int

@@ -8,7 +8,7 @@ its attempt. From there on, swapping, measurement and the expiry checks are thos
 import functools
 from copy import copy
 
-from qlease.devices.attempt import BOOKED, REQUESTED, Attempt, EndAttempt
+from qlease.devices.attempt import BOOKED, FULL_LEAD_INTERVAL, REQUESTED, Attempt, EndAttempt
 from qlease.devices.channel import Handlers
 from qlease.devices.claiming import ClaimingSource
 from qlease.devices.host import KEY_BITS, DeviceHost
@@ -26,6 +26,7 @@ from qlease.devices.messages import (
 )
 from qlease.devices.open_attempts import OpenAttempts
 from qlease.devices.pooling.session import get_pool_session
+from qlease.devices.route_stop import Route
 from qlease.devices.slots import Port
 from qlease.devices.teleportation import Teleporter
 from qlease.model.pooling import (
@@ -77,11 +78,14 @@ class PoolSource(ClaimingSource):
         self._events.schedule(expiry_ns, self._drop_half, (herald.run, herald.sequence, expiry_ns))
 
     def withdraw_attempt(self, attempt: Attempt, time_ns: int) -> None:
-        self.claims.release_claim(attempt, time_ns)
+        self._release_claim(attempt, time_ns)
         if attempt.priority is not None:
-            port = attempt.stop.ports[-1]
+            port = attempt.stop.ports[-1 if attempt.booking_step > 0 else 0]
             header = (port.link, port.side, max(time_ns, attempt.start_ns) + port.delay_ns)
             port.send_to_generator(Withdrawal(*header, attempt.run.number, attempt.key, NO_SEQUENCE))
+            if isinstance(attempt, EndAttempt) and not attempt.halves and attempt.run.is_active:
+                # The shard would otherwise reserve the pairs of the run's next attempt for this one.
+                self._send_ready_report(attempt, max(time_ns, attempt.start_ns), (), 0)
 
     def stop_run(self, run: int) -> None:
         super().stop_run(run)
@@ -100,11 +104,14 @@ class PoolSource(ClaimingSource):
 
     def _report_readiness(self, attempt: EndAttempt, time_ns: int) -> int:
         """Ask the shard for a reservation, and return the operation's deadline."""
-        run, route = attempt.run, attempt.stop.route
         deadline_ns = attempt.execution.compute_deadline(attempt.index, time_ns)
+        self._send_ready_report(attempt, time_ns, attempt.stop.route, deadline_ns)
+        return deadline_ns
+
+    def _send_ready_report(self, attempt: EndAttempt, time_ns: int, route: Route, deadline_ns: int) -> None:
+        run = attempt.run
         delay_ns = max(time_ns - self._events.real_ns, 0) + self._teleporter.delay_ns
         get_pool_session(run).report_promptly(ReadyReport(run.number, attempt.key, route, deadline_ns), delay_ns)
-        return deadline_ns
 
     def _book_route(self, attempt: EndAttempt, probe: Probe) -> None:
         header = (0, 0, probe.time_ns, probe.run, probe.key, probe.route, probe.position, _get_step(attempt))
@@ -116,10 +123,11 @@ class PoolSource(ClaimingSource):
         if (attempt := self._table.get_attempt(demand)) is None:
             return
         attempt.enter_state(BOOKED)
+        attempt.start_ns, attempt.booking_step = demand.time_ns, demand.step
         if isinstance(attempt, EndAttempt):
             self._report_readiness(attempt, demand.time_ns)
         if (port := self._find_onward_port(demand)) is not None:
-            attempt.priority, attempt.start_ns = demand.priority, demand.time_ns
+            attempt.priority = demand.priority
             header = (port.link, port.side, demand.time_ns + port.delay_ns, demand.run, demand.key, 0, demand.priority)
             if pool_round := _get_pool_round(self._host.testbed, demand.route, self._margin_ns):
                 start_ns = demand.claimed_ns + attempt.stop.propagation_ns
@@ -155,6 +163,7 @@ class PoolSource(ClaimingSource):
 
     def _use_halves(self, attempt: Attempt, assignment: Assignment) -> None:
         attempt.adopt_latencies(assignment)
+        attempt.has_full_lead = (attempt.key + 1) % FULL_LEAD_INTERVAL == 0
         stop, time_ns = attempt.stop, max(assignment.time_ns, self._events.real_ns)
         max_age_ns = _get_pool_timing(self._host.testbed, stop.route, self._margin_ns).max_assignment_age_ns
         found = [
