@@ -15,11 +15,12 @@ from qlease.model.program import Submission
 from qlease.model.testbed import Testbed, TestbedSpec
 from qlease.verify import history
 from qlease.verify.audit import audit_cluster
-from qlease.verify.evidence import Isolation, Outage, ShardContext
+from qlease.verify.evidence import AuditReport, Isolation, Outage, ShardContext, Violation
 from qlease.verify.pair_checks import get_finalization_limit_s
 from qlease.verify.program_audit import ProgramEvidence, audit_program
 from qlease.verify.replica_reader import decode_program, export_simulated_replica
 from qlease.verify.simulated_audit import SimulatedAuditor, group_events
+from qlease.verify.trace_gaps import TraceExtent, list_untraced_periods
 from tests.verify.harness import create_cluster, submit_mirror_program, wait_for_results, write_data_directory
 
 
@@ -183,11 +184,11 @@ def test_replica_at_the_newest_index_must_hold_every_result(case, current_replic
 
 
 @pytest.mark.parametrize(
-    ("is_killed", "isolated_worker", "revocation_delay_s", "is_clean"),
+    ("is_killed", "isolated_worker", "revocation_delay_s", "has_cause"),
     [(True, 0, 0.5, True), (True, 0, 1.5, False), (False, 0, 0.5, False), (True, 1, 0.5, False)],
 )
-def test_unreported_herald_needs_an_isolated_and_killed_worker_and_a_timely_revocation(
-    case, is_killed, isolated_worker, revocation_delay_s, is_clean
+def test_unlisted_herald_is_a_violation_even_if_an_isolation_explains_it(
+    case, is_killed, isolated_worker, revocation_delay_s, has_cause
 ):
     event = case.find_event(HeraldTrace, case.first.pairs[0])
     record = replace(event.record, pair_id=f"{event.record.pair_id}9")
@@ -195,7 +196,22 @@ def test_unreported_herald_needs_an_isolated_and_killed_worker_and_a_timely_revo
     isolation = Isolation(isolated_worker, record.time_ns / SECOND, record.time_ns / SECOND + 2)
     case.context = case.context._replace(isolations=[isolation], link_workers=[0] * len(case.context.testbed.links))
     case.program.epoch_end_times[0] = record.time_ns / SECOND + revocation_delay_s
-    assert [v.subject for v in case.list_violations()] == ([] if is_clean else [f"pair {record.pair_id}"])
+    (violation,) = case.list_violations()
+    assert (violation.promise, violation.subject, bool(violation.cause)) == ("P5", f"pair {record.pair_id}", has_cause)
+
+
+def test_violations_with_a_cause_do_not_displace_the_others():
+    report = AuditReport()
+    for cause in ["its worker was cut off"] * 100 + [None]:
+        report.add_violation(Violation("P5", "pair", "it is late", cause))
+    assert not report.is_clean and len(report.list_unexplained_violations()) == 1
+
+
+def test_period_within_a_trace_is_not_untraced():
+    cluster = create_cluster(worker_count=1)
+    extents = [TraceExtent(0, start, True, {0: (start * SECOND, (start + 5) * SECOND)}) for start in (10, 20)]
+    periods = list_untraced_periods(extents, 0, cluster.layout, cluster.testbed)
+    assert [(period.start, period.end) for period in periods] == [(float("-inf"), 10), (15, 20)]
 
 
 def test_refused_program_that_is_stored(case):
@@ -272,5 +288,7 @@ def test_epoch_without_traces_is_excused_only_before_a_restart(has_restarted):
     assert cluster.run_until_done()
     cluster.simulator.run_for(SECOND)
     case = Case(cluster)
-    case.context = case.context._replace(restarted_at=restarted_at if has_restarted else 0)
+    extents = [TraceExtent(worker, restarted_at if has_restarted else 0, True, {}) for worker in range(2)]
+    periods = list(list_untraced_periods(extents, 0, cluster.layout, cluster.testbed))
+    case.context = case.context._replace(untraced_periods=periods)
     assert {violation.promise for violation in case.list_violations()} == (set() if has_restarted else {"P1", "P5"})

@@ -99,7 +99,7 @@ def test_pair_of_an_isolated_worker_is_dated_when_it_is_listed():
     heal_partition()
     report = auditor.audit_after_recovery()
     assert min(pair.finalized_at for pair in cluster.read_pairs(job) if pair.id not in listed_ids) > read_at
-    assert report.violations == [] and report.counts["pairs_listed_late_in_isolation"]
+    assert {(item.promise, item.cause) for item in report.violations} == {("P5", "its worker was cut off")}
 
 
 @pytest.mark.xfail(reason="no message about these heralds leaves the worker", raises=AssertionError, strict=True)

@@ -7,7 +7,6 @@ The sources are read in the order clients, ledger, traces, so that each holds wh
 import contextlib
 import functools
 import itertools
-import math
 import os
 import tempfile
 import time
@@ -46,7 +45,7 @@ from qlease.verify.program_audit import ProgramEvidence, audit_program
 from qlease.verify.replica_checks import check_program_presence, read_replica
 from qlease.verify.replica_reader import ReplicaExport, decode_program
 from qlease.verify.trace_checks import get_program_id
-from qlease.verify.trace_gaps import TraceExtent, list_trace_gaps
+from qlease.verify.trace_gaps import TraceExtent, list_trace_gaps, list_untraced_periods
 
 # How long a running worker's report may take to reach the replica's disk.
 REPORT_DELAY_NS: Final = 2 * SECOND
@@ -132,7 +131,6 @@ class _Auditor:
         self._client_records: defaultdict[str, list[ClientRecord]] = defaultdict(list)
         self._trace_sources: defaultdict[str, list[_TraceSource]] = defaultdict(list)
         self._trace_extents: list[TraceExtent] = []
-        self._restarted_at = math.inf
         self._intact_catalog_count = 0
         self._interrupted_pair_ids: set[str] = set()
 
@@ -204,16 +202,13 @@ class _Auditor:
                 sources.append(
                     _TraceSource(path, len(sources), get_node_index(worker), is_complete, unreported_from_ns)
                 )
-        if self._layout.settings.trace:
-            # A file is named by the time of its creation, so these are the last starts of the workers.
-            start_times_ns = {source.worker: int(source.path.name.removesuffix(TRACE_SUFFIX)) for source in sources}
-            self._restarted_at = min(start_times_ns.values(), default=math.inf) / SECOND
         futures = [
             self._executor.submit(_split_trace_file, source, self._work_directory, self._testbed) for source in sources
         ]
         self._interrupted_pair_ids.update(*self._executor.map(_list_interrupted_pairs, sources))
         for source, future in zip(sources, futures, strict=True):
-            extent = TraceExtent(source.worker, source.is_complete, {})
+            created_at = int(source.path.name.removesuffix(TRACE_SUFFIX)) / SECOND
+            extent = TraceExtent(source.worker, created_at, source.is_complete, {})
             self._trace_extents.append(extent)
             ranges_ns, violations = future.result()
             for violation in violations:
@@ -256,7 +251,7 @@ class _Auditor:
             list(list_trace_gaps(self._trace_extents, shard, self._layout, self._testbed)),
             self._layout.settings.correction_mode != "wait",
             [name for name, export in exports.items() if export.position == newest.position],
-            self._restarted_at,
+            list(list_untraced_periods(self._trace_extents, shard, self._layout, self._testbed)),
             read_isolations(self._cluster.directory, shard),
             self._layout.link_workers,
             self._interrupted_pair_ids,

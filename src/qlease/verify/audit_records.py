@@ -18,6 +18,7 @@ from qlease.verify.history import ClientRecord
 CLIENT_SUFFIX: Final = ".clients-v1.jsonl"
 OUTAGE_FILE: Final = "outages-v1.jsonl"
 ISOLATION_FILE: Final = "isolations-v1.jsonl"
+_REPLICA_LOGGER: Final = "qlease.consensus.replica"
 
 
 class ShardOutage(msgspec.Struct, frozen=True):
@@ -109,18 +110,22 @@ def _list_process_changes(
 ) -> Iterator[tuple[float, int]]:
     """Yield (time, 1) for each end of the node's process, and (time, -1) for each start.
 
-    No log has an end by power loss, or the end of the process from which a backup was taken. It is dated at the shard's
-    last commit before the start, so that it excuses no pair that was final by then.
+    No log has an end by power loss, or the end of the process from which a backup was taken. It is dated at the last
+    sign of life before the start: a commit of the shard, or a line of the process.
     """
     exits = [line for line in _read_log(directory.get_log_file("supervisor")) if line.node_name == name]
-    lines = [line for line in _read_log(directory.get_log_file(name)) if line.message in ("started", "stopped")]
-    started_at, ended_at = -math.inf, None
-    for line in sorted([*exits, *lines], key=lambda line: line.time):
+    lines = list(_read_log(directory.get_log_file(name)))
+    # A process logs about its storage before it has started, but about elections and stalls only afterwards.
+    alive_times = sorted(line.time for line in lines if line.message == "started" or line.logger == _REPLICA_LOGGER)
+    ended_at = None
+    for line in sorted(
+        [*exits, *(line for line in lines if line.message in ("started", "stopped"))], key=lambda line: line.time
+    ):
         if line.message == "started":
             if ended_at is None:
-                ended_at = max(started_at, _find_last_time(list_commit_times(), line.time))
+                ended_at = max(_find_last_time(times, line.time) for times in (alive_times, list_commit_times()))
             yield from ((ended_at, 1), (line.time, -1))
-            started_at, ended_at = line.time, None
+            ended_at = None
         elif ended_at is None:
             ended_at = line.time
     if ended_at is not None:

@@ -1,6 +1,5 @@
 """What the audit reads, and what it reports."""
 
-import math
 from collections import Counter
 from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass
@@ -20,15 +19,19 @@ Promise = Literal["P1", "P2", "P3", "P4", "P5", "P6", "answer", "timing", "liven
 MAX_LISTED_VIOLATIONS = 20
 
 
-class Violation(msgspec.Struct, frozen=True):
-    """A broken promise. `subject` names the pair, operation, program or replica."""
+class Violation(msgspec.Struct, frozen=True, omit_defaults=True):
+    """A broken promise. `subject` names the pair, operation, program or replica.
+
+    `cause` names a fault under which no protocol lists a pair in time. It is a diagnosis, and excuses nothing.
+    """
 
     promise: Promise
     subject: str
     message: str
+    cause: str | None = None
 
     def __str__(self) -> str:
-        return f"{self.promise} {self.subject}: {self.message}"
+        return f"{self.promise} {self.subject}: {self.message}" + (f" (cause: {self.cause})" if self.cause else "")
 
 
 class LateInterval(msgspec.Struct):
@@ -59,7 +62,10 @@ class LateInterval(msgspec.Struct):
 
 
 class AuditReport(msgspec.Struct):
-    """`counts` says how much was checked. `violations` lists the first `MAX_LISTED_VIOLATIONS` of each promise."""
+    """`counts` says how much was checked.
+
+    `violations` lists the first `MAX_LISTED_VIOLATIONS` of each promise and cause.
+    """
 
     counts: dict[str, int] = {}
     violation_counts: dict[str, int] = {}
@@ -70,9 +76,15 @@ class AuditReport(msgspec.Struct):
     def is_clean(self) -> bool:
         return not self.violation_counts
 
+    def list_unexplained_violations(self) -> list[Violation]:
+        return [violation for violation in self.violations if violation.cause is None]
+
     def add_violation(self, violation: Violation) -> None:
-        count = self.violation_counts[violation.promise] = self.violation_counts.get(violation.promise, 0) + 1
-        if count <= MAX_LISTED_VIOLATIONS:
+        self.violation_counts[violation.promise] = self.violation_counts.get(violation.promise, 0) + 1
+        listed_count = sum(
+            item.promise == violation.promise and item.cause == violation.cause for item in self.violations
+        )
+        if listed_count < MAX_LISTED_VIOLATIONS:
             self.violations.append(violation)
 
     def add_count(self, name: str, amount: int = 1) -> None:
@@ -133,7 +145,7 @@ class Outage(NamedTuple):
 
 
 class Isolation(NamedTuple):
-    """A period, in Unix seconds of log time, in which no copy of the heralds of `worker` could reach a shard."""
+    """A period, in Unix seconds of log time, in which injected faults disturbed the herald copies of `worker`."""
 
     worker: int
     start: float
@@ -153,7 +165,7 @@ class ShardContext(NamedTuple):
     """`newest_replica` has the most advanced log, which ends at log time `now`.
 
     Unless `has_shared_clock`, `DeviceEvent.time_ns` is comparable only within one process. The logs of
-    `current_replicas` equal the newest. Before `restarted_at`, the cluster may have run without tracing.
+    `current_replicas` equal the newest. In `untraced_periods`, a worker may have run without tracing.
     `link_workers` is the layout's. A worker stopped at the very end of the turn of each of `interrupted_pair_ids`.
     """
 
@@ -166,7 +178,7 @@ class ShardContext(NamedTuple):
     trace_gaps: Sequence[TraceGap] = ()
     defers_corrections: bool = False
     current_replicas: Collection[str] = ()
-    restarted_at: float = -math.inf
+    untraced_periods: Sequence[TraceGap] = ()
     isolations: Sequence[Isolation] = ()
     link_workers: Sequence[int] = ()
     interrupted_pair_ids: Collection[str] = ()

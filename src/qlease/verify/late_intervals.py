@@ -7,7 +7,7 @@ from typing import Final, NamedTuple
 
 from qlease.model.results import PairRecord
 from qlease.verify.evidence import LateInterval, ShardContext, StoredProgram
-from qlease.verify.pair_checks import date_unlistable_pairs, describe_state, list_late_pairs
+from qlease.verify.pair_checks import describe_state, list_late_pairs
 from qlease.verify.trace_checks import get_program_id
 
 # Log lines this close to an interval are listed with it. They are dated by their own hosts' wall clocks.
@@ -22,9 +22,7 @@ class FinalTimes(NamedTuple):
 
 
 def collect_final_times(program: StoredProgram, context: ShardContext) -> FinalTimes:
-    late_pairs = list_late_pairs(
-        date_unlistable_pairs(program, context)[0], context.testbed, context.now, context.outages
-    )
+    late_pairs = list_late_pairs(program, context.testbed, context.now, context.outages)
     return FinalTimes(late_pairs, {pair.finalized_at for pair in program.pairs if pair.finalized_at is not None})
 
 

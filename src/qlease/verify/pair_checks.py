@@ -1,17 +1,14 @@
 """Checks of one program's pair lines: single use (P1), lifetime (P2) and final states (P5)."""
 
-import dataclasses
 import itertools
 from collections.abc import Iterator, Sequence
 from typing import Final
-
-import msgspec
 
 from qlease.devices.pacing import MAX_MEASURED_LOOKAHEAD_NS
 from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.results import OperationResult, PairRecord
 from qlease.model.testbed import Testbed
-from qlease.verify.evidence import Isolation, Outage, ShardContext, StoredProgram, Violation
+from qlease.verify.evidence import Outage, ShardContext, StoredProgram, Violation
 
 # Lines give times in whole microseconds, as floating-point Unix seconds.
 ROUNDING_S: Final = 2e-6
@@ -75,20 +72,20 @@ def check_lifetimes(program: StoredProgram, testbed: Testbed) -> Iterator[Violat
             yield Violation("P2", f"pair {pair.id}", message)
 
 
-def check_final_states(
-    program: StoredProgram, testbed: Testbed, now: float, outages: Sequence[Outage]
-) -> Iterator[Violation]:
-    """Check that each pair was final in time, as of log time `now`. Time within `outages` does not count."""
-    limit_s = get_finalization_limit_s(testbed)
+def check_final_states(program: StoredProgram, context: ShardContext) -> Iterator[Violation]:
+    """Check that each pair was final in time, as of the end of the log. Time within an outage does not count."""
+    limit_s = get_finalization_limit_s(context.testbed)
     for pair in program.pairs:
         if (pair.state == "live") != (pair.finalized_at is None):
             yield Violation("P5", f"pair {pair.id}", f"it is {pair.state} with finalized_at={pair.finalized_at}")
         elif pair.state in ("expired", "discarded") and not pair.reason:
             yield Violation("P5", f"pair {pair.id}", f"it is {pair.state} without a reason")
-    for pair, end in list_late_pairs(program, testbed, now, outages):
+    for pair, end in list_late_pairs(program, context.testbed, context.now, context.outages):
         period = f"{end - pair.heralded_at:.3f} s from {pair.heralded_at:.3f}"
         message = f"it was live for {period} and is {describe_state(pair)}; the limit is {limit_s} s"
-        yield Violation("P5", f"pair {pair.id}", message)
+        is_revoked = pair.reason == "lease_revoked" and is_revoked_in_time(program, pair.id, pair.heralded_at, context)
+        cause = find_listing_fault(pair.id, pair.link, pair.heralded_at, context) if is_revoked else None
+        yield Violation("P5", f"pair {pair.id}", message, cause)
 
 
 def list_late_pairs(
@@ -111,31 +108,29 @@ def count_excused_pairs(program: StoredProgram, testbed: Testbed, now: float, ou
     return len(list_late_pairs(program, testbed, now, ())) - len(list_late_pairs(program, testbed, now, outages))
 
 
-def is_unlistable(pair_id: str, link: tuple[int, int], heralded_at: float, context: ShardContext) -> bool:
-    """Return whether a fault may have kept every record of a herald from its shard within the limit.
+def is_revoked_in_time(program: StoredProgram, pair_id: str, heralded_at: float, context: ShardContext) -> bool:
+    """Return whether a read of `pair_id` showed a final state within the limit, or the log ends before that."""
+    revoked_at = program.epoch_end_times.get(get_epoch(pair_id), context.now)
+    return revoked_at <= extend_deadline(heralded_at, get_finalization_limit_s(context.testbed), context.outages)
 
-    No protocol can list such a pair in time; see journal/bug-final-state-listed-late.md.
+
+def find_listing_fault(pair_id: str, link: tuple[int, int], heralded_at: float, context: ShardContext) -> str | None:
+    """Return the fault that may have kept every record of a herald from its shard, if one is known.
+
+    See journal/bug-final-state-listed-late.md.
     """
-    limit_s, (index,) = get_finalization_limit_s(context.testbed), context.testbed.list_route_links(link)
-    periods: list[Outage | Isolation] = [
-        item for item in context.isolations if item.worker == context.link_workers[index]
-    ]
-    return pair_id in context.interrupted_pair_ids or any(
-        period.start - limit_s <= heralded_at <= period.end + MAX_LOOKAHEAD_S for period in (*periods, *context.outages)
-    )
+    if pair_id in context.interrupted_pair_ids:
+        return "its worker stopped at the end of that turn"
+    (index,) = context.testbed.list_route_links(link)
+    isolations = (item for item in context.isolations if item.worker == context.link_workers[index])
+    if any(is_herald_affected(heralded_at, item.start, item.end, context.testbed) for item in isolations):
+        return "its worker was cut off"
+    return None
 
 
-def date_unlistable_pairs(program: StoredProgram, context: ShardContext) -> tuple[StoredProgram, int]:
-    """Give each late pair that `is_unlistable` the time of its revocation, which a client could read by its ID.
-
-    Return the changed program, and the number of those pairs.
-    """
-    pairs = {
-        pair.id: msgspec.structs.replace(pair, finalized_at=program.epoch_end_times[get_epoch(pair.id)])
-        for pair, _ in list_late_pairs(program, context.testbed, context.now, context.outages)
-        if pair.reason == "lease_revoked" and is_unlistable(pair.id, pair.link, pair.heralded_at, context)
-    }
-    return dataclasses.replace(program, pairs=[pairs.get(pair.id, pair) for pair in program.pairs]), len(pairs)
+def is_herald_affected(heralded_at: float, start: float, end: float, testbed: Testbed) -> bool:
+    """Return whether the period from `start` to `end` overlaps the time between a herald's computation and limit."""
+    return start - get_finalization_limit_s(testbed) <= heralded_at <= end + MAX_LOOKAHEAD_S
 
 
 def get_epoch(pair_id: str) -> int:

@@ -39,12 +39,9 @@ def audit_program(evidence: ProgramEvidence, context: ShardContext) -> AuditRepo
         report.add_count("rollbacks", program.status.rollback_count)
         if excused_count := pair_checks.count_excused_pairs(program, context.testbed, context.now, context.outages):
             report.add_count("pairs_late_in_outages", excused_count)
-        dated, late_count = pair_checks.date_unlistable_pairs(program, context)
-        if late_count:
-            report.add_count("pairs_listed_late_in_isolation", late_count)
         checks += [
             check_lines(program, context.testbed),
-            pair_checks.check_final_states(dated, context.testbed, context.now, context.outages),
+            pair_checks.check_final_states(program, context),
             _compare_replicas(program, {**evidence.copies, **evidence.committed_copies}, context),
         ]
         if evidence.events is not None:

@@ -11,12 +11,20 @@ from qlease.verify.causality import OperationTimes, check_causality
 from qlease.verify.clock_bounds import ClockBounds
 from qlease.verify.declared_time import compute_measurement_ns, get_declared_ns, list_timing_problems
 from qlease.verify.evidence import DeviceEvent, ShardContext, StoredProgram, Violation
-from qlease.verify.pair_checks import extend_deadline, get_epoch, get_finalization_limit_s, is_unlistable
+from qlease.verify.pair_checks import (
+    extend_deadline,
+    find_listing_fault,
+    get_epoch,
+    get_finalization_limit_s,
+    is_herald_affected,
+    is_revoked_in_time,
+)
 
 
 class TraceChecker:
-    """Once checked, `unreported_count` totals the excused heralds, and `untraced_pair_ids` lack excused records.
+    """Once checked, `unreported_count` totals the unlisted heralds that are not due.
 
+    `untraced_pair_ids` lack excused records.
     `timed_count` totals the results whose start was checked against their qubits and the bits that they need.
     """
 
@@ -98,11 +106,11 @@ class TraceChecker:
         if pair is None:
             return False
         # The `trace` setting changes only with a restart, which ends the epoch.
-        is_untraced = pair.heralded_at < self._context.restarted_at and get_epoch(pair_id) not in self._traced_epochs
-        is_lost = is_untraced or any(
+        untraced_periods = () if get_epoch(pair_id) in self._traced_epochs else self._context.untraced_periods
+        is_lost = any(
             (pair.link in gap.links if processor is None else processor in gap.processors)
             and gap.start - lifetime_s <= pair.heralded_at <= gap.end
-            for gap in self._context.trace_gaps
+            for gap in (*self._context.trace_gaps, *untraced_periods)
         )
         if is_lost:
             self.untraced_pair_ids.add(pair_id)
@@ -137,8 +145,7 @@ class TraceChecker:
             assert isinstance(event.record, HeraldTrace)
             link = self._testbed.links[event.record.link].ends
             if (pair := self._pairs.get(pair_id)) is None:
-                if problem := self._find_listing_problem(event, link):
-                    yield Violation("P5", f"pair {pair_id}", f"link {link} heralded it, but {problem}")
+                yield from self._check_unlisted_herald(event, link)
             elif pair.link != link:
                 yield Violation("P1", f"pair {pair_id}", f"link {link} heralded it, but the ledger says {pair.link}")
             elif event.record.is_lost and pair.state == "consumed":
@@ -147,24 +154,19 @@ class TraceChecker:
             if pair_id not in self._heralds and not self._excuse_lost_record(pair_id):
                 yield Violation("P5", f"pair {pair_id}", "the ledger lists it, but no link heralded it")
 
-    def _find_listing_problem(self, event: DeviceEvent, link: tuple[int, int]) -> str | None:
-        """An unlisted herald breaks P5, unless the log ends within its limit or it `is_unlistable`."""
-        context, heralded_at = self._context, event.record.time_ns / SECOND
+    def _check_unlisted_herald(self, event: DeviceEvent, link: tuple[int, int]) -> Iterator[Violation]:
+        """An unlisted herald breaks P5, unless the log ends within its limit and its report may be missing."""
+        context, pair_id, heralded_at = self._context, event.record.pair_id, event.record.time_ns / SECOND
         is_due = context.now > extend_deadline(heralded_at, get_finalization_limit_s(self._testbed), context.outages)
-        if not event.may_be_unreported or (
-            is_due and not is_unlistable(event.record.pair_id, link, heralded_at, context)
-        ):
-            return "the ledger never listed it"
-        return self._find_revocation_problem(event)
-
-    def _find_revocation_problem(self, event: DeviceEvent) -> str | None:
-        """A herald that was never reported is final if its lease, and so its reserved entry, was revoked in time."""
-        heralded_at = event.record.time_ns / SECOND
-        revoked_at = self._program.epoch_end_times.get(get_epoch(event.record.pair_id), self._context.now)
-        if revoked_at > extend_deadline(heralded_at, get_finalization_limit_s(self._testbed), self._context.outages):
-            return f"the ledger never saw it, and its lease still held {revoked_at - heralded_at:.3f} s later"
-        self.unreported_count += 1
-        return None
+        if event.may_be_unreported and not is_due:
+            self.unreported_count += 1
+            return
+        cause = None
+        if event.may_be_unreported and is_revoked_in_time(self._program, pair_id, heralded_at, context):
+            is_in_outage = any(is_herald_affected(heralded_at, *outage, self._testbed) for outage in context.outages)
+            cause = find_listing_fault(pair_id, link, heralded_at, context)
+            cause = cause or ("its worker ended during an outage" if is_in_outage else None)
+        yield Violation("P5", f"pair {pair_id}", f"link {link} heralded it, but the ledger never listed it", cause)
 
     def _check_uses(self) -> Iterator[Violation]:
         """Check every use, whether or not it led to a result."""
@@ -176,10 +178,9 @@ class TraceChecker:
                 subject, herald = f"pair {pair_id}", self._heralds.get(pair_id)
                 if herald is None and isinstance(event.record, MeasurementTrace) and event.record.is_offered:
                     # The generator never received the credit, so this end alone computed the birth.
-                    if not self._is_herald_lost(pair_id, processor, event) and (
-                        problem := self._find_revocation_problem(event)
-                    ):
-                        yield Violation("P5", subject, f"processor {processor} {action} it, but {problem}")
+                    is_revoked = is_revoked_in_time(program, pair_id, event.record.time_ns / SECOND, self._context)
+                    if not (is_revoked or self._is_herald_lost(pair_id, processor, event)):
+                        yield Violation("P5", subject, f"processor {processor} {action} it, but it was not final in time")
                 elif herald is None:
                     if not (event.may_be_unreported or self._is_herald_lost(pair_id, processor, event)):
                         yield Violation("P1", subject, f"processor {processor} {action} it, but no link heralded it")
