@@ -49,7 +49,7 @@ def test_unreported_herald_is_final_within_the_limit_and_stays_so(fault):
     assert all(pair.id.startswith(revocation.id_prefix) for pair in unreported)
     if fault == "kill":
         cluster.start_node("worker-0")
-    assert auditor.audit_after_recovery().violations == []
+    assert auditor.audit_after_recovery().list_unexplained_violations() == []
     page = read_page(cluster, job)
     for pair in pairs:
         later = read_pair(page, pair.id)

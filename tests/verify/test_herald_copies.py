@@ -5,6 +5,7 @@ import pytest
 from qlease.ledger.herald_recovery import HeraldRecovery
 from qlease.model.layout import get_coordinator
 from qlease.model.node import MILLISECOND, SECOND, Kind
+from qlease.model.relay_choice import list_candidates
 from qlease.verify.simulated_audit import SimulatedAuditor
 from qlease.verify.simulator import START_UNIX_NS
 from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program, wait_for_results
@@ -56,6 +57,34 @@ def test_heralds_of_a_stopped_worker_are_listed_once_within_the_limit(inject_fau
     end_fault()
     assert auditor.audit_after_recovery().violations == []
     assert assert_first_epoch_is_listed(cluster, job)[: len(pairs)] == pairs
+
+
+def list_relay_coordinators(cluster, count):
+    """Return the nodes of the first `count` coordinators that have a relay of `WORKER`."""
+    coordinators = set(map(get_coordinator, list_candidates(cluster.layout, 0)[:count]))
+    return [name for name in cluster.simulator.hosts if get_coordinator(name) in coordinators]
+
+
+@pytest.mark.parametrize("coordinator_count", [3, 5])
+def test_heralds_are_listed_within_the_limit_if_only_the_last_relay_is_reachable(coordinator_count):
+    cluster, auditor, job = start_program(coordinator_count=coordinator_count)
+    reachable_names = (WORKER, list_candidates(cluster.layout, 0)[-1])
+    others = [name for name in cluster.simulator.hosts if name not in reachable_names]
+    heal_partition = cluster.simulator.partition_network([WORKER], others)
+    cluster.simulator.run_for(2 * SECOND)
+    heal_partition()
+    assert auditor.audit_after_recovery().violations == []
+    assert_first_epoch_is_listed(cluster, job)
+
+
+def test_heralds_are_listed_within_the_limit_if_a_minority_of_coordinators_fails_with_their_worker():
+    cluster, auditor, job = start_program(coordinator_count=5)
+    restarts = [crash_worker(cluster, name) for name in (WORKER, *list_relay_coordinators(cluster, 2))]
+    cluster.simulator.run_for(2 * SECOND)
+    for restart in restarts:
+        restart()
+    assert auditor.audit_after_recovery().violations == []
+    assert_first_epoch_is_listed(cluster, job)
 
 
 def test_turn_that_is_paused_after_a_herald_has_no_effect(monkeypatch):

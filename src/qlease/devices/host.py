@@ -8,6 +8,7 @@ import msgspec
 
 from qlease.devices.backpressure import Backpressure
 from qlease.devices.events import EventQueue
+from qlease.devices.herald_copier import HeraldCopier
 from qlease.devices.pacing import MAX_STALL_NS, Pacing
 from qlease.devices.relay_client import RelayClient
 from qlease.devices.shard_session import ShardSession
@@ -15,8 +16,8 @@ from qlease.devices.throttle import Throttle
 from qlease.devices.timeline import Timeline
 from qlease.devices.trace import AnyTrace, PairTrace
 from qlease.devices.turns import INITIAL_WAIT_NS
+from qlease.ledger.finality import compute_timeouts
 from qlease.model.frame import choose_tracking_part
-from qlease.model.herald_copies import HeraldCopy
 from qlease.model.layout import Layout
 from qlease.model.ledger_api import LATENCY_BUCKETS_MS
 from qlease.model.reports import Lease, RunPlan, format_pair_id
@@ -82,8 +83,7 @@ class Run:
 class DeviceHost:
     """Clocks, leases, relay access and measurements. `fault_run` stops a run here and asks for its rollback.
 
-    `herald_copies` has the heralds of the present turn, by shard. `trace_count` records have followed the first of
-    them, which was computed at `first_herald_ns`.
+    `trace_count` records have followed the first herald of the present turn.
     """
 
     def __init__(
@@ -111,8 +111,8 @@ class DeviceHost:
         self.runs: dict[int, Run] = {}
         self.sessions: dict[int, ShardSession] = {}
         self.deferred: dict[int, list[Callable[[], None]]] = {}
-        self.herald_copies: dict[int, HeraldCopy] = {}
-        self.first_herald_ns = self.trace_count = 0
+        self.copier = HeraldCopier(self.timeline, relay, compute_timeouts(testbed, layout.settings).sweep_ns)
+        self.trace_count = 0
         self.on_time_count = self.late_count = self.added_latency_sum_ns = 0
         self.added_latency_counts = [0] * len(LATENCY_BUCKETS_MS)
 
@@ -128,16 +128,12 @@ class DeviceHost:
 
     def copy_herald(self, run: Run, row: bytes, birth_us: int) -> int:
         """Have this turn send the report row of a herald to the relays, and return the herald's number."""
-        session, shard = run.session, run.number % self.layout.shard_count
-        if (copy := self.herald_copies.get(shard)) is None:
-            if not self.herald_copies:
-                self.first_herald_ns, self.trace_count = self.timeline.now_ns, 0
-            copy = self.herald_copies[shard] = session.create_herald_copy(shard, birth_us)
-        elif birth_us > copy.last_birth_us:
-            copy.last_birth_us = birth_us
-        copy.rows += row
+        session, number = run.session, run.session.next_herald_number
         session.next_herald_number += 1
-        return session.next_herald_number - 1
+        if not self.copier.pending:
+            self.trace_count = 0
+        self.copier.add_herald(session, run.number % self.layout.shard_count, session.identity, number, row, birth_us)
+        return number
 
     def is_run_over(self, run: int) -> bool:
         session = self.sessions.get(run % self.layout.shard_count)

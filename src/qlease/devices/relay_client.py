@@ -13,7 +13,7 @@ from qlease.devices.relay_clock import RelayClock
 from qlease.devices.relay_paths import PathMonitor
 from qlease.devices.timeline import Timeline
 from qlease.model.forwarding import RelayInput
-from qlease.model.herald_copies import HERALD_COPY_COUNT
+from qlease.model.herald_copies import count_herald_relays
 from qlease.model.layout import Layout
 from qlease.model.node import CLOCK_DRIFT_DIVISOR, MILLISECOND, SECOND, Environment, Kind, encode_payload
 from qlease.model.relay_choice import list_candidates, list_neighbors
@@ -92,7 +92,7 @@ class RelayClient:
         self._relays = list_candidates(layout, self._worker)
         self._copy_count = layout.settings.relay_copy_count if layout.settings.feed_forward == "relay" else 1
         self._selected = self._relays[: self._copy_count]
-        self._herald_relays = self._relays[:HERALD_COPY_COUNT]
+        self._herald_relays = self._relays[: count_herald_relays(len(self._relays))]
         self._neighbors = list_neighbors(layout, self._worker)
         self._paths = PathMonitor(self._worker, timeline.now_ns)
         self._ping_timeout_ns = round(PING_TIMEOUT_NS * max(layout.testbed.time_scale, 1))
@@ -126,9 +126,9 @@ class RelayClient:
         self.outbox[worker].append(message)
         self.limit_hold(message.time_ns, is_urgent)
 
-    def send_herald_copies(self, payload: bytes) -> None:
-        self.sent_frame_count += len(self._herald_relays)
-        for relay in self._herald_relays:
+    def send_herald_copies(self, payload: bytes, to_all_relays: bool = False) -> None:
+        for relay in self._relays if to_all_relays else self._herald_relays:
+            self.sent_frame_count += 1
             self._environment.send(relay, payload)
 
     def flush_if_due(self, within_ns: int = 0) -> int:
@@ -205,7 +205,7 @@ class RelayClient:
         # If no relay answers, this worker may be the one that stalled.
         if len(overdue) < len(self._relays):
             relays = sorted(self._relays, key=overdue.__contains__)
-            self._selected, self._herald_relays = relays[: self._copy_count], relays[:HERALD_COPY_COUNT]
+            self._selected, self._herald_relays = relays[: self._copy_count], relays[: len(self._herald_relays)]
         if now_ns - self._pinged_ns >= (IDLE_PING_INTERVAL_NS if is_idle else PING_INTERVAL_NS):
             self._send_pings(overdue)
         if peers := self._paths.list_due_peers(now_ns):

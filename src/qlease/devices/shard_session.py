@@ -62,6 +62,7 @@ class ShardSession:
         self._is_timer_scheduled = self._is_granted = False
         self._successor_due_ns = timeline.now_ns
         self._get_status = get_status
+        self.identity = (worker, incarnation)
         self._empty_report = OpenReport(worker, incarnation)
         self.report = OpenReport(worker, incarnation)
         self.expires_ns = self.latest_ns = timeline.now_ns
@@ -166,10 +167,10 @@ class ShardSession:
                 self._sealed.append(_SealedReport(part, self._number_report(part), part.find_first_birth_us()))
                 self._timeline.schedule(self.latest_ns + self._delay_ns, self._send_sealed_report, self.latest_ns)
 
-    def create_herald_copy(self, shard: int, birth_us: int) -> HeraldCopy:
-        """Return an empty copy that begins with the next herald, which is born at `birth_us`."""
-        header = (self.report.worker, self.report.incarnation, shard, self._seen, self.log_offset_ns // 1000)
-        return HeraldCopy(*header, self._compute_max_lag_us(), birth_us, self.next_herald_number, b"")
+    def create_herald_copy(self, shard: int, origin: tuple[int, int], number: int, birth_us: int) -> HeraldCopy:
+        """Return an empty copy that begins with herald `number` of `origin`, which is born at `birth_us`."""
+        header = (*origin, shard, self._seen, self.log_offset_ns // 1000)
+        return HeraldCopy(*header, self._compute_max_lag_us(), birth_us, number, b"")
 
     def run_timers(self) -> None:
         """Restart the timer if the session has become active without a grant. The worker calls this periodically."""

@@ -25,7 +25,7 @@ from qlease.devices.witness import HeraldWitness
 from qlease.ledger.finality import compute_timeouts
 from qlease.model.layout import Layout, get_node_index, get_worker_name
 from qlease.model.ledger_api import GetWorkerStatus, WorkerStatus
-from qlease.model.node import MILLISECOND, SECOND, Environment, Kind, encode_payload
+from qlease.model.node import MILLISECOND, SECOND, Environment, Kind
 from qlease.model.pooling import Reservation
 from qlease.model.reports import Grant, Lease, RunPlan
 from qlease.model.testbed import Testbed
@@ -134,7 +134,7 @@ class Worker:
         start_ns = timeline.now_ns if self._turn_start_ns is None else self._turn_start_ns
         timeline.run_due_timers(MAX_TURN_NS)
         events.run_due_events(MAX_TURN_NS + (interval_ns := self._turn_interval_ns) // 2)
-        if self._host.herald_copies and not self._send_herald_copies():
+        if self._host.copier.pending and not self._send_herald_copies():
             self._abort_turn()
             return self._timeline.now_ns
         now_ns, self._turn_start_ns = timeline.now_ns, None
@@ -185,10 +185,8 @@ class Worker:
 
     def _send_herald_copies(self) -> bool:
         """Send the turn's heralds to the relays, ahead of their effects. Return False if they are too old to list."""
-        host = self._host
-        payload = encode_payload(Kind.HERALD_COPIES, list(host.herald_copies.values()))
-        host.herald_copies.clear()
-        if is_in_time := self._environment.read_clock() - host.first_herald_ns <= self._max_turn_ns:
+        payload = self._host.copier.encode_pending_copies()
+        if is_in_time := self._environment.read_clock() - self._host.copier.first_added_ns <= self._max_turn_ns:
             self._relay.send_herald_copies(payload)
         return is_in_time
 
@@ -221,6 +219,7 @@ class Worker:
             )
         if session.accept_grant(sender, grant):
             self._witness.release_heralds(shard, grant.neighbor_herald_counts)
+            self._host.copier.release_copies(shard, grant.neighbor_herald_counts)
             timeline.schedule(timeline.now_ns + self._coordinator_delay_ns, self._apply_grant, (session, grant))
 
     def _apply_grant(self, item: tuple[ShardSession, Grant]) -> None:
@@ -317,6 +316,7 @@ class Worker:
         for channel in self._channels:
             channel.run_timers()
         self._witness.report_heralds()
+        self._host.copier.resend_copies()
         sessions = [session for session in self._host.sessions.values() if not session.is_idle]
         for session in sessions:
             session.run_timers()

@@ -380,7 +380,7 @@ class LeaseService:
 
     def _collect_neighbor_herald_counts(self, worker: int) -> dict[int, int]:
         counts: dict[int, int] = {}
-        for neighbor in self._heralding_neighbors[worker]:
+        for neighbor in (worker, *self._heralding_neighbors[worker]):
             if (record := self._state.record.workers.get(neighbor)) is not None:
                 counts |= {key: count_leading_heralds(numbers) for key, numbers in record.listed_heralds.items()}
         return counts

@@ -16,8 +16,6 @@ from qlease.model.reports import SeenHistory
 from qlease.model.testbed import TestbedSpec
 
 FIRST_HERALD_NUMBER: Final = 1
-# The copies are on different coordinators, so one survives the loss of a leader's.
-HERALD_COPY_COUNT: Final = 2
 _RETENTION_NS: Final = 5 * SECOND
 _MAX_RESPONSE_BYTES: Final = 256 << 10
 
@@ -56,6 +54,11 @@ def decode_copies(payload: bytes) -> list[HeraldCopy]:
     return _copies_decoder.decode(memoryview(payload)[1:])
 
 
+def count_herald_relays(coordinator_count: int) -> int:
+    """Return the number of relays that get each copy at once. One of them survives the loss of any minority."""
+    return coordinator_count // 2 + 1
+
+
 def compute_retention_ns(testbed: TestbedSpec) -> int:
     return round(_RETENTION_NS * max(testbed.time_scale, 1))
 
@@ -79,8 +82,9 @@ class HeraldStore:
     def __init__(self, environment: Environment, testbed: TestbedSpec) -> None:
         self._environment = environment
         self._retention_ns = compute_retention_ns(testbed)
-        # By incarnation and shard, in order of the last arrival: each copy with its time of arrival.
-        self._copies: OrderedDict[tuple[int, int], deque[tuple[int, HeraldCopy]]] = OrderedDict()
+        # By incarnation and shard, in order of the last arrival: each copy, after its time of arrival and the highest
+        # `next_number` up to it. Copies can arrive in any order, and repeatedly.
+        self._copies: OrderedDict[tuple[int, int], deque[tuple[int, int, HeraldCopy]]] = OrderedDict()
 
     def handle_message(self, sender: str, payload: bytes) -> None:
         """Store copies or answer a query. Ignore any other payload."""
@@ -99,7 +103,8 @@ class HeraldStore:
             if (key := (copy.incarnation, copy.shard)) not in self._copies:
                 self._copies[key] = deque()
             self._copies.move_to_end(key)
-            (stored := self._copies[key]).append((now_ns, copy))
+            stored = self._copies[key]
+            stored.append((now_ns, max(copy.next_number, stored[-1][1] if stored else 0), copy))
             while stored[0][0] < oldest_ns:
                 stored.popleft()
         while self._copies and next(iter(self._copies.values()))[-1][0] < oldest_ns:
@@ -107,16 +112,18 @@ class HeraldStore:
 
     def _find_copies(self, query: HeraldQuery, incarnation: int) -> list[HeraldCopy]:
         """Return the oldest copies that `query` asks for."""
-        known_numbers, copies = query.known_numbers[incarnation], []
+        known_numbers, copies = query.known_numbers[incarnation], {}
         first_number = FIRST_HERALD_NUMBER + count_leading_heralds(known_numbers)
-        for _, copy in reversed(self._copies.get((incarnation, query.shard), ())):
-            if copy.next_number <= first_number:
+        for _, max_next_number, copy in reversed(self._copies.get((incarnation, query.shard), ())):
+            if max_next_number <= first_number:
                 break
             is_due = copy.last_birth_us + copy.offset_us <= query.before_us
             if is_due and list_missing_ranges(known_numbers, copy.first_number, copy.next_number):
-                copies.append(copy)
+                copies[copy.first_number, copy.next_number] = copy
         response, byte_count = [], 0
-        while copies and byte_count < _MAX_RESPONSE_BYTES:
-            response.append(copies.pop())
-            byte_count += len(response[-1].rows)
+        for _, copy in sorted(copies.items()):
+            if byte_count >= _MAX_RESPONSE_BYTES:
+                break
+            response.append(copy)
+            byte_count += len(copy.rows)
         return response

@@ -128,10 +128,12 @@ class Router:
         return min(due_ns, self._lookup_due_ns) if self._destinations or self._unheard else due_ns
 
     def _deliver_payload(self, node: str, source: str, is_current: bool, destination: str, payload: bytes) -> None:
-        if is_current and (receive := self._receivers.get(destination)):
+        receive = self._receivers.get(destination)
+        # A pair that an earlier owner heralded must still be listed.
+        if receive and (is_current or payload[0] == Kind.HERALD_COPIES):
             self._senders.add(source)
             receive(source, payload)
-        else:
+        if not (receive and is_current):
             self._correct_node(node)
 
     def _correct_node(self, node: str) -> None:

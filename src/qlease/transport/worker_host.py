@@ -77,6 +77,8 @@ class WorkerHost(Router):
             self._start_times_ns.pop(name, None)
             if name in self._workers:
                 logger.warning("%s stops %s, which runs on %s in epoch %d", self.name, name, owner.node, owner.epoch)
+                # The end of its turn sends the copies of the turn's heralds.
+                self._workers[name].node.advance()
                 self._stop_worker(name)
             if owner.node == self.name:
                 self._start_times_ns[name] = self.read_clock() + self._start_delay_ns

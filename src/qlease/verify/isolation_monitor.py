@@ -3,7 +3,8 @@
 from collections import defaultdict
 from typing import Final
 
-from qlease.model.herald_copies import HERALD_COPY_COUNT
+from qlease.consensus.job_queue import NEVER
+from qlease.model.herald_copies import count_herald_relays
 from qlease.model.layout import get_worker_name
 from qlease.model.node import SECOND
 from qlease.model.ownership import get_owner
@@ -15,7 +16,10 @@ WINDOW_NS: Final = SECOND
 
 
 class IsolationMonitor:
-    """Decides from the injected faults alone. A crash or a pause of the worker itself is no isolation."""
+    """Decides from the injected faults alone.
+
+    A running worker repeats its copies to every relay, so all must be affected. If it stops, a majority suffices.
+    """
 
     def __init__(self, cluster: SimulatedCluster, replicas: list[str]) -> None:
         self._simulator = cluster.simulator
@@ -25,11 +29,17 @@ class IsolationMonitor:
         self._window_ns = cluster.testbed.scale_host_duration(WINDOW_NS)
         # By worker and relay, the last time of a fault.
         self._faulted_ns: defaultdict[int, dict[str, int]] = defaultdict(dict)
+        self._stopped_ns: dict[int, int] = {}
 
     def list_isolated_workers(self, since_ns: int) -> list[int]:
         """Return the workers that are isolated now, or lost a message that isolated them after `since_ns`."""
         simulator, workers = self._simulator, []
         stopped_relays = {relay for relay in self._all_relays if not simulator.is_running(relay)}
+        for worker, relays in self._relays.items():
+            if not simulator.is_running(get_worker_name(worker)) or not all(
+                simulator.is_running(self._find_node(worker, relay)) for relay in relays
+            ):
+                self._stopped_ns[worker] = simulator.time_ns
         if not (paths := simulator.find_faulty_paths(since_ns)) and not stopped_relays:
             return []
         cut_relays = {name for path in paths for name, peer in (path, path[::-1]) if peer in self._replicas}
@@ -39,7 +49,8 @@ class IsolationMonitor:
                     self._faulted_ns[worker][relay] = simulator.time_ns
             ages_ns = [simulator.time_ns - time_ns for time_ns in self._faulted_ns[worker].values()]
             fault_count = sum(age_ns <= self._window_ns for age_ns in ages_ns)
-            if 0 in ages_ns and fault_count >= min(HERALD_COPY_COUNT, len(relays)):
+            has_stopped = simulator.time_ns - self._stopped_ns.get(worker, -NEVER) <= self._window_ns
+            if 0 in ages_ns and fault_count >= (count_herald_relays(len(relays)) if has_stopped else len(relays)):
                 workers.append(worker)
         return workers
 

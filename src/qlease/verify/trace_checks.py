@@ -180,7 +180,9 @@ class TraceChecker:
                     # The generator never received the credit, so this end alone computed the birth.
                     is_revoked = is_revoked_in_time(program, pair_id, event.record.time_ns / SECOND, self._context)
                     if not (is_revoked or self._is_herald_lost(pair_id, processor, event)):
-                        yield Violation("P5", subject, f"processor {processor} {action} it, but it was not final in time")
+                        yield Violation(
+                            "P5", subject, f"processor {processor} {action} it, but it was not final in time"
+                        )
                 elif herald is None:
                     if not (event.may_be_unreported or self._is_herald_lost(pair_id, processor, event)):
                         yield Violation("P1", subject, f"processor {processor} {action} it, but no link heralded it")

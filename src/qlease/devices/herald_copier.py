@@ -1,0 +1,76 @@
+"""Sends copies of a worker's heralds to relays, and repeats those that their shard is late to list."""
+
+from collections import defaultdict, deque
+from typing import Final
+
+from qlease.devices.relay_client import RelayClient
+from qlease.devices.shard_session import ShardSession
+from qlease.devices.timeline import Timeline
+from qlease.model.herald_copies import HeraldCopy
+from qlease.model.node import MILLISECOND, Kind, encode_payload
+
+RESEND_INTERVAL_NS: Final = 100 * MILLISECOND
+
+
+class HeraldCopier:
+    """A copy that is unlisted after `sweep_ns` goes to every relay, in each interval until it is twice as old.
+
+    `pending` has the copies of the present turn, whose first was added at `first_added_ns`.
+    """
+
+    def __init__(self, timeline: Timeline, relay: RelayClient, sweep_ns: int) -> None:
+        self._timeline = timeline
+        self._relay = relay
+        self._sweep_ns = sweep_ns
+        # By shard, incarnation and the number that would extend the copy.
+        self.pending: dict[tuple[int, int, int], HeraldCopy] = {}
+        self.first_added_ns = self._resend_ns = timeline.now_ns
+        # By shard, each copy with the time at which it was first sent.
+        self._sent: defaultdict[int, deque[tuple[int, HeraldCopy]]] = defaultdict(deque)
+        self._listed_counts: defaultdict[int, dict[int, int]] = defaultdict(dict)
+
+    def add_herald(
+        self, session: ShardSession, shard: int, origin: tuple[int, int], number: int, row: bytes, birth_us: int
+    ) -> None:
+        """`origin` is the worker and the incarnation that assigned `number`."""
+        if not self.pending:
+            self.first_added_ns = self._timeline.now_ns
+        if (copy := self.pending.pop((shard, origin[1], number), None)) is None:
+            copy = session.create_herald_copy(shard, origin, number, birth_us)
+        elif birth_us > copy.last_birth_us:
+            copy.last_birth_us = birth_us
+        copy.rows += row
+        self.pending[shard, origin[1], number + 1] = copy
+
+    def encode_pending_copies(self) -> bytes:
+        """Return the payload of the present turn, and keep its copies for `resend_copies`."""
+        copies = list(self.pending.values())
+        self.pending.clear()
+        for copy in copies:
+            self._sent[copy.shard].append((self._timeline.now_ns, copy))
+        return encode_payload(Kind.HERALD_COPIES, copies)
+
+    def release_copies(self, shard: int, listed_counts: dict[int, int]) -> None:
+        """Forget the oldest copies that `shard` has, according to `Grant.neighbor_herald_counts`."""
+        self._listed_counts[shard], sent = listed_counts, self._sent[shard]
+        while sent and self._is_listed(sent[0][1]):
+            sent.popleft()
+
+    def resend_copies(self) -> None:
+        if (now_ns := self._timeline.now_ns) < self._resend_ns:
+            return
+        copies = []
+        for sent in self._sent.values():
+            while sent and now_ns - sent[0][0] > 2 * self._sweep_ns:
+                sent.popleft()
+            for sent_ns, copy in sent:
+                if now_ns - sent_ns < self._sweep_ns:
+                    break
+                if not self._is_listed(copy):
+                    copies.append(copy)
+        if copies:
+            self._resend_ns = now_ns + RESEND_INTERVAL_NS
+            self._relay.send_herald_copies(encode_payload(Kind.HERALD_COPIES, copies), to_all_relays=True)
+
+    def _is_listed(self, copy: HeraldCopy) -> bool:
+        return copy.next_number - 1 <= self._listed_counts[copy.shard].get(copy.incarnation, 0)
