@@ -2,17 +2,23 @@
 
 import errno
 import os
+import re
 import resource
+from pathlib import Path
 from unittest.mock import patch
 
+import httpx
 import pytest
 
 from qlease.cluster.admin_recovery import reset_admin_token
 from qlease.cluster.doctor import examine_cluster
 from qlease.cluster.launcher import open_cluster, start_cluster
+from qlease.cluster.maintenance import restart_cluster
 from qlease.consensus.damage import write_lost_index
 from qlease.consensus.file_system import DiskFileSystem
-from qlease.model.outage import StorageStatus, describe_storage_outage
+from qlease.gateway.backend import Backend
+from qlease.model.errors import ConflictError, UnavailableError
+from qlease.model.outage import StorageStatus, describe_group_outage, describe_storage_outage
 from tests.cluster.harness import OPTIONS, read_counts, read_error_message, run_circuit, run_qlease
 
 
@@ -56,3 +62,57 @@ def test_doctor_names_a_disk_that_rejects_writes(tmp_path):
         resource.prlimit(cluster.get_processes()["worker-0"].pid, resource.RLIMIT_FSIZE, (1 << 16, 1 << 16))
         problems = "; ".join(examine_cluster(cluster).problems)
     assert "the disk rejects writes on worker-0" in problems and "no answer" not in problems
+
+
+def test_voters_that_cannot_write_are_named_as_the_cause_of_an_outage():
+    full = StorageStatus(9, 5, False, True)
+    assert describe_group_outage("abc", dict.fromkeys("abc", True), storage_statuses={"a": full}) is None
+    for voters, unwritable in (("abc", "ab"), ("ab", "a")):
+        statuses = dict.fromkeys(unwritable, full)
+        outage = describe_group_outage("abc", dict.fromkeys(voters, True), storage_statuses=statuses)
+        assert f"the disks of {', '.join(unwritable)} reject writes" in outage
+
+
+@pytest.mark.cluster
+def test_cluster_starts_and_serves_beside_a_replica_that_cannot_write(tmp_path):
+    with start_cluster(tmp_path, OPTIONS) as cluster:
+        program_id = run_circuit(cluster)
+    # Each write of the vote then fails with EISDIR.
+    (obstacle := tmp_path / "nodes/ledger-0-c1/vote.tmp").mkdir()
+    with open_cluster(tmp_path):
+        assert "ledger-0-c1 reject writes" in run_qlease("cluster", "up", "--data-dir", tmp_path).stderr
+        cluster = open_cluster(tmp_path)
+        assert read_counts(cluster, program_id) == {"11": 10}
+        obstacle.rmdir()
+        cluster.wait_until_ready()
+
+
+@pytest.mark.cluster
+def test_voter_that_cannot_write_is_shown_and_stops_a_rolling_restart(tmp_path):
+    with start_cluster(tmp_path, OPTIONS) as cluster:
+        processes = cluster.get_processes()
+        # The catalog is idle, so only the restart's own entry reveals the failure.
+        resource.prlimit(processes["catalog-c1"].pid, resource.RLIMIT_FSIZE, (1, 1))
+        with pytest.raises(ConflictError, match="catalog-c1 reject writes"):
+            restart_cluster(cluster)
+        assert cluster.get_processes() == processes
+        assert re.search("catalog-c1 .* cannot write", run_qlease("cluster", "status", "--data-dir", tmp_path).stdout)
+        assert [node.name for node in cluster.list_nodes() if node.is_voter is False] == ["catalog-c1"]
+        headers = {"Authorization": f"Bearer {cluster.admin_token}"}
+        replicas = httpx.get(f"{cluster.urls[0]}/v1/cluster", headers=headers, trust_env=False).json()["replicas"]
+        assert [(item["name"], item["is_voter"]) for item in replicas if item["storage"]] == [("catalog-c1", False)]
+
+
+@pytest.mark.cluster
+def test_unknown_outcome_of_a_token_reset_names_the_file_with_the_new_token(tmp_path):
+    with start_cluster(tmp_path, OPTIONS) as cluster:
+        call_catalog = Backend.call_catalog
+
+        async def lose_response(*arguments):
+            await call_catalog(*arguments)
+            raise UnavailableError("timed out")
+
+        with patch.object(Backend, "call_catalog", lose_response), pytest.raises(UnavailableError) as caught:
+            reset_admin_token(cluster)
+        Path(re.search(r"the one in (\S+),", caught.value.message)[1]).replace(cluster.directory.admin_token_file)
+        run_circuit(cluster)

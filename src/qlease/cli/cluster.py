@@ -1,5 +1,6 @@
 """The `cluster` commands for one machine."""
 
+import sys
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -22,6 +23,7 @@ from qlease.cli.cluster_options import (
 )
 from qlease.cli.options import JsonOption
 from qlease.cli.output import print_json, print_table
+from qlease.model.outage import describe_unwritable_disks, is_unwritable
 
 if TYPE_CHECKING:
     from qlease.cluster.handle import NodeStatus
@@ -48,6 +50,7 @@ def start_local_cluster(
     """
     import shlex
 
+    from qlease.cluster.config import list_replicas
     from qlease.cluster.launcher import start_cluster
 
     options = build_cluster_options(
@@ -66,6 +69,8 @@ def start_local_cluster(
     )
     cluster = start_cluster(data_directory, options)
     layout = cluster.layout
+    if unwritable := cluster.list_unwritable_replicas(list_replicas(layout)):
+        print(f"warning: {describe_unwritable_disks(unwritable)}", file=sys.stderr)
     sizes = f"coordinators: {layout.coordinator_count}, shards: {layout.shard_count}, workers: {layout.worker_count}"
     print(f"# The cluster is up ({sizes}). Dashboard: {cluster.urls[0]}/")
     print(f"export QLEASE_URL={','.join(cluster.urls)}")
@@ -96,6 +101,8 @@ def print_cluster_status(data_directory: DataDirectoryOption, as_json: JsonOptio
 def _describe_node(node: "NodeStatus", is_local: bool) -> str:
     if node.moved_to is not None:
         return f"moved to {node.moved_to}"
+    if is_unwritable(node.storage):
+        return "cannot write"
     if node.is_leader or node.is_voter:
         return "leader" if node.is_leader else "follower"
     if node.pid is None and not node.is_reachable:

@@ -29,8 +29,16 @@ async def _replace_token(cluster: ClusterHandle) -> None:
     async with open_client(load_credentials(directory, cluster.config.use_tls), addresses.resolve_address) as client:
         backend = Backend(cluster.layout, client, REQUEST_TIMEOUT_S)
         # The token comes first, so that the holder of the earlier one never gains the role.
-        with stage_admin_token(directory, token):
-            await backend.call_catalog(SetToken(ADMIN_NAME, hash_token(token), request_id=secrets.token_bytes()), User)
+        with stage_admin_token(directory, token) as staged_path:
+            try:
+                await backend.call_catalog(
+                    SetToken(ADMIN_NAME, hash_token(token), request_id=secrets.token_bytes()), User
+                )
+            except UnavailableError as error:
+                raise UnavailableError(
+                    f"{error.message}. The change may still commit; the valid token is then the one in {staged_path}, "
+                    f"not that in {directory.admin_token_file}. Repeat this command"
+                ) from None
         promotion = UpdateUser(User(ADMIN_NAME, "admin"), fields=("role",), request_id=secrets.token_bytes())
         await backend.call_catalog(promotion, User)
         try:

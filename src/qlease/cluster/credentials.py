@@ -30,7 +30,7 @@ def create_secrets(directory: ClusterDirectory) -> bytes:
         return hash_token(token)
 
 
-def stage_admin_token(directory: ClusterDirectory, token: str) -> AbstractContextManager[None]:
+def stage_admin_token(directory: ClusterDirectory, token: str) -> AbstractContextManager[Path]:
     return stage_file(directory.admin_token_file, f"{token}\n".encode(), 0o600)
 
 

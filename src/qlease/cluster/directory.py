@@ -54,8 +54,8 @@ def write_file_atomically(path: Path, data: bytes, mode: int = 0o644) -> None:
 
 
 @contextlib.contextmanager
-def stage_file(path: Path, data: bytes, mode: int) -> Iterator[None]:
-    """Store `data` beside `path` before the block, and replace `path` with it if the block succeeds."""
+def stage_file(path: Path, data: bytes, mode: int) -> Iterator[Path]:
+    """Store `data` in the yielded file beside `path`, and replace `path` with it if the block succeeds."""
     path = path.resolve()
     temporary_path = path.with_name(f".{path.name}.tmp")
     temporary_path.unlink(missing_ok=True)
@@ -63,7 +63,7 @@ def stage_file(path: Path, data: bytes, mode: int) -> Iterator[None]:
         file.write(data)
         file.flush()
         os.fsync(file.fileno())
-    yield
+    yield temporary_path
     temporary_path.replace(path)
     sync_path(path.parent)
 

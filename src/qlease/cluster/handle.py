@@ -21,7 +21,13 @@ from qlease.consensus.service import GetReplicaStatus, ReplicaStatus
 from qlease.model.errors import QleaseError
 from qlease.model.layout import get_coordinator, get_role
 from qlease.model.ledger_api import GetWorkerStatus, WorkerStatus
-from qlease.model.outage import StorageStatus, describe_group_outage, describe_storage_outage
+from qlease.model.outage import (
+    StorageStatus,
+    describe_group_outage,
+    describe_storage_outage,
+    describe_unwritable_disks,
+    is_unwritable,
+)
 from qlease.model.ownership import Owner, merge_owners
 from qlease.transport.process import read_process_state
 from qlease.transport.runner import PROBE_PREFIX
@@ -115,7 +121,7 @@ class ClusterHandle:
                 pid=pids.get(name),
                 data_directory=str(self.directory.get_node_directory(name)),
                 is_leader=name in leaders if name in replicas else None,
-                is_voter=name in statuses and statuses[name].is_voter if name in replicas else None,
+                is_voter=name in statuses and _is_writable_voter(statuses[name]) if name in replicas else None,
                 is_reachable=name in statuses if name in replicas else None,
                 host=self.config.addresses[name].host,
                 crash_count=processes[name].crash_count if name in processes else 0,
@@ -166,10 +172,15 @@ class ClusterHandle:
                 raise QleaseError(f"supervisor process {pid} did not exit within {STOP_TIMEOUT_S:g} s")
             time.sleep(POLL_INTERVAL_S)
 
-    def find_unready_nodes(self, names: Collection[str]) -> list[str]:
+    def list_unwritable_replicas(self, names: Collection[str]) -> list[str]:
+        statuses = self.query_replicas([name for name in list_replicas(self.layout) if name in names])
+        return [name for name, status in statuses.items() if is_unwritable(status.storage)]
+
+    def find_unready_nodes(self, names: Collection[str], skips_unwritable: bool = False) -> list[str]:
         """Return some nodes of `names` that do not serve yet, or an empty list if all do.
 
-        A replica serves once it is a voter, has applied its log, and its group has a leader.
+        A replica serves once it is a voter that can write, has applied its log, and its group has a leader.
+        `skips_unwritable` omits one that cannot write, if a majority of its group serves.
         """
         for name in names:
             if get_role(name) == "gateway" and not is_gateway_ready(self.directory, self.config, name):
@@ -178,15 +189,20 @@ class ClusterHandle:
         statuses = self.query_replicas([name for group in groups for name in group]) if groups else {}
         leaders = self._find_leaders(statuses)
         led_replicas = [name for group in groups if not leaders.isdisjoint(group) for name in group]
-        ready = {name for name, status in statuses.items() if status.is_voter and not status.is_replaying}
+        ready = {name for name, status in statuses.items() if _is_writable_voter(status) and not status.is_replaying}
         ready.intersection_update(led_replicas)
+        for group in groups if skips_unwritable else ():
+            if 2 * len(ready.intersection(group)) > len(group):
+                ready.update(name for name in group if name in statuses and is_unwritable(statuses[name].storage))
         ready.update(name for name in names if get_role(name) == "gateway")
         workers = {name: GetWorkerStatus() for name in names if get_role(name) == "worker"}
         ready.update(query_nodes(self.directory, workers, WorkerStatus, QUERY_TIMEOUT_S))
         ready.update(self.query_statistics([name for name in names if get_role(name) in ("relay", "sampler", "spare")]))
         return [name for name in names if name not in ready]
 
-    def wait_until_ready(self, names: Collection[str] | None = None, timeout_s: float = 120.0) -> None:
+    def wait_until_ready(
+        self, names: Collection[str] | None = None, timeout_s: float = 120.0, skips_unwritable: bool = False
+    ) -> None:
         """Return when the nodes in `names`, by default all, serve.
 
         A local cluster fails early if one stays down or keeps crashing, or on a lasting storage outage.
@@ -195,7 +211,7 @@ class ClusterHandle:
         deadline = time.monotonic() + timeout_s
         first_crash_counts: dict[str, int] = {}
         storage_check_at, had_outage = time.monotonic() + STORAGE_CHECK_INTERVAL_S, False
-        while unready_names := self.find_unready_nodes(names):
+        while unready_names := self.find_unready_nodes(names, skips_unwritable):
             if self.config.is_local:
                 self._check_processes(names, first_crash_counts)
             if self.config.is_local and time.monotonic() > storage_check_at:
@@ -205,7 +221,10 @@ class ClusterHandle:
             if time.monotonic() > deadline and self._is_migrating():
                 deadline = time.monotonic() + timeout_s
             elif time.monotonic() > deadline:
-                raise QleaseError(f"not ready after {timeout_s:g} s: {', '.join(unready_names[:10])}")
+                message = f"not ready after {timeout_s:g} s: {', '.join(unready_names[:10])}"
+                if unwritable := self.list_unwritable_replicas(unready_names):
+                    message += f"; {describe_unwritable_disks(unwritable)}"
+                raise QleaseError(message)
             time.sleep(POLL_INTERVAL_S)
 
     def _list_storage_outages(self, names: Collection[str]) -> list[str]:
@@ -257,3 +276,7 @@ class ClusterHandle:
             line = path.read_text(errors="replace").splitlines()[-1]
             line = msgspec.json.decode(line)["exception"].splitlines()[-1]
         return f"{line[:500]} (log: {path})"
+
+
+def _is_writable_voter(status: ReplicaStatus) -> bool:
+    return status.is_voter and not is_unwritable(status.storage)

@@ -8,14 +8,15 @@ from typing import Final
 
 from qlease.cluster.config import list_replica_groups, list_replicas
 from qlease.cluster.control import ControlCommand, send_command
-from qlease.cluster.handle import QUERY_TIMEOUT_S, ClusterHandle
+from qlease.cluster.handle import POLL_INTERVAL_S, QUERY_TIMEOUT_S, ClusterHandle
 from qlease.cluster.identity import IdentityChecker
 from qlease.cluster.log_comparison import GetLogSummary, LogSummary
 from qlease.cluster.probe import RestartProcess
-from qlease.cluster.queries import query_nodes
-from qlease.consensus.service import TransferLeadership
+from qlease.cluster.queries import query_leader, query_nodes
+from qlease.consensus.service import GetCommittedPosition, TransferLeadership
 from qlease.model.errors import ConflictError, QleaseError
 from qlease.model.layout import get_coordinator
+from qlease.model.outage import describe_unwritable_disks, is_unwritable
 from qlease.transport.handshake import PROTOCOL_VERSION
 from qlease.transport.runner import PROBE_PREFIX
 
@@ -36,7 +37,7 @@ def restart_cluster(
         if report_batch is not None:
             report_batch(batch)
         _restart_nodes(cluster, batch)
-        cluster.wait_until_ready(batch, timeout_s)
+        cluster.wait_until_ready(batch, timeout_s, skips_unwritable=True)
 
 
 def force_recovery(cluster: ClusterHandle) -> list[str]:
@@ -99,12 +100,31 @@ def _split_into_batches(names: list[str]) -> list[list[str]]:
 
 def _check_other_replicas(cluster: ClusterHandle, batch: list[str]) -> None:
     groups = [group for group in list_replica_groups(cluster.layout) if not set(group).isdisjoint(batch)]
+    names = [name for group in groups for name in group if name not in batch]
     try:
-        cluster.wait_until_ready(
-            [name for group in groups for name in group if name not in batch], PRECONDITION_TIMEOUT_S
-        )
+        cluster.wait_until_ready(names, PRECONDITION_TIMEOUT_S)
+        _check_replicas_store_entry(cluster, names)
     except QleaseError as error:
         raise ConflictError(f"a rolling restart needs every other replica to be a voter; {error.message}") from None
+
+
+def _check_replicas_store_entry(cluster: ClusterHandle, names: list[str]) -> None:
+    """A voter whose disk hangs, or has become full since its last write, still reports no failure."""
+    indices: dict[str, int] = {}
+    for group in list_replica_groups(cluster.layout):
+        if not set(group).isdisjoint(names):
+            request = GetCommittedPosition()
+            _, index = query_leader(cluster.directory, group, request, tuple[int, int], PRECONDITION_TIMEOUT_S)
+            indices |= dict.fromkeys(group, index)
+    deadline = time.monotonic() + PRECONDITION_TIMEOUT_S
+    while names:
+        statuses = cluster.query_replicas(names)
+        names = [name for name in names if name not in statuses or statuses[name].applied_index < indices[name]]
+        if unwritable := [name for name in names if name in statuses and is_unwritable(statuses[name].storage)]:
+            raise QleaseError(describe_unwritable_disks(unwritable))
+        if names and time.monotonic() > deadline:
+            raise QleaseError(f"{', '.join(names[:10])} stored no new log entry within {PRECONDITION_TIMEOUT_S:g} s")
+        time.sleep(POLL_INTERVAL_S)
 
 
 def _transfer_leadership(cluster: ClusterHandle, name: str) -> None:

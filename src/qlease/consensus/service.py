@@ -220,13 +220,17 @@ class ReplicatedService:
             self.storage.get_free_bytes(),
             replica.incarnation,
             replica.is_replaying,
-            None if replica.is_voter or replica.leader else self._build_storage_status(),
+            self._build_storage_status(),
         )
 
-    def _build_storage_status(self) -> StorageStatus:
-        storage, log = self.storage, self.storage.log
+    def _build_storage_status(self) -> StorageStatus | None:
+        replica, storage, log = self.replica, self.storage, self.storage.log
+        is_catching_up = replica.leader is not None and (not replica.is_voter or replica.is_replaying)
+        rejects_writes = log.jobs.is_blocked or (is_catching_up and storage.bulk_jobs.is_blocked)
+        if not rejects_writes and (replica.is_voter or replica.leader):
+            return None
         last_index = max(log.last_index, log.detached.end[1])
-        return StorageStatus(last_index, storage.known_commit_index, storage.has_unread_log, log.jobs.is_blocked)
+        return StorageStatus(last_index, storage.known_commit_index, storage.has_unread_log, rejects_writes)
 
     def _report_leadership(self) -> None:
         term = self.replica.term if self.replica.is_leader else None

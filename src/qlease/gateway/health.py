@@ -12,7 +12,7 @@ from qlease.gateway.backend import Backend, mark_exception_retrieved
 from qlease.model.catalog_api import GetClusterStatus, ListUnreachableShards
 from qlease.model.errors import QleaseError, UnavailableError
 from qlease.model.layout import get_coordinator, get_node_index, get_role
-from qlease.model.outage import StorageStatus, describe_group_outage
+from qlease.model.outage import StorageStatus, describe_group_outage, is_unwritable
 
 T = TypeVar("T")
 
@@ -122,7 +122,7 @@ class HealthMonitor:
             health,
             is_reachable=True,
             is_leader=status.is_leader,
-            is_voter=status.is_voter,
+            is_voter=status.is_voter and not is_unwritable(status.storage),
             term=status.term,
             applied_index=status.applied_index,
             free_disk_bytes=status.free_disk_bytes,

@@ -6,7 +6,7 @@ import msgspec
 
 
 class StorageStatus(msgspec.Struct, frozen=True):
-    """The disk of a replica that neither votes nor knows a leader."""
+    """The disk of a replica that rejects writes, or that neither votes nor knows a leader."""
 
     last_index: int
     known_commit_index: int
@@ -14,15 +14,23 @@ class StorageStatus(msgspec.Struct, frozen=True):
     rejects_writes: bool
 
 
+def is_unwritable(status: StorageStatus | None) -> bool:
+    return status is not None and status.rejects_writes
+
+
+def describe_unwritable_disks(names: Sequence[str]) -> str:
+    return f"the disks of {', '.join(names)} reject writes: free disk space, or repair them"
+
+
 def describe_storage_outage(
     members: Sequence[str], statuses: Mapping[str, StorageStatus | None], data_directory: str = "DIR"
 ) -> str | None:
-    """Return the cause and the remedy if every member has a status, and their disks prevent a unanimous election."""
+    """Return the cause and the remedy if a majority cannot write, or if the disks prevent a unanimous election."""
     disks = {name: status for name in members if (status := statuses.get(name))}
-    if len(disks) < len(members):
-        return None
-    unreadable = [name for name, disk in disks.items() if disk.has_unread_log]
     unwritable = [name for name, disk in disks.items() if disk.rejects_writes]
+    if len(disks) < len(members):
+        return describe_unwritable_disks(unwritable) if 2 * len(unwritable) > len(members) else None
+    unreadable = [name for name, disk in disks.items() if disk.has_unread_log]
     commit_index = max(disk.known_commit_index for disk in disks.values())
     has_lost_entries = all(disk.last_index < commit_index for disk in disks.values())
     if not has_lost_entries and 2 * len({*unreadable, *unwritable}) < len(members):
@@ -32,7 +40,7 @@ def describe_storage_outage(
     )
     messages = []
     if unwritable:
-        messages.append(f"the disks of {', '.join(unwritable)} reject writes: free disk space, or repair them")
+        messages.append(describe_unwritable_disks(unwritable))
     if unreadable:
         messages.append(
             f"{', '.join(unreadable)} could not read their logs: once the read errors have ended, restart them (on one "
@@ -54,14 +62,18 @@ def describe_group_outage(
     `voter_flags` holds `is_voter` of each member that answers.
     """
     missing = [name for name in members if name not in voter_flags]
-    voter_count, majority = sum(voter_flags.values()), len(members) // 2 + 1
+    unwritable = [name for name in voter_flags if is_unwritable((storage_statuses or {}).get(name))]
+    voter_count = sum(is_voter for name, is_voter in voter_flags.items() if name not in unwritable)
+    majority = len(members) // 2 + 1
     if voter_count >= majority:
         return None
     if not missing:
         return describe_storage_outage(members, storage_statuses or {}, data_directory)
     cause = f"the group has {voter_count} of the {majority} voters that it needs: no answer from {', '.join(missing)}"
-    if non_voters := [name for name, is_voter in voter_flags.items() if not is_voter]:
+    if non_voters := [name for name, is_voter in voter_flags.items() if not is_voter and name not in unwritable]:
         cause += f"; {', '.join(sorted(non_voters))} cannot vote before every replica runs (new, replaced or rebooted)"
+    if unwritable:
+        cause += f"; {describe_unwritable_disks(sorted(unwritable))}"
     return (
         f"{cause}. Start each missing replica, even on an empty disk: `qlease cluster start-node {missing[0]} "
         f"--data-dir {data_directory}` on its host. Replace a lost host with `qlease cluster replace-host OLD NEW`"
