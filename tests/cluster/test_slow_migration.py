@@ -18,7 +18,7 @@ def test_start_times_out_only_after_the_migration_has_ended(tmp_path, monkeypatc
     shutil.copytree(FIXTURE_DIRECTORY, directory)
     polls = []
 
-    def find_unready_nodes(names):
+    def find_unready_nodes(names, skips_unwritable):
         polls.append(names)
         if len(polls) == 5:
             DiskStorage(directory, [].append).close()
