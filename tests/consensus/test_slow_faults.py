@@ -103,3 +103,25 @@ def test_long_message_that_is_arriving_counts_as_contact():
             group[name].run(lambda name=name: group[name].replica.handle_partial_message(leader.name))
         group.run_for(40)
     assert leader.replica.is_leader and leader.replica.term == term
+
+
+@pytest.mark.parametrize("slow_names", ["bc", "bd", "be", "de"])
+@pytest.mark.parametrize("cut_index", [0, 1])
+def test_only_replica_that_reaches_a_majority_of_fast_disks_is_elected(slow_names, cut_index):
+    group = Group(5, preferred_leader="a").start()
+    group.wait_for_convergence()
+    cut_name = sorted(set("bcde") - set(slow_names))[cut_index]
+    group.cut_links |= {("a", cut_name), (cut_name, "a")}
+    group.disk_delays_ns |= dict.fromkeys(slow_names, 3 * SECOND)
+    assert measure_commits(group, 10_000) <= 800 * MILLISECOND
+
+
+@pytest.mark.parametrize("write_ms", [300, 1000, 4000])
+def test_election_that_needs_a_slow_disk_takes_one_term(write_ms):
+    group = Group(3, preferred_leader="a").start()
+    term = group.wait_for_convergence().replica.term
+    group.run_for(100)
+    group.disk_delays_ns["c"] = write_ms * MILLISECOND
+    group.crash("a")
+    group.wait_until(group.find_leader, 300 + 2 * write_ms)
+    assert group.find_leader().replica.term == term + 1

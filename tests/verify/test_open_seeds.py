@@ -5,11 +5,6 @@ import pytest
 from qlease.verify.scenario import run_seed
 
 
-@pytest.mark.xfail(reason="elections take seconds beside two slow disks and a cut", raises=AssertionError, strict=False)
-def test_pairs_are_final_in_time_beside_two_slow_disks_and_a_partial_partition():
-    assert run_seed(3_202_689).report.violations == []
-
-
 @pytest.mark.xfail(reason="the program rolls back for as long as the cut lasts", raises=AssertionError, strict=False)
 def test_sequential_swaps_with_feed_forward_through_the_ledger_survive_a_partial_partition():
     assert run_seed(3_202_137).report.violations == []

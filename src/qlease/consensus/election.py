@@ -2,7 +2,8 @@
 
 A replica whose timer expires first asks for pre-votes, which change no term. A peer that still hears the leader refuses
 them, so a replica that was cut off cannot depose it. A vote is granted, and an election won, only once the vote is on
-disk. Timeouts increase with rank, and a replica that was stalled, or has much of its log to apply, defers its campaign.
+disk. A pre-vote is granted only by an idle disk, so that it predicts which majority can store its votes first.
+Timeouts increase with rank, and a replica that was stalled, or has much of its log to apply, defers its campaign.
 """
 
 import logging
@@ -36,6 +37,10 @@ class Election:
         self.extender = LogExtender(member)
         self._member = member
         self._request: VoteRequest | None = None
+        # The vote whose timer has expired, with its grants. Slow disks may still complete it during the next pre-vote.
+        self._expired_vote: tuple[VoteRequest, dict[str, VoteReply]] | None = None
+        # By candidate: the pre-votes to answer again when the disk is idle.
+        self._waiting_pre_votes: dict[str, VoteRequest] = {}
         self._undelivered_grant: tuple[str, VoteRequest] | None = None
         self._delivered_grant: tuple[str, VoteRequest] | None = None
         self._replied_peers: set[str] = set()
@@ -79,10 +84,6 @@ class Election:
         """Follow a resignation. The former leader has the best log, and its pre-vote tells the others to elect."""
         self._shorten_timer(0)
 
-    def defer_campaign(self) -> None:
-        """Let every other replica campaign first. A slow disk delays no pre-vote, so this one would win that again."""
-        self._deadline_ns += _MAX_DEFERRAL_FACTOR * self._member.election_timeout_ns
-
     def abandon_campaign(self) -> None:
         """Forget the campaign and the leader of an earlier term. The timer keeps running."""
         self._request, self._leader, self._leader_valid_ns = None, None, 0
@@ -97,7 +98,7 @@ class Election:
         request = self._request
         if request is None or request.is_pre_vote:
             return False
-        return self._member.log.is_vote_durable and self._has_enough_grants()
+        return self._member.log.is_vote_durable and self._has_enough_grants(self.grants)
 
     def advance(self, now_ns: int, is_current: bool) -> int:
         """Campaign when the timer expires. A replica with entries to apply defers that, unless it `is_current`."""
@@ -117,6 +118,8 @@ class Election:
             self._deadline_ns += now_ns - self._disk_wait_start_ns
             self._disk_wait_start_ns = NEVER
         self._deliver_grant(now_ns)
+        while self._waiting_pre_votes and member.log.jobs.is_idle:
+            self._answer_pre_vote(*self._waiting_pre_votes.popitem(), is_leading=False)
         if now_ns < self._deadline_ns:
             return min(self._deadline_ns, self._resend_requests(now_ns))
         was_stalled = now_ns - self._deadline_ns > member.heartbeat_interval_ns // 3
@@ -142,26 +145,19 @@ class Election:
 
     def handle_request(self, sender: str, request: VoteRequest, is_leading: bool) -> None:
         member, log = self._member, self._member.log
-        own_log, candidate_log = (log.get_term(log.last_index), log.last_index), (request.last_term, request.last_index)
-        is_eligible = request.term >= member.term and candidate_log >= own_log and not is_leading
-        is_eligible &= member.may_lead(candidate_log)
+        own_log, candidate_log = log.get_entry_id(log.last_index), (request.last_term, request.last_index)
         if request.is_pre_vote:
             if request.is_voter:
                 member.campaign_ends_ns[sender] = member.environment.read_clock() + member.election_timeout_ns
             if request.term >= member.term:
                 self.record_departure(sender, self._step_ns)
-            # At a cold start every vote is needed, so the preferred leader can insist on an equally good log.
-            has_priority = member.name == member.preferred_leader and not (member.is_voter or request.is_voter)
-            is_refused = self.has_live_leader() or (
-                has_priority and candidate_log == own_log and self._is_disk_usable()
-            )
-            self._send_reply(sender, request, is_eligible and not is_refused)
+            self._answer_pre_vote(sender, request, is_leading)
             if not (is_leading or self.has_live_leader()):
                 self.extender.offer_entries(sender, candidate_log)
         elif (sender, request) in (self._undelivered_grant, self._delivered_grant):
             if self._undelivered_grant is None:
                 self._send_reply(sender, request, request.term == member.term)
-        elif is_eligible and (request.term > member.term or log.vote.candidate is None):
+        elif self._is_eligible(request, is_leading) and (request.term > member.term or log.vote.candidate is None):
             # A vote is never repeated, even for the same name: that candidate may be a new incarnation.
             log.save_vote(Vote(request.term, sender))
             self._request, self._undelivered_grant = None, (sender, request)
@@ -178,23 +174,58 @@ class Election:
 
     def handle_reply(self, sender: str, reply: VoteReply) -> None:
         self._voter_flags[sender] = reply.is_voter
-        if self._request is None or reply.election_id != self._request.election_id:
+        if self._request is None:
+            return
+        if reply.election_id != self._request.election_id:
+            self._resume_expired_vote(sender, reply)
             return
         self._replied_peers.add(sender)
         if reply.is_granted:
             self.grants[sender] = reply
-            if self._request.is_pre_vote and self._has_enough_grants() and not self._should_yield_to_voters():
+            if (
+                self._request.is_pre_vote
+                and self._has_enough_grants(self.grants)
+                and not self._should_yield_to_voters()
+            ):
                 self.start_vote()
+
+    def _is_eligible(self, request: VoteRequest, is_leading: bool) -> bool:
+        member, candidate_log = self._member, (request.last_term, request.last_index)
+        is_log_recent = candidate_log >= member.log.get_entry_id(member.log.last_index)
+        return request.term >= member.term and is_log_recent and not is_leading and member.may_lead(candidate_log)
+
+    def _answer_pre_vote(self, candidate: str, request: VoteRequest, is_leading: bool) -> None:
+        member, log = self._member, self._member.log
+        # At a cold start every vote is needed, so the preferred leader can insist on an equally good log.
+        has_priority = member.name == member.preferred_leader and not (member.is_voter or request.is_voter)
+        has_priority &= (request.last_term, request.last_index) == log.get_entry_id(log.last_index)
+        is_refused = self.has_live_leader() or (has_priority and self._is_disk_usable())
+        is_granted = self._is_eligible(request, is_leading) and not is_refused
+        if is_granted and not (log.jobs.is_idle or self._may_vote_from_memory()):
+            self._waiting_pre_votes[candidate], is_granted = request, False
+        self._send_reply(candidate, request, is_granted)
+
+    def _resume_expired_vote(self, sender: str, reply: VoteReply) -> None:
+        """Count a late grant, and return to its vote if that has now been won."""
+        if self._expired_vote is None or not reply.is_granted:
+            return
+        request, grants = self._expired_vote
+        if reply.election_id == request.election_id and request.term == self._member.term:
+            grants[sender] = reply
+            if self._has_enough_grants(grants):
+                self._request, self.grants = request, grants
 
     def _start_pre_vote(self, now_ns: int) -> None:
         member, previous = self._member, self._request
         self._warn_of_outage(now_ns)
         self.extender.offer_entries(member.name, member.log.get_entry_id(member.log.last_index))
+        if previous is not None and not previous.is_pre_vote:
+            self._expired_vote = previous, self.grants
         # A retry keeps its ID, so that replies slower than the retry interval still count.
         is_retry = previous is not None and previous.is_pre_vote
         self._send_requests(previous.election_id if previous and is_retry else member.generate_id(), is_pre_vote=True)
         self._deadline_ns = now_ns + member.heartbeat_interval_ns + self._draw_rank_delay()
-        if self._has_enough_grants():
+        if self._has_enough_grants(self.grants):
             self.start_vote()
 
     def _warn_of_outage(self, now_ns: int) -> None:
@@ -233,13 +264,13 @@ class Election:
     def _shorten_timer(self, delay_ns: int) -> None:
         self._deadline_ns = min(self._deadline_ns, self._member.environment.read_clock() + delay_ns)
 
-    def _has_enough_grants(self) -> bool:
+    def _has_enough_grants(self, grants: dict[str, VoteReply]) -> bool:
         member = self._member
-        voters = [name for name, reply in self.grants.items() if reply.is_voter]
-        usable_disk_count = self._is_disk_usable() + sum(reply.is_disk_usable for reply in self.grants.values())
+        voters = [name for name, reply in grants.items() if reply.is_voter]
+        usable_disk_count = self._is_disk_usable() + sum(reply.is_disk_usable for reply in grants.values())
         if 2 * usable_disk_count <= len(member.members):
             return False
-        return member.has_won_election([member.name, *self.grants], [member.name, *voters])
+        return member.has_won_election([member.name, *grants], [member.name, *voters])
 
     def _is_disk_usable(self) -> bool:
         return not (self._member.storage.has_unread_log or self._may_vote_from_memory())
@@ -258,6 +289,7 @@ class Election:
             (candidate, request), self._undelivered_grant = self._undelivered_grant, None
             if request.term == self._member.term:
                 self._delivered_grant = candidate, request
+                self._waiting_pre_votes.pop(candidate, None)
                 self._send_reply(candidate, request, True)
                 self._restart_vote_timer(now_ns)
 

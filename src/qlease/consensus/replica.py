@@ -10,7 +10,7 @@ from qlease.consensus.election import Election
 from qlease.consensus.encoding import Vote
 from qlease.consensus.follower import Follower
 from qlease.consensus.job_queue import NEVER
-from qlease.consensus.leader import NO_QUORUM, SLOW_QUORUM, Leader
+from qlease.consensus.leader import NO_QUORUM, Leader
 from qlease.consensus.log_clock import subtract_age
 from qlease.consensus.member import Member
 from qlease.consensus.proposals import Proposal
@@ -280,8 +280,6 @@ class Replica(Member):
             self._leave_role(reason)
             if reason == NO_QUORUM:
                 self._election.campaign_now()
-            elif reason == SLOW_QUORUM:
-                self._election.defer_campaign()
         elif leader.advance_handover(now_ns):
             self._leave_role("it has handed over")
 
