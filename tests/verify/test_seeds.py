@@ -112,7 +112,7 @@ def test_lossy_network_beside_a_partial_partition_makes_no_pair_late():
     assert run_seed(3_000_141).report.violations == []
 
 
-@pytest.mark.parametrize("seed", [3_000_146, 3_000_629, 3_000_658])
+@pytest.mark.parametrize("seed", [3_000_146, 3_000_629, 3_000_658, 3_202_689])
 def test_slow_disk_beside_a_partial_partition_makes_no_pair_late(seed):
     result = run_seed(seed)
     assert {"slow disk", "partial partition"} <= {kind.removeprefix("lasting ") for kind in result.fault_counts}

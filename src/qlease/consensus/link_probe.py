@@ -1,4 +1,4 @@
-"""Lets followers replace a leader whose network link is slow, if their own links are much faster.
+"""Lets followers replace a leader that is starved of CPU time, or whose network link is much slower than theirs.
 
 They decide without the leader, whose every message waits in the same queue. They must move as many bytes as it did, so
 that equally slow links cause no election.
@@ -15,6 +15,8 @@ _MIN_SPEEDUP: Final = 4
 _PROBE_INTERVAL_FACTOR: Final = 2
 _BACKOFF_FACTOR: Final = 400
 _MAX_BACKOFF_EXPONENT: Final = 6
+# A commit takes a leader several steps, so it is starved after this many consecutive ones of over an election timeout.
+_STARVED_STEP_COUNT: Final = 2
 # The rates of two clocks differ by less than the inverse of this.
 _DRIFT_DIVISOR: Final = 400
 
@@ -33,6 +35,20 @@ class LinkProber:
         # When another follower last found the leader slow too.
         self._agreement_ns = 0
         self._reached_voters: set[str] = set()
+        # In log time: the latest append, and the end of the latest silence of over an election timeout.
+        self._sent_ns, self._silence_end_ns = NEVER, 0
+        self._silence_count = 0
+
+    def limit_grace(self, append: Append) -> int:
+        """Return the part of `append.grace_ns` to grant. A starved leader gets none for its slow steps."""
+        member = self._member
+        if self._sent_ns - self._silence_end_ns > member.heartbeat_interval_ns:
+            self._silence_count = 0
+        is_load_grace = 0 < append.grace_ns <= member.max_load_grace_ns
+        if is_load_grace and append.log_time_ns - self._sent_ns > member.election_timeout_ns:
+            self._silence_count, self._silence_end_ns = self._silence_count + 1, append.log_time_ns
+        self._sent_ns = append.log_time_ns
+        return 0 if is_load_grace and self._is_leader_starved() else append.grace_ns
 
     def record_bytes(self, byte_count: int) -> None:
         self._byte_count += byte_count
@@ -50,20 +66,20 @@ class LinkProber:
         elif self._slow_since_ns == NEVER:
             self._slow_since_ns, self._byte_count = now_ns, 0
             self._probe_ns = now_ns + member.election_timeout_ns // 2
-        elif now_ns >= self._probe_ns and self._may_replace_leader(now_ns):
+        elif now_ns >= self._probe_ns and self._may_replace_leader():
             self._send_probes(now_ns)
 
     def handle_probe(self, sender: str, probe: Probe) -> None:
         member, now_ns = self._member, self._member.environment.read_clock()
         member.campaign_ends_ns[sender] = now_ns + member.election_timeout_ns
-        if probe.deadline_ns and self._may_replace_leader(now_ns):
+        if probe.deadline_ns and self._may_replace_leader():
             self._agreement_ns = now_ns
             member.send(sender, ProbeReply(member.term, probe.deadline_ns))
 
     def handle_reply(self, sender: str, reply: ProbeReply) -> bool:
         """Return whether a majority finds the leader slow, and has answered in time."""
         now_ns = self._member.environment.read_clock()
-        if not (now_ns <= reply.deadline_ns == self._deadline_ns and self._may_replace_leader(now_ns)):
+        if not (now_ns <= reply.deadline_ns == self._deadline_ns and self._may_replace_leader()):
             return False
         self._agreement_ns = now_ns
         self._reached_voters.add(sender)
@@ -72,17 +88,23 @@ class LinkProber:
     def end_term(self) -> None:
         """An idle link shows no lack of bandwidth, so a slow leader waits longer each time before it is preferred."""
         member = self._member
-        if self._agreement_ns >= self._slow_since_ns:
+        if self._agreement_ns >= self._slow_since_ns or self._is_leader_starved():
             exponent = min(member.slow_link_count, _MAX_BACKOFF_EXPONENT)
             backoff_ns = _BACKOFF_FACTOR * member.election_timeout_ns << exponent
             member.slow_link_ends_ns[self._leader] = member.environment.read_clock() + backoff_ns
             member.slow_link_count += 1
 
-    def _may_replace_leader(self, now_ns: int) -> bool:
-        """After a majority has been slow in turn, the links are not the cause."""
+    def _is_leader_starved(self) -> bool:
+        return self._silence_count >= _STARVED_STEP_COUNT and self._is_leader_at_fault()
+
+    def _may_replace_leader(self) -> bool:
         member = self._member
-        if self._slow_since_ns == NEVER or not member.is_voter or member.log.jobs.is_blocked:
-            return False
+        is_able = member.is_voter and not member.log.jobs.is_blocked
+        return self._slow_since_ns != NEVER and is_able and self._is_leader_at_fault()
+
+    def _is_leader_at_fault(self) -> bool:
+        """After a majority has been slow in turn, the cause is the load or the whole network."""
+        member, now_ns = self._member, self._member.environment.read_clock()
         slow_names = {name for name, end_ns in member.slow_link_ends_ns.items() if end_ns > now_ns}
         return not member.has_quorum({self._leader, *slow_names})
 

@@ -241,7 +241,7 @@ class Replica(Member):
             # An earlier incarnation may have voted in this term, so the vote counts as spent.
             self.log.save_vote(Vote(message.term, sender))
         if isinstance(message, messages.Append):
-            self._election.record_leader_contact(sender, message.grace_ns)
+            self._election.record_leader_contact(sender, self._follower.prober.limit_grace(message))
             self._follower.handle_append(message)
         elif isinstance(message, messages.TransferChunk):
             self._follower.receiver.handle_chunk(message)

@@ -1,0 +1,67 @@
+"""P5 with leaders that are starved of CPU time, or fail in turn. All times are virtual."""
+
+import pytest
+
+from qlease.model.node import MILLISECOND, SECOND
+from qlease.verify.simulated_audit import SimulatedAuditor
+from tests.verify.harness import create_cluster, submit_mirror_program, wait_for_results
+from tests.verify.test_finality import LEADER, drop_reports, start_program
+
+FOLLOWERS = [f"ledger-0-c{index}" for index in range(1, 5)]
+
+
+def start_long_program():
+    cluster = create_cluster(coordinator_count=5)
+    auditor, job = SimulatedAuditor(cluster), submit_mirror_program(cluster, (0, 1, 2, 3) * 2, gate_count=2000)
+    wait_for_results(cluster, job, 5 * SECOND)
+    return cluster, auditor
+
+
+def find_leader(cluster, names):
+    return next((name for name in names if cluster.simulator.get_node(name).replica.leader == name), None)
+
+
+def stall_node(cluster, name, duration_ms):
+    cluster.simulator.pause_node(name, duration_ms * MILLISECOND)
+    cluster.simulator.run_for((duration_ms + 1) * MILLISECOND)
+
+
+@pytest.mark.parametrize("step_ms", [200, 290])
+def test_starved_leader_is_replaced_before_pairs_are_late(step_ms):
+    cluster, auditor = start_long_program()
+    for _ in range(20):
+        stall_node(cluster, LEADER, step_ms)
+    assert cluster.simulator.get_node(find_leader(cluster, FOLLOWERS) or LEADER).replica.term == 2
+    assert auditor.audit_after_recovery().violations == []
+
+
+def test_separate_stalls_of_a_leader_cause_no_election():
+    cluster, _ = start_long_program()
+    for _ in range(10):
+        stall_node(cluster, LEADER, 200)
+        cluster.simulator.run_for(100 * MILLISECOND)
+    assert cluster.simulator.get_node(LEADER).replica.term == 1
+
+
+def test_load_that_slows_every_leader_causes_two_elections():
+    cluster, _ = start_long_program()
+    for _ in range(60):
+        stall_node(cluster, find_leader(cluster, [*FOLLOWERS, LEADER]) or LEADER, 200)
+    assert cluster.simulator.get_node(LEADER).replica.term == 3
+
+
+@pytest.mark.xfail(reason="the limit holds a worker's timeout and one election", raises=AssertionError, strict=True)
+def test_pairs_of_a_silent_worker_are_final_in_time_through_two_silent_leader_failures():
+    for delay_ms in range(440, 500, 10):
+        cluster, auditor, _ = start_program({})
+        drop_reports(cluster, "worker-1")
+        cluster.simulator.run_for(delay_ms * MILLISECOND)
+        cluster.crash_node(LEADER)
+        while (successor := find_leader(cluster, FOLLOWERS)) is None:
+            cluster.simulator.run_for(MILLISECOND // 4)
+        cluster.crash_node(successor)
+        cluster.simulator.run_for(2 * SECOND)
+        cluster.simulator.interceptor = None
+        for name in (LEADER, successor):
+            cluster.start_node(name)
+        assert auditor.audit_after_recovery().violations == []
