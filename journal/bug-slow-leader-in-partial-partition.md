@@ -16,13 +16,17 @@ My first version resigned whenever a peer was silent. With dead peers that gaine
 
 Seeds 3201424, 3202242 and 3202946 then showed a follower that heard the leader but was not heard, and so never campaigned. Appends now tell it so, and it tells the other followers.
 
-## Not covered
+In seed 3202689 the leader resigned, but the elections took 4.7 s. A pre-vote needs no write, so the former leader kept winning it with two slow disks, and each
+of its terms ended the campaign of the only replica that reached three fast ones. Deferring its campaign once had not sufficed, and is removed. A replica now grants a pre-vote
+only when its disk is idle. That alone would make an election that needs a slow disk repeat at that disk's pace, so a candidate also counts the votes that arrive after its timer.
+A pre-vote can now wait for one write of a follower.
 
-In seed 3202689 the leader resigns, but with two slow disks and a cut among five replicas, the elections take 4.7 s. The cause is not diagnosed.
+## Not covered
 
 After a power loss of a majority, a partial partition prevents the unanimous election even if one replica reaches all the others and has an equally good log, because the
 preferred leader refuses it. The restart rule asks for connected replicas, so the simulator counts this as an outage.
 
 ## Tests
 
-`test_slow_leader_that_reaches_one_follower_resigns` and the next, `test_leader_whose_only_majority_has_a_slow_follower_is_replaced_in_time`, and the four seeds.
+`test_slow_leader_that_reaches_one_follower_resigns` and the next, `test_leader_whose_only_majority_has_a_slow_follower_is_replaced_in_time`, and the seeds in `test_seeds.py`.
+`test_only_replica_that_reaches_a_majority_of_fast_disks_is_elected` and `test_election_that_needs_a_slow_disk_takes_one_term` failed in all 11 cases before the last change.
