@@ -53,7 +53,7 @@ class Member:
         self.transferred_index = 0
         # By voter: until when its last pre-vote request or probe shows that it needs another leader.
         self.campaign_ends_ns: dict[str, int] = {}
-        # How often a term ended while its leader or that one's link was slow, and until when each such leader is not preferred.
+        # How often a term ended with a slow leader or link, and until when each such leader is not preferred.
         self.slow_link_count = 0
         self.slow_link_ends_ns: dict[str, int] = {}
         self.stalls = StallHistory(election_timeout_ns)
