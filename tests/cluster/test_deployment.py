@@ -308,6 +308,18 @@ def test_replica_without_an_identity_joins_only_with_a_log_of_its_group(tmp_path
         assert read_counts(cluster, program_id) == {"11": 10}
 
 
+@pytest.mark.parametrize("file_name", [PENDING_FILE, "log-000000000001"])
+def test_data_directory_of_another_host_is_refused(tmp_path, file_name):
+    write_plan(tmp_path, "--no-tls")
+    addresses = open_cluster(tmp_path / "plan").config.addresses
+    host = addresses["catalog-c0"].host
+    (directory := tmp_path / host / "nodes/ledger-0-c2").mkdir(parents=True)
+    (directory / file_name).touch()
+    with (log_path := tmp_path / "host.log").open("wb") as log, run_host(tmp_path, host, log) as process:
+        assert process.wait(30) == 2
+    assert f"the plan runs on {addresses['ledger-0-c2'].host}" in log_path.read_text()
+
+
 def test_doctor_fails_if_one_worker_cannot_reach_another(tmp_path):
     hosts = write_plan(tmp_path, "--no-tls", "--workers", 2)["hosts"]
     cluster = open_cluster(tmp_path / "plan")

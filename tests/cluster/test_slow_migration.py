@@ -26,6 +26,7 @@ def test_start_times_out_only_after_the_migration_has_ended(tmp_path, monkeypatc
 
     process = SimpleNamespace(pid=1, crash_count=0)
     monkeypatch.setattr(cluster, "find_unready_nodes", find_unready_nodes)
+    monkeypatch.setattr(cluster, "query_replicas", lambda names: {})
     monkeypatch.setattr(cluster, "get_processes", lambda: {"ledger-0-c0": process})
     with pytest.raises(QleaseError, match="not ready"):
         cluster.wait_until_ready(["ledger-0-c0"], timeout_s=0)

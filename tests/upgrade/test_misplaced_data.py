@@ -1,8 +1,10 @@
 """The directories of earlier releases have no identity, so their content must show that they are misplaced."""
 
+import errno
 import os
 import re
 import shutil
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -83,6 +85,19 @@ def test_one_directory_of_another_cluster_never_joins(history, tmp_path, name):
     else:
         check_files_were_set_aside(directory, files)
         assert sum(path.is_file() for path in directory.iterdir()) == 1
+
+
+def test_unreadable_log_does_not_stop_the_start(history, monkeypatch):
+    read_bytes = Path.read_bytes
+
+    def read_intact_bytes(path):
+        if path.match("ledger-0-c1/log-*"):
+            raise OSError(errno.EIO, "Input/output error")
+        return read_bytes(path)
+
+    monkeypatch.setattr(Path, "read_bytes", read_intact_bytes)
+    simulate_start(history.directory, read_config(history.directory / "cluster.json"))
+    assert len(list(history.directory.glob(f"nodes/ledger-*/{IDENTITY_FILE}"))) == 3
 
 
 def truncate_log(directory):

@@ -57,8 +57,10 @@ def restore_cluster(backup_directory: BackupArgument, data_directory: DataDirect
     """Verify a backup and create the data directory DIR from it."""
     from qlease.cluster.backup import restore_backup
 
-    restore_backup(backup_directory, data_directory)
+    names = restore_backup(backup_directory, data_directory)
     print(f"Restored {backup_directory} to {data_directory}")
+    if names:
+        print(f"It must be the data directory of the host on which the plan runs {', '.join(names)}.")
 
 
 def force_cluster_recovery(

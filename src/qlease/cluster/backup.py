@@ -67,8 +67,8 @@ def create_backup(cluster: ClusterHandle, output_path: Path) -> list[str]:
     return names
 
 
-def restore_backup(backup_path: Path, data_directory: Path) -> None:
-    """Verify a backup and create `data_directory` from it.
+def restore_backup(backup_path: Path, data_directory: Path) -> list[str]:
+    """Verify a backup and create `data_directory` from it. Return the replicas, if a deployment's host must run them.
 
     A single-machine cluster gets every replica. A deployment's host gets the replicas that were copied; the others
     receive the data from them.
@@ -95,7 +95,7 @@ def restore_backup(backup_path: Path, data_directory: Path) -> None:
             claim_host_directory(restored, config)
             for source in sources:
                 mark_restore_pending(restored.get_node_directory(source))
-            return
+            return sources
         for group in list_replica_groups(config.layout):
             source = next(name for name in group if name in sources)
             for name in set(group).difference(sources):
@@ -105,6 +105,7 @@ def restore_backup(backup_path: Path, data_directory: Path) -> None:
         if config.layout.settings.trace:
             for worker in config.layout.list_workers():
                 mark_lost_trace(restored.get_node_directory(worker))
+    return []
 
 
 def _check_groups_are_present(config: ClusterConfig, sources: list[str]) -> None:

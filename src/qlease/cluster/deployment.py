@@ -12,10 +12,12 @@ import msgspec
 
 from qlease.cluster.config import ClusterConfig, list_replicas, read_config, write_config
 from qlease.cluster.control import SupervisorOptions, build_supervisor_command, lock_directory
+from qlease.cluster.conversion_space import check_conversion_space
 from qlease.cluster.credentials import create_secrets, load_credentials
 from qlease.cluster.directory import ClusterDirectory, create_directory, prepare_output_directory, write_file_atomically
 from qlease.cluster.identity import IdentityChecker, check_data_directory, claim_host_directory
 from qlease.cluster.inventory import normalize_host_name
+from qlease.cluster.partial_restore import PENDING_FILE, read_data_origin
 from qlease.model.errors import InvalidInputError
 from qlease.model.layout import DEVICE_ROLES, get_role
 from qlease.transport.process import build_child_environment
@@ -99,6 +101,8 @@ def exec_host_supervisor(config_directory: Path, data_directory: Path, host: str
         # The directories of replicas that ran here before are checked too: they show whose data this is.
         for name in list_replicas(config.layout):
             checker.check_replica(name)
+        _check_replicas_are_assigned(directory, config, host, is_plan_directory)
+        check_conversion_space(map(directory.get_node_directory, config.group_nodes_by_host()[host]))
         claim_host_directory(directory, config)
         if not is_plan_directory:
             for link, target in links.items():
@@ -107,6 +111,24 @@ def exec_host_supervisor(config_directory: Path, data_directory: Path, host: str
         os.set_inheritable(lock.fileno(), True)
         command = build_supervisor_command(SupervisorOptions(str(directory.path), restart=restart, host=host))
         os.execve(command[0], command, build_child_environment())
+
+
+def _check_replicas_are_assigned(
+    directory: ClusterDirectory, config: ClusterConfig, host: str, is_plan_directory: bool
+) -> None:
+    """Refuse data that no process would open, because the group could then start empty.
+
+    A replica that `replace-host` has moved leaves its directory behind, and `collect.yml` copies all to the plan.
+    """
+    for name in list_replicas(config.layout):
+        address, path = config.addresses[name], directory.get_node_directory(name)
+        if address.host == host or not path.is_dir() or read_data_origin(path, has_voted=False) == "empty":
+            continue
+        if (path / PENDING_FILE).exists() or not (address.epoch or is_plan_directory):
+            raise InvalidInputError(
+                f"{path} holds the data of a replica that the plan runs on {address.host}, not on {host}. Move this "
+                "data directory there, or to the host that `cluster replace-host` puts in its place"
+            )
 
 
 def _list_gateway_hosts(config: ClusterConfig) -> set[str]:

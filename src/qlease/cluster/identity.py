@@ -18,7 +18,7 @@ from qlease.cluster.directory import ClusterDirectory, create_directory, tolerat
 from qlease.cluster.log_comparison import StoredPositions, Verdict, judge_stopped_group
 from qlease.cluster.replica_content import read_replica_content
 from qlease.consensus.file_system import DiskFileSystem, sync_path
-from qlease.consensus.recovery import SEGMENT_PREFIX, SNAPSHOT_FILE, read_replaceable_content
+from qlease.consensus.recovery import SEGMENT_PREFIX, SNAPSHOT_FILE, UnreadableFileError, read_replaceable_content
 from qlease.model.errors import DOWNGRADE_HINT, InvalidInputError
 from qlease.model.layout import get_role
 from qlease.model.testbed import Testbed
@@ -162,7 +162,11 @@ class IdentityChecker:
 
     def _infer_other_owner(self, name: str) -> str | None:
         """Describe the owner of the data in the directory of replica `name`, if its content shows another one."""
-        content, layout = read_replica_content(self._directory.get_node_directory(name)), self._config.layout
+        try:
+            content, layout = read_replica_content(self._directory.get_node_directory(name)), self._config.layout
+        except UnreadableFileError:
+            # The replica sets such a log aside.
+            return None
         if content.first_admin_token_hash not in (None, self._config.admin_token_hash):
             return f"another cluster or plan (its first admin token is not that of {self._directory.cluster_file})"
         for program_id in sorted(content.program_ids):

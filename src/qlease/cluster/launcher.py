@@ -10,6 +10,7 @@ import msgspec
 
 from qlease.cluster.config import LOOPBACK_HOST, ClusterConfig, read_config, write_config
 from qlease.cluster.control import SupervisorOptions, build_supervisor_command, lock_directory
+from qlease.cluster.conversion_space import check_conversion_space
 from qlease.cluster.credentials import create_cluster_secret, create_secrets
 from qlease.cluster.directory import ClusterDirectory, create_directory, tolerate_full_disk
 from qlease.cluster.handle import ClusterHandle, NodeStatus, StorageOutageError
@@ -63,6 +64,7 @@ def _start_supervisor(directory: ClusterDirectory, options: ClusterOptions) -> s
     check_data_directory(directory)
     with lock_directory(directory) as lock, contextlib.closing(PortBindings()) as bindings:
         _make_room_to_start(directory)
+        check_conversion_space(directory.nodes.glob("*"))
         config = _load_or_create_config(directory, options)
         config = msgspec.structs.replace(config, addresses=bindings.reserve_addresses(config.layout, config.addresses))
         if not directory.cluster_file.exists():

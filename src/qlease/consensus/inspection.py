@@ -1,6 +1,7 @@
 """Consistent read-only access to a replica's directory, even while the replica runs: for audits and backups."""
 
 import contextlib
+import os
 import sqlite3
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -25,9 +26,10 @@ from qlease.consensus.recovery import (
     read_snapshot,
 )
 from qlease.consensus.state_machine import Applier, StateMachine
-from qlease.consensus.table_format import TABLE_VERSION
+from qlease.consensus.table_format import TABLE_VERSION, estimate_format_1_migration_bytes
 
 _MAX_ATTEMPT_COUNT: Final = 5
+_USER_VERSION_OFFSET: Final = 60
 
 Machine = TypeVar("Machine", bound=StateMachine)
 
@@ -106,9 +108,24 @@ def copy_replica(directory: str | Path, output_directory: str | Path) -> None:
 
 def needs_migration(directory: str | Path) -> bool:
     """Return whether the record database has an earlier format. Migrating it takes time in proportion to its size."""
+    # SQLite creates files even as a reader. A header with an earlier version may be outdated by the write-ahead log.
+    with contextlib.suppress(OSError), (Path(directory) / RECORDS_FILE).open("rb") as file:
+        if int.from_bytes(os.pread(file.fileno(), 4, _USER_VERSION_OFFSET)) == TABLE_VERSION:
+            return False
     with contextlib.suppress(sqlite3.DatabaseError), contextlib.closing(_connect_read_only(Path(directory))) as reader:
         return bool(0 < reader.execute("PRAGMA user_version").fetchone()[0] < TABLE_VERSION)
     return False
+
+
+def estimate_migration_bytes(directory: str | Path) -> int:
+    """Return the free space that migrating the record database takes, or 0 if it needs none or is corrupt."""
+    if needs_migration(directory):
+        with (
+            contextlib.suppress(sqlite3.DatabaseError),
+            contextlib.closing(_connect_read_only(Path(directory))) as reader,
+        ):
+            return estimate_format_1_migration_bytes(reader)
+    return 0
 
 
 def verify_replica(directory: str | Path) -> None:

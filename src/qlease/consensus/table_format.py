@@ -35,6 +35,10 @@ COMMIT;
 # SQLite's `user_version` has no checksum. Every later format must therefore keep this header in `coverage.state`.
 _STATE_HEADER: Final = encode_frame(("qlease", TABLE_VERSION))
 _HEADERS_PER_BATCH: Final = 20_000
+# Upper estimates; see journal/bug-upgrade-on-full-disk.md.
+_MIN_TREE_BYTES: Final = 64 << 10
+_TREE_BYTES_PER_ROW: Final = 90
+_TREE_BYTES_PER_LISTED_ROW: Final = 200
 # A rebuild would not cure these, except for the I/O errors of reads.
 _HOST_ERROR_CODES: Final = frozenset(
     {
@@ -118,6 +122,13 @@ def prepare_schema(connection: sqlite3.Connection, salt: bytes, is_read_only: bo
         with connection:
             connection.execute("BEGIN")
             _migrate_format_1(connection, salt, "main")
+
+
+def estimate_format_1_migration_bytes(connection: sqlite3.Connection) -> int:
+    """The digest tree is in the write-ahead log and, after a checkpoint, also in the database."""
+    (row_count,) = connection.execute("SELECT count(*) FROM records").fetchone()
+    (listed_count,) = connection.execute("SELECT count(*) FROM records WHERE category IS NOT NULL").fetchone()
+    return int(2 * (_MIN_TREE_BYTES + row_count * _TREE_BYTES_PER_ROW + listed_count * _TREE_BYTES_PER_LISTED_ROW))
 
 
 def _migrate_format_1(connection: sqlite3.Connection, salt: bytes, schema: str) -> None:
