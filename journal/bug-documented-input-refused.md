@@ -13,12 +13,15 @@
 | Only heralds, `MPAD` or assignments | "No measurement", so no counts or detection events | Any written bit is sampled |
 | An empty register | Its group was missing from the keys | It is kept, as in Qiskit |
 | A runaway loop that tests an array element, a `switch` or a subroutine's result | Refused only at a limit | The dry run evaluates them |
+| A runaway loop that tests a bit of an integer | Refused only at a limit | The dry run evaluates it |
+| `(~c)[1]`, which Qiskit exports | Only a name could be indexed | So can any expression |
 | `input float true` | Accepted, and read as the literal | Refused in version 3 |
 
 **Cost.** A rewritten circuit with few shots is planned twice.
 
-**Still open.** `hqslib1.inc` declares `Rxxyyzz_zphase` without a matrix, and pytket's parser, pytket-quantinuum and PECOS define none. A guessed order of its rotations could answer wrongly, so it
-stays refused. A runaway loop is refused only at a limit if it tests bits, a duration, or an array while it also calls a subroutine.
-Each has a test that is expected to fail.
+**Still refused.** `hqslib1.inc` declares `Rxxyyzz_zphase` as opaque. pytket's parser, pytket-quantinuum, PECOS and a search of public code and of Quantinuum's pages
+gave no matrix. A guessed order of its rotations could answer wrongly, so it is refused as opaque, unless the source defines it.
+
+Whether a loop ends is undecidable, so some runaway loops still run until a limit: those that test a `bit` variable, a duration, or an array while they also call a subroutine.
 
 **Tests.** `tests/compiler/test_documented_input.py` and `tests/sampler/test_equivalence.py`.

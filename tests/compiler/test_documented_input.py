@@ -84,11 +84,12 @@ def test_sampling_estimate_includes_wide_conditions_and_large_tableaus():
     assert compile_source(ghz, shots=100, ideal=True, optimize=False).demand.sampling_cost_s > 0.7
 
 
-@pytest.mark.xfail(
-    reason="hqslib1.inc declares the gate as opaque, without its matrix", raises=InvalidInputError, strict=True
-)
-def test_canonical_gate_with_phases_of_hqslib1():
-    parse_source('OPENQASM 2.0; include "hqslib1.inc"; qreg q[2]; Rxxyyzz_zphase(0.1, 0.2, 0.3, 0.4, 0.5) q[0], q[1];')
+def test_gate_of_hqslib1_without_a_matrix_is_refused_unless_the_source_defines_it():
+    template = 'OPENQASM 2.0; include "hqslib1.inc"; qreg q[2]; {} Rxxyyzz_zphase(0.1, 0.2, 0.3, 0.4, 0.5) q[0], q[1];'
+    with pytest.raises(InvalidInputError, match="'Rxxyyzz_zphase' is opaque, so it cannot be simulated"):
+        parse_source(template.format(""))
+    definition = "gate Rxxyyzz_zphase(a, b, c, d, e) r, s { Rz(d) r; Rz(e) s; }"
+    assert parse_source(template.format(definition)).operation_count == 2
 
 
 def test_partition_of_a_dense_graph_does_not_depend_on_earlier_calls():

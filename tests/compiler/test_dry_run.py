@@ -22,6 +22,8 @@ RUNAWAY_LOOPS = [
     "array[int, 2, 2] a; int n = 0; while (true) { n += 1; a[1, n % 2] = n; x q[0]; if (a[1][n % 2] < 0) break; }",
     "int n = 0; while (true) { n += 1; x q[0]; switch (n * n) { case 2, 3 { break; } default { h q[0]; } } }",
     "const int k = 2; def g(int m, qubit a) -> bool { x a; return m * m == k; } int n = 0; while (!g(n, q[0])) n += 1;",
+    "int n = 0; while (true) { n += 4; x q[0]; if (n[1] || (n + 1)[1] == 1) break; }",
+    "int[40] n = 0; while (true) { n += 1; x q[0]; if (n[-1] == 1 && n[n % 8]) break; }",
 ]
 TYPES = ["int", "int", "uint", "int[5]", "uint[4]", "uint[32]", "float", "bool"]
 OPERATORS = ["+", "-", "*", "/", "%", "&", "|", "^", "<<", ">>", "**", "<", "<=", "==", "!=", ">", "&&", "||"]
@@ -41,7 +43,6 @@ def test_runaway_loop_is_refused_before_most_of_its_work(loop, builders):
     assert builders[-1].get_work()[1] < 2 * limits.UNCHECKED_STEPS
 
 
-@pytest.mark.xfail(reason="the dry run does not evaluate bits", raises=AssertionError, strict=True)
 def test_runaway_loop_that_tests_a_bit_of_an_integer_is_refused_early(builders, monkeypatch):
     monkeypatch.setattr(limits, "MAX_OPERATIONS", 50_000)
     with pytest.raises(LimitExceededError):
@@ -54,6 +55,8 @@ def build_expression(random, depth=2):
         return random.choice([*"abdabd1237", "true", "2.5"][: random.choice((10, 12))])
     left, right = build_expression(random, depth - 1), build_expression(random, depth - 1)
     unary = f"{random.choice([*'-!~+', *TYPES])}({left})"
+    if random.random() < 0.06:
+        return f"{random.choice([*'abd', f'int[5]({left})', f'({left})'])}[{random.choice((0, 1, 3, -1))}]"
     return unary if random.random() < 0.25 else f"({left} {random.choice(OPERATORS)} {right})"
 
 

@@ -19,6 +19,7 @@ from qlease.client import protocol
 from qlease.client.bindings import export_with_bindings, order_parameter_values
 from qlease.client.client import Client
 from qlease.client.handles import BatchHandle, ProgramHandle, Runner, join_sampling_notes
+from qlease.client.qiskit_parameters import bind_parameters
 from qlease.client.qiskit_result import ResultFormat
 from qlease.client.qiskit_source import build_target, export_circuit
 from qlease.client.submission_group import SubmissionGroup
@@ -286,7 +287,8 @@ def _build_submissions(sweep: CircuitSweep) -> list[Submission]:
             starts = range(0, len(values), MAX_POINTS)
             exports = (export_with_bindings(circuit, values[start : start + MAX_POINTS]) for start in starts)
             return [Submission(source, bindings=columns) for source, columns in exports]
-    return [Submission(export_circuit(circuit.assign_parameters(row) if len(row) else circuit)) for row in values]
+    points = (dict(zip(circuit.parameters, row, strict=True)) for row in values.tolist())
+    return [Submission(export_circuit(bind_parameters(circuit, point) if point else circuit)) for point in points]
 
 
 def _count_points(submission: Submission) -> int:

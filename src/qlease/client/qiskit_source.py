@@ -24,9 +24,11 @@ from qiskit.circuit.classical import expr, types
 from qiskit.circuit.library import UnitaryGate, get_standard_gate_name_mapping
 from qiskit.exceptions import QiskitError
 from qiskit.transpiler import Target
-from qiskit.transpiler.passes import UnitarySynthesis, UnrollForLoops
+from qiskit.transpiler.passes import UnitarySynthesis
 
 from qlease.client.qiskit_definitions import inline_definitions
+from qlease.client.qiskit_parameters import bind_loop_parameters
+from qlease.compiler.limits import MAX_LOOP_ITERATIONS
 from qlease.model.errors import InvalidInputError
 
 _NON_GATE_TYPES = (Measure, Reset, Barrier, Delay, Store)
@@ -96,7 +98,7 @@ def build_target(**other_types: type) -> Target:
 
 def _synthesize_gates(circuit: QuantumCircuit) -> QuantumCircuit:
     """Return `circuit` in standard gates. Given several entangling gates, Qiskit would pick any for each unitary."""
-    inlined = inline_definitions(UnrollForLoops()(circuit))
+    inlined = inline_definitions(bind_loop_parameters(circuit))
     target = build_target(while_loop=WhileLoopOp, box=BoxOp, unitary=UnitaryGate)
     lowered = transpile(inlined, target=target, optimization_level=0, qubits_initially_zero=False)
     return UnitarySynthesis(basis_gates=["u", "cx"])(lowered)
@@ -145,6 +147,11 @@ def _add_casts_to_operation(operation: Instruction) -> Instruction:
     operation = operation.replace_blocks(list(map(_make_types_explicit, operation.blocks)))
     if isinstance(operation, SwitchCaseOp):
         return SwitchCaseOp(_add_casts(operation.target), operation.cases_specifier())
+    if isinstance(operation, ForLoopOp):
+        values, parameter, body = operation.params
+        # Qiskit before 2.6.3 exports a descending range with a wrong end. The server refuses a longer one either way.
+        if isinstance(values, range) and values.step < 0 and not values[MAX_LOOP_ITERATIONS:]:
+            return ForLoopOp(tuple(values) or range(0), parameter, body)
     if isinstance(operation, IfElseOp | WhileLoopOp):
         operation.condition = _add_casts(operation.condition)
     return operation

@@ -90,6 +90,8 @@ BRAKET_GATES: dict[str, GateDefinition] = {
     "gpi2": GateDefinition(1, 1, lambda angles: _expand_planar_rotation(_QUARTER_TURN, *angles)),
     "ms": GateDefinition(3, 2, lambda angles: _turn_axes(angles[:2], _expand_gate("rxx", angles[2]))),
 }
+# hqslib1.inc declares these, and no published matrix defines them.
+QUANTINUUM_OPAQUE_NAMES = ("Rxxyyzz_zphase",)
 QUANTINUUM_GATES: dict[str, GateDefinition] = {
     "Rz": STANDARD_GATES["rz"],
     "U1q": BRAKET_GATES["prx"],

@@ -15,7 +15,7 @@ from typing import Any, Final, NamedTuple
 from qlease.compiler.qasm import syntax
 from qlease.compiler.qasm.casts import build_type, cast_value
 from qlease.compiler.qasm.expressions import Expression, Reference, TypeSyntax, get_form
-from qlease.compiler.qasm.indexing import build_range, check_index
+from qlease.compiler.qasm.indexing import build_range, check_index, select_elements
 from qlease.compiler.qasm.numbers import COMPARISONS, FUNCTIONS_BY_SYMBOL
 from qlease.compiler.qasm.operators import apply_binary, apply_unary
 from qlease.compiler.qasm.symbols import SymbolTable, Variable
@@ -375,8 +375,11 @@ class _Translator:
             case ("constant", value):
                 return _Term(self._add_argument(_unwrap_number(value)), value, is_constant=True)
             case ("name", name):
-                local = self._find_local(name)
-                return _Term(local.identifier, cast_value(local.type, 1))
+                return self._translate_name(name)
+            case ("selection", operand, [[index]]):
+                return self._translate_bit(self._translate(operand), index)
+            case ("element", Reference(name=name, subscripts=[[index]])) if not self._find_array(name):
+                return self._translate_bit(self._translate_name(name), index)
             case ("element", reference):
                 scalar_type, location = self._translate_element(reference)
                 return _build_term(f"{self._elements}.read_element({location})", cast_value(scalar_type, 1))
@@ -399,6 +402,19 @@ class _Translator:
                 if not any(isinstance(sample, Sized) for sample in samples):
                     return _build_term(f"{self._add_argument(function)}({', '.join(codes)})", function(*samples))
         raise _UnknownValueError
+
+    def _translate_name(self, name: str) -> _Term:
+        local = self._find_local(name)
+        return _Term(local.identifier, cast_value(local.type, 1))
+
+    def _translate_bit(self, number: _Term, index: Expression) -> _Term:
+        """Return one bit of the integer `number`."""
+        result = select_elements(number.sample, [0])
+        width = get_type(number.sample).width
+        position = self._translate(index).code
+        if width:
+            position = f"{self._add_argument(check_index)}({position}, {width})"
+        return _build_term(f"{number.code} >> {position} & 1 == 1", result)
 
     def _apply_operator(self, symbol: str, left: _Term, right: _Term) -> _Term:
         unsized = [term for term in (left, right) if not isinstance(term.sample, Sized)]

@@ -178,13 +178,31 @@ class ExpressionParser:
     def parse_reference(self, name: str, position: int) -> Reference:
         """Parse the indices that follow the identifier `name`."""
         self.names.append((name, position))
+        return Reference(name, position, self._parse_subscripts(), self._builder)
+
+    def _parse_subscripts(self) -> list[list[Expression]]:
         subscripts = []
         while self._lexer.accept("["):
             subscripts.append([self.parse_index()])
             while self._lexer.accept(","):
                 subscripts[-1].append(self.parse_index())
             self._lexer.expect("]")
-        return Reference(name, position, subscripts, self._builder)
+        return subscripts
+
+    def _parse_selection(self, operand: Expression) -> Expression:
+        """Parse the indices that follow `operand`, which is no identifier."""
+        if self._version == 2 or not (subscripts := self._parse_subscripts()):
+            return operand
+
+        def evaluate_selection(scope: Scope) -> Value:
+            value = operand(scope)
+            for indices in subscripts:
+                value = select_elements(self._count_elements(value), [index(scope) for index in indices])
+            if value is None:
+                raise InvalidInputError("the selected element has no value")
+            return value
+
+        return attach_form(evaluate_selection, "selection", operand, subscripts)
 
     def parse_index(self) -> Expression:
         """Parse an integer, a set or a range."""
@@ -314,7 +332,7 @@ class ExpressionParser:
 
     def _parse_unary(self) -> Expression:
         if self._lexer.text not in ("-", "+", "!", "~"):
-            return self._parse_primary()
+            return self._parse_selection(self._parse_primary())
         symbol = self._lexer.advance()
         operand = self._parse_nested(numbers.UNARY_PRECEDENCE)
         return attach_form(

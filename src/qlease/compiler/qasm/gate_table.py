@@ -14,7 +14,7 @@ from qlease.compiler.gates import modifiers
 from qlease.compiler.gates.factor import GLOBAL_PHASE, Factor
 from qlease.compiler.gates.library import STANDARD_GATES, VERSION_3_GATES, Angles, GateDefinition
 from qlease.compiler.gates.synthesis import synthesize_factors
-from qlease.compiler.gates.vendors import BRAKET_GATES, QUANTINUUM_GATES
+from qlease.compiler.gates.vendors import BRAKET_GATES, QUANTINUUM_GATES, QUANTINUUM_OPAQUE_NAMES
 from qlease.compiler.limits import check_limit, check_nesting
 from qlease.compiler.qasm import syntax
 from qlease.compiler.qasm.expressions import Scope
@@ -91,12 +91,15 @@ class GateTable:
         self.definitions = dict(predefined)
         self._builder = builder
         self._declared_names: set[str] = set()
+        self._opaque_names: set[str] = set()
         self._templates: dict[tuple[GateDefinition, Angles, Modifiers], Template] = {}
 
     def include_file(self, file_name: str) -> None:
         """Add the gates of a file in `INCLUDED_GATES`."""
         gates = INCLUDED_GATES[file_name]
         self.definitions.update({name: gate for name, gate in gates.items() if name not in self._declared_names})
+        if gates is QUANTINUUM_GATES:
+            self._opaque_names.update(QUANTINUUM_OPAQUE_NAMES)
 
     def declare_gate(self, declaration: syntax.GateDeclaration, scope: Scope) -> None:
         """Add a gate. The constants that its body reads come from `scope`."""
@@ -117,7 +120,8 @@ class GateTable:
         if gate is None:
             matches = difflib.get_close_matches(call.name[:40].lower(), STANDARD_GATES, 1)
             hint = f"; did you mean {matches[0]!r}?" if matches else ""
-            reason = "opaque, so it cannot be simulated" if call.name in self._declared_names else f"not defined{hint}"
+            is_opaque = call.name in self._declared_names or call.name in self._opaque_names
+            reason = "opaque, so it cannot be simulated" if is_opaque else f"not defined{hint}"
             raise SourceError(f"the gate {quote_text(call.name)} is {reason}", call.position)
         if len(call.arguments) != gate.parameter_count:
             raise SourceError(
