@@ -2,15 +2,16 @@
 
 import contextlib
 import shutil
+import sqlite3
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
 
 import pytest
 
-from qlease.consensus.disk_storage import RECORDS_FILE, DiskStorage, request_force_recovery
+from qlease.consensus.disk_storage import RECORDS_FILE, DiskStorage, release_disk_space, request_force_recovery
 from qlease.consensus.encoding import StorageError, encode_frame
-from qlease.consensus.inspection import copy_replica, load_memory_disk, load_replica
+from qlease.consensus.inspection import copy_replica, load_memory_disk, load_replica, needs_migration
 from tests.consensus.disk_replica import DiskReplica
 from tests.consensus.harness import RECORD_KEY_COUNT, Group, ListMachine, get_record_write
 
@@ -76,6 +77,26 @@ def test_database_corruption_found_while_running_is_cleared_by_a_restart(directo
             storage.advance(0)
     with contextlib.closing(DiskStorage(directory, [].append)) as storage:
         assert storage.log.last_index == 0 and storage.records.get("item/1") is None
+
+
+def test_database_whose_header_is_unreadable_is_set_aside(directory, monkeypatch):
+    inode, connect = (directory / RECORDS_FILE).stat().st_ino, sqlite3.connect
+
+    def connect_unless_damaged(database, **options):
+        path = directory / RECORDS_FILE
+        if str(path) in str(database) and path.exists() and path.stat().st_ino == inode:
+            error = sqlite3.OperationalError("disk I/O error")
+            error.sqlite_errorcode = sqlite3.SQLITE_IOERR_CORRUPTFS
+            raise error
+        return connect(database, **options)
+
+    monkeypatch.setattr(sqlite3, "connect", connect_unless_damaged)
+    release_disk_space(directory)
+    assert not needs_migration(directory)
+    with pytest.raises(StorageError, match="cannot read the header"):
+        load_replica(directory, ListMachine)
+    DiskStorage(directory, [].append).close()
+    assert (directory / f"damaged-{RECORDS_FILE}").stat().st_ino == inode
 
 
 def test_directory_serves_one_process(directory):

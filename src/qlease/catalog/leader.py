@@ -10,7 +10,7 @@ from qlease.catalog.programs import ProgramKeeper
 from qlease.catalog.retention import reconcile_retention
 from qlease.catalog.shards import POLL_INTERVAL_PER_SHARD_NS
 from qlease.catalog.standby import Standby
-from qlease.catalog.state import CatalogState
+from qlease.catalog.state import CatalogState, RaiseCredentialVersion, encode_command
 from qlease.catalog.tasks import TaskQueue
 from qlease.catalog.workers import WorkerMonitor
 from qlease.consensus.replica import Replica
@@ -191,6 +191,12 @@ class CatalogLeader:
             return self._next_tick_ns
         return min(self._next_tick_ns, *(shard.renew_poll(now_ns) for shard in shards))
 
+    def _reconcile_credentials(self) -> None:
+        version = max((shard.status.credential_version for shard in self.keeper.shards if shard.status), default=0)
+        if version > self.state.get_credentials().version:
+            _logger.warning("the catalog has lost a change of a token or role; check every user, and repeat it")
+            self._replica.propose(encode_command(RaiseCredentialVersion(version)))
+
     def _run_tick(self) -> None:
         keeper = self.keeper
         self._tick_count += 1
@@ -201,6 +207,7 @@ class CatalogLeader:
         for shard in keeper.shards[self._tick_count % stride :: stride]:
             shard.poll_status()
         reconcile_retention(self._replica, self.state, keeper.shards)
+        self._reconcile_credentials()
         statuses = [
             (shard.received_at_ns, shard.status) for shard in keeper.shards if shard.status and shard.is_reachable
         ]

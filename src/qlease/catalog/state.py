@@ -72,6 +72,12 @@ class ConfirmRetention(Command, frozen=True):
     version: int
 
 
+class RaiseCredentialVersion(Command, frozen=True):
+    """A shard requires `version`, from a change that a forced recovery or an earlier backup has taken from this log."""
+
+    version: int
+
+
 class PutProgram(Command, frozen=True):
     record: CatalogEntry
 
@@ -112,6 +118,7 @@ _command_decoder: msgspec.msgpack.Decoder[object] = msgspec.msgpack.Decoder(
     | AdoptAdministration
     | AdoptRetention
     | ConfirmRetention
+    | RaiseCredentialVersion
     | PutProgram
     | RemovePrograms
     | MoveWorker
@@ -229,6 +236,9 @@ class CatalogState:
                 state.retention = retention
             case ConfirmRetention(version) if version == state.retention.version:
                 state.retention = Retention(state.retention.period_s, state.retention.period_s, version, version)
+            case RaiseCredentialVersion(version) if version > self._credential_version:
+                self._credential_version = version
+                self._invalidate_credentials()
             case AdoptAdministration() if self.replay is not None:
                 self.administration, self.replay = command.administration, None
                 self._credential_version = command.credential_version

@@ -5,7 +5,6 @@ import fcntl
 import logging
 import os
 import secrets
-import sqlite3
 import threading
 from collections.abc import Callable
 from pathlib import Path
@@ -20,6 +19,7 @@ from qlease.consensus.record_table import RecordTable
 from qlease.consensus.salvage import salvage_replica
 from qlease.consensus.scrubber import Scrubber
 from qlease.consensus.storage import DEFAULT_LIMITS, Limits, Storage, StorageChannel
+from qlease.consensus.table_format import connect_database
 from qlease.consensus.voter_record import VoterRecord
 
 RECORDS_FILE: Final = "records.sqlite"
@@ -145,7 +145,7 @@ class DiskStorage(Storage):
     def _connect_tables(self) -> None:
         def connect(cache_size: int, writer: RecordTable | None) -> RecordTable:
             path = self._directory / RECORDS_FILE
-            connection = sqlite3.connect(path, check_same_thread=False, cached_statements=cache_size)
+            connection = connect_database(path, check_same_thread=False, cached_statements=cache_size)
             self._tables.insert(0, RecordTable(connection, self._mark_table_corrupt, writer))
             return self._tables[0]
 
@@ -187,7 +187,7 @@ def request_force_recovery(directory: str | Path) -> None:
 def release_disk_space(directory: str | Path) -> None:
     """Shrink the write-ahead log of the stopped replica in `directory`, so that it can start on a full disk."""
     if (path := Path(directory) / RECORDS_FILE).exists():
-        with contextlib.closing(sqlite3.connect(path)) as connection:
+        with contextlib.suppress(CorruptionError), contextlib.closing(connect_database(path)) as connection:
             RecordTable(connection).truncate_wal()
 
 

@@ -26,7 +26,7 @@ from qlease.consensus.recovery import (
     read_snapshot,
 )
 from qlease.consensus.state_machine import Applier, StateMachine
-from qlease.consensus.table_format import TABLE_VERSION, estimate_format_1_migration_bytes
+from qlease.consensus.table_format import TABLE_VERSION, connect_database, estimate_format_1_migration_bytes
 
 _MAX_ATTEMPT_COUNT: Final = 5
 _USER_VERSION_OFFSET: Final = 60
@@ -112,7 +112,10 @@ def needs_migration(directory: str | Path) -> bool:
     with contextlib.suppress(OSError), (Path(directory) / RECORDS_FILE).open("rb") as file:
         if int.from_bytes(os.pread(file.fileno(), 4, _USER_VERSION_OFFSET)) == TABLE_VERSION:
             return False
-    with contextlib.suppress(sqlite3.DatabaseError), contextlib.closing(_connect_read_only(Path(directory))) as reader:
+    with (
+        contextlib.suppress(sqlite3.DatabaseError, CorruptionError),
+        contextlib.closing(_connect_read_only(Path(directory))) as reader,
+    ):
         return bool(0 < reader.execute("PRAGMA user_version").fetchone()[0] < TABLE_VERSION)
     return False
 
@@ -121,7 +124,7 @@ def estimate_migration_bytes(directory: str | Path) -> int:
     """Return the free space that migrating the record database takes, or 0 if it needs none or is corrupt."""
     if needs_migration(directory):
         with (
-            contextlib.suppress(sqlite3.DatabaseError),
+            contextlib.suppress(sqlite3.DatabaseError, CorruptionError),
             contextlib.closing(_connect_read_only(Path(directory))) as reader,
         ):
             return estimate_format_1_migration_bytes(reader)
@@ -146,7 +149,7 @@ def verify_replica(directory: str | Path) -> None:
 
 
 def _connect_read_only(directory: Path) -> sqlite3.Connection:
-    return sqlite3.connect(f"{(directory / RECORDS_FILE).resolve().as_uri()}?mode=ro", uri=True)
+    return connect_database(f"{(directory / RECORDS_FILE).resolve().as_uri()}?mode=ro", uri=True)
 
 
 def _replay_log(

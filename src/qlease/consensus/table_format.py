@@ -2,7 +2,8 @@
 
 import sqlite3
 from collections.abc import Iterator
-from typing import Final
+from pathlib import Path
+from typing import Any, Final, cast
 
 import msgspec
 
@@ -75,6 +76,16 @@ def is_corruption(error: Exception) -> bool:
         code = getattr(error, "sqlite_errorcode", 0)
         return code in _READ_ERROR_CODES or code & 0xFF not in _HOST_ERROR_CODES
     return isinstance(error, CorruptionError | msgspec.DecodeError | UnicodeDecodeError)
+
+
+def connect_database(database: str | Path, **options: Any) -> sqlite3.Connection:
+    """Call `sqlite3.connect`, which already reads the header. Raise `CorruptionError` if that is unreadable."""
+    try:
+        return cast(sqlite3.Connection, sqlite3.connect(database, **options))
+    except sqlite3.DatabaseError as error:
+        if is_corruption(error):
+            raise CorruptionError(f"cannot read the header of {database}: {error}") from error
+        raise
 
 
 def convert_row(columns: object) -> Row:

@@ -421,6 +421,7 @@ class LedgerService(ReplicatedService):
             finished_ids=[key for key, record in state.record.programs.items() if record.finished_us is not None],
             memory=self.queries.measure_memory(),
             retention_version=state.record.retention_version,
+            credential_version=max(state.record.min_credential_versions.values(), default=0),
         )
 
 

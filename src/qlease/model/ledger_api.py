@@ -347,3 +347,5 @@ class ShardStatus(msgspec.Struct, frozen=True):
     finished_ids: list[str] = []
     memory: MemoryStatus = MemoryStatus()
     retention_version: int = 0
+    # The highest `RevokeCredentials.version` that the shard has applied.
+    credential_version: int = 0
