@@ -15,7 +15,7 @@ import pytest
 from qlease.cluster import initialization, replica_copy
 from qlease.cluster.backup import create_backup, restore_backup
 from qlease.cluster.config import Address, list_replicas, write_config
-from qlease.cluster.deployment import write_deployment
+from qlease.cluster.deployment import replace_host, write_deployment
 from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.doctor import examine_cluster
 from qlease.cluster.group_markers import MARKER_DIRECTORY
@@ -63,7 +63,7 @@ def remove_voter_records(tmp_path):
     yield
     plan = open_cluster(tmp_path / "plan")
     for name in list_replicas(plan.layout):
-        for epoch in (0, 1):
+        for epoch in range(3):
             addresses = {name: msgspec.structs.replace(plan.config.addresses[name], epoch=epoch)}
             config = msgspec.structs.replace(plan.config, addresses=addresses)
             get_record_path(plan.directory, config, name).unlink(missing_ok=True)
@@ -393,3 +393,27 @@ def test_replica_with_a_stale_cluster_file_refuses_the_replaced_host(tmp_path):
         wait_until(lambda: len(list_leaders()) == 4)
         with pytest.raises(AssertionError):
             wait_until(lambda: any(list_leaders()), 5)
+
+
+@pytest.mark.parametrize("coordinator", [0, 1], ids=["same nodes", "other nodes"])
+def test_replaced_host_that_still_runs_takes_over_with_new_processes(tmp_path, coordinator):
+    hosts = write_plan(tmp_path, "--no-tls")["hosts"]
+    cluster = open_cluster(tmp_path / "plan")
+    host = cluster.config.addresses["catalog-c0"].host
+    with contextlib.ExitStack() as stack:
+        processes = {name: stack.enter_context(run_host(tmp_path, name)) for name in hosts}
+        cluster.wait_until_ready()
+        program_id = run_circuit(cluster)
+        old_pids = {process.pid for process in open_cluster(tmp_path / host).get_processes().values()}
+        replace_host(tmp_path / "plan", host, HOSTS[4])
+        if coordinator:
+            stack.enter_context(run_host(tmp_path, HOSTS[4]))
+            open_cluster(tmp_path / "plan").wait_until_ready()
+        old_host = open_cluster(tmp_path / "plan").config.addresses[f"catalog-c{coordinator}"].host
+        if coordinator:
+            processes[old_host].terminate()
+        names, _ = replace_host(tmp_path / "plan", old_host, host)
+        get_processes = open_cluster(tmp_path / host).get_processes
+        wait_until(lambda: old_pids.isdisjoint(process.pid for process in get_processes().values()), 30)
+        (cluster := open_cluster(tmp_path / "plan")).wait_until_ready()
+        assert set(get_processes()) == set(names) and read_counts(cluster, program_id) == {"11": 10}

@@ -79,3 +79,10 @@ def test_mutated_handshake_raises_only_malformed_input_errors(offset, replacemen
         acceptor.handle_payload(hello[:offset] + replacement + hello[offset + len(replacement) :])
         acceptor.handle_payload(proof)
     assert not acceptor.is_complete
+
+
+def test_dialer_refuses_a_process_of_an_earlier_epoch_at_the_present_address():
+    dialer = Handshake(SECRET, "a", "b", lambda name: 2 * (name == "b"))
+    challenge = Handshake(SECRET, "b").handle_payload(dialer.create_hello())
+    with pytest.raises(ProtocolError, match="has replaced"):
+        dialer.handle_payload(challenge)

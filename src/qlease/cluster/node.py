@@ -250,6 +250,7 @@ async def _wait_until_verified(
         verifier = LogVerifier(checker, name, [peer for peer in group if peer != name], log)
     with contextlib.closing(SocketRunner(name, credentials, addresses.resolve_address)) as runner:
         probes = ProbeService(runner, credentials, addresses.resolve_address, data_directory)
+        runner.network.get_epoch = addresses.build_epoch_getter(name)
         probes.summarize_log = verifier.build_summary if verifier else None
         runner.handle_probe = probes.handle_message
         runner.start(WaitingNode(runner.read_clock))

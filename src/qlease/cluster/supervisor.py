@@ -22,7 +22,7 @@ from typing import Final, NoReturn
 
 import msgspec
 
-from qlease.cluster.config import list_node_names, read_config
+from qlease.cluster.config import AddressBook, list_node_names, read_config
 from qlease.cluster.control import (
     SOCKET_NAME,
     ControlCommand,
@@ -72,7 +72,8 @@ class Supervisor:
     def __init__(self, options: SupervisorOptions) -> None:
         self._options = options
         self._directory = ClusterDirectory(options.data_directory)
-        config = read_config(self._directory.cluster_file)
+        self._addresses = AddressBook(self._directory.cluster_file)
+        self._config = config = self._addresses.config
         self._has_node_sessions = request_cluster_share(config)
         names = config.group_nodes_by_host()[options.host] if options.host else list_node_names(config.layout)
         self._nodes = {name: NodeProcess(name) for name in names}
@@ -89,6 +90,8 @@ class Supervisor:
             self._start_all_nodes()
             while not self._should_stop():
                 self._handle_events()
+                if self._options.host:
+                    self._follow_cluster_file(self._options.host)
         finally:
             self._stop_nodes(self._nodes.values())
             self._listener.close()
@@ -108,6 +111,21 @@ class Supervisor:
             # A collection never writes to frozen objects, so their pages stay shared.
             gc.freeze()
             self._start_node(node, is_first_start=True)
+
+    def _follow_cluster_file(self, host: str) -> None:
+        """Run the nodes that `replace-host` has moved to `host`, if it was replaced earlier and never stopped."""
+        self._addresses.reload_addresses()
+        old_config, config = self._config, self._addresses.config
+        if config is old_config:
+            return
+        self._config, names = config, config.group_nodes_by_host().get(host, [])
+        if all(
+            name in self._nodes and config.addresses[name].epoch == old_config.addresses[name].epoch for name in names
+        ):
+            return
+        logger.warning("the cluster file has new nodes or epochs for this host, so its nodes restart")
+        self._stop_nodes(self._nodes.values())
+        self._nodes = {name: NodeProcess(name, restart_at=time.monotonic()) for name in names}
 
     def _should_stop(self) -> bool:
         # Without its data directory, no command could reach the supervisor to stop it.

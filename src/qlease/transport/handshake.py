@@ -33,13 +33,14 @@ class Hello(msgspec.Struct, frozen=True, array_like=True):
 class Challenge(msgspec.Struct, frozen=True, array_like=True):
     nonce: bytes
     proof: bytes
+    epoch: int = 0
     shared_epochs: dict[str, int] = {}
 
 
 class Handshake:
     """One side of a handshake. `peer_name` is given for the dialer and learned by the acceptor.
 
-    `get_epoch` returns the epoch of a node's address. A dialer with an earlier one runs on a host that was replaced.
+    `get_epoch` returns the epoch of a node's address. A peer with an earlier one runs on a host that was replaced.
     `list_shared_epochs` returns the epochs that a peer must know before it sends or receives a message.
     """
 
@@ -56,8 +57,8 @@ class Handshake:
         self.shared_epochs = list_shared_epochs(peer_name)
         self._get_epoch = get_epoch
         self.peer_name = peer_name
-        # The epoch of the peer's host: for the dialer, that of the address that it has just resolved.
-        self.peer_epoch = get_epoch(peer_name) if peer_name else 0
+        # The peer states it, because a process of an earlier epoch may still listen at the present address.
+        self.peer_epoch = 0
         self.is_dialer = bool(peer_name)
         self.is_complete = False
         self._secret = secret
@@ -82,9 +83,10 @@ class Handshake:
         """Return the payload to send next, if any. Raises `ProtocolError` or `msgspec.DecodeError`."""
         if self.is_dialer:
             challenge = msgspec.msgpack.decode(payload, type=Challenge)
-            self._transcript += challenge.nonce + msgspec.msgpack.encode(challenge.shared_epochs)
+            self._transcript += challenge.nonce + msgspec.msgpack.encode((challenge.epoch, challenge.shared_epochs))
             self._verify_proof(b"acceptor", challenge.proof)
-            self.shared_epochs = challenge.shared_epochs
+            self._check_epoch(self.peer_name, challenge.epoch)
+            self.peer_epoch, self.shared_epochs = challenge.epoch, challenge.shared_epochs
             return self._compute_proof(b"dialer")
         if self._transcript:
             self._verify_proof(b"dialer", payload)
@@ -94,16 +96,20 @@ class Handshake:
             raise ProtocolError(f"protocol version {hello.version} is not {PROTOCOL_VERSION}")
         if hello.destination != self._local_name:
             raise ProtocolError(f"the connection is addressed to {hello.destination}")
-        if hello.epoch < self._get_epoch(hello.source):
-            raise ProtocolError(f"{hello.source} runs on a host that `cluster replace-host` has replaced; stop it")
+        self._check_epoch(hello.source, hello.epoch)
         self.peer_name, self.peer_epoch = hello.source, hello.epoch
         self.shared_epochs = hello.shared_epochs | {
             name: epoch
             for name, epoch in self._list_shared_epochs(hello.source).items()
             if epoch > hello.shared_epochs.get(name, 0)
         }
-        self._transcript = payload + self._nonce + msgspec.msgpack.encode(self.shared_epochs)
-        return msgspec.msgpack.encode(Challenge(self._nonce, self._compute_proof(b"acceptor"), self.shared_epochs))
+        epochs = self._get_epoch(self._local_name), self.shared_epochs
+        self._transcript = payload + self._nonce + msgspec.msgpack.encode(epochs)
+        return msgspec.msgpack.encode(Challenge(self._nonce, self._compute_proof(b"acceptor"), *epochs))
+
+    def _check_epoch(self, peer_name: str, epoch: int) -> None:
+        if epoch < self._get_epoch(peer_name):
+            raise ProtocolError(f"{peer_name} runs on a host that `cluster replace-host` has replaced; stop it")
 
     def _compute_proof(self, role: bytes) -> bytes:
         return hmac.digest(self._secret, role + self._transcript, "sha256")

@@ -186,7 +186,6 @@ class PeerNetwork:
         delay_s = MIN_REDIAL_DELAY_S
         try:
             while peer_name in self._pending:
-                # The epoch is read first, so that an earlier address never gets a later one.
                 handshake = self._create_handshake(peer_name)
                 if address := self._resolve_address(peer_name):
                     with contextlib.suppress(OSError):
