@@ -293,14 +293,19 @@ def test_replica_without_an_identity_joins_only_with_a_log_of_its_group(tmp_path
         path.unlink()
     (directory,) = tmp_path.glob("127.*/nodes/ledger-0-c0")
     replace_directory(History(ARCHIVES[0], tmp_path / "other").directory / "nodes/ledger-0-c0", directory)
-    files = read_files(directory)
+
+    def read_data_files():
+        """The check of the conversion's disk space opens the database, and SQLite then rebuilds this index."""
+        return {path: content for path, content in read_files(directory).items() if not path.name.endswith("-shm")}
+
+    files = read_data_files()
     with contextlib.ExitStack() as stack:
         with (log_path := tmp_path / "hosts.log").open("wb") as log:
             for host in hosts:
                 stack.enter_context(run_host(tmp_path, host, log))
         cluster.wait_until_ready(cluster.layout.list_catalog_replicas())
         wait_until(lambda: re.search("waits: ledger-0-c0 (and|has no)", log_path.read_text()), 60)
-        assert read_files(directory) == files
+        assert read_data_files() == files
         (host_handle := open_cluster(directory.parent.parent)).stop_node(directory.name)
         shutil.rmtree(directory)
         host_handle.start_node(directory.name)
