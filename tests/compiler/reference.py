@@ -88,6 +88,9 @@ def compute_distribution(circuit):
         results = []
         for state, bits in branches:
             is_active = condition is None or evaluate_condition(condition, bits)
+            if not is_active and condition.skipped_value:
+                value = int(evaluate_condition(condition.skipped_value, bits))
+                bits = (*bits[: clbits[index]], value, *bits[clbits[index] + 1 :])
             results += _apply_operation(*operation, clbits[index], state, bits) if is_active else [(state, bits)]
         if probability := flips.get(clbit := clbits[index]):
             results = [

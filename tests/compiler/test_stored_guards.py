@@ -1,17 +1,12 @@
-"""The operations that store a tested bit, on devices: they take no time, and the audit accepts that."""
+"""A measurement into a bit that its guard still tests, on devices and in the compiled circuit."""
 
 import pytest
 
-from qlease.compiler.qasm import bit_store
+from qlease.compiler.source import parse_source
 from qlease.model.program import Submission
 from qlease.verify.simulated_audit import SimulatedAuditor
 from tests.compiler.reference import QASM3
 from tests.verify.harness import create_cluster
-
-
-@pytest.fixture(autouse=True)
-def disable_relocation(monkeypatch):
-    monkeypatch.setattr(bit_store, "_MAX_RELOCATED_TERMS", 0)
 
 
 @pytest.mark.parametrize("corrections", ["frame", "local", "wait"])
@@ -33,4 +28,15 @@ def test_a_stored_guard_gives_its_bitstring_and_a_clean_audit(statements, expect
     submission = Submission(source, partition=(0, 1, 3), pinned=True, executions=4, shots=16, ideal=True)
     job = cluster.submit(submission, expected=expected, follow_results=True)
     assert auditor.audit_after_recovery().violations == []
-    assert job.program.circuit.noiseless_operations and job.status.counts == {expected: 16}
+    assert any(condition.skipped_value for condition in job.program.circuit.conditions)
+    assert job.status.counts == {expected: 16}
+
+
+@pytest.mark.parametrize("test", ["c != 0", "c[0] ^ c[1]", "d && c == 2"])
+def test_conditions_do_not_grow_with_the_rounds_of_a_loop(test):
+    circuit = parse_source(
+        f"{QASM3}qubit[3] q; bit[2] c; bit d; h q; c = measure q[0:1]; d = measure q[2];"
+        f"for int i in [1:2000] if ({test}) {{ h q; c = measure q[0:1]; z q[2]; }}"
+    )
+    assert circuit.operation_count == 6 + 2000 * 6
+    assert max(condition.count_terms() for condition in circuit.conditions) < 10

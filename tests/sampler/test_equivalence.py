@@ -11,7 +11,6 @@ from qiskit import ClassicalRegister, QuantumCircuit, QuantumRegister, qasm2
 from qiskit_aer import AerSimulator
 
 from qlease.analysis.virtual import VirtualCluster
-from qlease.compiler.qasm import bit_store
 from qlease.model.testbed import ProcessorOverride, TestbedSpec
 from qlease.sampler.plan import APPROXIMATION_NOTE
 from tests.compiler.reference import QASM3
@@ -21,19 +20,7 @@ SPEC = TestbedSpec(processor_count=2, links=((0, 1),))
 RELAXING_SPEC = replace(SPEC, t1_ms=100)
 NOISY_SPEC = replace(RELAXING_SPEC, t2_ms=120, one_qubit_gate_error=0.02, two_qubit_gate_error=0.02, readout_error=0.05)
 
-# A source with this loop stores its tested bits, because new bits would need too large conditions.
 LONG_LOOP = "qubit u; bit done; for int i in [1:12] if (!done) {{ h u; done = measure u; z u; }}"
-WAITS_FOR_STORED_BIT = pytest.mark.xfail(
-    reason="the rest of the statement waits for the qubit that stores its tested bit",
-    raises=AssertionError,
-    strict=True,
-)
-
-
-@pytest.fixture(params=["relocated", "stored"])
-def tested_bit_lowering(request, monkeypatch):
-    if request.param == "stored":
-        monkeypatch.setattr(bit_store, "_MAX_RELOCATED_TERMS", 0)
 
 
 def run_source(spec, source, shots=20_000, **options):
@@ -52,7 +39,6 @@ def compute_one_probability(counts, clbit):
         "if (c) { if (c) { x m[0]; c = measure a; c = measure a; } x m[1]; } else { x m[2]; }",
     ],
 )
-@pytest.mark.usefixtures("tested_bit_lowering")
 def test_a_shot_runs_exactly_one_arm(statement):
     override = ProcessorOverride(0, readout_error=0.1, one_qubit_gate_error=0.1)
     source = f"{QASM3}qubit a; qubit[3] m; bit c; bit[3] arms; h a; c = measure a; {statement} arms = measure m;"
@@ -63,7 +49,6 @@ def test_a_shot_runs_exactly_one_arm(statement):
 
 
 @pytest.mark.parametrize("optimize", [False, True])
-@pytest.mark.usefixtures("tested_bit_lowering")
 def test_measuring_into_the_tested_bit_adds_no_noise(optimize):
     template = (
         QASM3 + "qubit[4] q; bit {0}; x q[0]; {1} = measure q[0];" + "cx q[2], q[3]; t q[3];" * 4 + "x q[1];"
@@ -279,7 +264,6 @@ def test_an_initial_excitation_relaxes_like_a_gate_at_every_point(wait, partitio
         assert_same_distribution(*counts)
 
 
-@pytest.mark.usefixtures("tested_bit_lowering")
 def test_a_program_that_starts_by_storing_a_bit_does_not_start_early():
     source = f"{QASM3}qubit q; bit c;{format_bit_flip(1)}if (!c) {{ c = measure q; z q; }}"
     assert run_source(replace(RELAXING_SPEC, measurement_duration_us=20_000), source, 1000).counts == {"1": 1000}
@@ -303,7 +287,8 @@ def test_an_excitation_relaxes_exactly_beside_twirled_relaxation():
         "if ({0}) {{ if (!f) c = measure b; z m; }}",
         LONG_LOOP + "if ({0}) {{ c = measure b; z m; }}",
         LONG_LOOP + "if ({0}) {{ c = measure b; }} else {{ z m; }}",
-        pytest.param(LONG_LOOP + "if ({0}) {{ if (!f) c = measure b; z m; }}", marks=WAITS_FOR_STORED_BIT),
+        LONG_LOOP + "if ({0}) {{ if (!f) c = measure b; z m; }}",
+        LONG_LOOP + "delay[40ms] b; if ({0}) {{ c = measure b; z m; }}",
     ],
 )
 def test_storing_a_tested_bit_does_not_delay_other_qubits(statement):
@@ -382,7 +367,17 @@ def test_a_qubit_starts_the_next_point_after_its_own_end_of_a_remote_gate(gate):
         assert_same_distribution(*counts)
 
 
-@pytest.mark.usefixtures("tested_bit_lowering")
+@pytest.mark.parametrize("gate", ["z", "t"])
+@pytest.mark.parametrize("start", ["bit c = 1;", "bit c; c = measure q; c = !c;"])
+def test_long_repeat_until_success_loop_has_its_distribution(start, gate):
+    """Only the readout error of 0.01 can end the loop."""
+    source = f"{QASM3}qubit q; {start} x q; for int i in [1:100] if (c) {{ c = measure q; {gate} q; }}"
+    result = run_source(replace(SPEC, readout_error=0.01), source, 2000)
+    probability = 0.99 ** (100 + ("measure" in start))
+    assert_probabilities(result.counts, {"1": probability, "0": 1 - probability})
+    assert result.operation_count == 201 + ("measure" in start)
+
+
 def test_a_skipped_measurement_keeps_the_tested_bit():
     source = f"{QASM3}qubit q; bit c; c = measure q; if (c) {{ c = measure q; z q; }}"
     assert_probabilities(run_source(replace(SPEC, readout_error=0.2), source).counts, {"1": 0.04, "0": 0.96})

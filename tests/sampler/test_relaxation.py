@@ -98,6 +98,13 @@ def test_decay_before_a_mid_circuit_measurement_changes_the_bit_and_the_qubit(me
     assert_probabilities(sample_counts(job, method), expected)
 
 
+def test_noiseless_operations_of_a_stored_program_get_no_errors():
+    job = build_scheduled_job([(Gate.X, 0), *measure_qubits(1)], [[0, 0]], TestbedSpec(one_qubit_gate_error=0.2), 100)
+    circuit = replace(job.circuit, noiseless_operations=np.int32([0]).tobytes())
+    job = replace(job, circuit=circuit)
+    assert sample_counts(job) == {"1": 100}
+
+
 def test_declared_noise_after_a_delay_follows_its_relaxation():
     operations = [(Gate.X, 0), Operation(Gate.DELAY, 0, angles=(0.02,)), *measure_qubits(1)]
     job = build_scheduled_job(operations, [[0, 20, 20]], TestbedSpec(t1_ms=10), 20_000)

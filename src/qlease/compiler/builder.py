@@ -15,8 +15,6 @@ from qlease.model.circuit import Circuit, Condition, Gate
 # A row packs one operation into an integer: the gate, the first qubit, and the second qubit or the classical bit.
 FIRST_SHIFT = 8
 SECOND_SHIFT = 32
-# This flag of a row's gate puts the operation in `Circuit.noiseless_operations`.
-NOISELESS = 0x80
 # Registers may be declared after a scratch bit is allocated, so scratch bits get their final indices in `build`.
 _SCRATCH_BASE = limits.MAX_CLBITS
 
@@ -147,6 +145,13 @@ class CircuitBuilder:
         self.reserve(1)
         self.rows.append(pack_row(gate, first, second))
 
+    def add_measurement(self, qubit: int, clbit: int, skipped_value: Condition | None) -> None:
+        """Append a measurement. In the shots that skip it, `clbit` takes `skipped_value` unless that is None."""
+        condition = self.condition
+        self.set_condition(condition and msgspec.structs.replace(condition, skipped_value=skipped_value))
+        self.add(Gate.MEASURE, qubit, clbit)
+        self.set_condition(condition)
+
     def add_template(self, template: Template, qubits: Sequence[int]) -> None:
         """Append the operations of `template` on `qubits`."""
         self.reserve(len(template.operations))
@@ -169,7 +174,7 @@ class CircuitBuilder:
         self.reserve(0)
         self.set_condition(None)
         rows = np.frombuffer(array("q", self.rows), dtype=np.int64)
-        gates = (rows & NOISELESS - 1).astype(np.uint8)
+        gates = rows.astype(np.uint8)
         seconds = (rows >> SECOND_SHIFT).astype(np.int32)
         seconds[seconds >= _SCRATCH_BASE] += self.clbit_count - _SCRATCH_BASE
         conditions = tuple(self._condition_indices)
@@ -188,7 +193,6 @@ class CircuitBuilder:
             parameters=array("d", self.parameters).tobytes(),
             conditions=tuple(map(self._renumber_scratch_bits, conditions)) if self._scratch_count else conditions,
             noise=self.noise.build(),
-            noiseless_operations=np.flatnonzero(rows & NOISELESS).astype(np.int32).tobytes(),
             computed_bits=tuple(
                 (clbit, self._renumber_scratch_bits(condition))
                 for clbit, condition in sorted(self.computed_bits.items())
@@ -201,4 +205,5 @@ class CircuitBuilder:
             condition,
             clbits=tuple(clbit + offset if clbit >= _SCRATCH_BASE else clbit for clbit in condition.clbits),
             operands=tuple(map(self._renumber_scratch_bits, condition.operands)),
+            skipped_value=condition.skipped_value and self._renumber_scratch_bits(condition.skipped_value),
         )

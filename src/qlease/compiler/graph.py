@@ -54,13 +54,12 @@ class _Edges(NamedTuple):
 
 
 class _Operations(NamedTuple):
-    """One row for each operation. `delays_ns` is 0 except for `Gate.DELAY`. An `is_instant` one takes no time."""
+    """One row for each operation. `delays_ns` is 0 except for `Gate.DELAY`."""
 
     first_parts: Column
     second_parts: Column
     kinds: Column
     delays_ns: Column
-    is_instant: NDArray[np.bool_]
     frame: CompiledFrame
 
 
@@ -105,15 +104,13 @@ def build_graph(
 
     times = _estimate_step_times(testbed)
     frame = compile_frame(circuit, parts, is_remote, corrections, (times.pair_ns, times.relay_ns))
-    is_instant = np.zeros(count, dtype=bool)
-    is_instant[view_int32(circuit.noiseless_operations)] = True
-    operations = _Operations(first_parts, second_parts, kinds, _list_delays_ns(circuit, testbed), is_instant, frame)
+    operations = _Operations(first_parts, second_parts, kinds, _list_delays_ns(circuit, testbed), frame)
     remaining_ns, path, correction_ns = _find_critical_path(edges, operations, times)
     by_rank = np.argsort(-remaining_ns, kind="stable")
     ranks = np.empty(count, dtype=np.int64)
     ranks[by_rank] = np.arange(count)
 
-    is_leading_delay = (gates == Gate.DELAY) | is_instant
+    is_leading_delay = gates == Gate.DELAY
     is_leading_delay[edges.targets[edges.targets < count]] = False
     leading_delays = np.flatnonzero(is_leading_delay)
     graph = ProgramGraph(
@@ -233,7 +230,7 @@ def _mark_cycles(circuit: Circuit, edges: _Edges) -> NDArray[np.bool_]:
 
 
 def _measure_path(path: list[int], correction_ns: int, operations: _Operations, times: _StepTimes) -> PathLength:
-    kinds = np.minimum(operations.kinds[path], REMOTE)[~operations.is_instant[path]]
+    kinds = np.minimum(operations.kinds[path], REMOTE)
     gate_depth, measurement_depth, remote_depth = np.bincount(kinds, minlength=3).tolist()
     local_path_ns = gate_depth * times.gate_ns + measurement_depth * times.measurement_ns
     local_path_ns += int(operations.delays_ns[path].sum())
@@ -270,10 +267,10 @@ def _find_critical_path(edges: _Edges, operations: _Operations, times: _StepTime
 
     Also return the operations on the longest of all, and how much of it is spent waiting for the coordinator path.
     """
-    first_parts, second_parts, kinds, delays_ns, is_instant, frame = operations
+    first_parts, second_parts, kinds, delays_ns, frame = operations
     is_corrected_at_once = frame.roles & Role.CORRECTS_AT_ONCE > 0 if frame.graph else kinds >= REMOTE
     waits_ns = frame.waits_ns + times.relay_ns * is_corrected_at_once
-    durations_ns = np.where(is_instant, 1, np.array(times)[np.minimum(kinds, REMOTE)]) + delays_ns + waits_ns
+    durations_ns = np.array(times)[np.minimum(kinds, REMOTE)] + delays_ns + waits_ns
     within = edges.targets < len(kinds)
     sources, targets = edges.sources[within], edges.targets[within]
     crosses_parts = (first_parts[sources] != first_parts[targets]) | (first_parts[sources] != second_parts[targets])
@@ -299,7 +296,7 @@ def _find_critical_path(edges: _Edges, operations: _Operations, times: _StepTime
 def _encode_part(
     part: int, edges: _Edges, classical: _Edges, operations: _Operations, ranks: Column, remaining_ns: Column
 ) -> bytes:
-    first_parts, second_parts, kinds, delays_ns, is_instant, frame = operations
+    first_parts, second_parts, kinds, delays_ns, frame = operations
     count = len(kinds)
     is_member = (first_parts == part) | (second_parts == part)
     members = np.flatnonzero(is_member)
@@ -322,7 +319,7 @@ def _encode_part(
         for target_part in sorted({int(first_parts[target]), int(second_parts[target])} - {part})
     ]
     signal_rows, signal_parts, signal_steps = np.array(signals, dtype=np.int64).reshape(-1, 3).T
-    roles, (delay_rows,) = frame.roles[members], ((delays_ns > 0) | is_instant)[members].nonzero()
+    roles, (delay_rows,) = frame.roles[members], delays_ns[members].nonzero()
     roles[signal_rows] |= Role.SIGNALS
     roles[delay_rows] |= Role.DELAYS
 

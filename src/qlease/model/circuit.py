@@ -53,20 +53,26 @@ class Condition(msgspec.Struct, frozen=True, omit_defaults=True):
 
     `equals` and `less` compare the unsigned integer in `clbits` with `value_bits`; both are least significant first
     and equally long. The other operators combine `operands`.
+
+    Only the whole condition of a measurement has a `skipped_value`. Its bit takes that where the condition fails.
     """
 
     operator: Literal["equals", "less", "not", "and", "or", "xor"]
     clbits: tuple[int, ...] = ()
     value_bits: tuple[int, ...] = ()
     operands: tuple["Condition", ...] = ()
+    skipped_value: "Condition | None" = None
 
     def list_clbits(self) -> set[int]:
         """Return every classical bit that the condition reads."""
-        return set(self.clbits).union(*(operand.list_clbits() for operand in self.operands))
+        return set(self.clbits).union(*(child.list_clbits() for child in self._list_children()))
 
     def count_terms(self) -> int:
         """Return the number of operators and compared bits, to which the work on the condition is proportional."""
-        return 1 + len(self.clbits) + sum(operand.count_terms() for operand in self.operands)
+        return 1 + len(self.clbits) + sum(child.count_terms() for child in self._list_children())
+
+    def _list_children(self) -> tuple["Condition", ...]:
+        return self.operands if self.skipped_value is None else (*self.operands, self.skipped_value)
 
 
 class PauliChannel(msgspec.Struct, frozen=True, array_like=True):
@@ -179,6 +185,7 @@ class Circuit(msgspec.Struct, frozen=True):
     then each bit takes the value of its condition. Counts, `detectors` and `observables` read the bits after that.
 
     `noiseless_operations` (int32, ascending) only store a classical value, so they take no time and get no noise.
+    Only stored programs of prereleases of 0.6.0 have them.
     """
 
     qubit_count: int

@@ -21,7 +21,7 @@ class ProgramGraph(msgspec.Struct, frozen=True):
     lower rank. The other columns are int32. The `predecessor_*` columns list the same edges by target, and are empty
     until `add_predecessors` fills them. Only the devices and the sampler interpret `frame`. With `is_urgent`, some
     operations wait for the bits of remote ones. `leading_delays` (int64) has an operation and its duration in
-    nanoseconds for each delay or noiseless operation that has no predecessor in its execution.
+    nanoseconds for each delay that has no predecessor in its execution.
     """
 
     successor_starts: bytes

@@ -36,7 +36,7 @@ class PartGraph(msgspec.Struct, frozen=True, array_like=True):
     `Demand.edges` and side is 0 at the first qubit. Unless `defers_corrections`, successors wait for every correction.
 
     The `signal_` columns list the successors in other parts, by ascending row, with steps in operation numbers. The
-    `delay_` columns list the rows that have their own duration: delays, and noiseless operations, which take no time.
+    `delay_` columns list the rows that have their own duration, which are the delays.
     `roles` is uint8, the `_ns` columns are int64, and the others int32.
     """
 

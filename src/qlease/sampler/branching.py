@@ -206,6 +206,8 @@ class BranchingSampler:
         branch.step += 1
         branch.is_last_step_skipped = index >= 0 and not evaluate_condition(operations.conditions[index], branch.clbits)
         if branch.is_last_step_skipped:
+            if skipped_value := operations.conditions[index].skipped_value:
+                branch.clbits[operations.clbits[step]] = evaluate_condition(skipped_value, branch.clbits)
             return None
         if self._gates[step] < Gate.MEASURE:
             branch.state.apply_steps(step, step + 1)

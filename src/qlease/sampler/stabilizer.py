@@ -246,7 +246,10 @@ class StabilizerSampler:
             row = self._split_rows[branch.split_count]
             self._run_rows(branch, start, row)
             branch.split_count += 1
-            taken_mask = self._evaluate_row(branch, row)
+            taken_mask, operations = self._evaluate_row(branch, row), self._operations
+            if skipped_value := operations.conditions[operations.condition_indices[row]].skipped_value:
+                value_mask = evaluate_condition(skipped_value, branch.registers, branch.shot_mask)
+                branch.registers[operations.clbits[row]] = value_mask
             if taken_mask == branch.shot_mask:
                 self._run_rows(branch, row, row + 1)
             elif taken_mask:

@@ -160,6 +160,8 @@ class _EpochChecker:
         masks = [self._clbit_masks[execution, clbit] for clbit in condition.clbits]
         masks += [self._compute_condition_mask(execution, operand) for operand in condition.operands]
         mask: int = reduce(xor if _is_parity(condition) else or_, masks, 0)
+        if condition.skipped_value:
+            mask |= self._compute_condition_mask(execution, condition.skipped_value)
         return mask
 
     def _remove_known_bits(self, mask: int, processor: int, time_ns: int) -> int:

@@ -2,35 +2,28 @@
 
 Processors only measure bits and test them. So an assignment emits nothing: it records a Boolean function of measured
 bits, which later conditions use and the sampler evaluates at the end. A measured bit that such a function reads is
-pinned, and a further measurement into its variable goes to a new scratch bit.
+pinned, and a further measurement into its variable goes to a new scratch bit. So does one into a bit that a guard
+still tests. The new bit gets the previous value in the shots that skip the measurement.
 """
 
 from collections.abc import Iterable, Sequence
 
 from qlease.compiler.builder import CircuitBuilder
-from qlease.compiler.limits import check_limit
 from qlease.compiler.qasm import words
 from qlease.compiler.qasm.guards import GuardStack
-from qlease.compiler.qasm.predicates import Truth, combine_truths, compare_clbits, negate_truth, select_truth
+from qlease.compiler.qasm.predicates import Truth, compare_clbits, select_truth
 from qlease.compiler.qasm.values import Clbits, Value, Word, get_type
 from qlease.model.circuit import Condition, Gate
 
 # Expansion steps per term of a stored value.
 _TERM_STEPS = 4
-# Each round of a repeat-until-success loop doubles the value of a relocated bit.
-_MAX_RELOCATED_TERMS = 64
 
 
 class BitStore:
-    """A variable's bit is named by the classical bit that it got when declared. `version` counts the changes.
-
-    With `relocates_tested_bits`, a bit that a guard still tests is not overwritten either.
-    """
+    """A variable's bit is named by the classical bit that it got when declared. `version` counts the changes."""
 
     def __init__(self, builder: CircuitBuilder, guards: GuardStack) -> None:
         self.version = 0
-        self.relocates_tested_bits = False
-        self.has_relocated_tested_bit = False
         self._builder = builder
         self._guards = guards
         self._assigned: dict[int, Truth] = {}
@@ -70,33 +63,21 @@ class BitStore:
     def measure_qubit(self, qubit: int, clbit: int, finished_statement: object) -> None:
         """Measure `qubit` into `clbit`. `finished_statement` is the statement that ends with this measurement."""
         location = self._relocated.get(clbit, clbit)
-        if location not in self._pinned and not (self._guards and clbit in self._assigned):
-            readers = self._guards.list_readers(location, finished_statement)
-            if not (readers and self.relocates_tested_bits):
-                self._assigned.pop(clbit, None)
-                self._guards.add_measurement(qubit, location, readers)
-                return
-            self.has_relocated_tested_bit = True
-        # The new bit stays 0 in the shots that skip the measurement.
-        kept = combine_truths("and", (negate_truth(self._guards.get_truth()), self._read_bit(clbit)))
-        if self.has_relocated_tested_bit and not isinstance(kept, bool):
-            check_limit(kept.size, _MAX_RELOCATED_TERMS, "terms in the value of a bit")
-        location = self._relocated[clbit] = self._builder.add_scratch_bits(1)[0]
-        self._builder.add(Gate.MEASURE, qubit, location)
+        is_kept = location in self._pinned or (self._guards and clbit in self._assigned)
+        if is_kept or self._guards.is_tested(location, finished_statement):
+            previous = self._read_bit(clbit) if self._guards else False
+            self._count_terms(previous)
+            location = self._relocated[clbit] = self._builder.add_scratch_bits(1)[0]
+            self._builder.add_measurement(qubit, location, None if previous is False else _convert_truth(previous))
+            self.version += 1
+        else:
+            self._builder.add(Gate.MEASURE, qubit, location)
         self._assigned.pop(clbit, None)
-        self.version += 1
-        if kept is not False:
-            self._assigned[clbit] = combine_truths("or", (self._read_bit(clbit), kept))
-            self._pin_truths([self._assigned[clbit]])
 
     def compute_final_bits(self) -> dict[int, Condition]:
         """Return the value of each bit of a register that is not simply what was measured into it."""
         changed = (clbit for clbit in {*self._assigned, *self._relocated} if clbit < self._builder.clbit_count)
-        truths = {clbit: self._read_bit(clbit) for clbit in changed}
-        return {
-            clbit: Condition("and" if truth else "or") if isinstance(truth, bool) else truth.condition
-            for clbit, truth in truths.items()
-        }
+        return {clbit: _convert_truth(self._read_bit(clbit)) for clbit in changed}
 
     def _read_bit(self, clbit: int) -> Truth:
         truth = self._assigned.get(clbit)
@@ -104,11 +85,18 @@ class BitStore:
 
     def _pin_truths(self, truths: Iterable[Truth]) -> None:
         for truth in truths:
-            self._builder.count_steps(_TERM_STEPS * (1 if isinstance(truth, bool) else truth.size))
+            self._count_terms(truth)
             if not isinstance(truth, bool):
                 self._pin_clbits(truth.condition.list_clbits())
+
+    def _count_terms(self, truth: Truth) -> None:
+        self._builder.count_steps(_TERM_STEPS * (1 if isinstance(truth, bool) else truth.size))
 
     def _pin_clbits(self, clbits: Iterable[int]) -> None:
         count = len(self._pinned)
         self._pinned.update(clbits)
         self.version += len(self._pinned) > count
+
+
+def _convert_truth(truth: Truth) -> Condition:
+    return Condition("and" if truth else "or") if isinstance(truth, bool) else truth.condition

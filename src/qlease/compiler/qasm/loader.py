@@ -28,13 +28,8 @@ def parse_qasm(
     bindings: Mapping[str, Sequence[float]] | None = None,
     testbed: TestbedSpec | None = None,
     use_fast_path: bool = True,
-    relocates_tested_bits: bool = True,
 ) -> Circuit:
-    """Return the lowered form of `source`, whose lines end with LF. `use_fast_path` changes only the speed.
-
-    A measurement into a bit that an enclosing statement tests goes to a new bit, which needs no operation. If the
-    conditions then exceed a limit, `source` is parsed again, with operations that store each test instead.
-    """
+    """Return the lowered form of `source`, whose lines end with LF. `use_fast_path` changes only the speed."""
     builder, testbed = CircuitBuilder(), testbed or TestbedSpec()
     dt_s = Fraction(repr(testbed.dt_ns)) / 10**9
     interpreter = None
@@ -44,7 +39,6 @@ def parse_qasm(
         lexer.literal_names = ("true", "false") if version == 3 else ()
         gates = GateTable(builder, get_predefined_gates(lexer.source, version, float(dt_s)))
         interpreter = Interpreter(builder, gates, bindings or {}, testbed)
-        interpreter.variables.bits.relocates_tested_bits = relocates_tested_bits
         _run_program(lexer, version, interpreter, builder, dt_s, use_fast_path)
         return _finish_circuit(interpreter, builder)
     except (SourceError, InvalidInputError) as error:
@@ -53,9 +47,6 @@ def parse_qasm(
         failure = InvalidInputError(f"invalid arithmetic: {error}")
     except RecursionError:
         failure = LimitExceededError("blocks, gate definitions and expressions together are nested too deeply")
-    if interpreter and interpreter.variables.bits.has_relocated_tested_bit:
-        del builder, lexer, gates, interpreter, failure
-        return parse_qasm(source, bindings, testbed, use_fast_path, relocates_tested_bits=False)
     raise locate_error(failure, source, interpreter.position if interpreter else 0)
 
 

@@ -3,7 +3,7 @@
 from collections import defaultdict
 from fractions import Fraction
 
-from qlease.compiler.builder import NOISELESS, CircuitBuilder, unpack_row
+from qlease.compiler.builder import CircuitBuilder, unpack_row
 from qlease.model.circuit import PARAMETER_COUNTS, Gate
 from qlease.model.testbed import TestbedSpec
 
@@ -27,8 +27,6 @@ def compute_finish_times(
     finish_times: defaultdict[int, Fraction] = defaultdict(Fraction)
     offset = parameter_start
     for gate, first, second in map(unpack_row, builder.rows[row_start:]):
-        if gate & NOISELESS:
-            continue
         duration = measurement_s if gate in (Gate.MEASURE, Gate.RESET) else gate_s
         if gate == Gate.DELAY:
             duration = Fraction(repr(builder.parameters[offset]))

@@ -133,6 +133,5 @@ class Output:
             noise=noise,
             noise_channels=(),
             points=points,
-            noiseless_operations=np.sort(rows[view_int32(source.noiseless_operations)]).astype(np.int32).tobytes(),
             copies=Copies(source.qubit_count, source.clbit_count),
         )
