@@ -17,18 +17,28 @@ so the next epoch has a longer lead.
 
 Counting a generator's whole round trip as the margin made five hops twice as slow at 35 ms, so the margin has half of it.
 
+## Slow paths
+
+| Cause | Fix |
+|---|---|
+| The lookahead stopped at 140 ms, so two hops failed with 60 ms of one-way latency and one with 100 ms | A measured need may take it to the shards' timeout for reports, less 50 ms of margin: 300 ms by default |
+| No lead counted the round trip of a generator's demand for a shared slot | Probes count it |
+| Where an estimate was too low, as for sequential swaps, each operation failed seven times | From an operation's second failure on, each adds half of the transit time to the route's lead, which then decays |
+
+Cost: while one route needs a long lookahead, all workers adopt it. Results then commit later, and a late report has less margin.
+In 900 simulated runs with 3 to 30 ms on random paths, every program advanced, and two needed over 25 s for 22 remote gates.
+
+A first attempt raised the lookahead to its maximum after seven failures. It failed seed 2000025, because that included
+`reserve-after-herald`, whose reservations are always too late for devices that run ahead. So each failure renewed the lookahead.
+
 ## What remains
 
-The lookahead is limited, because reports wait for it. In the simulator, one hop works with 80 ms of one-way latency and two with 45 ms. Two fail with 120 ms unless `lookahead_ms` is raised.
+Two hops with 120 ms need a lookahead of over 300 ms, so they fail unless `lookahead_ms` is raised. A pair's time crosses the path twice, and the bound on its birth a third time.
 
 ## Tests
 
 `tests/devices/test_unequal_workers.py`. The test of a contended line required 95% in each of eight seeds, and these changes moved the random draws: seed 0 now consumes 93.7%.
 Over 48 seeds the next lowest is 96.8%, and the mean 99.4%. That test is an expected failure. A second one takes 40 seeds, allows one below 95%, and requires a mean of 98.5%.
-
-## A reverted change
-
-Adding the round trip of a shared slot's demand to a route's lead helped with 27 ms between workers. Together with the slot claims it made seed 2000025 fail two accepted programs, and failed one of its own tests, so it was reverted.
 
 ## The original case
 

@@ -9,6 +9,7 @@ from qlease.model.testbed import TestbedSpec, build_grid_links
 from qlease.verify.simulated_audit import SimulatedAuditor
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.verify.harness import build_line_testbed, submit_mirror_program
+from tests.verify.test_lone_programs import build_chains
 
 BRANCHED_LINE = TestbedSpec(processor_count=6, links=((0, 1), (1, 2), (2, 3), (3, 4), (2, 5)))
 
@@ -92,6 +93,21 @@ def test_path_that_is_slower_than_the_lifetime_is_usable(ends, delay_ms):
     run_on_slow_path(ends, delay_ms)
 
 
+@pytest.mark.parametrize(("ends", "delay_ms"), [((2, 3), 120), ((2, 4), 60), ((2, 4), 100)])
+def test_lookahead_grows_for_a_path_that_needs_it(ends, delay_ms):
+    status = run_on_slow_path(ends, delay_ms)
+    assert status.rollback_count == 0
+    assert status.consumed_pair_count > 0.9 * status.heralded_pair_count
+
+
+def test_longest_lookahead_rolls_back_no_other_program():
+    cluster = create_cluster(build_line_testbed(9), 3)
+    delay_paths(cluster, ["worker-0"], ["worker-1"], 100)
+    jobs = [cluster.submit(build_chains((7, 8), 20), at_ns=(2000 + 150 * index) * MILLISECOND) for index in range(20)]
+    run_program(cluster, (2, 4), timeout_s=20)
+    assert {(job.status.state, job.status.rollback_count) for job in jobs} == {("completed", 0)}
+
+
 def test_longer_lookahead_allows_for_a_slower_path():
     run_on_slow_path((2, 4), 120, lookahead_ms=500.0)
 
@@ -109,8 +125,23 @@ def test_slow_path_to_the_relay_causes_no_rollback(ends, worker):
     assert run_program(cluster, ends, timeout_s=10).rollback_count == 0
 
 
-@pytest.mark.xfail(reason="the lead does not cover the demand for a shared slot", raises=AssertionError, strict=True)
 def test_shared_slots_are_usable_beside_slow_paths():
     cluster = create_cluster(TestbedSpec(processor_count=9, links=build_grid_links(3, 3), communication_qubits=2), 2)
     delay_paths(cluster, ["worker-1"], ["worker-0", *cluster.layout.list_relays()], 21)
     run_program(cluster, (0, 8), timeout_s=15)
+
+
+def test_lead_covers_the_demand_for_a_shared_slot():
+    cluster = create_cluster(TestbedSpec(processor_count=9, links=build_grid_links(3, 3), communication_qubits=2), 2)
+    delay_paths(cluster, ["worker-1"], ["worker-0"], 27)
+    status = run_program(cluster, (0, 8), timeout_s=15)
+    assert status.consumed_pair_count > 0.95 * status.heralded_pair_count
+
+
+@pytest.mark.parametrize(("slot_count", "swapping"), [(2, "parallel"), (8, "sequential")])
+def test_route_learns_the_lead_that_its_estimates_miss(slot_count, swapping):
+    testbed = TestbedSpec(processor_count=9, links=build_grid_links(3, 3), communication_qubits=slot_count)
+    cluster = create_cluster(testbed, 3, swapping=swapping)
+    delay_paths(cluster, cluster.layout.list_workers(), cluster.layout.list_workers(), 30)
+    status = run_program(cluster, (0, 8), timeout_s=25)
+    assert status.consumed_pair_count > 0.4 * status.heralded_pair_count

@@ -17,12 +17,17 @@ from qlease.devices.joining import Joiner
 from qlease.devices.messages import Booking, Cancel, Herald, Offer, Probe, Request
 from qlease.devices.offers import OfferMatcher
 from qlease.devices.open_attempts import OpenAttempts
+from qlease.devices.route_stop import RouteStop
 from qlease.devices.slots import BOOKED_PRIORITY_OFFSET, Port
 from qlease.devices.teleportation import Teleporter
 from qlease.model.node import CLOCK_DRIFT_DIVISOR
 from qlease.model.reports import Outcome
 
 DROPPED_HALF_COUNT = 256
+# Stalls and chance seldom fail one operation this often in a row.
+REPEATED_FAILURE_COUNT = 2
+# The time constant of a route's extra lead, in operations.
+EXTRA_LEAD_DECAY_COUNT = 32
 
 
 class BookingAgent(ClaimingSource):
@@ -54,6 +59,10 @@ class BookingAgent(ClaimingSource):
                 Request(port.link, port.side, time_ns + port.delay_ns, run, attempt.key, 0, priority, True)
             )
             return
+        if last_outcome == Outcome.LIVE:
+            stop.extra_lead_ns -= stop.extra_lead_ns // EXTRA_LEAD_DECAY_COUNT
+        elif attempt.failure_count >= REPEATED_FAILURE_COUNT:
+            self._raise_extra_lead(stop, last_outcome)
         self._start_probing(attempt, time_ns, last_outcome)
 
     def handle_booking(self, booking: Booking) -> None:
@@ -133,6 +142,11 @@ class BookingAgent(ClaimingSource):
             self._expect_pair(attempt, attempt.stop.ports[1], True, herald.time_ns)
         self._joiner.add_half(attempt, herald, herald.time_ns)
 
+    def _raise_extra_lead(self, stop: RouteStop, outcome: int) -> None:
+        """Add half of the route's transit time to its lead, if real time can explain the failure `outcome`."""
+        if outcome == Outcome.TOO_OLD or (outcome == Outcome.ROUTE_TIMEOUT and stop.is_reliable):
+            stop.extra_lead_ns = min(stop.extra_lead_ns + stop.transit_ns // 2, self._host.pacing.max_lookahead_ns)
+
     def _compute_earliest_start_ns(self, attempt: Attempt, time_ns: int) -> int:
         """Return the first start at which a booking that leaves at `time_ns` finds every link still waiting for it.
 
@@ -143,7 +157,7 @@ class BookingAgent(ClaimingSource):
         # On the slowest hop, a request and its herald both cross.
         herald_ns = max(attempt.transit_ns // 2, 2 * min(attempt.margin_ns, attempt.transit_ns))
         join_ns = herald_ns + attempt.transit_ns + pacing.relay_ns + pacing.allowed_stall_ns - lifetime_ns
-        lead_ns = max(attempt.lead_ns, join_ns)
+        lead_ns = max(attempt.lead_ns, join_ns) + stop.extra_lead_ns
         # No request is sent before the lookahead reaches it. The booking's frames pass this value along the route.
         self._events.adopt_lookahead(min(lead_ns + attempt.transit_ns // 4, pacing.max_lookahead_ns))
         if isinstance(attempt, EndAttempt) and attempt.last_outcome == Outcome.TOO_OLD:
@@ -176,7 +190,7 @@ class BookingAgent(ClaimingSource):
             return
         attempt.start_ns = max(booking.start_ns, booking.time_ns + attempt.stop.request_lead_ns)
         attempt.booking_step, attempt.is_refusable = booking.step, booking.is_refusable
-        attempt.has_full_lead = booking.has_full_lead
+        attempt.has_full_lead, attempt.stop.transit_ns = booking.has_full_lead, booking.transit_ns
         attempt.adopt_latencies(booking)
         attempt.priority = booking.start_ns - BOOKED_PRIORITY_OFFSET
         self._schedule_start(attempt, booking.time_ns)

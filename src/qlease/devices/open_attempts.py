@@ -7,7 +7,7 @@ from qlease.devices.attempt import ABORTED, MEASURED, Attempt, EndAttempt
 from qlease.devices.host import KEY_BITS, DeviceHost
 from qlease.devices.messages import Abort, Herald, PlanningMessage, RouteMessage
 from qlease.devices.route_stop import RouteStops
-from qlease.devices.slots import Port, SlotPool
+from qlease.devices.slots import Port, SlotPool, lends_on_demand
 from qlease.devices.trace import SlotTrace
 from qlease.model.reports import ATTEMPT_COUNT, AbortReport, Outcome
 
@@ -29,6 +29,7 @@ class OpenAttempts:
         self.ports = ports
         self.slots = slots
         self.neighbor_ports = {neighbor: ports[link] for neighbor, link in host.testbed.neighbors[processor].items()}
+        self._lends_on_demand = lends_on_demand(host.testbed, processor)
         self.stops = RouteStops(host.layout, host.testbed, processor, self.neighbor_ports)
         self.attempts: dict[int, Attempt] = {}
         # A herald can postpone a booking or a claim, so the abort of its attempt can arrive before it.
@@ -55,6 +56,9 @@ class OpenAttempts:
         for port in self.stops[message.route].ports:
             channel = port.generator_channel
             lead_ns = pacing.min_lead_ns if channel is None else channel.peer_lead_ns + channel.hop_ns
+            # The generator demands a shared slot only once it has the request.
+            if self._lends_on_demand and channel is not None:
+                lead_ns += 2 * channel.hop_ns
             if lead_ns > message.lead_ns:
                 message.lead_ns = lead_ns
             # The bound on a remote birth is too low by the latency to its generator.

@@ -3,8 +3,11 @@
 None of these durations is physical, so `time_scale` does not stretch them. See journal/declared-time.md.
 """
 
+from qlease.ledger.finality import compute_timeouts
 from qlease.model.node import MICROSECOND, MILLISECOND
+from qlease.model.pacing import MAX_HOLD_NS, MAX_REPORT_INTERVAL_NS
 from qlease.model.settings import POOLING_TICK_DIVISOR, Settings
+from qlease.model.testbed import Testbed
 
 # A host with a long round trip is also one on which packets are expensive.
 FRAME_INTERVAL_SHARE = 2
@@ -21,6 +24,8 @@ MIN_STALL_ALLOWANCE_NS = 25 * MILLISECOND
 MAX_STALL_NS = 35 * MILLISECOND
 MAX_MIN_LEAD_NS = 70 * MILLISECOND
 MAX_MEASURED_LOOKAHEAD_NS = 140 * MILLISECOND
+# A path that nothing else makes usable may take all but this much of the shards' timeout for reports.
+MIN_REPORT_MARGIN_NS = 50 * MILLISECOND
 # A path that needs more than `MAX_MIN_LEAD_NS` gets all but this much of the longest lookahead.
 MIN_BUFFER_NS = 10 * MILLISECOND
 # In each update, the stall that is allowed for rises by at most this much, so that links can keep up, or decays.
@@ -34,6 +39,13 @@ LOOKAHEAD_HOP_COUNT = 32
 def compute_min_tick_ns(settings: Settings) -> int:
     """Pools run without lookahead, so there every wait for a turn delays a reservation."""
     return round(settings.worker_tick_us * MICROSECOND) // (POOLING_TICK_DIVISOR if settings.is_pooling else 1)
+
+
+def compute_max_lookahead_ns(testbed: Testbed, settings: Settings) -> int:
+    """Return the longest lookahead whose reports still reach a shard before it revokes the worker's runs."""
+    round_trip_ns = 2 * max(processor.one_way_delay_ns for processor in testbed.processors)
+    lag_ns = testbed.scale_host_duration(MAX_REPORT_INTERVAL_NS + MAX_HOLD_NS + MIN_REPORT_MARGIN_NS) + round_trip_ns
+    return compute_timeouts(testbed, settings).sweep_ns - lag_ns
 
 
 class Pacing:
@@ -50,13 +62,17 @@ class Pacing:
     which a neighbor has reported.
     """
 
-    def __init__(self, settings: Settings, lifetime_ns: int, has_peers: bool, runs_ahead: bool) -> None:
+    def __init__(
+        self, settings: Settings, lifetime_ns: int, has_peers: bool, runs_ahead: bool, max_lookahead_ns: int = 0
+    ) -> None:
         self._lifetime_ns = lifetime_ns
         self._has_peers = has_peers
         self._runs_ahead = runs_ahead
         self.min_tick_ns = compute_min_tick_ns(settings)
         self._min_lookahead_ns = max(round(settings.lookahead_ms * MILLISECOND) * runs_ahead, 2 * self.min_tick_ns)
-        self.max_lookahead_ns = max(MAX_MEASURED_LOOKAHEAD_NS, self._min_lookahead_ns + MAX_MIN_LEAD_NS)
+        self.max_lookahead_ns = max(
+            MAX_MEASURED_LOOKAHEAD_NS, self._min_lookahead_ns + MAX_MIN_LEAD_NS, max_lookahead_ns
+        )
         self.stall_ns = self.peer_stall_ns = self.allowed_stall_ns = self.path_ns = 0
         self.relay_round_trip_ns = self.peer_relay_round_trip_ns = 0
         self.update_durations(0, INITIAL_CLOCK_ERROR_NS, 0)

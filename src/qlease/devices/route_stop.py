@@ -25,6 +25,7 @@ class RouteStop:
     """
 
     __slots__ = (
+        "extra_lead_ns",
         "first",
         "hop_count",
         "hop_cutoffs_ns",
@@ -45,6 +46,7 @@ class RouteStop:
         "recipient_workers",
         "request_lead_ns",
         "route",
+        "transit_ns",
         "window_ns",
     )
 
@@ -79,6 +81,9 @@ class RouteStop:
         self.peer_delay_ns = peer.one_way_delay_ns
         # At an end, the start of the latest booking that it knows of.
         self.last_start_ns = 0
+        # At an end, the lead that the route's failures have shown to be missing from the estimates, and the real
+        # transit time of the latest booking.
+        self.extra_lead_ns = self.transit_ns = 0
 
     def get_hop(self, port: Port) -> int:
         return self.position - 1 if self.position and port is self.ports[0] else self.position

@@ -13,7 +13,7 @@ from qlease.devices.feed_forward import FeedForward
 from qlease.devices.frame_tracker import FrameTracker
 from qlease.devices.host import DeviceHost, Run
 from qlease.devices.messages import Frame
-from qlease.devices.pacing import Pacing
+from qlease.devices.pacing import Pacing, compute_max_lookahead_ns
 from qlease.devices.policy import choose_policy
 from qlease.devices.pooling.source import PoolSource
 from qlease.devices.relay_client import RelayClient
@@ -86,7 +86,13 @@ class Worker:
         testbed = Testbed(layout.testbed)
         self._max_turn_ns = compute_timeouts(testbed, layout.settings).sweep_ns
         self._timeline = timeline = Timeline(environment.read_clock)
-        self._pacing = pacing = Pacing(layout.settings, testbed.lifetime_ns, layout.worker_count > 1, policy.runs_ahead)
+        self._pacing = pacing = Pacing(
+            layout.settings,
+            testbed.lifetime_ns,
+            layout.worker_count > 1,
+            policy.runs_ahead,
+            compute_max_lookahead_ns(testbed, layout.settings),
+        )
         self._events = events = EventQueue(timeline, pacing.needed_lookahead_ns)
         self._relay = relay = RelayClient(
             environment, timeline, events, pacing, layout, (self._index, self._incarnation)
