@@ -16,6 +16,9 @@ The first version assumed that both workers know that they are peers. With `feed
 so it sent no keepalive and never noticed its silence, and the run rolled back for as long as the cut lasted. A batch now also says that its sender needs keepalives.
 An answer to such a request asks for none itself, so two idle workers still fall silent.
 
+Seed 3202137 showed a worker that heard a relay but could not send to it. Keepalives arrived, but bits with birth times waited for ever for a bound on that relay's clock.
+A keepalive now counts only if its relay answers the receiver's pings (`tests/devices/test_relay_paths.py`). The default `feed_forward` had the same bug with two such relays.
+
 Two workers that share no relay at all still make their programs fail with a reason. One of them has then lost a majority of the coordinators.
 
 ## A cut between the ends of a link

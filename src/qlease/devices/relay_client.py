@@ -163,9 +163,11 @@ class RelayClient:
         if clock is None or clock.incarnation != output.incarnation:
             clock = self._clocks[relay] = RelayClock(output.incarnation, now_ns)
         clock.record_frame(output.sent_ns, now_ns)
+        # Birth times need a bound on the relay's clock, so a relay that this worker cannot ping is no usable path.
+        is_one_way = now_ns - self._unanswered_since_ns.get(relay, now_ns) > CLOCK_REFRESH_INTERVAL_NS
         for arrival_ns, batch in output.batches:
             if batch.incarnation != self._incarnation:
-                self._paths.record_batch(batch.sender, batch.is_detour, batch.needs_detour, now_ns)
+                self._paths.record_batch(batch.sender, batch.is_detour or is_one_way, batch.needs_detour, now_ns)
                 if batch.needs_keepalives:
                     self._paths.record_request(batch.sender, now_ns)
             if batch.sequence:
