@@ -38,6 +38,12 @@ def test_pools_with_one_slot_per_link_finish_within_the_estimate(seed):
     assert run_lone_program(start_cluster(testbed, worker_count, seed, **settings), submission)[1] < 1
 
 
-@pytest.mark.xfail(reason="the ledger times out pairs with a lifetime of 51 us", raises=AssertionError, strict=True)
 def test_claimed_route_with_a_lifetime_of_microseconds_does_not_roll_back():
     assert run_random_case(159)[1]
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_ledger_accepts_every_age_that_devices_accept_if_the_lifetime_has_a_fraction_of_a_microsecond(seed):
+    testbed, worker_count, settings, submission = draw_case(159)
+    assert testbed.pair_lifetime_ms == pytest.approx(0.05105, abs=1e-5)
+    assert run_lone_program(start_cluster(testbed, worker_count, seed, **settings), submission)[1]

@@ -20,7 +20,7 @@ from qlease.model.ledger_api import LATENCY_BUCKETS_MS
 from qlease.model.node import CLOCK_DRIFT_DIVISOR, MILLISECOND
 from qlease.model.report_codec import DECLARED_ROW, RowKind
 from qlease.model.reports import ATTEMPT_BITS, NUMBER_BITS, Outcome, SwapReport
-from qlease.model.timing import compute_max_age_ns
+from qlease.model.timing import compute_max_age_ns, compute_usable_lifetime_ns
 
 # Each sample has a weight of 2 ** -WAIT_AVERAGE_BITS in `Run.mean_wait_ns`.
 WAIT_AVERAGE_BITS = 4
@@ -41,7 +41,7 @@ class Teleporter:
         spec = host.testbed.processors[table.processor]
         self.measurement_ns = spec.gate_duration_ns + spec.measurement_duration_ns
         self.delay_ns = spec.one_way_delay_ns
-        self._lifetime_ns = host.testbed.lifetime_ns
+        self._lifetime_ns = compute_usable_lifetime_ns(host.testbed)
         self._max_age_ns = compute_max_age_ns(host.testbed)
 
     def measure_end(self, attempt: EndAttempt, start_ns: int, bits_ns: int, oldest_ns: int) -> None:

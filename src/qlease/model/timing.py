@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from itertools import accumulate, pairwise
 from typing import NamedTuple
 
-from qlease.model.node import CLOCK_DRIFT_DIVISOR
+from qlease.model.node import CLOCK_DRIFT_DIVISOR, MICROSECOND
 from qlease.model.testbed import Testbed
 
 
@@ -31,9 +31,14 @@ class RouteTiming(NamedTuple):
         return min(self.hop_windows_ns)
 
 
+def compute_usable_lifetime_ns(testbed: Testbed) -> int:
+    """Return the lifetime in whole microseconds, because reports round ages up to those and the ledger checks them."""
+    return testbed.lifetime_ns - testbed.lifetime_ns % MICROSECOND
+
+
 def compute_max_age_ns(testbed: Testbed) -> int:
     """Return the age, on one clock, at which a pair may have expired on another."""
-    return testbed.lifetime_ns * CLOCK_DRIFT_DIVISOR // (CLOCK_DRIFT_DIVISOR + 1)
+    return compute_usable_lifetime_ns(testbed) * CLOCK_DRIFT_DIVISOR // (CLOCK_DRIFT_DIVISOR + 1)
 
 
 def compute_route_timing(testbed: Testbed, route: Sequence[int]) -> RouteTiming:
