@@ -20,11 +20,15 @@ Simulator, one seed, 16 programs on a 3 x 8 grid with 2 slots. Cells give the du
 Test: `tests/devices/test_slot_claims.py`. Lone seed 2859 passes too, but did just before this change.
 Cost: one more crossing of the route, or three for a pool. A contended line with 2 slots takes 0.89 s instead of 0.68 s.
 
+## Four slots
+
+A calendar let three swaps overlap at a processor with slots for two, and `hold-and-wait` consumed 92 to 93% of its pairs (3 x 8 grid, three seeds).
+With two it consumes 98 to 99%, at the same goodput. Claims gave 99.7% at half of it. Test: `test_hold_and_wait.py`.
+
 ## Open
 
-- With 4 slots, `hold-and-wait` consumes 92.7% at 1,211 operations/s. Claims gave 99.6% at 695/s, so I left the calendar there.
 - Seeds 5 and 7 of that experiment pin more data qubits than a processor has, and programs queue for 3.5 s and 2.3 s. No fix was tried.
-- Since this change, lone seed 159 (lifetime 51 us) rolls back once and completes. The ledger times out four pairs; the cause is unknown.
+- On a contended line, seed 0 consumes 93.7%. Its timeouts come in two bursts at one link, whose queued bookings already have their other pairs.
 - A link whose program is about to end is 2.35 times cheaper, not 4 times, because of `MEAN_SENSITIVITY_SHARE`.
 
-`test_hold_and_wait.py`, `test_slot_claims.py` and `test_queueing.py` have the expected failures.
+`test_hold_and_wait.py`, `test_booking.py` and `test_queueing.py` have the expected failures.

@@ -14,7 +14,6 @@ def test_two_slots_meet_every_target():
     assert list_missed_figures(16, communication_qubits=2) == []
 
 
-@pytest.mark.xfail(reason="calendars overbook a processor with 4 slots", raises=AssertionError, strict=True)
 def test_four_slots_consume_95_percent_of_their_pairs():
     assert "consumed_share" not in list_missed_figures(24, communication_qubits=4)
 

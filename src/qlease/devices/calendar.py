@@ -7,6 +7,7 @@ many generation times, which lets a route find a common start sooner at the same
 
 from statistics import median
 
+from qlease.model.slots import MIN_CALENDAR_SLOT_COUNT
 from qlease.model.testbed import Testbed
 
 PERIODS_PER_GENERATION = 3
@@ -72,9 +73,12 @@ class Calendar:
             for link, occupancy in self._links.items()
         }
         # A generating link needs one slot, and about one more for the half that waits for its swap.
-        max_link_count = max(2, testbed.processors[processor].communication_qubits // 2)
+        slot_count = testbed.processors[processor].communication_qubits
+        max_link_count = max(2, slot_count // 2)
+        # With slots for only two swaps, a third that overlaps them would leave each of them short of a slot.
+        capacity = slot_count if slot_count == MIN_CALENDAR_SLOT_COUNT else MAX_OVERLAP_COUNT * max_link_count
         self.books_slots = len(self._links) > max_link_count
-        self._slots = _Occupancy(MAX_OVERLAP_COUNT * max_link_count) if self.books_slots else None
+        self._slots = _Occupancy(capacity) if self.books_slots else None
         self._first_period = 0
 
     def advance_to(self, period: int) -> None:
