@@ -8,7 +8,7 @@ import threading
 
 import msgspec
 
-from qlease.cluster.config import LOOPBACK_HOST, ClusterConfig, read_config, write_config
+from qlease.cluster.config import LOOPBACK_HOST, ClusterConfig, list_replica_groups, read_config, write_config
 from qlease.cluster.control import SupervisorOptions, build_supervisor_command, lock_directory
 from qlease.cluster.conversion_space import check_conversion_space
 from qlease.cluster.credentials import create_cluster_secret, create_secrets
@@ -17,6 +17,7 @@ from qlease.cluster.handle import ClusterHandle, NodeStatus, StorageOutageError
 from qlease.cluster.identity import IdentityChecker, check_data_directory
 from qlease.cluster.options import ClusterOptions, build_local_config, count_usable_cores, update_local_config
 from qlease.cluster.ports import PortBindings
+from qlease.cluster.row_comparison import request_rebuild_of_incomplete_replicas
 from qlease.cluster.voter_records import remove_local_records
 from qlease.model.errors import InvalidInputError
 from qlease.transport.process import build_child_environment
@@ -71,6 +72,8 @@ def _start_supervisor(directory: ClusterDirectory, options: ClusterOptions) -> s
             # `record_start` creates the replicas' directories, which are refused without a cluster file.
             write_config(config, directory.cluster_file)
         IdentityChecker(directory, config).record_start()
+        for group in list_replica_groups(config.layout):
+            request_rebuild_of_incomplete_replicas(map(directory.get_node_directory, group))
         _renew_credentials(directory, config)
         # An equal file is written too, because that of an earlier release lacks the defaults of later settings.
         is_unchanged = read_config(directory.cluster_file) == config

@@ -1,0 +1,87 @@
+"""An incomplete transfer of an earlier release can have left a replica without some rows."""
+
+import contextlib
+import sqlite3
+import subprocess
+
+import pytest
+from msgspec.structs import replace
+
+from qlease.cluster.config import LOOPBACK_HOST, list_replica_groups, list_replicas, read_config, write_config
+from qlease.cluster.launcher import open_cluster, start_cluster
+from qlease.cluster.options import ClusterOptions
+from qlease.cluster.ports import PortBindings
+from qlease.cluster.row_comparison import request_rebuild_of_incomplete_replicas
+from qlease.cluster.voter_records import get_record_path
+from qlease.consensus.disk_storage import CORRUPTION_MARKER_FILE, RECORDS_FILE
+from tests.cluster.harness import QLEASE_COMMAND
+from tests.upgrade.test_histories import ARCHIVES, History
+
+DELETE_OLDEST_PROGRAM = """
+DELETE FROM records WHERE key = (SELECT key FROM records WHERE category = 'program/' ORDER BY version LIMIT 1)
+"""
+
+
+def change_database(history, coordinator, statement):
+    path = history.directory / f"nodes/ledger-0-c{coordinator}" / RECORDS_FILE
+    with contextlib.closing(sqlite3.connect(path)) as connection, connection:
+        assert connection.execute(statement).rowcount
+
+
+def list_marked_replicas(history):
+    nodes = history.directory / "nodes"
+    for group in list_replica_groups(history.layout):
+        request_rebuild_of_incomplete_replicas(nodes / name for name in group)
+    return [path.parent.name for path in nodes.glob(f"*/{CORRUPTION_MARKER_FILE}")]
+
+
+@pytest.fixture
+def history(tmp_path):
+    return History(ARCHIVES[0].with_name("0.5.0.tar.xz"), tmp_path / "data")
+
+
+@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
+def test_intact_replicas_are_not_rebuilt(tmp_path, archive):
+    assert list_marked_replicas(History(archive, tmp_path)) == []
+
+
+def test_replica_with_a_stale_row_is_rebuilt(history):
+    change_database(history, 1, "UPDATE records SET version = 1 WHERE version = (SELECT min(version) FROM records)")
+    assert list_marked_replicas(history) == ["ledger-0-c1"]
+
+
+def test_row_with_a_damaged_key_is_no_evidence_against_its_peers(history):
+    change_database(
+        history, 0, "UPDATE records SET key = key || 'x' WHERE version = (SELECT min(version) FROM records)"
+    )
+    assert list_marked_replicas(history) == []
+
+
+def check_replica_has_every_program(history):
+    expected_ids = {program["status"]["id"] for program in history.expected["programs"]}
+    assert set(history.read_programs(2)) == expected_ids
+
+
+@pytest.mark.cluster
+def test_replica_that_lacks_a_program_is_rebuilt_at_the_upgrade(history):
+    change_database(history, 2, DELETE_OLDEST_PROGRAM)
+    start_cluster(history.directory, ClusterOptions(is_owned=True)).stop()
+    check_replica_has_every_program(history)
+
+
+@pytest.mark.cluster
+@pytest.mark.xfail(reason="hosts do not compare their databases", raises=AssertionError, strict=True)
+def test_replica_of_a_deployment_that_lacks_a_program_is_rebuilt_at_the_upgrade(history):
+    change_database(history, 2, DELETE_OLDEST_PROGRAM)
+    config = read_config(path := history.directory / "cluster.json")
+    with contextlib.closing(PortBindings()) as bindings:
+        write_config(replace(config, is_local=False, addresses=bindings.reserve_addresses(config.layout, {})), path)
+        arguments = ["--config-dir", history.directory, "--data-dir", history.directory, "--host", LOOPBACK_HOST]
+        with subprocess.Popen([*QLEASE_COMMAND, "node", *arguments]) as process:
+            try:
+                (cluster := open_cluster(history.directory)).wait_until_ready()
+            finally:
+                process.terminate()
+    for name in list_replicas(config.layout):
+        get_record_path(cluster.directory, cluster.config, name).unlink()
+    check_replica_has_every_program(history)
