@@ -85,3 +85,7 @@ def test_lag_lowers_the_limit_only_while_the_workers_are_busy(busy_fraction):
 
     counts = run_overloaded_hosts(build_controller(200), measure_sample)
     assert (min(counts) < 200) == (busy_fraction > 0.9)
+
+
+def test_limit_that_starts_at_one_rises_on_idle_hosts():
+    assert run_overloaded_hosts(build_controller(1), build_sample)[-1] == 400

@@ -161,7 +161,7 @@ class ConcurrencyController:
     def _increase_limit(self, sample: LoadSample, level: _Level) -> None:
         if level is _Level.BUSY:
             self._increase = min(self._increase, _MAX_BUSY_INCREASE)
-        tested_limit = max(_MAX_UNTESTED_FACTOR * sample.running_count, self._initial_limit)
+        tested_limit = max(_MAX_UNTESTED_FACTOR * sample.running_count, sample.running_count + 1, self._initial_limit)
         step = self._increase * max(self._limit, _MIN_INCREASE_BASE)
         self._limit = min(self._limit + step, tested_limit, self._max_limit)
         self._increase = min(self._increase * _INCREASE_ACCELERATION, _MAX_INCREASE)
