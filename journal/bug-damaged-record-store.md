@@ -59,7 +59,7 @@ The restarts mostly measure how much log each copy had to replay. `cluster up` w
 
 ## Limits
 
-The migration trusts a database of 0.5.0 that passes SQLite's integrity check. In a deployment, rows that an earlier transfer omitted show only in the audit; see `bug-upgrade-trusted-missing-rows.md`.
+The migration trusts a database of 0.5.0 that passes SQLite's integrity check. Rows that an earlier transfer omitted show only against a peer; see `bug-upgrade-trusted-missing-rows.md`.
 
 ## Tests
 

@@ -12,15 +12,23 @@ The conversion builds the digest tree from the rows that a database has, and rep
 
 ## Fix
 
-Before the conversion, `cluster up` joins each pair of a group's databases. A row's version is the log index that wrote it, and tombstones stay, so a database must have every row of a peer up to its own covered index.
+Before the conversion, the replicas of a group compare listings of their rows, at 21 bytes for each. A row's version is the log index that wrote it, and tombstones stay, so a database must have every row of a peer up to its own covered index.
 One that does not is marked as corrupt. The usual rebuild then keeps its files, and supports no leader that lacks its committed entries.
 
 The stored histories showed that intact replicas differ in `deleted/` rows, which are therefore ignored. If two replicas each lack rows of the other, neither is rebuilt for that, and the start names the audit.
 
-The first start takes one table scan for each ordered pair of replicas: 2 s of CPU time for a synthetic table of 500,000 rows, whose conversion took 15 s.
+`cluster up` compares the directories of one machine. In a deployment, a replica whose log is verified stores its listing, fetches those of a majority and of every other peer that answers, and only then gets its identity.
 
-**Still open** in a deployment, where the databases are on different hosts, and a converting replica answers nothing for minutes. The upgrade steps include the audit there.
+## Rejected
+
+- A join of two attached databases was the first fix. It needs both on one host, so it left deployments open.
+- Reading a peer's live database. A peer that has converted replays old entries under the new code, and may write rows that an intact replica of the earlier release lacks. Rebuilding a majority for that would leave no leader.
+- Copying the missing rows instead of rebuilding. The state machine of a replica that answered without them may have diverged too.
+
+## Limits
+
+Rows that every compared replica lacks cannot be found. If two replicas each lack rows of the other, only the audit says which programs are affected.
 
 ## Tests
 
-`tests/upgrade/test_missing_rows.py`, in which the deployment's case is expected to fail.
+`tests/upgrade/test_missing_rows.py`. Its deployment's case was an expected failure until the exchange of listings.

@@ -1,5 +1,6 @@
 """An incomplete transfer of an earlier release can have left a replica without some rows."""
 
+import asyncio
 import contextlib
 import sqlite3
 import subprocess
@@ -7,13 +8,14 @@ import subprocess
 import pytest
 from msgspec.structs import replace
 
+from qlease.cluster import row_exchange
 from qlease.cluster.config import LOOPBACK_HOST, list_replica_groups, list_replicas, read_config, write_config
 from qlease.cluster.launcher import open_cluster, start_cluster
 from qlease.cluster.options import ClusterOptions
 from qlease.cluster.ports import PortBindings
-from qlease.cluster.row_comparison import request_rebuild_of_incomplete_replicas
+from qlease.cluster.row_comparison import read_row_listing, request_rebuild_of_incomplete_replicas
 from qlease.cluster.voter_records import get_record_path
-from qlease.consensus.disk_storage import CORRUPTION_MARKER_FILE, RECORDS_FILE
+from qlease.consensus.disk_storage import CORRUPTION_MARKER_FILE, RECORDS_FILE, DiskStorage
 from tests.cluster.harness import QLEASE_COMMAND
 from tests.upgrade.test_histories import ARCHIVES, History
 
@@ -57,6 +59,21 @@ def test_row_with_a_damaged_key_is_no_evidence_against_its_peers(history):
     assert list_marked_replicas(history) == []
 
 
+def test_listing_is_served_in_chunks_after_the_conversion(history, monkeypatch):
+    class Client:
+        async def call(self, replicas, request, response_type, timeout_s):
+            return row_exchange.read_listing_chunk(directory, request.offset)
+
+    monkeypatch.setattr(row_exchange, "CHUNK_BYTES", 100)
+    directory = history.directory / "nodes/ledger-0-c0"
+    assert row_exchange.read_listing_chunk(directory, 0) is None
+    row_exchange.write_row_listing(directory, listing := read_row_listing(directory))
+    DiskStorage(directory, lambda callback: None).close()
+    assert read_row_listing(directory) is None
+    assert len(listing.sorted_entries) > 100
+    assert asyncio.run(row_exchange.fetch_row_listing(Client(), "ledger-0-c0")) == listing
+
+
 def check_replica_has_every_program(history):
     expected_ids = {program["status"]["id"] for program in history.expected["programs"]}
     assert set(history.read_programs(2)) == expected_ids
@@ -70,7 +87,6 @@ def test_replica_that_lacks_a_program_is_rebuilt_at_the_upgrade(history):
 
 
 @pytest.mark.cluster
-@pytest.mark.xfail(reason="hosts do not compare their databases", raises=AssertionError, strict=True)
 def test_replica_of_a_deployment_that_lacks_a_program_is_rebuilt_at_the_upgrade(history):
     change_database(history, 2, DELETE_OLDEST_PROGRAM)
     config = read_config(path := history.directory / "cluster.json")

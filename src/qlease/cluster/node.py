@@ -247,7 +247,7 @@ async def _wait_until_verified(
         if checker.has_identity(name) or not (log := StoredPositions(data_directory)).commit_index:
             return
         group = next(group for group in list_replica_groups(layout) if name in group)
-        verifier = LogVerifier(checker, name, [peer for peer in group if peer != name], log)
+        verifier = LogVerifier(checker, name, data_directory, [peer for peer in group if peer != name], log)
     with contextlib.closing(SocketRunner(name, credentials, addresses.resolve_address)) as runner:
         probes = ProbeService(runner, credentials, addresses.resolve_address, data_directory)
         runner.network.get_epoch = addresses.build_epoch_getter(name)

@@ -12,6 +12,7 @@ import msgspec
 
 from qlease.cluster.log_comparison import GetLogSummary, LogSummary
 from qlease.cluster.partial_restore import GetDataOrigin, read_origin_report
+from qlease.cluster.row_exchange import GetRowListing, read_listing_chunk
 from qlease.model.errors import QleaseError
 from qlease.model.node import MILLISECOND
 from qlease.model.ownership import Owner
@@ -91,7 +92,14 @@ class HostMeasurement(msgspec.Struct, frozen=True):
 
 
 _Probe = (
-    GetNodeStatistics | GetLongestStep | GetDataOrigin | GetLogSummary | RestartProcess | FindUnreachable | MeasureHost
+    GetNodeStatistics
+    | GetLongestStep
+    | GetDataOrigin
+    | GetLogSummary
+    | GetRowListing
+    | RestartProcess
+    | FindUnreachable
+    | MeasureHost
 )
 _decoder: msgspec.msgpack.Decoder[_Probe] = msgspec.msgpack.Decoder(_Probe)
 
@@ -123,6 +131,9 @@ class ProbeService:
         elif isinstance(request, GetLogSummary):
             if self.summarize_log is not None:
                 reply.send(self.summarize_log(request.indices))
+        elif isinstance(request, GetRowListing):
+            if (chunk := read_listing_chunk(self._data_directory, request.offset)) is not None:
+                reply.send(chunk)
         elif isinstance(request, RestartProcess):
             reply.send(None)
             asyncio.get_running_loop().call_later(RESTART_DELAY_S, self._runner.fail, RestartRequestedError())

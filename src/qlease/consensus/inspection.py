@@ -114,7 +114,7 @@ def needs_migration(directory: str | Path) -> bool:
             return False
     with (
         contextlib.suppress(sqlite3.DatabaseError, CorruptionError),
-        contextlib.closing(_connect_read_only(Path(directory))) as reader,
+        contextlib.closing(connect_read_only(Path(directory))) as reader,
     ):
         return bool(0 < reader.execute("PRAGMA user_version").fetchone()[0] < TABLE_VERSION)
     return False
@@ -125,7 +125,7 @@ def estimate_migration_bytes(directory: str | Path) -> int:
     if needs_migration(directory):
         with (
             contextlib.suppress(sqlite3.DatabaseError, CorruptionError),
-            contextlib.closing(_connect_read_only(Path(directory))) as reader,
+            contextlib.closing(connect_read_only(Path(directory))) as reader,
         ):
             return estimate_format_1_migration_bytes(reader)
     return 0
@@ -148,7 +148,7 @@ def verify_replica(directory: str | Path) -> None:
         image.table.check_database()
 
 
-def _connect_read_only(directory: Path) -> sqlite3.Connection:
+def connect_read_only(directory: Path) -> sqlite3.Connection:
     return connect_database(f"{(directory / RECORDS_FILE).resolve().as_uri()}?mode=ro", uri=True)
 
 
@@ -200,7 +200,7 @@ def _try_read_image(directory: Path) -> _Image | None:
     snapshot = read_snapshot(files)
     base = snapshot.position if snapshot else Position()
     with contextlib.ExitStack() as cleanup:
-        connection = _connect_read_only(directory)
+        connection = connect_read_only(directory)
         cleanup.callback(connection.close)
         connection.execute("BEGIN")
         (table := RecordTable(connection)).create_schema(is_read_only=True)
