@@ -7,6 +7,7 @@ from qlease.model.errors import OverloadedError, ProgramRefusedError
 from qlease.model.node import MILLISECOND, SECOND, Kind
 from qlease.model.program import Submission
 from qlease.model.testbed import ProcessorOverride, TestbedSpec, build_grid_links
+from qlease.scheduler.conditions import LATENCY_HISTORY_NS
 from qlease.verify.scenario import run_seed
 from qlease.verify.simulated_audit import SimulatedAuditor
 from qlease.verify.simulated_cluster import SimulatedCluster
@@ -125,10 +126,12 @@ def test_program_is_refused_while_commits_take_longer_than_its_routes_allow():
 
 def test_program_is_refused_for_good_if_the_network_leaves_no_time_for_a_reservation():
     cluster = SimulatedCluster(create_pool_cluster().layout, latency_ns=5 * MILLISECOND)
-    job = submit_mirror_program(cluster)
-    assert cluster.run_until_done()
-    assert not isinstance(job.refusal, OverloadedError)
-    assert "ms to commit and arrive" in str(job.refusal)
+    for refusal_type in (OverloadedError, ProgramRefusedError):
+        job = submit_mirror_program(cluster)
+        assert cluster.run_until_done()
+        assert type(job.refusal) is refusal_type
+        assert "ms to commit and arrive" in str(job.refusal)
+        cluster.simulator.run_for(LATENCY_HISTORY_NS + SECOND)
 
 
 def test_links_stop_generating_while_the_shard_is_down():
