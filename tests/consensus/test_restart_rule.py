@@ -178,6 +178,23 @@ def test_cold_start_proceeds_when_the_longest_log_is_on_a_full_disk():
     group.commit()
 
 
+@pytest.mark.parametrize("size", [3, 5])
+def test_cold_start_elects_another_replica_if_the_preferred_leader_cannot_reach_one(size):
+    group = start_group(size, preferred_leader="a")
+    group.crash()
+    group.cut_links = {("a", "c"), ("c", "a")}
+    assert group.start().run_until(group.find_leader, 3000)
+    group.commit()
+
+
+@pytest.mark.parametrize("late_name", ["a", "c"])
+def test_preferred_leader_wins_a_cold_start_however_late_the_last_replica_starts(late_name):
+    for seed in range(10):
+        group = Group(3, seed, preferred_leader="a").start(*"abc".replace(late_name, ""))
+        group.run_for(3000 + 7 * seed)
+        assert group.start(late_name).wait_for_leader().name == "a"
+
+
 @pytest.mark.xfail(reason="only all logs together show that no disk is old", raises=AssertionError, strict=True)
 def test_cold_start_needs_only_a_majority_of_replicas():
     group = Group(5).start()

@@ -20,6 +20,8 @@ from qlease.model.outage import describe_group_outage
 _MAX_BACKOFF_EXPONENT: Final = 5
 # In election timeouts. Every other replica has had its turn by then.
 _MAX_DEFERRAL_FACTOR: Final = 3
+# At a cold start, the preferred leader has this many election timeouts to win once another candidate could.
+_PRIORITY_FACTOR: Final = 5
 # The election timeout divided by this is the step between two ranks.
 _RANK_STEP_DIVISOR: Final = 6
 # A group without a leader is diagnosed from the replies of this long, and the log repeats the result this often.
@@ -46,6 +48,8 @@ class Election:
         self._replied_peers: set[str] = set()
         self._resend_ns = NEVER
         self._failure_count = 0
+        # Since when the preferred leader has been the only peer that refuses this replica's pre-vote.
+        self._blocked_since_ns = NEVER
         self._disk_wait_start_ns = NEVER
         self._may_drain_inbox = True
         # Until a leader is heard, the whole group may be replaying, and deferring would only delay the election.
@@ -199,6 +203,7 @@ class Election:
         # At a cold start every vote is needed, so the preferred leader can insist on an equally good log.
         has_priority = member.name == member.preferred_leader and not (member.is_voter or request.is_voter)
         has_priority &= (request.last_term, request.last_index) == log.get_entry_id(log.last_index)
+        has_priority &= not request.overrides_priority
         is_refused = self.has_live_leader() or (has_priority and self._is_disk_usable())
         is_granted = self._is_eligible(request, is_leading) and not is_refused
         if is_granted and not (log.jobs.is_idle or self._may_vote_from_memory()):
@@ -223,7 +228,14 @@ class Election:
             self._expired_vote = previous, self.grants
         # A retry keeps its ID, so that replies slower than the retry interval still count.
         is_retry = previous is not None and previous.is_pre_vote
-        self._send_requests(previous.election_id if previous and is_retry else member.generate_id(), is_pre_vote=True)
+        is_blocked = is_retry and set(member.peers).difference(self.grants) == {member.preferred_leader}
+        is_blocked &= member.preferred_leader in self._replied_peers
+        self._blocked_since_ns = min(self._blocked_since_ns, now_ns) if is_blocked else NEVER
+        self._send_requests(
+            previous.election_id if previous and is_retry else member.generate_id(),
+            is_pre_vote=True,
+            overrides_priority=now_ns - self._blocked_since_ns >= _PRIORITY_FACTOR * member.election_timeout_ns,
+        )
         self._deadline_ns = now_ns + member.heartbeat_interval_ns + self._draw_rank_delay()
         if self._has_enough_grants(self.grants):
             self.start_vote()
@@ -238,10 +250,12 @@ class Election:
         if self._diagnosis_ns == NEVER or now_ns >= self._diagnosis_ns:
             self._diagnosis_ns, self._voter_flags = now_ns + _DIAGNOSIS_NS, {}
 
-    def _send_requests(self, election_id: int, is_pre_vote: bool) -> None:
+    def _send_requests(self, election_id: int, is_pre_vote: bool, overrides_priority: bool = False) -> None:
         member, log = self._member, self._member.log
         last_term = log.get_term(log.last_index)
-        self._request = VoteRequest(member.term, election_id, is_pre_vote, member.is_voter, last_term, log.last_index)
+        self._request = VoteRequest(
+            member.term, election_id, is_pre_vote, member.is_voter, last_term, log.last_index, overrides_priority
+        )
         self.grants, self._replied_peers, self._resend_ns = {}, set(), member.environment.read_clock() + self._step_ns
         for peer in member.peers:
             member.send(peer, self._request)

@@ -14,13 +14,17 @@ class Message(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class VoteRequest(Message, frozen=True, tag=0):
-    """A pre-vote asks about `term + 1` and changes no state."""
+    """A pre-vote asks about `term + 1` and changes no state.
+
+    `overrides_priority` asks the preferred leader to grant it at a cold start, because only that grant is missing.
+    """
 
     election_id: int
     is_pre_vote: bool
     is_voter: bool
     last_term: int
     last_index: int
+    overrides_priority: bool = False
 
 
 class VoteReply(Message, frozen=True, tag=1):
