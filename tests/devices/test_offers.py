@@ -2,13 +2,16 @@ from random import Random
 
 import pytest
 
+from qlease.devices import offering_generator
 from qlease.devices.booking import BookingAgent
 from qlease.devices.messages import Offer
 from qlease.devices.offering_generator import OfferingGenerator
 from qlease.devices.offers import OfferMatcher
 from qlease.model.node import MILLISECOND, SECOND
+from qlease.verify.lines import decode_trace
 from qlease.verify.simulated_audit import SimulatedAuditor
 from qlease.verify.simulated_cluster import SimulatedCluster
+from qlease.verify.trace_checks import is_offered_use
 from tests.devices.test_booking import (
     CROSSING_ENDS,
     assert_right_answers,
@@ -18,6 +21,7 @@ from tests.devices.test_booking import (
     submit_pinned_programs,
 )
 from tests.verify.harness import create_cluster
+from tests.verify.test_lost_heralds import list_heralds
 
 
 def build_offer(start_ns, credit_count, max_delay_ns=100, is_lost=False):
@@ -68,7 +72,7 @@ def run_until_offer_is_open(cluster):
 
 
 @pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize("fault", ["none", "generator restart", "end restart", "partition"])
+@pytest.mark.parametrize("fault", ["none", "generator restart", "end restart", "partition", "generator pause"])
 def test_open_offers_keep_every_promise(fault, seed):
     cluster, auditor = start_slow_network(seed)
     simulator, workers = cluster.simulator, run_until_offer_is_open(cluster)
@@ -76,6 +80,8 @@ def test_open_offers_keep_every_promise(fault, seed):
         simulator.interceptor = lambda source, target, payload: None if (target, source) == workers else payload
         simulator.run_for(3 * SECOND)
         simulator.interceptor = None
+    elif fault == "generator pause":
+        simulator.pause_node(workers[0], 1800 * MILLISECOND)
     elif fault != "none":
         simulator.crash_node(name := workers[fault == "end restart"])
         simulator.run_for(50 * MILLISECOND)
@@ -101,6 +107,42 @@ def test_pair_is_listed_if_its_credit_arrives_long_after_its_program_was_cancell
     assert auditor.audit_after_recovery().violations == []
     herald_count = sum(sum(worker.get_status().link_herald_counts.values()) for worker in list_workers(cluster))
     assert sum(len(cluster.read_pairs(job)) for job in cluster.jobs) == herald_count
+
+
+@pytest.mark.parametrize("has_end_crash", [False, True])
+def test_pair_that_only_its_remote_end_has_computed_is_listed_in_time(has_end_crash):
+    cluster, auditor = start_slow_network(0)
+
+    def find_unheralded_use():
+        uses = [decode_trace(item[0]) for item in cluster.traces[-30:]]
+        for record in filter(is_offered_use, uses):
+            if not any(herald.pair_id == record.pair_id for herald, _ in list_heralds(cluster)):
+                return record
+        return None
+
+    assert cluster.simulator.wait_until(find_unheralded_use, 5 * SECOND)
+    use = find_unheralded_use()
+    end_worker = f"worker-{cluster.layout.processor_workers[use.processor]}"
+    names = [name for name in cluster.layout.list_workers() if has_end_crash or name != end_worker]
+    for name in names:
+        cluster.kill_node(name)
+    cluster.simulator.run_for(1500 * MILLISECOND)
+    (pair,) = [pair for job in cluster.jobs for pair in cluster.read_pairs(job) if pair.id == use.pair_id]
+    assert pair.finalized_at <= pair.expires_at + 1
+    for name in names:
+        cluster.start_node(name)
+    assert auditor.audit_after_recovery().violations == []
+
+
+def test_offers_that_make_no_pair_leave_no_gap_in_the_herald_numbers(monkeypatch):
+    monkeypatch.setattr(
+        offering_generator, "Offer", lambda *args, **fields: Offer(*args, **fields | {"max_delay_ns": 0})
+    )
+    cluster, _ = start_slow_network(0)
+    assert cluster.run_until_done(60 * SECOND)
+    cluster.simulator.run_for(SECOND)
+    workers = cluster.simulator.get_node(cluster.find_leader(cluster.groups[1])).state.record.workers
+    assert {len(numbers) for worker in workers.values() for numbers in worker.listed_heralds.values()} == {2}
 
 
 def test_audit_finds_an_end_that_ignores_the_delay_of_an_offer(monkeypatch):

@@ -135,6 +135,11 @@ class Replica(Member):
         """Start handing leadership to `peer`, by default to any other voter. Return whether one is eligible."""
         return self._leader is not None and self._leader.request_handover(self.environment.read_clock(), peer)
 
+    def replay_log(self) -> None:
+        """Apply the stored entries that are known to be committed, as far as their records fit in memory."""
+        while self._apply_entries(self.environment.read_clock()):
+            pass
+
     def handle_message(self, sender: str, payload: bytes) -> None:
         if sender not in self.peers:
             return

@@ -15,7 +15,7 @@ RESEND_INTERVAL_NS: Final = 100 * MILLISECOND
 class HeraldCopier:
     """A copy that is unlisted after `sweep_ns` goes to every relay, in each interval until it is twice as old.
 
-    `pending` has the copies of the present turn, whose first was added at `first_added_ns`.
+    `pending` has the copies of the present turn, none of which was computed or born before `oldest_ns`.
     """
 
     def __init__(self, timeline: Timeline, relay: RelayClient, sweep_ns: int) -> None:
@@ -24,7 +24,7 @@ class HeraldCopier:
         self._sweep_ns = sweep_ns
         # By shard, incarnation and the number that would extend the copy.
         self.pending: dict[tuple[int, int, int], HeraldCopy] = {}
-        self.first_added_ns = self._resend_ns = timeline.now_ns
+        self.oldest_ns = self._resend_ns = timeline.now_ns
         # By shard, each copy with the time at which it was first sent.
         self._sent: defaultdict[int, deque[tuple[int, HeraldCopy]]] = defaultdict(deque)
         self._listed_counts: defaultdict[int, dict[int, int]] = defaultdict(dict)
@@ -34,7 +34,9 @@ class HeraldCopier:
     ) -> None:
         """`origin` is the worker and the incarnation that assigned `number`."""
         if not self.pending:
-            self.first_added_ns = self._timeline.now_ns
+            self.oldest_ns = self._timeline.now_ns
+        if 1000 * birth_us < self.oldest_ns:
+            self.oldest_ns = 1000 * birth_us
         if (copy := self.pending.pop((shard, origin[1], number), None)) is None:
             copy = session.create_herald_copy(shard, origin, number, birth_us)
         elif birth_us > copy.last_birth_us:

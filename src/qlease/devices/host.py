@@ -9,6 +9,7 @@ import msgspec
 from qlease.devices.backpressure import Backpressure
 from qlease.devices.events import EventQueue
 from qlease.devices.herald_copier import HeraldCopier
+from qlease.devices.messages import Offer
 from qlease.devices.pacing import MAX_STALL_NS, Pacing
 from qlease.devices.relay_client import RelayClient
 from qlease.devices.shard_session import ShardSession
@@ -20,7 +21,8 @@ from qlease.ledger.finality import compute_timeouts
 from qlease.model.frame import choose_tracking_part
 from qlease.model.layout import Layout
 from qlease.model.ledger_api import LATENCY_BUCKETS_MS
-from qlease.model.reports import Lease, RunPlan, format_pair_id
+from qlease.model.report_codec import pack_heralds
+from qlease.model.reports import HeraldReport, Lease, RunPlan, format_pair_id
 from qlease.model.testbed import Testbed
 
 # An attempt's ID within a worker is `run << KEY_BITS | key`.
@@ -126,14 +128,25 @@ class DeviceHost:
         self.late_count += 1
         self.pacing.stall_ns = MAX_STALL_NS
 
-    def copy_herald(self, run: Run, row: bytes, birth_us: int) -> int:
-        """Have this turn send the report row of a herald to the relays, and return the herald's number."""
-        session, number = run.session, run.session.next_herald_number
-        session.next_herald_number += 1
+    def copy_herald(
+        self, run: Run, row: bytes, birth_us: int, number: int, origin: tuple[int, int] | None = None
+    ) -> None:
+        """Have this turn send the report row of a herald to the relays.
+
+        `origin` is the worker and the incarnation that assigned `number`, by default the present ones.
+        """
         if not self.copier.pending:
             self.trace_count = 0
-        self.copier.add_herald(session, run.number % self.layout.shard_count, session.identity, number, row, birth_us)
-        return number
+        shard = run.number % self.layout.shard_count
+        self.copier.add_herald(run.session, shard, origin or run.session.identity, number, row, birth_us)
+
+    def copy_offered_herald(self, run: Run, offer: Offer) -> None:
+        """Copy the herald of a pair that this worker is about to use. Its generator may never learn of the birth."""
+        birth_us, origin = offer.birth_ns // 1000, (self.layout.link_workers[offer.link], offer.incarnation)
+        (row,) = pack_heralds(
+            [HeraldReport(run.number, offer.key, offer.hop, offer.sequence, offer.link, birth_us, False)]
+        )
+        self.copy_herald(run, row, birth_us, offer.reserved_number, origin)
 
     def is_run_over(self, run: int) -> bool:
         session = self.sessions.get(run % self.layout.shard_count)

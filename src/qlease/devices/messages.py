@@ -77,13 +77,16 @@ class Offer(Herald, tag=11):
     """To a processor on another worker: this herald holds, postponed until a credit after the first `credit_count`.
 
     The generation lasts `duration_ns`. It does not take place if it would be postponed by more than `max_delay_ns`.
-    With `is_lost`, the pair is lost in memory and uses no credit.
+    With `is_lost`, the pair is lost in memory and uses no credit. The generator's `incarnation` has reserved the herald
+    number `reserved_number` for it.
     """
 
     duration_ns: int = 0
     max_delay_ns: int = 0
     credit_count: int = 0
     is_lost: bool = False
+    incarnation: int = 0
+    reserved_number: int = 0
 
 
 class OfferReceipt(Herald, tag=12):

@@ -28,6 +28,8 @@ class OfferingGenerator(RequestGenerator):
         self._offered_entries: deque[QueueEntry] = deque()
         # This many of the oldest open offers have timed out, and no longer hold a slot of the local end.
         self._expired_offer_count = 0
+        # The runs and herald numbers of the open offers whose pairs are recorded.
+        self._recorded_offers: set[tuple[int, int]] = set()
 
     def handle_credit(self, credit: Credit) -> None:
         if credit.side == self._offer_side:
@@ -45,6 +47,9 @@ class OfferingGenerator(RequestGenerator):
             for offer in islice(self._matcher.offers, self._expired_offer_count, None):
                 heappush(self._slots[1 - side], offer.start_ns)
             runs = [entry[6] for entry in self._offered_entries]
+            for offer, entry in zip(self._matcher.offers, self._offered_entries, strict=True):
+                self._record_offer(offer, entry, offer.max_delay_ns)
+            self._recorded_offers.clear()
             self._matcher.reset()
             self._offered_entries.clear()
             self._expired_offer_count = 0
@@ -56,15 +61,11 @@ class OfferingGenerator(RequestGenerator):
 
     def check_timeouts(self) -> None:
         """Report the pair of each overdue offer, with its latest birth, and ask for a rollback."""
-        if not self._matcher.offers:
-            self._early_numbers.clear()
         super().check_timeouts()
         limit_ns = self._events.real_ns - OFFER_TIMEOUT_NS
         for index, (offer, entry) in enumerate(list(zip(self._matcher.offers, self._offered_entries, strict=True))):
             if offer.time_ns + offer.max_delay_ns < limit_ns:
-                if (key := (entry[1], entry[4])) not in self._early_numbers:
-                    birth_ns = offer.start_ns + offer.duration_ns + offer.max_delay_ns
-                    self._early_numbers[key] = self._record_herald(entry, birth_ns, offer.is_lost)
+                self._record_offer(offer, entry, offer.max_delay_ns)
                 self._host.fault_run(entry[6])
                 if index == self._expired_offer_count:
                     self._expired_offer_count += 1
@@ -98,14 +99,28 @@ class OfferingGenerator(RequestGenerator):
             max_delay_ns=min(run.session.expires_ns - clock_ns - 1, self._host.testbed.lifetime_ns),
             credit_count=self._matcher.credit_count,
             is_lost=self._host.random.random() < self._spec.memory_loss_probability,
+            incarnation=run.session.identity[1],
+            reserved_number=run.session.reserve_herald_number(),
         )
         heappop(self._slots[1 - side])
         self._offered_entries.append(entry)
         self._matcher.add_offer(offer)
         self.senders[side](offer)
 
+    def _record_offer(self, offer: Offer, entry: QueueEntry, delay_ns: int) -> None:
+        """Record the pair of an open offer, unless that is done, with a birth that is postponed by `delay_ns`."""
+        if (key := (offer.run, offer.reserved_number)) not in self._recorded_offers:
+            self._recorded_offers.add(key)
+            birth_ns = offer.start_ns + offer.duration_ns + delay_ns
+            self._record_herald(entry, birth_ns, offer.is_lost, offer.reserved_number)
+
     def _close_offer(self, offer: Offer, delay_ns: int | None) -> None:
-        entry = self._offered_entries.popleft()
+        entry, key = self._offered_entries.popleft(), (offer.run, offer.reserved_number)
+        if delay_ns is not None:
+            self._record_offer(offer, entry, delay_ns)
+        elif key not in self._recorded_offers:
+            entry[6].session.report.unused_herald_numbers.append(offer.reserved_number)
+        self._recorded_offers.discard(key)
         if is_expired := self._expired_offer_count > 0:
             self._expired_offer_count -= 1
         elif delay_ns is None or offer.is_lost:
@@ -117,7 +132,9 @@ class OfferingGenerator(RequestGenerator):
         birth_ns = start_ns + offer.duration_ns
         self._free_ns = max(self._free_ns, birth_ns)
         self._postpone_generation(birth_ns)
-        self._herald_pair(entry, start_ns, birth_ns, offer.is_lost, offer.is_delayed, offer.side, is_expired)
+        self._herald_pair(
+            entry, offer.reserved_number, start_ns, birth_ns, offer.is_lost, offer.is_delayed, offer.side, is_expired
+        )
 
     def _restore_credit(self, side: int, empty_ns: int, time_ns: int) -> None:
         """At `time_ns`, take back from an offer the slot of `side`, which is empty from `empty_ns` on."""

@@ -33,8 +33,6 @@ class RequestGenerator(LinkGenerator):
         self._arriving: list[tuple[int, QueueEntry]] = []
         self._queue: list[QueueEntry] = []
         self._unleased: list[QueueEntry] = []
-        # By attempt ID and sequence, the herald numbers of the pairs that were recorded while their offer was open.
-        self._early_numbers: dict[tuple[int, int], int] = {}
 
     def list_handlers(self) -> Handlers:
         return {Cancel: self.handle_cancel}
@@ -118,17 +116,20 @@ class RequestGenerator(LinkGenerator):
     def _assign_pair(self, start_ns: int, birth_ns: int, delay_ns: int) -> None:
         if (entry := self._pop_leased_entry(birth_ns)) is not None:
             is_lost = self._host.random.random() < self._spec.memory_loss_probability
-            self._herald_pair(entry, start_ns, birth_ns, is_lost, delay_ns + entry[3] > self._max_delay_ns, None)
+            self._record_herald(entry, birth_ns, is_lost, number := entry[6].session.reserve_herald_number())
+            self._herald_pair(
+                entry, number, start_ns, birth_ns, is_lost, delay_ns + entry[3] > self._max_delay_ns, None
+            )
 
-    def _record_herald(self, entry: QueueEntry, birth_ns: int, is_lost: bool) -> int:
-        """Report and trace the pair of `entry`, and return its herald number."""
+    def _record_herald(self, entry: QueueEntry, birth_ns: int, is_lost: bool, herald_number: int) -> None:
+        """Report and trace the pair of `entry`."""
         _, _, requested_ns, _, sequence, request, run = entry
         host, link, key, hop, session = self._host, self._link, request.key, request.hop, run.session
         clock_ns = birth_ns - self._events.offset_ns
         self.herald_count += 1
         # `is_lost` is also the `RowKind`.
         row = pack_row(run.number, key, is_lost, 0, 2 * hop + 1, link, sequence, clock_ns // 1000, 0, 0, 0, 0)
-        herald_number = host.copy_herald(run, row, clock_ns // 1000)
+        host.copy_herald(run, row, clock_ns // 1000, herald_number)
         session.report.add_herald(herald_number, row)
         if clock_ns > session.latest_ns:
             session.latest_ns = clock_ns
@@ -136,11 +137,11 @@ class RequestGenerator(LinkGenerator):
             pair_id = run.format_pair_id(key, hop, sequence)
             header = (*host.date_trace(run, birth_ns), pair_id, link)
             host.write_trace(HeraldTrace(*header, is_lost, birth_ns, requested_ns))
-        return herald_number
 
     def _herald_pair(
         self,
         entry: QueueEntry,
+        herald_number: int,
         start_ns: int,
         birth_ns: int,
         is_lost: bool,
@@ -148,14 +149,13 @@ class RequestGenerator(LinkGenerator):
         offer_side: int | None,
         is_slot_kept: bool = False,
     ) -> None:
-        """Report a pair and tell its ends. If it was offered, it has its slots, and the end `offer_side` knows.
+        """Tell its ends of a recorded pair. If it was offered, it has its slots, and the end `offer_side` knows.
 
         With `is_slot_kept`, the offer has timed out, and the link has already taken back the other end's slot.
         """
         priority, attempt_id, requested_ns, request_delay_ns, sequence, request, run = entry
         host, link, key, hop = self._host, self._link, request.key, request.hop
         clock_ns = birth_ns - self._events.offset_ns
-        herald_number = self._early_numbers.get((attempt_id, sequence)) or self._record_herald(entry, birth_ns, is_lost)
         if not is_lost:
             self._requests.pop(attempt_id, None)
             fields = (birth_ns + self._spec.delay_ns, run.number, key, sequence, clock_ns, start_ns, hop)

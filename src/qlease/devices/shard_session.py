@@ -167,6 +167,10 @@ class ShardSession:
                 self._sealed.append(_SealedReport(part, self._number_report(part), part.find_first_birth_us()))
                 self._timeline.schedule(self.latest_ns + self._delay_ns, self._send_sealed_report, self.latest_ns)
 
+    def reserve_herald_number(self) -> int:
+        self.next_herald_number += 1
+        return self.next_herald_number - 1
+
     def create_herald_copy(self, shard: int, origin: tuple[int, int], number: int, birth_us: int) -> HeraldCopy:
         """Return an empty copy that begins with herald `number` of `origin`, which is born at `birth_us`."""
         header = (*origin, shard, self._seen, self.log_offset_ns // 1000)

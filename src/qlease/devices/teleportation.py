@@ -110,6 +110,8 @@ class Teleporter:
     def _measure_half(self, attempt: Attempt, port: Port, start_ns: int) -> int:
         host, half = self._host, attempt.halves[port.link]
         bit = host.random.getrandbits(1)
+        if type(half) is Offer:
+            host.copy_offered_herald(attempt.run, half)
         if host.is_tracing:
             times_ns = host.date_trace(attempt.run, self._compute_use_ns(start_ns, half.birth_ns))
             pair_id = _format_pair_id(attempt, port, half.sequence)

@@ -192,13 +192,13 @@ class Worker:
     def _send_herald_copies(self) -> bool:
         """Send the turn's heralds to the relays, ahead of their effects. Return False if they are too old to list."""
         payload = self._host.copier.encode_pending_copies()
-        if is_in_time := self._environment.read_clock() - self._host.copier.first_added_ns <= self._max_turn_ns:
+        if is_in_time := self._environment.read_clock() - self._host.copier.oldest_ns <= self._max_turn_ns:
             self._relay.send_herald_copies(payload)
         return is_in_time
 
     def _abort_turn(self) -> None:
         """Continue as if the process had crashed before the turn's first herald, of which nothing has left it."""
-        logger.warning("%s starts again, because it was paused within a turn", self._environment.name)
+        logger.warning("%s starts again, because it was paused before it sent a herald", self._environment.name)
         if self._discard_traces is not None:
             self._discard_traces(self._host.trace_count)
         self._start_incarnation()

@@ -12,7 +12,7 @@ from qlease.ledger.tables import REPORT_ROW
 from qlease.model.herald_copies import HeraldQuery, compute_retention_ns, decode_copies, take_new_rows
 from qlease.model.node import MILLISECOND, Environment, Kind, encode_payload
 from qlease.model.ranges import add_range, list_missing_ranges
-from qlease.model.relay_choice import list_candidates
+from qlease.model.relay_choice import list_candidates, list_neighbors
 from qlease.model.reports import LeaderTerm
 
 QUERY_INTERVAL_NS: Final = 50 * MILLISECOND
@@ -49,9 +49,14 @@ class HeraldRecovery:
         numbers_by_relay: defaultdict[str, dict[int, list[int]]] = defaultdict(dict)
         for worker in sorted(self._find_late_workers(now_us)):
             numbers = {item: self._merge_numbers(worker, item) for item in state.record.workers[worker].sequences}
-            for relay in list_candidates(state.layout, worker):
+            # The remote end of an offer sends the copy of its pair.
+            for relay in {
+                relay
+                for item in {worker, *list_neighbors(state.layout, worker)}
+                for relay in list_candidates(state.layout, item)
+            }:
                 numbers_by_relay[relay] |= numbers
-        for relay, numbers in numbers_by_relay.items():
+        for relay, numbers in sorted(numbers_by_relay.items()):
             query = HeraldQuery(state.next_run % state.layout.shard_count, now_us - self._min_age_us, numbers)
             self._environment.send(relay, encode_payload(Kind.HERALD_QUERY, query))
 

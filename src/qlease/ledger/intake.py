@@ -15,6 +15,7 @@ from qlease.ledger.records import ShardRecord, WorkerRecord
 from qlease.ledger.tables import REPORT_ROW
 from qlease.model.herald_copies import take_new_rows
 from qlease.model.pooling import Reservation
+from qlease.model.ranges import add_range
 from qlease.model.report_codec import ROW, PackedReport, pack_heralds, pack_report
 from qlease.model.reports import ReadyReport, Report, WitnessReport
 
@@ -89,6 +90,12 @@ class ReportIntake:
         return pool_runs
 
     def _finish_report(self, report: PackedReport, pool_runs: set[int]) -> None:
+        for number in report.unused_herald_numbers:
+            add_range(
+                self._record.workers[report.worker].listed_heralds.setdefault(report.incarnation, []),
+                number,
+                number + 1,
+            )
         for witnessed in report.witnessed:
             if self._record.has_herald_numbers:
                 self._add_witnessed_herald(witnessed)

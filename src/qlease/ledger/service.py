@@ -118,6 +118,8 @@ class LedgerService(ReplicatedService):
         self._due_ns = environment.read_clock()
         self._polled_ns = self._retention_due_ns = environment.read_clock()
         self._commit_latency = CommitLatency(environment, self.replica)
+        # After a restart of the whole shard, a replica that still had to do this could win the election.
+        self.replica.replay_log()
 
     def handle_leadership_change(self, is_leader: bool) -> None:
         self._leases = self.lease_service_type(self.environment, self.replica, self.state) if is_leader else None

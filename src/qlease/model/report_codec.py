@@ -78,6 +78,7 @@ class PackedReport(msgspec.Struct, array_like=True, gc=False):
     declared_rows: bytes = b""
     # Then also one for each end, with the executed times of the first and the second end. The other end's is 0.
     end_time_rows: bytes = b""
+    unused_herald_numbers: list[int] = []
 
 
 class _Codecs(threading.local):
@@ -111,8 +112,8 @@ def encode_report(report: Report, max_lag_us: int = 0) -> bytes:
 def encode_packed_report(report: PackedReport) -> bytes:
     """The rows compress to about a fifth, and every replica receives and writes them."""
     fields = (report.worker, report.incarnation, report.sequence, report.acknowledged_sequence, report.offset_us)
-    # `declared_rows` and `end_time_rows` are the last fields, and are omitted if they are empty.
-    body = report if report.declared_rows else msgspec.structs.astuple(report)[:-2]
+    # The last three fields are omitted if they are empty.
+    body = report if report.declared_rows or report.unused_herald_numbers else msgspec.structs.astuple(report)[:-3]
     return _HEADER.pack(Kind.REPORT, *fields) + _codecs.compressor.compress(_encoder.encode(body))
 
 
@@ -150,6 +151,7 @@ def pack_report(report: Report, max_lag_us: int = 0) -> PackedReport:
         report.witnessed,
         b"".join([FRAME_ROW.pack(frame.run << NUMBER_BITS | frame.number, frame.value) for frame in report.frames]),
         report.herald_ranges,
+        unused_herald_numbers=report.unused_herald_numbers,
     )
 
 

@@ -141,6 +141,7 @@ class Report(msgspec.Struct, array_like=True):
 
     `faulted_runs` need a rollback. No later report has a herald of `stopped_runs`, or one from before `complete_us`.
     `herald_ranges` has the (start, stop) of the heralds' numbers, in their order; see `herald_copies`.
+    `unused_herald_numbers` were reserved for offers that made no pair.
     """
 
     worker: int
@@ -160,6 +161,7 @@ class Report(msgspec.Struct, array_like=True):
     witnessed: list[WitnessReport] = []
     frames: list[FrameReport] = []
     herald_ranges: list[tuple[int, int]] = []
+    unused_herald_numbers: list[int] = []
 
 
 class PieceRequest(msgspec.Struct, array_like=True):

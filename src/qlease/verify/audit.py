@@ -44,7 +44,7 @@ from qlease.verify.parallel import open_executor
 from qlease.verify.program_audit import ProgramEvidence, audit_program
 from qlease.verify.replica_checks import check_program_presence, read_replica
 from qlease.verify.replica_reader import ReplicaExport, decode_program
-from qlease.verify.trace_checks import get_program_id
+from qlease.verify.trace_checks import get_program_id, is_offered_use
 from qlease.verify.trace_gaps import TraceExtent, list_trace_gaps, list_untraced_periods
 
 # How long a running worker's report may take to reach the replica's disk.
@@ -255,6 +255,7 @@ class _Auditor:
             read_isolations(self._cluster.directory, shard),
             self._layout.link_workers,
             self._interrupted_pair_ids,
+            self._layout.processor_workers,
         )
         tasks = [
             _ProgramTask(
@@ -322,7 +323,7 @@ def _split_trace_file(
 
 def _list_interrupted_pairs(source: _TraceSource) -> list[str]:
     records = map(decode_trace, read_interrupted_records(source.path, MIN_INTERRUPTION_NS))
-    return [record.pair_id for record in records if isinstance(record, HeraldTrace)]
+    return [record.pair_id for record in records if isinstance(record, HeraldTrace) or is_offered_use(record)]
 
 
 def _read_traces(task: _ProgramTask) -> tuple[list[DeviceEvent] | None, list[LocalTrace]]:

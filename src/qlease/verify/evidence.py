@@ -166,7 +166,8 @@ class ShardContext(NamedTuple):
 
     Unless `has_shared_clock`, `DeviceEvent.time_ns` is comparable only within one process. The logs of
     `current_replicas` equal the newest. In `untraced_periods`, a worker may have run without tracing.
-    `link_workers` is the layout's. A worker stopped at the very end of the turn of each of `interrupted_pair_ids`.
+    `link_workers` and `processor_workers` are the layout's.
+    A worker stopped at the very end of the turn of each of `interrupted_pair_ids`.
     """
 
     testbed: Testbed
@@ -182,3 +183,4 @@ class ShardContext(NamedTuple):
     isolations: Sequence[Isolation] = ()
     link_workers: Sequence[int] = ()
     interrupted_pair_ids: Collection[str] = ()
+    processor_workers: Sequence[int] = ()

@@ -114,15 +114,22 @@ def is_revoked_in_time(program: StoredProgram, pair_id: str, heralded_at: float,
     return revoked_at <= extend_deadline(heralded_at, get_finalization_limit_s(context.testbed), context.outages)
 
 
-def find_listing_fault(pair_id: str, link: tuple[int, int], heralded_at: float, context: ShardContext) -> str | None:
+def find_listing_fault(
+    pair_id: str, device: int | tuple[int, int], heralded_at: float, context: ShardContext
+) -> str | None:
     """Return the fault that may have kept every record of a herald from its shard, if one is known.
 
-    See journal/bug-final-state-listed-late.md.
+    `device` computed the birth: a processor, or a link by its ends. See journal/bug-final-state-listed-late.md.
     """
     if pair_id in context.interrupted_pair_ids:
         return "its worker stopped at the end of that turn"
-    (index,) = context.testbed.list_route_links(link)
-    isolations = (item for item in context.isolations if item.worker == context.link_workers[index])
+    if not context.isolations:
+        return None
+    if isinstance(device, int):
+        worker = context.processor_workers[device]
+    else:
+        worker = context.link_workers[context.testbed.list_route_links(device)[0]]
+    isolations = (item for item in context.isolations if item.worker == worker)
     if any(is_herald_affected(heralded_at, item.start, item.end, context.testbed) for item in isolations):
         return "its worker was cut off"
     return None

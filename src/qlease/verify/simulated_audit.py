@@ -60,7 +60,11 @@ class SimulatedAuditor:
             outages = monitor.list_outages()
             context = ShardContext(self._cluster.testbed, len(replicas), newest, replicas[newest].now, outages)
             context = context._replace(defers_corrections=layout.settings.correction_mode != "wait")
-            context = context._replace(isolations=monitor.isolations, link_workers=layout.link_workers)
+            context = context._replace(
+                isolations=monitor.isolations,
+                link_workers=layout.link_workers,
+                processor_workers=layout.processor_workers,
+            )
             position = replicas[newest].position
             prefixes = {name: replica for name, replica in replicas.items() if replica.position[0] == position[0]}
             context = context._replace(

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import product
-from typing import Any
+from typing import Any, TypeGuard
 
 from qlease.devices.trace import HeraldTrace, LocalTrace, MeasurementTrace
 from qlease.model.node import MILLISECOND, SECOND
@@ -37,6 +37,7 @@ class TraceChecker:
         self._context = context
         self._pairs = {pair.id: pair for pair in program.pairs}
         self._traced_epochs: set[int] = set()
+        self._offered_uses: dict[str, DeviceEvent] = {}
         self._heralds: dict[str, DeviceEvent] = {}
         self._measurements: dict[tuple[str, int], DeviceEvent] = {}
         self._corrections: dict[tuple[str, int], DeviceEvent] = {}
@@ -44,6 +45,7 @@ class TraceChecker:
     def check_events(self, events: Sequence[DeviceEvent], local_traces: Iterable[LocalTrace]) -> Iterator[Violation]:
         """`events` must list the events of each process in their order."""
         yield from self._index_events(events)
+        self._offered_uses = {event.record.pair_id: event for event in events if is_offered_use(event.record)}
         self._traced_epochs = {get_epoch(event.record.pair_id) for event in events}
         if not self._context.has_shared_clock:
             self._clock_bounds = self._build_clock_bounds()
@@ -64,11 +66,9 @@ class TraceChecker:
 
     def _build_clock_bounds(self) -> ClockBounds:
         """An offered pair can be measured before its generator computes the herald. Corrections still follow that."""
-        records = (event.record for event in self._measurements.values())
-        offered_ids = {item.pair_id for item in records if isinstance(item, MeasurementTrace) and item.is_offered}
 
         def is_computed_in_order(cause: DeviceEvent, effect: DeviceEvent) -> bool:
-            is_offered = isinstance(cause.record, HeraldTrace) and cause.record.pair_id in offered_ids
+            is_offered = isinstance(cause.record, HeraldTrace) and cause.record.pair_id in self._offered_uses
             return not (is_offered and isinstance(effect.record, MeasurementTrace))
 
         return ClockBounds(self._list_dependencies(), is_computed_in_order)
@@ -151,10 +151,14 @@ class TraceChecker:
             elif event.record.is_lost and pair.state == "consumed":
                 yield Violation("P1", f"pair {pair_id}", "it was lost in memory, but it is consumed")
         for pair_id in self._pairs:
-            if pair_id not in self._heralds and not self._excuse_lost_record(pair_id):
+            if (
+                pair_id not in self._heralds
+                and pair_id not in self._offered_uses
+                and not self._excuse_lost_record(pair_id)
+            ):
                 yield Violation("P5", f"pair {pair_id}", "the ledger lists it, but no link heralded it")
 
-    def _check_unlisted_herald(self, event: DeviceEvent, link: tuple[int, int]) -> Iterator[Violation]:
+    def _check_unlisted_herald(self, event: DeviceEvent, device: int | tuple[int, int]) -> Iterator[Violation]:
         """An unlisted herald breaks P5, unless the log ends within its limit and its report may be missing."""
         context, pair_id, heralded_at = self._context, event.record.pair_id, event.record.time_ns / SECOND
         is_due = context.now > extend_deadline(heralded_at, get_finalization_limit_s(self._testbed), context.outages)
@@ -164,9 +168,10 @@ class TraceChecker:
         cause = None
         if event.may_be_unreported and is_revoked_in_time(self._program, pair_id, heralded_at, context):
             is_in_outage = any(is_herald_affected(heralded_at, *outage, self._testbed) for outage in context.outages)
-            cause = find_listing_fault(pair_id, link, heralded_at, context)
+            cause = find_listing_fault(pair_id, device, heralded_at, context)
             cause = cause or ("its worker ended during an outage" if is_in_outage else None)
-        yield Violation("P5", f"pair {pair_id}", f"link {link} heralded it, but the ledger never listed it", cause)
+        action = f"processor {device} measured" if isinstance(device, int) else f"link {device} heralded"
+        yield Violation("P5", f"pair {pair_id}", f"{action} it, but the ledger never listed it", cause)
 
     def _check_uses(self) -> Iterator[Violation]:
         """Check every use, whether or not it led to a result."""
@@ -176,13 +181,10 @@ class TraceChecker:
         for uses, action in ((self._measurements, "measured"), (self._corrections, "corrected")):
             for (pair_id, processor), event in uses.items():
                 subject, herald = f"pair {pair_id}", self._heralds.get(pair_id)
-                if herald is None and isinstance(event.record, MeasurementTrace) and event.record.is_offered:
+                if herald is None and is_offered_use(event.record):
                     # The generator never received the credit, so this end alone computed the birth.
-                    is_revoked = is_revoked_in_time(program, pair_id, event.record.time_ns / SECOND, self._context)
-                    if not (is_revoked or self._is_herald_lost(pair_id, processor, event)):
-                        yield Violation(
-                            "P5", subject, f"processor {processor} {action} it, but it was not final in time"
-                        )
+                    if pair_id not in self._pairs:
+                        yield from self._check_unlisted_herald(event._replace(may_be_unreported=True), processor)
                 elif herald is None:
                     if not (event.may_be_unreported or self._is_herald_lost(pair_id, processor, event)):
                         yield Violation("P1", subject, f"processor {processor} {action} it, but no link heralded it")
@@ -254,6 +256,10 @@ class TraceChecker:
 
     def _name_result(self, result: OperationResult) -> str:
         return self._program.name_operation(result.execution, result.operation)
+
+
+def is_offered_use(record: object) -> TypeGuard[MeasurementTrace]:
+    return isinstance(record, MeasurementTrace) and record.is_offered
 
 
 def get_program_id(pair_id: str) -> str:

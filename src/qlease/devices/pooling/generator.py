@@ -154,7 +154,7 @@ class PoolGenerator(LinkGenerator):
         pool.herald_count += 1
         self.herald_count += 1
         row = pack_heralds([HeraldReport(run.number, 0, 0, sequence, link, clock_ns // 1000, is_lost)])[0]
-        number = host.copy_herald(run, row, clock_ns // 1000)
+        host.copy_herald(run, row, clock_ns // 1000, number := run.session.reserve_herald_number())
         get_pool_session(run).report_promptly((number, row), birth_ns - self._events.real_ns + self._herald_delay_ns)
         if host.is_tracing:
             pair_id = run.format_pair_id(0, 0, sequence)
