@@ -101,6 +101,16 @@ def test_programs_survive_a_crash_a_rolling_restart_and_a_restore(tmp_path):
         restore_backup(tmp_path / "offline", tmp_path / "unused")
 
 
+def test_cluster_that_stops_under_load_has_listed_every_herald(tmp_path):
+    options = dataclasses.replace(OPTIONS, setting_overrides={"trace": True})
+    with start_cluster(tmp_path, options) as cluster, connect(cluster) as client:
+        job = client.submit("qreg q[2];" + "cx q[0], q[1]; t q[1];" * 3000, partition=[0, 1])
+        wait_until(lambda: job.get_status().acknowledged_remote_operation_count)
+    report = audit_cluster(tmp_path, process_count=1)
+    assert report.violations == [] and 0 < report.counts["pairs"] < 3000
+    assert report.counts["unreported_heralds"] == 0
+
+
 def test_restored_cluster_audits_clean_without_the_earlier_traces(tmp_path):
     options = dataclasses.replace(OPTIONS, setting_overrides={"trace": True})
     with start_cluster(tmp_path / "original", options) as cluster, connect(cluster) as client:

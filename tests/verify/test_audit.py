@@ -16,7 +16,7 @@ from qlease.model.testbed import Testbed, TestbedSpec
 from qlease.verify import history
 from qlease.verify.audit import audit_cluster
 from qlease.verify.evidence import AuditReport, Isolation, Outage, ShardContext, Violation
-from qlease.verify.pair_checks import get_finalization_limit_s
+from qlease.verify.pair_checks import find_listing_fault, get_finalization_limit_s
 from qlease.verify.program_audit import ProgramEvidence, audit_program
 from qlease.verify.replica_reader import decode_program, export_simulated_replica
 from qlease.verify.simulated_audit import SimulatedAuditor, group_events
@@ -205,6 +205,17 @@ def test_violations_with_a_cause_do_not_displace_the_others():
     for cause in ["its worker was cut off"] * 100 + [None]:
         report.add_violation(Violation("P5", "pair", "it is late", cause))
     assert not report.is_clean and len(report.list_unexplained_violations()) == 1
+    assert report.omit_explained_violations().violation_counts == {"P5": 1}
+
+
+@pytest.mark.parametrize(
+    ("start_s", "end_s", "listed_s", "has_cause"),
+    [(0, 3, 3.9, True), (0, 3, 4.2, False), (1.5, 3, 3.1, False), (-5, -1, 1.5, False)],
+)
+def test_isolation_explains_a_late_pair_only_until_the_limit_after_its_end(case, start_s, end_s, listed_s, has_cause):
+    link_workers = [0] * len(case.context.testbed.links)
+    context = case.context._replace(isolations=[Isolation(0, start_s, end_s)], link_workers=link_workers)
+    assert bool(find_listing_fault("id", (0, 1), 0, listed_s, context)) == has_cause
 
 
 def test_period_within_a_trace_is_not_untraced():

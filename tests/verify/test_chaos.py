@@ -26,7 +26,7 @@ def test_promises_hold_under_every_kind_of_fault(tmp_path):
     options = ClusterOptions(is_embedded=True, worker_count=2)
     report = run_chaos(tmp_path, workload, options, ChaosOptions(max_fault_duration_s=1.0))
     assert {fault.kind for fault in report.faults} == set(FAULT_KINDS)
-    assert report.audit.list_unexplained_violations() == []
+    assert report.audit.violations == []
     assert report.audit.counts["programs"] == len(workload.jobs)
     assert report.audit.counts["device_events"] > report.audit.counts["pairs"] > 0
     assert audit_cluster(tmp_path).list_unexplained_violations() == []

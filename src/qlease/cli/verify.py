@@ -187,6 +187,8 @@ def _finish_audit(report: "AuditReport", extra_fields: dict[str, object], as_jso
             (promise, f"VIOLATED {count:,} times" if count else "holds", _PROMISE_TITLES.get(promise, ""))
             for promise, count in counts.items()
         )
+        for cause, count in report.cause_counts.items():
+            print(f"{count:,} pairs were listed late or never, each because {cause}; see docs/guarantees.md#limits")
         for finding in (*report.violations, *report.late_intervals):
             print(finding)
     if not report.is_clean:

@@ -11,6 +11,7 @@ import math
 import os
 import signal
 import sys
+import time
 from collections.abc import Callable, Coroutine
 from functools import partial
 from pathlib import Path
@@ -56,6 +57,9 @@ PROGRAMS_PER_CROWDED_CORE: Final = 0.5
 THREAD_SWITCH_INTERVAL_S: Final = 0.001
 MEMORY_RELEASE_INTERVAL_S: Final = 20.0
 ADDRESS_POLL_INTERVAL_S: Final = 0.25
+# Less than the time after which the supervisor kills a node.
+DRAIN_TIMEOUT_S: Final = 2.0
+DRAIN_POLL_INTERVAL_S: Final = 0.01
 # A replica has found damage, and its next start rebuilds it. The supervisor restarts it even with `--no-restart`.
 REBUILD_EXIT_STATUS: Final = os.EX_TEMPFAIL
 # The same for a restart that an operator's command has requested, which is not counted as a crash.
@@ -112,7 +116,7 @@ def _build_worker_host(runner: SocketRunner, layout: Layout, directory: ClusterD
         )
 
     if layout.settings.trace:
-        runner.before_write = flush_traces
+        runner.before_write = runner.after_write = flush_traces
     return WorkerHost(runner, layout, create_worker)
 
 
@@ -234,6 +238,21 @@ async def serve_node(
     logger.info("started", extra={"pid": os.getpid()})
     cleanup.callback(asyncio.create_task(priorities.lower_session_share(name)).cancel)
     await _run_until_signal([runner.wait_for_failure(), collect_garbage_when_idle(), *coroutines])
+    if isinstance(probes.router, WorkerHost):
+        await _drain_workers(runner, probes.router)
+
+
+async def _drain_workers(runner: SocketRunner, host: WorkerHost) -> None:
+    """Stop the runs, and wait until their pairs are final. The relays' copies do not outlive a stopped cluster."""
+    from qlease.devices.worker import Worker
+
+    workers = [worker for worker in host.list_workers() if isinstance(worker, Worker)]
+    for worker in workers:
+        worker.begin_shutdown()
+    runner.wake()
+    deadline = time.monotonic() + DRAIN_TIMEOUT_S
+    while not all(worker.is_drained() for worker in workers) and time.monotonic() < deadline:
+        await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
 
 
 async def _wait_until_verified(

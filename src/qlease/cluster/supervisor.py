@@ -39,7 +39,7 @@ from qlease.cluster.priorities import request_cluster_share
 from qlease.cluster.voter_records import scope_local_records
 from qlease.consensus.encoding import StorageError
 from qlease.model.errors import InvalidInputError, QleaseError
-from qlease.model.layout import get_role
+from qlease.model.layout import DEVICE_ROLES, get_role
 from qlease.transport.handshake import PROTOCOL_VERSION
 from qlease.transport.logs import configure_logging
 from qlease.transport.process import adopt_orphans, exit_with_parent
@@ -93,6 +93,8 @@ class Supervisor:
                 if self._options.host:
                     self._follow_cluster_file(self._options.host)
         finally:
+            # Workers need the shards to list their last pairs.
+            self._stop_nodes(node for node in self._nodes.values() if get_role(node.name) in DEVICE_ROLES)
             self._stop_nodes(self._nodes.values())
             self._listener.close()
             (self._directory.path / SOCKET_NAME).unlink(missing_ok=True)

@@ -18,7 +18,7 @@ READ_CHUNK_BYTES: Final = 1 << 20
 SYNC_INTERVAL_S: Final = 1.0
 # The last record of a process that exited cleanly.
 END_RECORD: Final = b"\xc1end of trace"
-# Followed by the monotonic clock in decimal. It precedes the records of each turn, and is written again in the next.
+# Followed by the monotonic clock in decimal. It precedes the records of each turn, and follows its messages.
 TURN_PREFIX: Final = b"\xc1turn "
 # After a power loss, unsynced bytes may read as zeros. No record contains this many in a row.
 ZERO_RUN: Final = bytes(16)
@@ -36,6 +36,7 @@ class TraceWriter:
         self._path = directory / f"{time.time_ns()}{TRACE_SUFFIX}"
         self._has_failed = self._is_turn_open = False
         self._records: list[bytes] = []
+        self._first_record_ns = 0
         try:
             self._file = self._path.open("xb", buffering=1 << 16)
         except OSError as error:
@@ -48,6 +49,8 @@ class TraceWriter:
         self._sync_thread.start()
 
     def append_record(self, record: bytes) -> None:
+        if not self._records:
+            self._first_record_ns = time.monotonic_ns()
         self._records.append(record)
 
     def discard_records(self, count: int) -> None:
@@ -55,9 +58,10 @@ class TraceWriter:
         del self._records[len(self._records) - count :]
 
     def flush(self) -> None:
-        """Write the records of one turn. Call this in every turn, before its messages are sent."""
+        """Write the records of one turn. Call this in every turn, before and after its messages are sent."""
         if self._records or self._is_turn_open:
-            frames = encode_frames([b"%b%d" % (TURN_PREFIX, time.monotonic_ns()), *self._records])
+            time_ns = self._first_record_ns if self._records else time.monotonic_ns()
+            frames = encode_frames([b"%b%d" % (TURN_PREFIX, time_ns), *self._records])
             self._is_turn_open, self._records = bool(self._records), []
             self._try_operation(self._file.write, frames)
             self._try_operation(self._file.flush)
@@ -106,9 +110,9 @@ def read_trace_records(path: Path) -> Iterator[bytes]:
 
 
 def read_interrupted_records(path: Path, min_pause_ns: int) -> Iterator[bytes]:
-    """Yield the records of the turns after which the process died, or stopped for over `min_pause_ns`.
+    """Yield the records of the turns in which the process died, or stopped for over `min_pause_ns`.
 
-    The trace cannot show whether that happened before or after the turn's messages were sent.
+    The trace cannot show which of such a turn's messages had been sent.
     """
     turn_ns, records = None, list[bytes]()
     for frame in _read_frames(path):

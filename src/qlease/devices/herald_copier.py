@@ -74,5 +74,8 @@ class HeraldCopier:
             self._resend_ns = now_ns + RESEND_INTERVAL_NS
             self._relay.send_herald_copies(encode_payload(Kind.HERALD_COPIES, copies), to_all_relays=True)
 
+    def get_listed_count(self, shard: int, incarnation: int) -> int:
+        return self._listed_counts[shard].get(incarnation, 0)
+
     def _is_listed(self, copy: HeraldCopy) -> bool:
-        return copy.next_number - 1 <= self._listed_counts[copy.shard].get(copy.incarnation, 0)
+        return copy.next_number - 1 <= self.get_listed_count(copy.shard, copy.incarnation)

@@ -76,6 +76,8 @@ class Worker:
         self._layout = layout
         self._trace = trace
         self._index = get_node_index(environment.name)
+        # From `begin_shutdown` on, the runs that it has stopped.
+        self._shutdown_runs: list[Run] | None = None
         self._start_incarnation()
 
     def _start_incarnation(self) -> None:
@@ -185,6 +187,20 @@ class Worker:
             busy_runs=[number for number, run in host.runs.items() if run.busy_until_ns > self._events.real_ns],
         )
 
+    def begin_shutdown(self) -> None:
+        """Have every run rolled back, and start no other."""
+        self._events.read_clock()
+        self._shutdown_runs = list(self._host.runs.values())
+        for run in self._shutdown_runs:
+            self._fault_run(run)
+
+    def is_drained(self) -> bool:
+        """Return whether the shards have listed every herald, and revoked the runs that `begin_shutdown` stopped."""
+        return all(run.number not in run.session.leased_runs for run in self._shutdown_runs or ()) and all(
+            self._host.copier.get_listed_count(shard, self._incarnation) >= session.next_herald_number - 1
+            for shard, session in self._host.sessions.items()
+        )
+
     def _compute_heard_limit_ns(self) -> int:
         """Return the time since which a reachable peer has been heard."""
         return self._timeline.now_ns - self._host.testbed.scale_host_duration(UNREACHABLE_TIMEOUT_NS)
@@ -243,7 +259,7 @@ class Worker:
         session.leased_runs, session.next_run = leased_runs, grant.next_run
         session.expires_ns = max(session.expires_ns, grant.expires_ns)
         for lease in grant.leases:
-            if lease.run in plans and lease.run in session.missing_runs:
+            if lease.run in plans and lease.run in session.missing_runs and self._shutdown_runs is None:
                 self._start_run(plans[lease.run], lease, session)
             elif (run := host.runs.get(lease.run)) is not None:
                 is_extended, run.lease = lease.rank_limit > run.lease.rank_limit, lease

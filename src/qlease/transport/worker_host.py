@@ -53,6 +53,9 @@ class WorkerHost(Router):
         """The worker of this node's own name, while it runs here."""
         return self._workers[self.name].node if self.name in self._workers else None
 
+    def list_workers(self) -> list[Node]:
+        return [worker.node for worker in self._workers.values()]
+
     def advance(self) -> int:
         now_ns = self.read_clock()
         due_ns = now_ns + _IDLE_WAKE_NS

@@ -133,7 +133,7 @@ class _ChaosRun:
                     self._cluster.data_directory, running_nodes=self._processes.names, has_complete_traces=True
                 )
             )
-        return ChaosReport(faults, self._report)
+        return ChaosReport(faults, self._report.omit_explained_violations())
 
     def _split_load(self, share_count: int) -> list[LoadShare]:
         cluster, jobs = self._cluster, self._workload.jobs

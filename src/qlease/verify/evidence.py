@@ -22,7 +22,7 @@ MAX_LISTED_VIOLATIONS = 20
 class Violation(msgspec.Struct, frozen=True, omit_defaults=True):
     """A broken promise. `subject` names the pair, operation, program or replica.
 
-    `cause` names a fault under which no protocol lists a pair in time. It is a diagnosis, and excuses nothing.
+    `cause` names a fault under which no protocol lists a pair in time.
     """
 
     promise: Promise
@@ -64,13 +64,14 @@ class LateInterval(msgspec.Struct):
 class AuditReport(msgspec.Struct):
     """`counts` says how much was checked.
 
-    `violations` lists the first `MAX_LISTED_VIOLATIONS` of each promise and cause.
+    `violations` lists the first `MAX_LISTED_VIOLATIONS` of each promise and cause. `cause_counts` totals those with a cause.
     """
 
     counts: dict[str, int] = {}
     violation_counts: dict[str, int] = {}
     violations: list[Violation] = []
     late_intervals: list[LateInterval] = []
+    cause_counts: dict[str, int] = {}
 
     @property
     def is_clean(self) -> bool:
@@ -79,7 +80,15 @@ class AuditReport(msgspec.Struct):
     def list_unexplained_violations(self) -> list[Violation]:
         return [violation for violation in self.violations if violation.cause is None]
 
+    def omit_explained_violations(self) -> "AuditReport":
+        """Return the report for a caller that has itself injected every `cause`. `cause_counts` stays."""
+        counts = dict(Counter(self.violation_counts) - Counter(P5=sum(self.cause_counts.values())))
+        late_intervals = self.late_intervals if "P5" in counts else []
+        return AuditReport(self.counts, counts, self.list_unexplained_violations(), late_intervals, self.cause_counts)
+
     def add_violation(self, violation: Violation) -> None:
+        if violation.cause is not None:
+            self.cause_counts[violation.cause] = self.cause_counts.get(violation.cause, 0) + 1
         self.violation_counts[violation.promise] = self.violation_counts.get(violation.promise, 0) + 1
         listed_count = sum(
             item.promise == violation.promise and item.cause == violation.cause for item in self.violations
@@ -92,9 +101,10 @@ class AuditReport(msgspec.Struct):
 
     def merge(self, other: "AuditReport") -> None:
         totals = Counter(self.violation_counts) + Counter(other.violation_counts)
+        cause_totals = Counter(self.cause_counts) + Counter(other.cause_counts)
         for violation in other.violations:
             self.add_violation(violation)
-        self.violation_counts = dict(totals)
+        self.violation_counts, self.cause_counts = dict(totals), dict(cause_totals)
         self.late_intervals += other.late_intervals
         for name, amount in other.counts.items():
             self.add_count(name, amount)

@@ -30,18 +30,22 @@ class IsolationMonitor:
         # By worker and relay, the last time of a fault.
         self._faulted_ns: defaultdict[int, dict[str, int]] = defaultdict(dict)
         self._stopped_ns: dict[int, int] = {}
+        self._isolated_ns: dict[int, int] = {}
 
     def list_isolated_workers(self, since_ns: int) -> list[int]:
         """Return the workers that are isolated now, or lost a message that isolated them after `since_ns`."""
-        simulator, workers = self._simulator, []
+        simulator = self._simulator
         stopped_relays = {relay for relay in self._all_relays if not simulator.is_running(relay)}
         for worker, relays in self._relays.items():
             if not simulator.is_running(get_worker_name(worker)) or not all(
                 simulator.is_running(self._find_node(worker, relay)) for relay in relays
             ):
                 self._stopped_ns[worker] = simulator.time_ns
-        if not (paths := simulator.find_faulty_paths(since_ns)) and not stopped_relays:
-            return []
+                # A worker that was paused since its isolation still has the only record of its last heralds.
+                is_paused = simulator.is_paused(get_worker_name(worker))
+                if is_paused and simulator.time_ns - self._isolated_ns.get(worker, -NEVER) <= self._window_ns:
+                    self._isolated_ns[worker] = simulator.time_ns
+        paths = simulator.find_faulty_paths(since_ns)
         cut_relays = {name for path in paths for name, peer in (path, path[::-1]) if peer in self._replicas}
         for worker, relays in self._relays.items():
             for relay in relays:
@@ -51,8 +55,8 @@ class IsolationMonitor:
             fault_count = sum(age_ns <= self._window_ns for age_ns in ages_ns)
             has_stopped = simulator.time_ns - self._stopped_ns.get(worker, -NEVER) <= self._window_ns
             if 0 in ages_ns and fault_count >= (count_herald_relays(len(relays)) if has_stopped else len(relays)):
-                workers.append(worker)
-        return workers
+                self._isolated_ns[worker] = simulator.time_ns
+        return [worker for worker, time_ns in self._isolated_ns.items() if time_ns == simulator.time_ns]
 
     def _find_node(self, worker: int, relay: str) -> str:
         """Return the node that runs `worker`, as far as the running `relay` knows."""

@@ -84,7 +84,7 @@ def check_final_states(program: StoredProgram, context: ShardContext) -> Iterato
         period = f"{end - pair.heralded_at:.3f} s from {pair.heralded_at:.3f}"
         message = f"it was live for {period} and is {describe_state(pair)}; the limit is {limit_s} s"
         is_revoked = pair.reason == "lease_revoked" and is_revoked_in_time(program, pair.id, pair.heralded_at, context)
-        cause = find_listing_fault(pair.id, pair.link, pair.heralded_at, context) if is_revoked else None
+        cause = find_listing_fault(pair.id, pair.link, pair.heralded_at, end, context) if is_revoked else None
         yield Violation("P5", f"pair {pair.id}", message, cause)
 
 
@@ -115,24 +115,27 @@ def is_revoked_in_time(program: StoredProgram, pair_id: str, heralded_at: float,
 
 
 def find_listing_fault(
-    pair_id: str, device: int | tuple[int, int], heralded_at: float, context: ShardContext
+    pair_id: str, device: int | tuple[int, int], heralded_at: float, unlisted_at: float, context: ShardContext
 ) -> str | None:
-    """Return the fault that may have kept every record of a herald from its shard, if one is known.
+    """Return the fault that kept every record of a herald from its shard until `unlisted_at`, if one is known.
 
-    `device` computed the birth: a processor, or a link by its ends. See journal/bug-final-state-listed-late.md.
+    `device` computed the birth: a processor, or a link by its ends. After an isolation the pair must be listed within
+    the limit. See journal/bug-final-state-listed-late.md.
     """
     if pair_id in context.interrupted_pair_ids:
-        return "its worker stopped at the end of that turn"
+        return "its worker stopped while it sent the herald"
     if not context.isolations:
         return None
     if isinstance(device, int):
         worker = context.processor_workers[device]
     else:
         worker = context.link_workers[context.testbed.list_route_links(device)[0]]
-    isolations = (item for item in context.isolations if item.worker == worker)
-    if any(is_herald_affected(heralded_at, item.start, item.end, context.testbed) for item in isolations):
-        return "its worker was cut off"
-    return None
+    limit_s, is_isolated = get_finalization_limit_s(context.testbed), False
+    deadline = extend_deadline(heralded_at, limit_s, context.outages)
+    for _, start, end in sorted(item for item in context.isolations if item.worker == worker):
+        if start <= deadline and end >= heralded_at - MAX_LOOKAHEAD_S:
+            deadline, is_isolated = max(deadline, extend_deadline(end, limit_s, context.outages)), True
+    return "its worker was cut off" if is_isolated and unlisted_at <= deadline else None
 
 
 def is_herald_affected(heralded_at: float, start: float, end: float, testbed: Testbed) -> bool:

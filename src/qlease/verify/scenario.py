@@ -107,7 +107,7 @@ def run_seed(seed: int, node_types: NodeTypes | None = None, is_pooling: bool = 
         _describe_cluster(cluster),
         injector.log,
         dict(injector.counts),
-        report,
+        report.omit_explained_violations(),
         cluster.time_ns / SECOND,
         auditor.compute_fingerprint(),
     )

@@ -37,6 +37,8 @@ class TraceChecker:
         self._context = context
         self._pairs = {pair.id: pair for pair in program.pairs}
         self._traced_epochs: set[int] = set()
+        # By process, the log time of its last event, until which it could have reported a herald.
+        self._last_event_times: dict[int, float] = {}
         self._offered_uses: dict[str, DeviceEvent] = {}
         self._heralds: dict[str, DeviceEvent] = {}
         self._measurements: dict[tuple[str, int], DeviceEvent] = {}
@@ -45,6 +47,7 @@ class TraceChecker:
     def check_events(self, events: Sequence[DeviceEvent], local_traces: Iterable[LocalTrace]) -> Iterator[Violation]:
         """`events` must list the events of each process in their order."""
         yield from self._index_events(events)
+        self._last_event_times = {event.process: event.record.time_ns / SECOND for event in events}
         self._offered_uses = {event.record.pair_id: event for event in events if is_offered_use(event.record)}
         self._traced_epochs = {get_epoch(event.record.pair_id) for event in events}
         if not self._context.has_shared_clock:
@@ -168,7 +171,7 @@ class TraceChecker:
         cause = None
         if event.may_be_unreported and is_revoked_in_time(self._program, pair_id, heralded_at, context):
             is_in_outage = any(is_herald_affected(heralded_at, *outage, self._testbed) for outage in context.outages)
-            cause = find_listing_fault(pair_id, device, heralded_at, context)
+            cause = find_listing_fault(pair_id, device, heralded_at, self._last_event_times[event.process], context)
             cause = cause or ("its worker ended during an outage" if is_in_outage else None)
         action = f"processor {device} measured" if isinstance(device, int) else f"link {device} heralded"
         yield Violation("P5", f"pair {pair_id}", f"{action} it, but the ledger never listed it", cause)
