@@ -64,7 +64,7 @@ class LateInterval(msgspec.Struct):
 class AuditReport(msgspec.Struct):
     """`counts` says how much was checked.
 
-    `violations` lists the first `MAX_LISTED_VIOLATIONS` of each promise and cause. `cause_counts` totals those with a cause.
+    `violations` lists the first `MAX_LISTED_VIOLATIONS` of each promise and cause. `cause_counts` totals by cause.
     """
 
     counts: dict[str, int] = {}

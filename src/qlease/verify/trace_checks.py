@@ -39,7 +39,7 @@ class TraceChecker:
         self._traced_epochs: set[int] = set()
         # By process, the log time of its last event, until which it could have reported a herald.
         self._last_event_times: dict[int, float] = {}
-        self._offered_uses: dict[str, DeviceEvent] = {}
+        self._offered_ids: set[str] = set()
         self._heralds: dict[str, DeviceEvent] = {}
         self._measurements: dict[tuple[str, int], DeviceEvent] = {}
         self._corrections: dict[tuple[str, int], DeviceEvent] = {}
@@ -48,7 +48,6 @@ class TraceChecker:
         """`events` must list the events of each process in their order."""
         yield from self._index_events(events)
         self._last_event_times = {event.process: event.record.time_ns / SECOND for event in events}
-        self._offered_uses = {event.record.pair_id: event for event in events if is_offered_use(event.record)}
         self._traced_epochs = {get_epoch(event.record.pair_id) for event in events}
         if not self._context.has_shared_clock:
             self._clock_bounds = self._build_clock_bounds()
@@ -71,7 +70,7 @@ class TraceChecker:
         """An offered pair can be measured before its generator computes the herald. Corrections still follow that."""
 
         def is_computed_in_order(cause: DeviceEvent, effect: DeviceEvent) -> bool:
-            is_offered = isinstance(cause.record, HeraldTrace) and cause.record.pair_id in self._offered_uses
+            is_offered = isinstance(cause.record, HeraldTrace) and cause.record.pair_id in self._offered_ids
             return not (is_offered and isinstance(effect.record, MeasurementTrace))
 
         return ClockBounds(self._list_dependencies(), is_computed_in_order)
@@ -142,6 +141,8 @@ class TraceChecker:
             if key in index:
                 yield Violation("P1", f"pair {record.pair_id}", f"it was {action} twice")
             index[key] = event
+            if is_offered_use(record):
+                self._offered_ids.add(record.pair_id)
 
     def _check_heralds(self) -> Iterator[Violation]:
         for pair_id, event in self._heralds.items():
@@ -156,7 +157,7 @@ class TraceChecker:
         for pair_id in self._pairs:
             if (
                 pair_id not in self._heralds
-                and pair_id not in self._offered_uses
+                and pair_id not in self._offered_ids
                 and not self._excuse_lost_record(pair_id)
             ):
                 yield Violation("P5", f"pair {pair_id}", "the ledger lists it, but no link heralded it")
