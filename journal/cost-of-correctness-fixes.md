@@ -1,0 +1,28 @@
+# What the fixes of 0.6.0 cost
+
+0.5.0 (21f6e75) and f239aab ran alternately, three times each, on an otherwise idle machine: 32 cores, 5 coordinators, 5 shards, 20 workers, fsync on, `time_scale` 1.
+Nothing was tuned. No answer was wrong, and no program failed.
+
+```sh
+python benchmarks/run_matrix.py adjacent mixed pinned --window 25 --no-drain
+qlease experiment failover --run kill --trials 2
+```
+
+| | 0.5.0 | f239aab |
+|---|---|---|
+| `adjacent`, remote operations/s | 81,657; 81,617; 81,575 | 81,405; 81,436; 81,529 |
+| CPU time per operation, us | 206; 183; 187 | 231; 219; 209 |
+| `mixed`, remote operations/s | 51,769; 50,703; 51,617 | 49,273; 50,619; 51,827 |
+| CPU time per operation, us | 443; 453; 431 | 541; 525; 510 |
+| Admitted deadlines, all of them met | 93; 89; 84 | 77; 93; 84 |
+| `pinned`, remote operations/s | 6,769; 6,469; 6,883 | 6,582; 6,694; 6,865 |
+| CPU time per operation, us | 2,559; 2,731; 2,442 | 3,252; 3,085; 3,036 |
+| Consumed pairs, % | 96.1; 95.7; 96.6 | 97.3; 97.7; 97.6 |
+| Recovery from a kill at about 81,000/s, ms | 152, 167; 218, 136; 157, 136 | 185, 363; 172, 166; 176, 192 |
+
+Goodput is unchanged, because the links limit it on this machine. CPU time grew by about 18%, so a machine that was limited by its cores loses goodput.
+
+The relays account for a third or more of that, since they now keep [copies of heralds](bug-final-state-listed-late.md). Their time per operation grew from 5 to 13 us for `adjacent`, from 38 to 71 us for `mixed`
+and from 60 to 315 us for `pinned`, and their resident memory from 38 MiB to between 85 and 146 MiB. The planner's cost model was fitted to 0.5.0 on one-core hosts, and has not been measured again.
+
+[The record database's journal](bug-damaged-record-store.md#cost) has the disk space and the restart times with 100,000 programs.
