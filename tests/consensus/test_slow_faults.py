@@ -125,3 +125,29 @@ def test_election_that_needs_a_slow_disk_takes_one_term(write_ms):
     group.crash("a")
     group.wait_until(group.find_leader, 300 + 2 * write_ms)
     assert group.find_leader().replica.term == term + 1
+
+
+def stall_until_deposed(group):
+    group["a"].is_paused = True
+    group.wait_for_leader()
+    group["a"].resume()
+    group.run_for(100)
+
+
+def test_preferred_leader_that_stalls_only_while_it_leads_causes_few_elections():
+    group = Group(3, preferred_leader="a").start()
+    group.wait_for_convergence()
+    stall_count, end_ns = 0, group.now_ns + 100 * SECOND
+    while group.run_until(lambda: group["a"].replica.is_leader, (end_ns - group.now_ns) / MILLISECOND):
+        stall_until_deposed(group)
+        stall_count += 1
+    assert 2 <= stall_count <= 7
+
+
+def test_preferred_leader_that_has_led_for_long_returns_without_a_backoff():
+    group = Group(3, preferred_leader="a").start()
+    group.wait_for_convergence()
+    for _ in range(3):
+        stall_until_deposed(group)
+        assert group.run_until(lambda: group["a"].replica.is_leader, 4000)
+        group.run_for(61_000)

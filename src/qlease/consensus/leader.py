@@ -18,6 +18,9 @@ SLOW_QUORUM: Final = "its commits wait for a slow disk, and a follower reaches a
 _QUORUM_TIMEOUT_FACTOR: Final = 2
 _APPLY_TIMEOUT_FACTOR: Final = 10
 _HANDOVER_STABILITY_FACTOR: Final = 20
+# If the preferred leader keeps the term for less than this, the next handover needs twice as long a stable period.
+_MIN_TENURE_FACTOR: Final = 400
+_MAX_HANDOVER_EXPONENT: Final = 10
 # A leader that fails during a snapshot is replaced this much later, so the grace must leave time for a failover.
 _MIN_GRACE_FACTOR: Final = 1.5
 _MAX_GRACE_FACTOR: Final = 10
@@ -63,6 +66,8 @@ class Leader:
         self._blocked_index, self._blocked_deadline_ns = 0, NEVER
         self._was_elected_slow = False
         self._preferred_current_ns = now_ns
+        if now_ns - member.preferred_handover_ns > _MIN_TENURE_FACTOR * member.election_timeout_ns:
+            member.preferred_handover_count = 0
         # The first steps of a term are its longest.
         self._lateness_ns = member.election_timeout_ns / 2
         self._replicated_ns = self._due_ns = now_ns
@@ -201,13 +206,17 @@ class Leader:
             if not self._is_caught_up(preferred) or now_ns - self._preferred_current_ns > member.election_timeout_ns:
                 preferred.stable_since_ns = now_ns
             stable_ns = preferred.contact_ns - preferred.stable_since_ns
-            if stable_ns >= _HANDOVER_STABILITY_FACTOR * member.election_timeout_ns:
+            exponent = min(member.preferred_handover_count, _MAX_HANDOVER_EXPONENT)
+            if stable_ns >= _HANDOVER_STABILITY_FACTOR * member.election_timeout_ns << exponent:
                 self._start_handover(preferred, now_ns)
         successor = self._successor
         if successor is None:
             return False
         if successor.is_counted and successor.match_index == member.applied_index == member.log.last_index:
             member.send(successor.peer, TimeoutNow(member.term))
+            if successor is preferred:
+                member.preferred_handover_count += 1
+                member.preferred_handover_ns = now_ns
             return True
         if now_ns >= self._handover_deadline_ns:
             self._successor, self._handover_deadline_ns, successor.stable_since_ns = None, NEVER, now_ns

@@ -56,6 +56,8 @@ class Member:
         # How often a term ended with a slow leader or link, and until when each such leader is not preferred.
         self.slow_link_count = 0
         self.slow_link_ends_ns: dict[str, int] = {}
+        # The consecutive handovers to `preferred_leader` that did not last, and the time of the latest.
+        self.preferred_handover_count = self.preferred_handover_ns = 0
         self.stalls = StallHistory(election_timeout_ns)
         self._has_recovered = False
         if storage.is_current or storage.force_recovery:
