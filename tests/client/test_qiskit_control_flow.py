@@ -4,14 +4,15 @@ import math
 
 import numpy as np
 import pytest
-from qiskit import QuantumCircuit
-from qiskit.circuit import Parameter
+from qiskit import ClassicalRegister, QuantumCircuit, QuantumRegister
+from qiskit.circuit import Clbit, Instruction, Parameter
 from qiskit.circuit.classical import expr, types
 from qiskit.circuit.library import HamiltonianGate, UGate
 
 from qlease.client.qiskit_backend import CircuitSweep, _build_submissions
 from qlease.client.sources import load_source
 from qlease.compiler.source import parse_source
+from qlease.model.errors import InvalidInputError
 from qlease.model.results import SamplingJob
 from qlease.sampler.sampling import sample_counts
 
@@ -88,3 +89,115 @@ def test_index_of_an_expression(build_target, expected):
         circuit.x(1)
     circuit.measure(1, 1)
     assert list_outcomes(load_source(circuit)) == [expected]
+
+
+def test_literal_in_an_index_wraps_around():
+    circuit = QuantumCircuit(2, 2)
+    circuit.x(0)
+    circuit.measure(0, 0)
+    index = circuit.add_var("index", expr.lift(1, types.Uint(1)))
+    with circuit.if_test(expr.index(circuit.cregs[0], expr.add(index, 1))):
+        circuit.x(1)
+    circuit.measure(1, 1)
+    assert list_outcomes(load_source(circuit)) == ["11"]
+
+
+CONDITIONS = [
+    lambda block: (block.clbits[1], 1),
+    lambda block: (block.cregs[0], 2),
+    lambda block: expr.greater(block.cregs[0], 1),
+]
+
+
+def build_block(build_condition):
+    """Return a circuit that flips its qubit if its bits are 0b10."""
+    block = QuantumCircuit(1, 2)
+    with block.if_test(build_condition(block)):
+        block.x(0)
+    return block
+
+
+def build_measured_circuit(clbit_count):
+    circuit = QuantumCircuit(2, clbit_count)
+    circuit.x(0)
+    circuit.measure(0, 0)
+    return circuit
+
+
+@pytest.mark.parametrize("build_condition", CONDITIONS)
+@pytest.mark.parametrize(("clbits", "expected"), [([1, 0], "101"), ([0, 1], "001")])
+@pytest.mark.parametrize("container", ["loop", "loop beside a unitary", "instruction"])
+def test_condition_in_a_block_reads_the_bits_of_its_instruction(build_condition, clbits, expected, container):
+    circuit, block = build_measured_circuit(3), build_block(build_condition)
+    if container == "instruction":
+        instruction = Instruction("feedback", 1, 2, [])
+        instruction.definition = block
+        circuit.append(instruction, [1], clbits)
+    else:
+        circuit.for_loop(range(1), None, block, [1], clbits)
+    if "unitary" in container:
+        circuit.unitary(np.eye(2), 0)
+    circuit.measure(1, 2)
+    assert list_outcomes(load_source(circuit)) == [expected]
+
+
+def test_nested_condition_of_a_composed_circuit():
+    circuit, inner = build_measured_circuit(3), QuantumCircuit(1, 2)
+    with inner.for_loop(range(1)), inner.if_test((1, 1)):
+        inner.x(0)
+    circuit.compose(inner, [1], [1, 0], inplace=True)
+    circuit.measure(1, 2)
+    assert list_outcomes(load_source(circuit)) == ["101"]
+
+
+@pytest.mark.parametrize("is_composed", [False, True])
+def test_bit_with_another_meaning_outside_its_block_is_refused(is_composed):
+    circuit, inner = build_measured_circuit(2), QuantumCircuit(1, 2)
+    if is_composed:
+        with inner.for_loop(range(1)), inner.if_test((1, 1)):
+            inner.measure(0, 0)
+        circuit.compose(inner, [1], [1, 0], inplace=True)
+    else:
+        circuit.for_loop(range(1), None, build_block(CONDITIONS[1]), [1], [1, 0])
+    with pytest.raises(InvalidInputError, match="ambiguous"):
+        load_source(circuit)
+
+
+def test_register_over_reordered_bits_is_tested_but_not_stored():
+    clbits = [Clbit(), Clbit()]
+    circuit = QuantumCircuit(QuantumRegister(2), clbits, register := ClassicalRegister(name="r", bits=clbits[::-1]))
+    circuit.x(0)
+    circuit.measure(0, 0)
+    with circuit.switch(register) as case, case(2):
+        circuit.x(1)
+    circuit.measure(1, 1)
+    assert list_outcomes(load_source(circuit)) == ["11"]
+    circuit.store(register, 1)
+    with pytest.raises(InvalidInputError, match="store into each bit"):
+        load_source(circuit)
+
+
+@pytest.mark.parametrize(("jump", "expected"), [("break_loop", "1"), ("continue_loop", "0")])
+def test_jump_in_a_loop_with_parameters_and_a_custom_gate(jump, expected):
+    circuit = QuantumCircuit(1, 1)
+    with circuit.for_loop(range(1, 3)) as index:
+        circuit.append(build_custom_rotation(Parameter("theta") * (2 * index - 1)), [0])
+        getattr(circuit, jump)()
+        circuit.h(0)
+    circuit.measure(0, 0)
+    (submission,) = _build_submissions(CircuitSweep(circuit, np.array([[math.pi]]), None))
+    assert list_outcomes(submission.source) == [expected]
+    circuit.unitary(np.eye(2), 0)
+    with pytest.raises(InvalidInputError, match="needs synthesis"):
+        _build_submissions(CircuitSweep(circuit, np.array([[math.pi]]), None))
+
+
+def test_jump_on_a_measured_bit_is_refused_with_its_reason():
+    circuit = QuantumCircuit(1, 1)
+    with circuit.for_loop(range(3)) as index:
+        circuit.rx(index, 0)
+        circuit.measure(0, 0)
+        with circuit.if_test((0, 1)):
+            circuit.continue_loop()
+    with pytest.raises(InvalidInputError, match="'continue' under a condition on measured bits"):
+        list_outcomes(load_source(circuit))

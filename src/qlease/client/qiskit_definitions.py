@@ -13,6 +13,7 @@ from qiskit.circuit.library import PauliEvolutionGate, get_standard_gate_name_ma
 from qiskit.quantum_info import SparseObservable, SparsePauliOp
 from qiskit.synthesis import LieTrotter
 
+from qlease.client.qiskit_blocks import append_circuit
 from qlease.model.errors import InvalidInputError
 
 _STANDARD_NAMES = tuple(get_standard_gate_name_mapping())
@@ -31,9 +32,7 @@ def inline_definitions(circuit: QuantumCircuit) -> QuantumCircuit:
             elif isinstance(operation, PauliEvolutionGate):
                 _check_evolution(operation)
             elif _is_user_defined(operation):
-                result.compose(
-                    inline_definitions(operation.definition), instruction.qubits, instruction.clbits, inplace=True
-                )
+                append_circuit(result, inline_definitions(operation.definition), instruction.qubits, instruction.clbits)
                 continue
             instruction = instruction.replace(operation=operation)
         result.append(instruction, copy=False)

@@ -12,7 +12,8 @@ from qiskit.circuit import ForLoopOp, Parameter
 
 def bind_parameters(circuit: QuantumCircuit, values: Mapping[Parameter, float]) -> QuantumCircuit:
     """Return a copy with those of `values` that `circuit` uses. `circuit` stays unchanged."""
-    if not circuit.has_control_flow_op():
+    # `has_control_flow_op` also counts `break_loop` and `continue_loop`, which have no block.
+    if not circuit.has_control_flow_op() or not any(instruction.is_control_flow() for instruction in circuit.data):
         return circuit.assign_parameters(values, strict=False)
     outside_blocks = circuit.copy_empty_like()
     for instruction in circuit.data:

@@ -9,7 +9,9 @@ from qiskit import ClassicalRegister, QuantumCircuit, QuantumRegister, qasm3, tr
 from qiskit.circuit import (
     Barrier,
     BoxOp,
+    BreakLoopOp,
     CircuitInstruction,
+    ContinueLoopOp,
     Delay,
     ForLoopOp,
     IfElseOp,
@@ -26,12 +28,15 @@ from qiskit.exceptions import QiskitError
 from qiskit.transpiler import Target
 from qiskit.transpiler.passes import UnitarySynthesis
 
+from qlease.client.qiskit_blocks import append_circuit
 from qlease.client.qiskit_definitions import inline_definitions
+from qlease.client.qiskit_expressions import map_expressions
 from qlease.client.qiskit_parameters import bind_loop_parameters
 from qlease.compiler.limits import MAX_LOOP_ITERATIONS
 from qlease.model.errors import InvalidInputError
 
-_NON_GATE_TYPES = (Measure, Reset, Barrier, Delay, Store)
+_JUMP_TYPES = (BreakLoopOp, ContinueLoopOp)
+_NON_GATE_TYPES = (Measure, Reset, Barrier, Delay, Store, *_JUMP_TYPES)
 _CONTROL_FLOW_NAMES = ("if_else", "for_loop", "while_loop", "switch_case", "box")
 # The exporter keeps these names. The first two are literals, and the others have a number from a process-wide counter.
 _UNUSABLE_NAME = re.compile(r"\b(true|false|c[0-9]+|_loop_i_[0-9]+)\b")
@@ -80,7 +85,7 @@ def order_registers(circuit: QuantumCircuit) -> QuantumCircuit:
     ordered, clbits = QuantumCircuit(circuit.qubits, circuit.clbits, name=circuit.name), iter(circuit.clbits)
     for register in circuit.cregs:
         ordered.add_register(ClassicalRegister(name=register.name, bits=list(itertools.islice(clbits, register.size))))
-    ordered.compose(circuit, inplace=True, copy=False)
+    append_circuit(ordered, circuit, ordered.qubits, ordered.clbits)
     return ordered
 
 
@@ -99,6 +104,14 @@ def build_target(**other_types: type) -> Target:
 def _synthesize_gates(circuit: QuantumCircuit) -> QuantumCircuit:
     """Return `circuit` in standard gates. Given several entangling gates, Qiskit would pick any for each unitary."""
     inlined = inline_definitions(bind_loop_parameters(circuit))
+    # `transpile` does not order a jump relative to the stores of variables.
+    if _has_instruction(inlined, lambda item: isinstance(item.operation, _JUMP_TYPES)):
+        if _has_instruction(inlined, _needs_synthesis):
+            raise InvalidInputError(
+                f"circuit {circuit.name!r} has break_loop or continue_loop, and an operation that needs synthesis, "
+                "such as a unitary; replace one of them"
+            )
+        return inlined
     target = build_target(while_loop=WhileLoopOp, box=BoxOp, unitary=UnitaryGate)
     lowered = transpile(inlined, target=target, optimization_level=0, qubits_initially_zero=False)
     return UnitarySynthesis(basis_gates=["u", "cx"])(lowered)
@@ -125,7 +138,7 @@ def _normalize_registers(circuit: QuantumCircuit) -> QuantumCircuit:
     # Without any register, Qiskit reports all classical bits as one string.
     for register in circuit.cregs or ([ClassicalRegister(name="c", bits=circuit.clbits)] if circuit.clbits else []):
         normalized.add_register(register)
-    normalized.compose(circuit, inplace=True, copy=False)
+    append_circuit(normalized, circuit, normalized.qubits, normalized.clbits)
     return normalized
 
 
@@ -142,19 +155,14 @@ def _make_types_explicit(circuit: QuantumCircuit) -> QuantumCircuit:
 
 
 def _add_casts_to_operation(operation: Instruction) -> Instruction:
-    if isinstance(operation, Store):
-        return Store(operation.lvalue, _add_casts(operation.rvalue))
-    operation = operation.replace_blocks(list(map(_make_types_explicit, operation.blocks)))
-    if isinstance(operation, SwitchCaseOp):
-        return SwitchCaseOp(_add_casts(operation.target), operation.cases_specifier())
+    if not isinstance(operation, Store):
+        operation = operation.replace_blocks(list(map(_make_types_explicit, operation.blocks)))
     if isinstance(operation, ForLoopOp):
         values, parameter, body = operation.params
         # Qiskit before 2.6.3 exports a descending range with a wrong end. The server refuses a longer one either way.
         if isinstance(values, range) and values.step < 0 and not values[MAX_LOOP_ITERATIONS:]:
             return ForLoopOp(tuple(values) or range(0), parameter, body)
-    if isinstance(operation, IfElseOp | WhileLoopOp):
-        operation.condition = _add_casts(operation.condition)
-    return operation
+    return map_expressions(operation, _add_casts)
 
 
 def _add_casts(node: Any) -> Any:
@@ -163,14 +171,6 @@ def _add_casts(node: Any) -> Any:
             return expr.Cast(node, node.type)
         case expr.Value() if node.type.kind is types.Bool:
             return expr.Cast(expr.Value(int(node.value), types.Uint(1)), node.type)
-        case expr.Cast():
-            return expr.Cast(_add_casts(node.operand), node.type)
-        case expr.Unary():
-            return expr.Unary(node.op, _add_casts(node.operand), node.type)
-        case expr.Binary():
-            return expr.Binary(node.op, _add_casts(node.left), _add_casts(node.right), node.type)
-        case expr.Index():
-            return expr.Index(_add_casts(node.target), node.index, node.type)
     return node
 
 
