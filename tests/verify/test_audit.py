@@ -1,6 +1,7 @@
 """The audit of a data directory, and that each check names what was broken."""
 
 import dataclasses
+import math
 import shutil
 
 import msgspec
@@ -15,8 +16,8 @@ from qlease.model.program import Submission
 from qlease.model.testbed import Testbed, TestbedSpec
 from qlease.verify import history
 from qlease.verify.audit import audit_cluster
-from qlease.verify.evidence import AuditReport, Isolation, Outage, ShardContext, Violation
-from qlease.verify.pair_checks import find_listing_fault, get_finalization_limit_s
+from qlease.verify.evidence import AuditReport, Outage, ShardContext, Violation
+from qlease.verify.pair_checks import ISOLATION_CAUSE, find_listing_fault, get_finalization_limit_s
 from qlease.verify.program_audit import ProgramEvidence, audit_program
 from qlease.verify.replica_reader import decode_program, export_simulated_replica
 from qlease.verify.simulated_audit import SimulatedAuditor, group_events
@@ -184,25 +185,25 @@ def test_replica_at_the_newest_index_must_hold_every_result(case, current_replic
 
 
 @pytest.mark.parametrize(
-    ("is_killed", "isolated_worker", "revocation_delay_s", "has_cause"),
-    [(True, 0, 0.5, True), (True, 0, 1.5, False), (False, 0, 0.5, False), (True, 1, 0.5, False)],
+    ("isolation_s", "revocation_delay_s", "has_cause"),
+    [(math.inf, 0.5, True), (math.inf, 1.5, False), (2, 0.5, False), (None, 0.5, False)],
 )
 def test_unlisted_herald_is_a_violation_even_if_an_isolation_explains_it(
-    case, is_killed, isolated_worker, revocation_delay_s, has_cause
+    case, isolation_s, revocation_delay_s, has_cause
 ):
     event = case.find_event(HeraldTrace, case.first.pairs[0])
-    record = replace(event.record, pair_id=f"{event.record.pair_id}9")
-    case.events.append(event._replace(record=record, may_be_unreported=is_killed))
-    isolation = Isolation(isolated_worker, record.time_ns / SECOND, record.time_ns / SECOND + 2)
-    case.context = case.context._replace(isolations=[isolation], link_workers=[0] * len(case.context.testbed.links))
-    case.program.epoch_end_times[0] = record.time_ns / SECOND + revocation_delay_s
+    record, heralded_at = replace(event.record, pair_id=f"{event.record.pair_id}9"), event.record.time_ns / SECOND
+    case.events.append(event._replace(record=record, may_be_unreported=True))
+    isolations = {record.pair_id: [Outage(heralded_at, heralded_at + isolation_s)]} if isolation_s else {}
+    case.context = case.context._replace(list_isolations=isolations.get)
+    case.program.epoch_end_times[0] = heralded_at + revocation_delay_s
     (violation,) = case.list_violations()
     assert (violation.promise, violation.subject, bool(violation.cause)) == ("P5", f"pair {record.pair_id}", has_cause)
 
 
 def test_violations_with_a_cause_do_not_displace_the_others():
     report = AuditReport()
-    for cause in ["its worker was cut off"] * 100 + [None]:
+    for cause in [ISOLATION_CAUSE] * 100 + [None]:
         report.add_violation(Violation("P5", "pair", "it is late", cause))
     assert not report.is_clean and len(report.list_unexplained_violations()) == 1
     assert report.omit_explained_violations().violation_counts == {"P5": 1}
@@ -210,12 +211,12 @@ def test_violations_with_a_cause_do_not_displace_the_others():
 
 @pytest.mark.parametrize(
     ("start_s", "end_s", "listed_s", "has_cause"),
-    [(0, 3, 3.9, True), (0, 3, 4.2, False), (1.5, 3, 3.1, False), (-5, -1, 1.5, False)],
+    [(0, 3, 3.9, True), (0, 3, 4.2, False), (1.5, 3, 3.1, False), (-5, -1, 1.5, False), (0.8, 3, 3.5, False)],
 )
-def test_isolation_explains_a_late_pair_only_until_the_limit_after_its_end(case, start_s, end_s, listed_s, has_cause):
-    link_workers = [0] * len(case.context.testbed.links)
-    context = case.context._replace(isolations=[Isolation(0, start_s, end_s)], link_workers=link_workers)
-    assert bool(find_listing_fault("id", (0, 1), 0, listed_s, context)) == has_cause
+def test_isolation_explains_a_late_pair_only_for_its_duration(case, start_s, end_s, listed_s, has_cause):
+    context = case.context._replace(list_isolations=lambda _: [Outage(start_s, end_s)])
+    case.program.epoch_end_times[0] = 0.5
+    assert bool(find_listing_fault(case.program, case.first.pairs[0], 0, listed_s, context)) == has_cause
 
 
 def test_period_within_a_trace_is_not_untraced():

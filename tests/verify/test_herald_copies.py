@@ -2,12 +2,14 @@
 
 import pytest
 
+from qlease.devices.herald_copier import HeraldCopier
 from qlease.ledger.herald_recovery import HeraldRecovery
 from qlease.model.layout import get_coordinator
 from qlease.model.node import MILLISECOND, SECOND, Kind
 from qlease.model.relay_choice import list_candidates
+from qlease.verify.pair_checks import ISOLATION_CAUSE
 from qlease.verify.simulated_audit import SimulatedAuditor
-from qlease.verify.simulator import START_UNIX_NS
+from qlease.verify.simulator import START_UNIX_NS, NetworkFaults
 from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program, wait_for_results
 from tests.verify.test_lost_heralds import crash_worker, isolate_worker, list_heralds, restart_worker
 
@@ -120,6 +122,43 @@ def test_audit_reports_a_pair_that_is_listed_late_or_never(monkeypatch, inject_f
     assert report.violation_counts.keys() == {"P5"} and message in report.violations[0].message
 
 
+def isolate_then_crash_worker(cluster):
+    """The copies that left before the partition are on the relays."""
+    heal_partition = isolate_worker(cluster, WORKER)
+    crash_worker(cluster, WORKER)
+    cluster.simulator.run_for(2 * SECOND)
+    heal_partition()
+    cluster.start_node(WORKER)
+
+
+def crash_worker_in_lossy_network(cluster):
+    restart_worker(cluster, WORKER)
+    cluster.simulator.network_faults = NetworkFaults(loss_probability=0.05)
+    cluster.simulator.run_for(2 * SECOND)
+    cluster.simulator.network_faults = None
+
+
+@pytest.mark.parametrize("inject_fault", [isolate_then_crash_worker, crash_worker_in_lossy_network])
+def test_fault_explains_no_pair_whose_copy_the_leader_could_have_fetched(monkeypatch, inject_fault):
+    monkeypatch.setattr(HeraldRecovery, "send_queries", lambda *_: None)
+    cluster, auditor, _ = start_program()
+    inject_fault(cluster)
+    report = auditor.audit_after_recovery()
+    assert (report.violation_counts.keys(), report.isolated_pair_count) == ({"P5"}, 0)
+
+
+def test_fault_explains_no_pair_whose_worker_could_have_reached_a_relay(monkeypatch):
+    monkeypatch.setattr(HeraldCopier, "resend_copies", lambda _: None)
+    cluster, auditor, _ = start_program()
+    reachable_names = (WORKER, list_candidates(cluster.layout, 0)[-1])
+    others = [name for name in cluster.simulator.hosts if name not in reachable_names]
+    heal_partition = cluster.simulator.partition_network([WORKER], others)
+    cluster.simulator.run_for(2 * SECOND)
+    heal_partition()
+    report = auditor.audit_after_recovery()
+    assert (report.violation_counts.keys(), report.isolated_pair_count) == ({"P5"}, 0)
+
+
 def test_pair_of_an_isolated_worker_is_dated_when_it_is_listed():
     cluster, auditor, job = start_program()
     heal_partition = isolate_worker(cluster, WORKER)
@@ -128,7 +167,7 @@ def test_pair_of_an_isolated_worker_is_dated_when_it_is_listed():
     heal_partition()
     report = auditor.audit_after_recovery()
     assert min(pair.finalized_at for pair in cluster.read_pairs(job) if pair.id not in listed_ids) > read_at
-    assert {(item.promise, item.cause) for item in report.violations} == {("P5", "its worker was cut off")}
+    assert {(item.promise, item.cause) for item in report.violations} == {("P5", ISOLATION_CAUSE)}
 
 
 @pytest.mark.xfail(reason="no message about these heralds leaves the worker", raises=AssertionError, strict=True)

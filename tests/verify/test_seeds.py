@@ -35,8 +35,6 @@ def check_seed_results(results):
     for result in results:
         violations = result.report.violations
         assert not violations, "\n".join(map(str, [f"seed {result.seed}", *result.faults, *violations]))
-    if seeds := [result.seed for result in results if result.report.cause_counts]:
-        pytest.xfail(f"in seeds {seeds}, no record of some heralds could reach their shard in time")
 
 
 @pytest.mark.parametrize(

@@ -187,8 +187,11 @@ def _finish_audit(report: "AuditReport", extra_fields: dict[str, object], as_jso
             (promise, f"VIOLATED {count:,} times" if count else "holds", _PROMISE_TITLES.get(promise, ""))
             for promise, count in counts.items()
         )
-        for cause, count in report.cause_counts.items():
-            print(f"{count:,} pairs were listed late or never, each because {cause}; see docs/guarantees.md#limits")
+        if report.isolated_pair_count:
+            print(
+                f"pairs listed late or never, because an injected fault kept every record of their heralds from the "
+                f"shard, and whose IDs read as final in time: {report.isolated_pair_count:,}"
+            )
         for finding in (*report.violations, *report.late_intervals):
             print(finding)
     if not report.is_clean:

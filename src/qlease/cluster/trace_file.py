@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import math
 import mmap
 import os
 import threading
@@ -109,22 +110,28 @@ def read_trace_records(path: Path) -> Iterator[bytes]:
     return (frame for frame in _read_frames(path) if not frame.startswith((END_RECORD, TURN_PREFIX)))
 
 
-def read_interrupted_records(path: Path, min_pause_ns: int) -> Iterator[bytes]:
-    """Yield the records of the turns in which the process died, or stopped for over `min_pause_ns`.
+def read_turns(path: Path) -> Iterator[tuple[int, float, list[bytes]]]:
+    """Yield the monotonic times of each turn's first record and of its end, and its records.
 
-    The trace cannot show which of such a turn's messages had been sent.
+    A turn ends when its messages are sent. The one in which the process died ends at infinity.
     """
-    turn_ns, records = None, list[bytes]()
+    start_ns, records = 0, list[bytes]()
     for frame in _read_frames(path):
         if frame.startswith(TURN_PREFIX):
-            next_ns = int(frame.removeprefix(TURN_PREFIX))
-            if turn_ns is not None and next_ns - turn_ns > min_pause_ns:
-                yield from records
-            turn_ns, records = next_ns, []
-        elif turn_ns is not None:
+            time_ns = int(frame.removeprefix(TURN_PREFIX))
+            if records:
+                yield start_ns, time_ns, records
+            start_ns, records = time_ns, []
+        elif frame != END_RECORD:
             records.append(frame)
-    if END_RECORD not in records:
-        yield from records
+    if records:
+        yield start_ns, start_ns if is_trace_closed(path) else math.inf, records
+
+
+def read_closing_time_ns(path: Path) -> float:
+    """Return the monotonic time of the last turn of a worker that stopped cleanly, and otherwise infinity."""
+    markers = (frame for frame in _read_frames(path) if frame.startswith(TURN_PREFIX)) if is_trace_closed(path) else ()
+    return max((int(marker.removeprefix(TURN_PREFIX)) for marker in markers), default=math.inf)
 
 
 def _read_frames(path: Path) -> Iterator[bytes]:

@@ -28,7 +28,7 @@ _CORRECTION_INTERVAL_NS: Final = 100 * MILLISECOND
 _CONTROL_KINDS: Final = frozenset((Kind.OWNERSHIP, Kind.ENVELOPE))
 
 
-class _Envelope(msgspec.Struct, array_like=True, gc=False):
+class Envelope(msgspec.Struct, array_like=True, gc=False):
     """`epoch` is that of `source` if it is a worker away from home, and otherwise 0."""
 
     source: str
@@ -37,8 +37,12 @@ class _Envelope(msgspec.Struct, array_like=True, gc=False):
     payload: bytes
 
 
-_envelope_decoder = msgspec.msgpack.Decoder(_Envelope)
+_envelope_decoder = msgspec.msgpack.Decoder(Envelope)
 _table_decoder = msgspec.msgpack.Decoder(OwnerTable)
+
+
+def decode_envelope(payload: bytes) -> Envelope:
+    return _envelope_decoder.decode(memoryview(payload)[1:])
 
 
 class Router:
@@ -72,7 +76,7 @@ class Router:
 
     def send_as(self, source: str, epoch: int, destination: str, payload: bytes) -> None:
         self._destinations.add(destination)
-        envelope = _Envelope(source, epoch, destination, payload)
+        envelope = Envelope(source, epoch, destination, payload)
         self._transmit(get_owner(self._moved, destination).node, encode_payload(Kind.ENVELOPE, envelope))
 
     def send_table(self, node: str, is_request: bool = False, forward_to: str | None = None) -> None:
@@ -83,7 +87,7 @@ class Router:
         if payload[0] not in _CONTROL_KINDS:
             self._deliver_payload(sender, sender, sender not in self._moved, self.name, payload)
         elif payload[0] == Kind.ENVELOPE:
-            envelope = _envelope_decoder.decode(memoryview(payload)[1:])
+            envelope = decode_envelope(payload)
             source, epoch = envelope.source, envelope.epoch
             if epoch > get_owner(self.owners, source).epoch:
                 self.merge_owners({source: Owner(sender, epoch)})

@@ -26,10 +26,9 @@ from qlease.cluster.trace_file import (
     TRACE_SUFFIX,
     is_trace_closed,
     list_trace_files,
-    read_interrupted_records,
     read_trace_records,
 )
-from qlease.devices.trace import HeraldTrace, LocalTrace, PairTrace, ProgramTrace
+from qlease.devices.trace import LocalTrace, PairTrace, ProgramTrace
 from qlease.model.errors import InvalidInputError
 from qlease.model.layout import get_node_index
 from qlease.model.node import SECOND
@@ -38,19 +37,18 @@ from qlease.verify.audit_records import read_client_records, read_consensus_even
 from qlease.verify.declared_time import ProcessorChecker
 from qlease.verify.evidence import AuditReport, DeviceEvent, Outage, ShardContext, StoredProgram, Violation
 from qlease.verify.history import ClientRecord
+from qlease.verify.injected_isolations import list_pair_isolations
 from qlease.verify.late_intervals import FinalTimes, build_late_intervals, collect_final_times
 from qlease.verify.lines import decode_trace
 from qlease.verify.parallel import open_executor
 from qlease.verify.program_audit import ProgramEvidence, audit_program
 from qlease.verify.replica_checks import check_program_presence, read_replica
 from qlease.verify.replica_reader import ReplicaExport, decode_program
-from qlease.verify.trace_checks import get_program_id, is_offered_use
+from qlease.verify.trace_checks import get_program_id
 from qlease.verify.trace_gaps import TraceExtent, list_trace_gaps, list_untraced_periods
 
 # How long a running worker's report may take to reach the replica's disk.
 REPORT_DELAY_NS: Final = 2 * SECOND
-# A shorter pause before a herald is sent cannot make its pair late.
-MIN_INTERRUPTION_NS: Final = SECOND // 4
 TRACE_BATCH_RECORDS: Final = 200_000
 BYTES_PER_PROCESS: Final = 4 << 20
 
@@ -132,7 +130,8 @@ class _Auditor:
         self._trace_sources: defaultdict[str, list[_TraceSource]] = defaultdict(list)
         self._trace_extents: list[TraceExtent] = []
         self._intact_catalog_count = 0
-        self._interrupted_pair_ids: set[str] = set()
+        # By program and pair.
+        self._isolations: defaultdict[str, dict[str, list[Outage]]] = defaultdict(dict)
 
     def run(self, shards: Sequence[int], has_complete_traces: bool) -> AuditReport:
         for record in read_client_records(self._cluster.directory):
@@ -205,7 +204,7 @@ class _Auditor:
         futures = [
             self._executor.submit(_split_trace_file, source, self._work_directory, self._testbed) for source in sources
         ]
-        self._interrupted_pair_ids.update(*self._executor.map(_list_interrupted_pairs, sources))
+        self._find_isolations(sources)
         for source, future in zip(sources, futures, strict=True):
             created_at = int(source.path.name.removesuffix(TRACE_SUFFIX)) / SECOND
             extent = TraceExtent(source.worker, created_at, source.is_complete, {})
@@ -217,6 +216,16 @@ class _Auditor:
                 self._trace_sources[program_id].append(source)
                 if times_ns is not None:
                     _extend_range(extent.times_ns, self._layout.get_shard(program_id), times_ns)
+
+    def _find_isolations(self, sources: list[_TraceSource]) -> None:
+        if faults := read_isolations(self._cluster.directory):
+            paths = [source.path for source in sources]
+            worker_faults = [[fault for fault in faults if fault.worker == source.worker] for source in sources]
+            for isolations in self._executor.map(
+                list_pair_isolations, paths, worker_faults, [self._layout] * len(paths)
+            ):
+                for pair_id, periods in isolations.items():
+                    self._isolations[get_program_id(pair_id)].setdefault(pair_id, []).extend(periods)
 
     def _check_majority(self, subject: str, replicas: Sequence[str], readable_count: int) -> int:
         """Report a group without a readable majority, and return its expected number of replicas."""
@@ -252,10 +261,6 @@ class _Auditor:
             self._layout.settings.correction_mode != "wait",
             [name for name, export in exports.items() if export.position == newest.position],
             list(list_untraced_periods(self._trace_extents, shard, self._layout, self._testbed)),
-            read_isolations(self._cluster.directory, shard),
-            self._layout.link_workers,
-            self._interrupted_pair_ids,
-            self._layout.processor_workers,
         )
         tasks = [
             _ProgramTask(
@@ -277,8 +282,12 @@ class _Auditor:
             return sorted({time for times in self._executor.map(_read_commit_times, tasks) for time in times})
 
         outages = [*self._outages, *read_outages(self._cluster.directory, shard, replicas, list_commit_times)]
-        context = context._replace(outages=outages)
-        return [task._replace(context=context) for task in tasks]
+        return [
+            task._replace(
+                context=context._replace(outages=outages, list_isolations=self._isolations[task.program_id].get)
+            )
+            for task in tasks
+        ]
 
     def _check_commit_indices(self, shard: int, exports: dict[str, ReplicaExport], replica_count: int) -> None:
         commit_index = max(export.commit_index for export in exports.values())
@@ -319,11 +328,6 @@ def _split_trace_file(
                 _extend_range(times_ns, program_id, batch_times_ns)
             with (work_directory / f"{program_id}.{source.number}").open("ab") as file:
                 file.write(encoder.encode_lines(batch))
-
-
-def _list_interrupted_pairs(source: _TraceSource) -> list[str]:
-    records = map(decode_trace, read_interrupted_records(source.path, MIN_INTERRUPTION_NS))
-    return [record.pair_id for record in records if isinstance(record, HeraldTrace) or is_offered_use(record)]
 
 
 def _read_traces(task: _ProgramTask) -> tuple[list[DeviceEvent] | None, list[LocalTrace]]:

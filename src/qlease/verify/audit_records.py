@@ -12,12 +12,13 @@ import msgspec
 
 from qlease.cluster.directory import ClusterDirectory
 from qlease.model.errors import InvalidInputError
-from qlease.verify.evidence import Isolation, Outage
+from qlease.verify.evidence import Outage
 from qlease.verify.history import ClientRecord
+from qlease.verify.injected_isolations import InjectedIsolation
 
 CLIENT_SUFFIX: Final = ".clients-v1.jsonl"
 OUTAGE_FILE: Final = "outages-v1.jsonl"
-ISOLATION_FILE: Final = "isolations-v1.jsonl"
+ISOLATION_FILE: Final = "isolations-v2.jsonl"
 _REPLICA_LOGGER: Final = "qlease.consensus.replica"
 
 
@@ -25,11 +26,6 @@ class ShardOutage(msgspec.Struct, frozen=True):
     shard: int
     start: float
     end: float
-
-
-class ShardIsolation(msgspec.Struct, frozen=True):
-    shard: int
-    isolation: Isolation
 
 
 class _LogLine(msgspec.Struct):
@@ -43,7 +39,7 @@ def get_audit_directory(directory: ClusterDirectory) -> Path:
     return directory.path / "audit"
 
 
-def append_records(path: Path, records: Iterable[ClientRecord | ShardOutage | ShardIsolation]) -> None:
+def append_records(path: Path, records: Iterable[ClientRecord | ShardOutage | InjectedIsolation]) -> None:
     """Append with one write, so that threads and processes can share `path`."""
     path.parent.mkdir(exist_ok=True)
     with path.open("ab", buffering=0) as file:
@@ -55,10 +51,9 @@ def read_client_records(directory: ClusterDirectory) -> list[ClientRecord]:
     return [record for path in paths for record in _read_records(path, ClientRecord)]
 
 
-def read_isolations(directory: ClusterDirectory, shard: int) -> list[Isolation]:
+def read_isolations(directory: ClusterDirectory) -> list[InjectedIsolation]:
     path = get_audit_directory(directory) / ISOLATION_FILE
-    records = _read_records(path, ShardIsolation) if path.exists() else []
-    return [record.isolation for record in records if record.shard == shard]
+    return _read_records(path, InjectedIsolation) if path.exists() else []
 
 
 def read_outages(

@@ -1,7 +1,7 @@
 """What the audit reads, and what it reports."""
 
 from collections import Counter
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
@@ -22,7 +22,7 @@ MAX_LISTED_VIOLATIONS = 20
 class Violation(msgspec.Struct, frozen=True, omit_defaults=True):
     """A broken promise. `subject` names the pair, operation, program or replica.
 
-    `cause` names a fault under which no protocol lists a pair in time.
+    `cause` is set if a pair is late only by the time for which injected faults kept its herald from the shard.
     """
 
     promise: Promise
@@ -64,14 +64,15 @@ class LateInterval(msgspec.Struct):
 class AuditReport(msgspec.Struct):
     """`counts` says how much was checked.
 
-    `violations` lists the first `MAX_LISTED_VIOLATIONS` of each promise and cause. `cause_counts` totals by cause.
+    `violations` lists the first `MAX_LISTED_VIOLATIONS` of each promise and cause.
+    `isolated_pair_count` totals the violations with a `cause`.
     """
 
     counts: dict[str, int] = {}
     violation_counts: dict[str, int] = {}
     violations: list[Violation] = []
     late_intervals: list[LateInterval] = []
-    cause_counts: dict[str, int] = {}
+    isolated_pair_count: int = 0
 
     @property
     def is_clean(self) -> bool:
@@ -81,14 +82,13 @@ class AuditReport(msgspec.Struct):
         return [violation for violation in self.violations if violation.cause is None]
 
     def omit_explained_violations(self) -> "AuditReport":
-        """Return the report for a caller that has itself injected every `cause`. `cause_counts` stays."""
-        counts = dict(Counter(self.violation_counts) - Counter(P5=sum(self.cause_counts.values())))
-        late_intervals = self.late_intervals if "P5" in counts else []
-        return AuditReport(self.counts, counts, self.list_unexplained_violations(), late_intervals, self.cause_counts)
+        """Return the report for a caller that has injected the faults itself. `isolated_pair_count` stays."""
+        counts = dict(Counter(self.violation_counts) - Counter(P5=self.isolated_pair_count))
+        violations, late_intervals = self.list_unexplained_violations(), self.late_intervals if "P5" in counts else []
+        return AuditReport(self.counts, counts, violations, late_intervals, self.isolated_pair_count)
 
     def add_violation(self, violation: Violation) -> None:
-        if violation.cause is not None:
-            self.cause_counts[violation.cause] = self.cause_counts.get(violation.cause, 0) + 1
+        self.isolated_pair_count += violation.cause is not None
         self.violation_counts[violation.promise] = self.violation_counts.get(violation.promise, 0) + 1
         listed_count = sum(
             item.promise == violation.promise and item.cause == violation.cause for item in self.violations
@@ -101,10 +101,10 @@ class AuditReport(msgspec.Struct):
 
     def merge(self, other: "AuditReport") -> None:
         totals = Counter(self.violation_counts) + Counter(other.violation_counts)
-        cause_totals = Counter(self.cause_counts) + Counter(other.cause_counts)
+        isolated_pair_count = self.isolated_pair_count + other.isolated_pair_count
         for violation in other.violations:
             self.add_violation(violation)
-        self.violation_counts, self.cause_counts = dict(totals), dict(cause_totals)
+        self.violation_counts, self.isolated_pair_count = dict(totals), isolated_pair_count
         self.late_intervals += other.late_intervals
         for name, amount in other.counts.items():
             self.add_count(name, amount)
@@ -154,14 +154,6 @@ class Outage(NamedTuple):
     end: float
 
 
-class Isolation(NamedTuple):
-    """A period, in Unix seconds of log time, in which injected faults disturbed the herald copies of `worker`."""
-
-    worker: int
-    start: float
-    end: float
-
-
 class TraceGap(NamedTuple):
     """A period, in Unix seconds of log time, for which the records of one worker's devices may be lost."""
 
@@ -176,8 +168,8 @@ class ShardContext(NamedTuple):
 
     Unless `has_shared_clock`, `DeviceEvent.time_ns` is comparable only within one process. The logs of
     `current_replicas` equal the newest. In `untraced_periods`, a worker may have run without tracing.
-    `link_workers` and `processor_workers` are the layout's.
-    A worker stopped at the very end of the turn of each of `interrupted_pair_ids`.
+    `list_isolations` returns, if the injected faults are known, the periods in which they kept every record of one
+    pair's herald from the shard.
     """
 
     testbed: Testbed
@@ -190,7 +182,4 @@ class ShardContext(NamedTuple):
     defers_corrections: bool = False
     current_replicas: Collection[str] = ()
     untraced_periods: Sequence[TraceGap] = ()
-    isolations: Sequence[Isolation] = ()
-    link_workers: Sequence[int] = ()
-    interrupted_pair_ids: Collection[str] = ()
-    processor_workers: Sequence[int] = ()
+    list_isolations: Callable[[str], Sequence[Outage] | None] | None = None

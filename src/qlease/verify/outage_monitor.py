@@ -5,8 +5,8 @@ import math
 from typing import Final
 
 from qlease.model.node import MILLISECOND, SECOND
-from qlease.verify.evidence import Isolation, Outage
-from qlease.verify.isolation_monitor import IsolationMonitor
+from qlease.verify.evidence import Outage
+from qlease.verify.isolation_monitor import FaultSample
 from qlease.verify.simulated_cluster import SimulatedCluster
 
 INTERVAL_NS: Final = 10 * MILLISECOND
@@ -23,8 +23,7 @@ class OutageMonitor:
         self._simulator = cluster.simulator
         self._replicas = cluster.layout.list_ledger_replicas(shard)
         self._outages: list[Outage] = []
-        self._isolation_monitor = IsolationMonitor(cluster, self._replicas)
-        self.isolations: list[Isolation] = []
+        self.samples: list[FaultSample] = []
         self._log_offset_ns = 0
         self._open_start: float | None = None
         self._last_unavailable_ns = 0
@@ -43,10 +42,18 @@ class OutageMonitor:
             end = (self._last_unavailable_ns + INTERVAL_NS + self._log_offset_ns) / SECOND
             self._outages.append(Outage(self._open_start, max(end, self._open_start)))
             self._open_start = None
-        time_s = (now_ns + self._log_offset_ns) / SECOND
-        for worker in self._isolation_monitor.list_isolated_workers(now_ns - INTERVAL_NS):
-            self.isolations.append(Isolation(worker, time_s - INTERVAL_NS / SECOND, time_s))
+        self._sample_faults()
         self._simulator.schedule(now_ns + INTERVAL_NS, self._sample_availability)
+
+    def _sample_faults(self) -> None:
+        simulator, now_ns = self._simulator, self._simulator.time_ns
+        running = {
+            host.process for name, host in simulator.hosts.items() if host.process and simulator.is_running(name)
+        }
+        if self.samples and running == self.samples[-1].running_processes:
+            running = self.samples[-1].running_processes
+        paths, leader = simulator.find_faulty_paths(now_ns - INTERVAL_NS), self._cluster.find_leader(self._replicas)
+        self.samples.append(FaultSample(now_ns, (now_ns + self._log_offset_ns) / SECOND, running, paths, leader))
 
     def _update_log_offset(self) -> bool:
         leader = self._cluster.find_leader(self._replicas)

@@ -4,7 +4,6 @@ import itertools
 from collections.abc import Iterator, Sequence
 from typing import Final
 
-from qlease.devices.pacing import MAX_MEASURED_LOOKAHEAD_NS
 from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.results import OperationResult, PairRecord
 from qlease.model.testbed import Testbed
@@ -12,8 +11,7 @@ from qlease.verify.evidence import Outage, ShardContext, StoredProgram, Violatio
 
 # Lines give times in whole microseconds, as floating-point Unix seconds.
 ROUNDING_S: Final = 2e-6
-# A herald is sent when it is computed, which is up to this long before its birth unless `lookahead_ms` is longer.
-MAX_LOOKAHEAD_S: Final = MAX_MEASURED_LOOKAHEAD_NS / SECOND
+ISOLATION_CAUSE: Final = "an injected fault kept every record of its herald from the shard"
 
 
 def get_finalization_limit_s(testbed: Testbed) -> float:
@@ -83,8 +81,8 @@ def check_final_states(program: StoredProgram, context: ShardContext) -> Iterato
     for pair, end in list_late_pairs(program, context.testbed, context.now, context.outages):
         period = f"{end - pair.heralded_at:.3f} s from {pair.heralded_at:.3f}"
         message = f"it was live for {period} and is {describe_state(pair)}; the limit is {limit_s} s"
-        is_revoked = pair.reason == "lease_revoked" and is_revoked_in_time(program, pair.id, pair.heralded_at, context)
-        cause = find_listing_fault(pair.id, pair.link, pair.heralded_at, end, context) if is_revoked else None
+        is_revoked = pair.reason == "lease_revoked"
+        cause = find_listing_fault(program, pair.id, pair.heralded_at, end, context) if is_revoked else None
         yield Violation("P5", f"pair {pair.id}", message, cause)
 
 
@@ -108,39 +106,20 @@ def count_excused_pairs(program: StoredProgram, testbed: Testbed, now: float, ou
     return len(list_late_pairs(program, testbed, now, ())) - len(list_late_pairs(program, testbed, now, outages))
 
 
-def is_revoked_in_time(program: StoredProgram, pair_id: str, heralded_at: float, context: ShardContext) -> bool:
-    """Return whether a read of `pair_id` showed a final state within the limit, or the log ends before that."""
-    revoked_at = program.epoch_end_times.get(get_epoch(pair_id), context.now)
-    return revoked_at <= extend_deadline(heralded_at, get_finalization_limit_s(context.testbed), context.outages)
-
-
 def find_listing_fault(
-    pair_id: str, device: int | tuple[int, int], heralded_at: float, unlisted_at: float, context: ShardContext
+    program: StoredProgram, pair_id: str, heralded_at: float, listed_at: float, context: ShardContext
 ) -> str | None:
-    """Return the fault that kept every record of a herald from its shard until `unlisted_at`, if one is known.
+    """Return `ISOLATION_CAUSE` if a read of `pair_id` showed a final state in time, and only isolations made it late.
 
-    `device` computed the birth: a processor, or a link by its ends. After an isolation the pair must be listed within
-    the limit. See journal/bug-final-state-listed-late.md.
+    See journal/bug-final-state-listed-late.md.
     """
-    if pair_id in context.interrupted_pair_ids:
-        return "its worker stopped while it sent the herald"
-    if not context.isolations:
+    limit_s, revoked_at = get_finalization_limit_s(context.testbed), program.epoch_end_times.get(get_epoch(pair_id))
+    if revoked_at is None or revoked_at > extend_deadline(heralded_at, limit_s, context.outages):
         return None
-    if isinstance(device, int):
-        worker = context.processor_workers[device]
-    else:
-        worker = context.link_workers[context.testbed.list_route_links(device)[0]]
-    limit_s, is_isolated = get_finalization_limit_s(context.testbed), False
-    deadline = extend_deadline(heralded_at, limit_s, context.outages)
-    for _, start, end in sorted(item for item in context.isolations if item.worker == worker):
-        if start <= deadline and end >= heralded_at - MAX_LOOKAHEAD_S:
-            deadline, is_isolated = max(deadline, extend_deadline(end, limit_s, context.outages)), True
-    return "its worker was cut off" if is_isolated and unlisted_at <= deadline else None
-
-
-def is_herald_affected(heralded_at: float, start: float, end: float, testbed: Testbed) -> bool:
-    """Return whether the period from `start` to `end` overlaps the time between a herald's computation and limit."""
-    return start - get_finalization_limit_s(testbed) <= heralded_at <= end + MAX_LOOKAHEAD_S
+    if context.list_isolations is None or not (isolations := context.list_isolations(pair_id)):
+        return None
+    is_in_time = listed_at <= extend_deadline(heralded_at, limit_s, [*context.outages, *isolations])
+    return ISOLATION_CAUSE if is_in_time else None
 
 
 def get_epoch(pair_id: str) -> int:

@@ -3,6 +3,7 @@
 import hashlib
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from functools import partial
 from typing import Final
 
 from qlease.consensus.replica import Replica
@@ -13,6 +14,7 @@ from qlease.model.results import OperationResult
 from qlease.model.testbed import Testbed
 from qlease.verify.declared_time import ProcessorChecker
 from qlease.verify.evidence import AuditReport, DeviceEvent, ShardContext, Violation
+from qlease.verify.isolation_monitor import IsolationMonitor
 from qlease.verify.lines import decode_trace
 from qlease.verify.outage_monitor import OutageMonitor
 from qlease.verify.program_audit import ProgramEvidence, audit_program
@@ -34,6 +36,7 @@ class SimulatedAuditor:
         self._state_type = state_type
         self._cluster = cluster
         self._monitors = [OutageMonitor(cluster, shard) for shard in range(cluster.layout.shard_count)]
+        self._isolations = IsolationMonitor(cluster)
 
     def audit_after_recovery(self) -> AuditReport:
         """With no fault left, wait until every program has finished and the replicas agree, and audit."""
@@ -60,11 +63,8 @@ class SimulatedAuditor:
             outages = monitor.list_outages()
             context = ShardContext(self._cluster.testbed, len(replicas), newest, replicas[newest].now, outages)
             context = context._replace(defers_corrections=layout.settings.correction_mode != "wait")
-            context = context._replace(
-                isolations=monitor.isolations,
-                link_workers=layout.link_workers,
-                processor_workers=layout.processor_workers,
-            )
+            list_isolations = partial(self._isolations.list_isolations, monitor.samples, list(replicas))
+            context = context._replace(list_isolations=list_isolations)
             position = replicas[newest].position
             prefixes = {name: replica for name, replica in replicas.items() if replica.position[0] == position[0]}
             context = context._replace(

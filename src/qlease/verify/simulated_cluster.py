@@ -4,7 +4,7 @@ import contextlib
 import hashlib
 from collections import Counter
 from collections.abc import Callable
-from contextlib import ExitStack, closing
+from contextlib import ExitStack
 from functools import partial
 from random import Random
 from typing import Any, Final, NamedTuple
@@ -37,7 +37,7 @@ from qlease.transport.router import RoutedNode
 from qlease.transport.worker_host import WorkerHost
 from qlease.verify.simulated_client import SimulatedClient
 from qlease.verify.simulated_job import SimulatedJob
-from qlease.verify.simulator import Process, Simulator
+from qlease.verify.simulator import NEVER, Process, Simulator
 
 READ_TIMEOUT_NS: Final = 30 * SECOND
 # A disk whose jobs are delayed by more is stalled: it does not count toward a majority that can write.
@@ -62,20 +62,20 @@ class NodeTraffic(NamedTuple):
 
 
 class WorkerProcess:
-    """One incarnation of a worker. It ends with the process of its `host`, or when the worker moves to another."""
+    """One incarnation of a worker. It ends with the process of its `host`, or at `closed_ns` if it loses its state."""
 
     def __init__(self, name: str, host: Process) -> None:
         self.name = name
         self.host = host
         self.convert_to_simulator_time = host.convert_to_simulator_time
-        self._has_moved = False
+        self.closed_ns = NEVER
 
     @property
     def is_alive(self) -> bool:
-        return self.host.is_alive and not self._has_moved
+        return self.host.is_alive and self.closed_ns == NEVER
 
     def close(self) -> None:
-        self._has_moved = True
+        self.closed_ns = self.host.local_time_ns
 
 
 class TracedRecord(NamedTuple):
@@ -304,13 +304,17 @@ class SimulatedCluster:
         process.call_later(self._disk_random.randint(*self._sync_ns) + delay_ns, callback)
 
     def _create_worker(self, process: Process, environment: Environment, cleanup: ExitStack) -> Node:
-        worker = cleanup.enter_context(closing(WorkerProcess(environment.name, process)))
+        worker = WorkerProcess(environment.name, process)
+        cleanup.callback(lambda: worker.close())
 
         def store_trace(record: bytes) -> None:
             self.traces.append(TracedRecord(record, worker, process.local_time_ns))
 
         def discard_traces(count: int) -> None:
+            nonlocal worker
             del self.traces[len(self.traces) - count :]
+            worker.close()
+            worker = WorkerProcess(environment.name, process)
 
         trace = store_trace if self.layout.settings.trace else None
         return self._node_types.worker(environment, self.layout, trace, discard_traces=discard_traces)

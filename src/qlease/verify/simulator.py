@@ -190,6 +190,8 @@ class Simulator:
         self.hosts: dict[str, SimulatedHost] = {}
         self.network_faults: NetworkFaults | None = None
         self.interceptor: Interceptor | None = None
+        # Each is called with the receiving process and the payload.
+        self.delivery_observers: list[Callable[[Process, bytes], None]] = []
         self._random = Random(f"{seed}/network")
         self._events: list[tuple[int, int, Callable[..., None], tuple[Any, ...]]] = []
         self._sequence = itertools.count()
@@ -335,4 +337,6 @@ class Simulator:
     def _deliver(self, source: str, destination: str, payload: bytes) -> None:
         host = self.hosts.get(destination)
         if host is not None and host.process is not None:
+            for observer in self.delivery_observers:
+                observer(host.process, payload)
             host.process.enqueue(source, payload)

@@ -1,5 +1,6 @@
 """Compares one program's ledger entries with what the devices recorded themselves."""
 
+import math
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import product
 from typing import Any, TypeGuard
@@ -16,8 +17,6 @@ from qlease.verify.pair_checks import (
     find_listing_fault,
     get_epoch,
     get_finalization_limit_s,
-    is_herald_affected,
-    is_revoked_in_time,
 )
 
 
@@ -37,8 +36,6 @@ class TraceChecker:
         self._context = context
         self._pairs = {pair.id: pair for pair in program.pairs}
         self._traced_epochs: set[int] = set()
-        # By process, the log time of its last event, until which it could have reported a herald.
-        self._last_event_times: dict[int, float] = {}
         self._offered_ids: set[str] = set()
         self._heralds: dict[str, DeviceEvent] = {}
         self._measurements: dict[tuple[str, int], DeviceEvent] = {}
@@ -47,7 +44,6 @@ class TraceChecker:
     def check_events(self, events: Sequence[DeviceEvent], local_traces: Iterable[LocalTrace]) -> Iterator[Violation]:
         """`events` must list the events of each process in their order."""
         yield from self._index_events(events)
-        self._last_event_times = {event.process: event.record.time_ns / SECOND for event in events}
         self._traced_epochs = {get_epoch(event.record.pair_id) for event in events}
         if not self._context.has_shared_clock:
             self._clock_bounds = self._build_clock_bounds()
@@ -169,11 +165,7 @@ class TraceChecker:
         if event.may_be_unreported and not is_due:
             self.unreported_count += 1
             return
-        cause = None
-        if event.may_be_unreported and is_revoked_in_time(self._program, pair_id, heralded_at, context):
-            is_in_outage = any(is_herald_affected(heralded_at, *outage, self._testbed) for outage in context.outages)
-            cause = find_listing_fault(pair_id, device, heralded_at, self._last_event_times[event.process], context)
-            cause = cause or ("its worker ended during an outage" if is_in_outage else None)
+        cause = find_listing_fault(self._program, pair_id, heralded_at, math.inf, context)
         action = f"processor {device} measured" if isinstance(device, int) else f"link {device} heralded"
         yield Violation("P5", f"pair {pair_id}", f"{action} it, but the ledger never listed it", cause)
 
@@ -264,6 +256,11 @@ class TraceChecker:
 
 def is_offered_use(record: object) -> TypeGuard[MeasurementTrace]:
     return isinstance(record, MeasurementTrace) and record.is_offered
+
+
+def is_herald_record(record: object) -> TypeGuard[HeraldTrace | MeasurementTrace]:
+    """Return whether the process that wrote `record` computed the birth of its pair."""
+    return isinstance(record, HeraldTrace) or is_offered_use(record)
 
 
 def get_program_id(pair_id: str) -> str:
