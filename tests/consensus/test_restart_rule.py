@@ -165,6 +165,26 @@ def test_cold_start_needs_only_a_majority_of_disks_that_accept_writes(full_disks
         group.commit()
 
 
+@pytest.mark.parametrize(("size", "rebooted_names"), [(3, "ab"), (3, "a"), (5, "ab"), (5, "abde")])
+def test_voter_with_a_full_disk_takes_part_in_a_unanimous_election(size, rebooted_names):
+    group = start_group(size, preferred_leader="a")
+    group.disks["c"].is_full = True
+    command = group.commit(3)
+    group.crash(*rebooted_names)
+    assert group.start(*rebooted_names).run_until(group.find_leader, 3000)
+    group.commit()
+    assert command in group.find_leader().machine.commands
+
+
+def test_vote_that_a_voter_cannot_store_counts_toward_no_majority():
+    group = start_group(5)
+    group.disks["c"].is_full = True
+    group.commit(3)
+    group.crash("a", "b")
+    group.start("b")
+    assert not group.run_until(group.find_leader, 3000)
+
+
 def test_cold_start_proceeds_when_the_longest_log_is_on_a_full_disk():
     group = Group(5).start()
     leader = group.wait_for_convergence()

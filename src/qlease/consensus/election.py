@@ -280,22 +280,21 @@ class Election:
 
     def _has_enough_grants(self, grants: dict[str, VoteReply]) -> bool:
         member = self._member
-        voters = [name for name, reply in grants.items() if reply.is_voter]
         usable_disk_count = self._is_disk_usable() + sum(reply.is_disk_usable for reply in grants.values())
         if 2 * usable_disk_count <= len(member.members):
             return False
-        return member.has_won_election([member.name, *grants], [member.name, *voters])
+        return member.has_won_election([member.name, *grants], [member.name, *_list_usable_voters(grants)])
 
     def _is_disk_usable(self) -> bool:
         return not (self._member.storage.has_unread_log or self._may_vote_from_memory())
 
     def _may_vote_from_memory(self) -> bool:
         """A unanimous election must not wait for a disk that rejects writes. A majority still stores its votes."""
-        return self._member.log.jobs.is_blocked and not self._member.is_voter
+        return self._member.log.jobs.is_blocked
 
     def _should_yield_to_voters(self) -> bool:
         """A non-voter needs every vote, so one slow disk fails each of its elections. Voters need only a majority."""
-        voters = [name for name, reply in self.grants.items() if reply.is_voter]
+        voters = _list_usable_voters(self.grants)
         return not self._member.is_voter and self._failure_count > 0 and self._member.has_quorum(voters)
 
     def _deliver_grant(self, now_ns: int) -> None:
@@ -322,7 +321,7 @@ class Election:
             member.is_voter,
             member.incarnation,
             *times_ns,
-            self._is_disk_usable(),
+            self._is_disk_usable() and (request.is_pre_vote or member.log.is_vote_durable),
         )
         member.send(candidate, reply)
 
@@ -333,3 +332,8 @@ class Election:
         member = self._member
         rank = [name for name in self._ranking if name != leader or name == member.name].index(member.name)
         return rank * self._step_ns + member.environment.random.randrange(self._step_ns // 4 + 1)
+
+
+def _list_usable_voters(grants: dict[str, VoteReply]) -> list[str]:
+    """A vote that is only in memory counts only in a unanimous election, because a restart forgets it."""
+    return [name for name, reply in grants.items() if reply.is_voter and reply.is_disk_usable]
