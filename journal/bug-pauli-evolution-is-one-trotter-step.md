@@ -10,6 +10,8 @@ Lie-Trotter step.
 **Fix.** Where they differ, because terms do not commute, the circuit is refused, and the message names both ways to choose.
 Commuting terms, `MatrixExponential`, an explicit product formula and transpiled circuits run as before.
 
+An independent model, testing clients, found the same step within `MCMTGate`, whose synthesis uses its base gate. Such a gate is now replaced by its definition, like a user's.
+
 **Cost.** A program that relied on the implicit step needs `transpile` or `decompose`.
 
 **Tests.** `test_pauli_evolution_matches_its_matrix` and the refusal test beside it, in `tests/client/test_qiskit_names.py`.

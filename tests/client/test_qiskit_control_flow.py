@@ -7,9 +7,10 @@ import pytest
 from qiskit import ClassicalRegister, QuantumCircuit, QuantumRegister
 from qiskit.circuit import Clbit, Instruction, Parameter
 from qiskit.circuit.classical import expr, types
-from qiskit.circuit.library import HamiltonianGate, UGate
+from qiskit.circuit.library import HamiltonianGate, RXGate, UGate
 
-from qlease.client.qiskit_backend import CircuitSweep, _build_submissions
+from qlease.analysis.virtual import VirtualCluster
+from qlease.client.qiskit_backend import CircuitSweep, QleaseBackend, _build_submissions
 from qlease.client.sources import load_source
 from qlease.compiler.source import parse_source
 from qlease.model.errors import InvalidInputError
@@ -201,3 +202,41 @@ def test_jump_on_a_measured_bit_is_refused_with_its_reason():
             circuit.continue_loop()
     with pytest.raises(InvalidInputError, match="'continue' under a condition on measured bits"):
         list_outcomes(load_source(circuit))
+
+
+@pytest.mark.parametrize(
+    ("kind", "name"),
+    [
+        ("unused index", "_"),
+        *(("loop parameter", name) for name in ("flags", "enabled", "q")),
+        *(("local variable", name) for name in ("flags", "angle", "q", "switch_dummy")),
+    ],
+)
+def test_local_name_shadows_no_register_variable_or_parameter(kind, name):
+    circuit = QuantumCircuit(QuantumRegister(2), flags := ClassicalRegister(2, "flags"))
+    enabled, angle = circuit.add_var("enabled", True), Parameter(name if kind == "unused index" else "angle")
+    with circuit.for_loop(range(1), Parameter(name) if kind == "loop parameter" else None) as index:
+        circuit.rx(angle, 0)
+        if kind == "loop parameter":
+            circuit.rx(index, 0)
+        elif kind == "local variable":
+            circuit.add_var(name, expr.lift(0, types.Uint(2)))
+        circuit.measure(0, 0)
+        with circuit.switch(flags) as case, case(1), circuit.if_test(enabled):
+            circuit.x(1)
+    circuit.measure(1, 1)
+    sweep = CircuitSweep(circuit, np.array([[math.pi], [0]]), None)
+    assert _build_submissions(sweep) == _build_submissions(sweep)
+    result = QleaseBackend(VirtualCluster("small")).run(circuit, parameter_binds=[{angle: [math.pi, 0]}], ideal=True)
+    assert result.result().get_counts() == [{"11": 1024}, {"00": 1024}]
+
+
+@pytest.mark.parametrize("build_rotation", [RXGate, build_custom_rotation])
+def test_inner_loop_rebinds_the_parameter_of_an_outer_loop(build_rotation):
+    circuit, index = QuantumCircuit(1, 1), Parameter("index")
+    with circuit.for_loop([2], index):
+        circuit.append(build_rotation(math.pi * index), [0])
+        with circuit.for_loop([1], index):
+            circuit.append(build_rotation(math.pi * index), [0])
+    circuit.measure(0, 0)
+    assert list_outcomes(load_source(circuit)) == ["1"]

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from qiskit import ClassicalRegister, QuantumCircuit, QuantumRegister, qasm3, transpile
 from qiskit.circuit import Clbit, Parameter
-from qiskit.circuit.library import PauliEvolutionGate, qaoa_ansatz, quantum_volume
+from qiskit.circuit.library import MCMTGate, PauliEvolutionGate, qaoa_ansatz, quantum_volume
 from qiskit.primitives import PrimitiveJob
 from qiskit.quantum_info import SparseObservable, SparsePauliOp, Statevector
 from qiskit.synthesis import MatrixExponential
@@ -131,6 +131,24 @@ def test_pauli_evolution_matches_its_matrix(cluster, circuit):
 def test_default_trotter_step_is_refused_where_it_is_not_exact(operator):
     with pytest.raises(qlease.InvalidInputError, match="do not commute"):
         load_source(QuantumCircuit(2).compose(build_evolution(operator).to_gate()))
+
+
+def test_trotter_step_is_refused_as_the_base_of_a_library_gate():
+    gate = MCMTGate(PauliEvolutionGate(SparsePauliOp(["Z", "X"]), 1.5), 1, 1)
+    with pytest.raises(qlease.InvalidInputError, match="do not commute"):
+        load_source(QuantumCircuit(2).compose(gate))
+
+
+@pytest.mark.parametrize("name", ["rotation", "h", "evolution"])
+@pytest.mark.parametrize("control_state", [1, 3])
+def test_base_of_a_library_gate_keeps_its_definition(cluster, name, control_state):
+    body, circuit = QuantumCircuit(1, name=name, global_phase=0.7), QuantumCircuit(4)
+    body.ry(2.5, 0)
+    base_gate = PauliEvolutionGate(SparsePauliOp("Y"), 1.2) if name == "evolution" else body.to_gate()
+    circuit.h([0, 1])
+    circuit.append(MCMTGate(base_gate, 2, 2, ctrl_state=control_state), range(4))
+    circuit.h(0)
+    check_distributions(cluster, circuit)
 
 
 @pytest.mark.parametrize("is_grouped", [True, False])

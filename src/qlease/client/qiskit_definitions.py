@@ -8,7 +8,7 @@ from typing import Any
 
 import scipy.sparse
 from qiskit import QuantumCircuit
-from qiskit.circuit import AnnotatedOperation, Gate, Instruction
+from qiskit.circuit import AnnotatedOperation, CircuitInstruction, ControlledGate, Gate, Instruction
 from qiskit.circuit.library import PauliEvolutionGate, get_standard_gate_name_mapping
 from qiskit.quantum_info import SparseObservable, SparsePauliOp
 from qiskit.synthesis import LieTrotter
@@ -43,6 +43,9 @@ def _is_user_defined(operation: Any) -> bool:
     """`transpile` has better syntheses of the library's gates than their definitions."""
     if not isinstance(operation, Instruction):
         return False
+    # The synthesis of a gate such as `MCMTGate` uses its base gate, which can be the user's.
+    if isinstance(operation, ControlledGate) and not CircuitInstruction(operation.base_gate).is_standard_gate():
+        return operation.definition is not None
     is_library_class = operation.base_class.__module__.startswith("qiskit.circuit.library.")
     return (not is_library_class or operation.name in _STANDARD_NAMES) and operation.definition is not None
 

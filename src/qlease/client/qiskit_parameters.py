@@ -10,7 +10,7 @@ from qiskit import QuantumCircuit
 from qiskit.circuit import ForLoopOp, Parameter
 
 
-def bind_parameters(circuit: QuantumCircuit, values: Mapping[Parameter, float]) -> QuantumCircuit:
+def bind_parameters(circuit: QuantumCircuit, values: Mapping[Parameter, float | Parameter]) -> QuantumCircuit:
     """Return a copy with those of `values` that `circuit` uses. `circuit` stays unchanged."""
     # `has_control_flow_op` also counts `break_loop` and `continue_loop`, which have no block.
     if not circuit.has_control_flow_op() or not any(instruction.is_control_flow() for instruction in circuit.data):
@@ -23,7 +23,9 @@ def bind_parameters(circuit: QuantumCircuit, values: Mapping[Parameter, float]) 
     result, bound_instructions = outside_blocks.copy_empty_like(), iter(outside_blocks.data)
     for instruction in circuit.data:
         if instruction.is_control_flow():
-            blocks = [bind_parameters(block, values) for block in instruction.operation.blocks]
+            loop_parameter = instruction.operation.params[1] if instruction.name == "for_loop" else None
+            free_values = {parameter: value for parameter, value in values.items() if parameter != loop_parameter}
+            blocks = [bind_parameters(block, free_values) for block in instruction.operation.blocks]
             result.append(instruction.replace(operation=instruction.operation.replace_blocks(blocks)), copy=False)
         else:
             result.append(next(bound_instructions), copy=False)

@@ -32,6 +32,7 @@ from qlease.client.qiskit_blocks import append_circuit
 from qlease.client.qiskit_definitions import inline_definitions
 from qlease.client.qiskit_expressions import map_expressions
 from qlease.client.qiskit_parameters import bind_loop_parameters
+from qlease.client.qiskit_scopes import rename_local_variables
 from qlease.compiler.limits import MAX_LOOP_ITERATIONS
 from qlease.model.errors import InvalidInputError
 
@@ -143,7 +144,7 @@ def _normalize_registers(circuit: QuantumCircuit) -> QuantumCircuit:
 
 
 def _make_types_explicit(circuit: QuantumCircuit) -> QuantumCircuit:
-    """Return `circuit` with a cast on every integer literal, because the exporter drops their widths."""
+    """Return `circuit` with unique local names, and a cast on every integer literal, whose width the exporter drops."""
     if not circuit.count_ops().keys() & {"store", *_CONTROL_FLOW_NAMES}:
         return circuit
     result = circuit.copy_empty_like()
@@ -156,7 +157,7 @@ def _make_types_explicit(circuit: QuantumCircuit) -> QuantumCircuit:
 
 def _add_casts_to_operation(operation: Instruction) -> Instruction:
     if not isinstance(operation, Store):
-        operation = operation.replace_blocks(list(map(_make_types_explicit, operation.blocks)))
+        operation = rename_local_variables(operation.replace_blocks(list(map(_make_types_explicit, operation.blocks))))
     if isinstance(operation, ForLoopOp):
         values, parameter, body = operation.params
         # Qiskit before 2.6.3 exports a descending range with a wrong end. The server refuses a longer one either way.
