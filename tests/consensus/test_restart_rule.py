@@ -181,8 +181,9 @@ def test_vote_that_a_voter_cannot_store_counts_toward_no_majority():
     group.disks["c"].is_full = True
     group.commit(3)
     group.crash("a", "b")
-    group.start("b")
-    assert not group.run_until(group.find_leader, 3000)
+    term = group["d"].replica.term
+    group.start("b").run_for(3000)
+    assert group["d"].replica.term == term
 
 
 def test_cold_start_proceeds_when_the_longest_log_is_on_a_full_disk():

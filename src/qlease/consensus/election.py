@@ -254,7 +254,14 @@ class Election:
         member, log = self._member, self._member.log
         last_term = log.get_term(log.last_index)
         self._request = VoteRequest(
-            member.term, election_id, is_pre_vote, member.is_voter, last_term, log.last_index, overrides_priority
+            member.term,
+            election_id,
+            is_pre_vote,
+            member.is_voter,
+            last_term,
+            log.last_index,
+            overrides_priority,
+            member.history.summarize(),
         )
         self.grants, self._replied_peers, self._resend_ns = {}, set(), member.environment.read_clock() + self._step_ns
         for peer in member.peers:

@@ -60,10 +60,14 @@ class Vote(msgspec.Struct, frozen=True, array_like=True):
 
 
 class TimeGap(msgspec.Struct, frozen=True, array_like=True):
-    """The log time between two terms. A wall clock may have caused it, so it proves no passage of time."""
+    """The log time between two terms. A wall clock may have caused it, so it proves no passage of time.
+
+    `end_index` is that of the later term's first entry, or 0 if the snapshot's writer did not store it.
+    """
 
     end_ns: int
     duration_ns: int
+    end_index: int = 0
 
 
 class Position(msgspec.Struct, frozen=True, array_like=True):

@@ -21,7 +21,8 @@ def add_gap(gaps: tuple[TimeGap, ...], gap: TimeGap) -> tuple[TimeGap, ...]:
         return gaps
     index = min(range(MAX_GAP_COUNT), key=lambda index: gaps[index].duration_ns)
     shortest, successor = gaps[index : index + 2]
-    return (*gaps[:index], TimeGap(successor.end_ns, shortest.duration_ns + successor.duration_ns), *gaps[index + 2 :])
+    joined = TimeGap(successor.end_ns, shortest.duration_ns + successor.duration_ns, successor.end_index)
+    return (*gaps[:index], joined, *gaps[index + 2 :])
 
 
 def subtract_age(time_ns: int, age_ns: int, gaps: tuple[TimeGap, ...]) -> int:

@@ -4,6 +4,7 @@ from collections.abc import Collection, Sequence
 
 from qlease.consensus.apply_cost import ApplyCost
 from qlease.consensus.detached_log import EntryId
+from qlease.consensus.history import CommittedHistory
 from qlease.consensus.job_queue import NEVER
 from qlease.consensus.log_clock import LogClock
 from qlease.consensus.messages import Message
@@ -45,6 +46,7 @@ class Member:
         self.storage = storage
         self.limits = storage.limits
         self.log = storage.log
+        self.history = CommittedHistory(storage)
         self.applier = Applier(state_machine, storage.records)
         self.apply_cost = ApplyCost(self.limits.window_bytes)
         self.clock = LogClock(environment)

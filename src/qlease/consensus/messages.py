@@ -13,6 +13,14 @@ class Message(msgspec.Struct, frozen=True, array_like=True, gc=False):
     term: int
 
 
+class History(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The sender's last committed entry. `term_starts` encodes the index and time of some first entries of terms."""
+
+    commit_index: int = 0
+    commit_time_ns: int = 0
+    term_starts: bytes = b""
+
+
 class VoteRequest(Message, frozen=True, tag=0):
     """A pre-vote asks about `term + 1` and changes no state.
 
@@ -25,6 +33,7 @@ class VoteRequest(Message, frozen=True, tag=0):
     last_term: int
     last_index: int
     overrides_priority: bool = False
+    history: History = History()
 
 
 class VoteReply(Message, frozen=True, tag=1):
@@ -56,6 +65,7 @@ class Append(Message, frozen=True, tag=2):
     grace_ns: int
     round_trip_ns: int = 0
     is_follower_heard: bool = True
+    history: History = History()
 
 
 class AppendReply(Message, frozen=True, tag=3):
@@ -161,6 +171,12 @@ class ProbeReply(Message, frozen=True, tag=14):
     deadline_ns: int
 
 
+class HistoryConflict(Message, frozen=True, tag=15):
+    """The answer to a candidate that has another history."""
+
+    history: History
+
+
 _decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
     VoteRequest
     | VoteReply
@@ -177,6 +193,7 @@ _decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
     | LogExtension
     | Probe
     | ProbeReply
+    | HistoryConflict
 )
 
 

@@ -9,6 +9,7 @@ from qlease.consensus.deltas import DeltaReceiver, DeltaSender, DeltaStateMachin
 from qlease.consensus.election import Election
 from qlease.consensus.encoding import Vote
 from qlease.consensus.follower import Follower
+from qlease.consensus.history_filter import HistoryFilter
 from qlease.consensus.job_queue import NEVER
 from qlease.consensus.leader import NO_QUORUM, Leader
 from qlease.consensus.log_clock import subtract_age
@@ -56,6 +57,7 @@ class Replica(Member):
         self._election = Election(self)
         self._snapshotter = Snapshotter(self)
         self._repairer = RowRepairer(self)
+        self._history_filter = HistoryFilter(self)
         self._leader: Leader | None = None
         self._follower: Follower | None = None
         # Deltas are between committed states, so they outlast a change of leader.
@@ -144,6 +146,8 @@ class Replica(Member):
         if sender not in self.peers:
             return
         message = messages.decode_message(payload)
+        if not self._history_filter.accept_message(sender, message):
+            return
         if self._follower is not None and sender == self._follower.leader:
             self._follower.prober.record_bytes(len(payload))
         if isinstance(message, _LeaderMessage):

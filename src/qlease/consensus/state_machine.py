@@ -71,7 +71,9 @@ class Applier:
         """Apply the next entry and return the result of each command that it completes."""
         self._records.version = index = self.applied_index + 1
         try:
-            results = [self.state_machine.apply(command, entry.time_ns) for command in self._complete_commands(entry)]
+            results = [
+                self.state_machine.apply(command, entry.time_ns) for command in self._complete_commands(index, entry)
+            ]
         except msgspec.DecodeError as error:
             raise build_newer_format_error(f"log entry {index} cannot be decoded: {error}") from error
         self.state_machine.finish_entry(index, entry.time_ns)
@@ -81,12 +83,12 @@ class Applier:
     def skip_entry(self, entry: Entry) -> list[bytes]:
         """Count the next entry as applied, because a delta covers it. Return the commands that it completes."""
         self.applied_index += 1
-        return self._complete_commands(entry)
+        return self._complete_commands(self.applied_index, entry)
 
-    def _complete_commands(self, entry: Entry) -> list[bytes]:
+    def _complete_commands(self, index: int, entry: Entry) -> list[bytes]:
         if entry.term != self._term:
             self._term, self._fragments = entry.term, []
-            self.time_gaps = add_gap(self.time_gaps, TimeGap(entry.time_ns, entry.time_ns - self._time_ns))
+            self.time_gaps = add_gap(self.time_gaps, TimeGap(entry.time_ns, entry.time_ns - self._time_ns, index))
         self._time_ns = entry.time_ns
         commands = entry.commands[:-1] if entry.is_partial else entry.commands
         if commands and self._fragments:

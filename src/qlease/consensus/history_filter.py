@@ -1,0 +1,49 @@
+"""Drops the messages of peers that have another history, so that neither side changes the other."""
+
+import logging
+from typing import Final
+
+from qlease.consensus.encoding import StorageError
+from qlease.consensus.member import Member
+from qlease.consensus.messages import Append, HistoryConflict, Message, VoteRequest
+from qlease.model.node import SECOND
+
+_LOG_INTERVAL_NS: Final = 30 * SECOND
+
+_logger = logging.getLogger(__name__)
+
+
+class HistoryFilter:
+    def __init__(self, member: Member) -> None:
+        self._member = member
+        self._foreign_peers: set[str] = set()
+        # The leader and term of the last append that had no conflict.
+        self._checked_leader: tuple[str, int] | None = None
+        self._log_ns = 0
+
+    def accept_message(self, sender: str, message: Message) -> bool:
+        """Return whether `sender` has this history, as far as is known. Raise if a majority has another."""
+        member, is_append = self._member, isinstance(message, Append)
+        if is_append and (sender, message.term) == self._checked_leader and sender not in self._foreign_peers:
+            return True
+        if isinstance(message, Append | VoteRequest | HistoryConflict):
+            if not member.history.has_conflict(message.history):
+                self._foreign_peers.discard(sender)
+                self._checked_leader = (sender, message.term) if is_append else self._checked_leader
+                return not isinstance(message, HistoryConflict)
+            self._record_conflict(sender)
+            if isinstance(message, VoteRequest):
+                member.send(sender, HistoryConflict(member.term, member.history.summarize()))
+        return sender not in self._foreign_peers
+
+    def _record_conflict(self, sender: str) -> None:
+        member, now_ns = self._member, self._member.environment.read_clock()
+        self._foreign_peers.add(sender)
+        if member.has_quorum(self._foreign_peers):
+            raise StorageError(
+                f"{member.name} has committed other entries than {', '.join(sorted(self._foreign_peers))}. After a "
+                "forced recovery or a restore, start each replica that was not part of it with an empty directory"
+            )
+        if now_ns >= self._log_ns:
+            self._log_ns = now_ns + _LOG_INTERVAL_NS
+            _logger.error("%s ignores %s, which has committed other entries", member.name, sender)
