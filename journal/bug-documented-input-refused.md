@@ -14,6 +14,7 @@
 | An empty register | Its group was missing from the keys | It is kept, as in Qiskit |
 | A runaway loop that tests an array element, a `switch` or a subroutine's result | Refused only at a limit | The dry run evaluates them |
 | A runaway loop that tests a bit of an integer | Refused only at a limit | The dry run evaluates it |
+| A runaway loop that tests a `bit` variable, or counts a duration | Refused after 13 to 17 s | The dry run evaluates bits that have one name; durations count as integers |
 | `(~c)[1]`, which Qiskit exports | Only a name could be indexed | So can any expression |
 | `input float true` | Accepted, and read as the literal | Refused in version 3 |
 
@@ -22,6 +23,7 @@
 **Still refused.** `hqslib1.inc` declares `Rxxyyzz_zphase` as opaque. pytket's parser, pytket-quantinuum, PECOS and a search of public code and of Quantinuum's pages
 gave no matrix. A guessed order of its rotations could answer wrongly, so it is refused as opaque, unless the source defines it.
 
-Whether a loop ends is undecidable, so some runaway loops still run until a limit: those that test a `bit` variable, a duration, or an array while they also call a subroutine.
+Whether a loop ends is undecidable, so some runaway loops still run until a limit: those that test what the dry run does not evaluate, such as an angle, `rotl`, an aliased bit,
+or an array while they also call a subroutine. An expected failure in `test_dry_run.py` shows one.
 
 **Tests.** `tests/compiler/test_documented_input.py` and `tests/sampler/test_equivalence.py`.

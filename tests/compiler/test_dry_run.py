@@ -24,6 +24,9 @@ RUNAWAY_LOOPS = [
     "const int k = 2; def g(int m, qubit a) -> bool { x a; return m * m == k; } int n = 0; while (!g(n, q[0])) n += 1;",
     "int n = 0; while (true) { n += 4; x q[0]; if (n[1] || (n + 1)[1] == 1) break; }",
     "int[40] n = 0; while (true) { n += 1; x q[0]; if (n[-1] == 1 && n[n % 8]) break; }",
+    "bit done = 0; int n = 0; while (!done) { n += 1; h q[0]; if (n < 0) done = 1; }",
+    'bit[4] b = "0001"; while (b != 0) { b = b << 1 | b >> 3; x q[0]; }',
+    "duration d = 1ns; while (d < 1s) { delay[d] q[0]; d += 0.5ns; }",
 ]
 TYPES = ["int", "int", "uint", "int[5]", "uint[4]", "uint[32]", "float", "bool"]
 OPERATORS = ["+", "-", "*", "/", "%", "&", "|", "^", "<<", ">>", "**", "<", "<=", "==", "!=", ">", "&&", "||"]
@@ -48,6 +51,20 @@ def test_runaway_loop_that_tests_a_bit_of_an_integer_is_refused_early(builders, 
     with pytest.raises(LimitExceededError):
         parse_source(HEADER + "uint[32] n = 0; while (true) { n += 2; x q[0]; if (n[0]) break; }")
     assert builders[-1].get_work()[1] < 2 * limits.UNCHECKED_STEPS
+
+
+@pytest.mark.xfail(reason="the dry run does not evaluate `rotl`", raises=AssertionError, strict=True)
+def test_runaway_loop_that_tests_a_function_of_bits_is_refused_early(builders, monkeypatch):
+    monkeypatch.setattr(limits, "MAX_OPERATIONS", 20_000)
+    with pytest.raises(LimitExceededError):
+        parse_source(HEADER + "uint[4] n = 1; int i = 0; while (n != 0) { n = rotl(n, 1); i += 1; x q[0]; }")
+    assert builders[-1].get_work()[1] < 2 * limits.UNCHECKED_STEPS
+
+
+def test_loop_over_durations_is_accepted_up_to_the_limit(monkeypatch):
+    monkeypatch.setattr(limits, "MAX_OPERATIONS", 5002)
+    source = HEADER + "duration d = 0.5ns; while (d <= 2.5us) { delay[d] q[0]; d += 0.5ns; }"
+    assert parse_source(source).operation_count == 5002
 
 
 def build_expression(random, depth=2):
@@ -115,7 +132,18 @@ def build_calling_loop(seed):
     )
 
 
-@pytest.mark.parametrize("build_source", [build_loop, build_array_loop, build_calling_loop])
+def build_bit_loop(seed):
+    """Return a random loop whose `b` is a `bit` variable, and whose `d` can be an alias of it."""
+    random = Random(seed)
+    outer, inner = random.choices([("int d = 2;", ""), ("let d = b;", ""), ("", "let d = b;")], (8, 1, 1))[0]
+    body = " ".join(build_statement(random, 2) for _ in range(2))
+    return (
+        f"{HEADER} int a = 1; {random.choice(('bit', 'bit[4]'))} b = 1; {outer}"
+        f"for n in [1:12] {{ {inner} a = a + n; x q[0]; {body} }}"
+    )
+
+
+@pytest.mark.parametrize("build_source", [build_loop, build_array_loop, build_calling_loop, build_bit_loop])
 def test_counts_of_random_loops_are_lower_bounds_and_mostly_exact(builders, monkeypatch, build_source):
     valid_count = exact_count = 0
     for seed in range(500):

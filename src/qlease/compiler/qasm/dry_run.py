@@ -20,7 +20,7 @@ from qlease.compiler.qasm.numbers import COMPARISONS, FUNCTIONS_BY_SYMBOL
 from qlease.compiler.qasm.operators import apply_binary, apply_unary
 from qlease.compiler.qasm.symbols import SymbolTable, Variable
 from qlease.compiler.qasm.syntax import Statement
-from qlease.compiler.qasm.values import BOOL, FLOAT, INT, PLAIN_TYPES, ScalarType, Sized, Value, get_type
+from qlease.compiler.qasm.values import BOOL, FLOAT, INT, PLAIN_TYPES, Clbits, ScalarType, Sized, Value, Word, get_type
 from qlease.compiler.qasm.work_bounds import Work, can_leave, list_written_names, walk_statements
 from qlease.model.errors import InvalidInputError
 
@@ -76,7 +76,12 @@ def _locate_element(array: Any, indices: Sequence[int]) -> tuple[list[Value], in
 
 
 def count_loop_work(
-    loop: Loop, values: Sequence[Value], symbols: SymbolTable, bound_leaf: Callable[[Statement], Work], limit: Work
+    loop: Loop,
+    values: Sequence[Value],
+    symbols: SymbolTable,
+    read_bits: Callable[[Clbits], Value],
+    bound_leaf: Callable[[Statement], Work],
+    limit: Work,
 ) -> Work:
     """Return the work of the rest of `loop`, or of its start until that exceeds `limit`.
 
@@ -85,7 +90,7 @@ def count_loop_work(
     if _count_steps([loop]) > _MAX_STEP_COUNT:
         return Work()
     try:
-        return Work(*_Translator(symbols, bound_leaf, limit).build_function(loop, values)())
+        return Work(*_Translator(symbols, read_bits, bound_leaf, limit).build_function(loop, values)())
     except (SyntaxError, RecursionError, MemoryError):
         # Python's limits on nesting are lower than those of the source.
         return Work()
@@ -96,7 +101,7 @@ def _count_steps(body: list[Statement]) -> int:
 
 
 def _unwrap_number(value: Value) -> Value:
-    if isinstance(value, Sized) and value.type.name in ("int", "uint"):
+    if isinstance(value, Sized) and value.type.name in ("int", "uint", "bit"):
         return value.value
     if type(value) not in PLAIN_TYPES:
         raise _UnknownValueError
@@ -139,8 +144,17 @@ class _Translator:
     `_callers` lists the subroutines that are being translated, each to a function in `_function_lines`.
     """
 
-    def __init__(self, symbols: SymbolTable, bound_leaf: Callable[[Statement], Work], limit: Work) -> None:
+    def __init__(
+        self,
+        symbols: SymbolTable,
+        read_bits: Callable[[Clbits], Value],
+        bound_leaf: Callable[[Statement], Work],
+        limit: Work,
+    ) -> None:
         self._symbols = symbols
+        self._read_bits = read_bits
+        # The `bit` variables that the loop assigns, or None if it declares an alias, which can assign any.
+        self._written_bits: dict[str, Clbits] | None = None
         self._bound_leaf = bound_leaf
         self._limit_test = " or ".join(f"{name} > {count}" for name, count in limit._asdict().items())
         self._arguments: dict[str, Any] = {}
@@ -152,6 +166,10 @@ class _Translator:
         self._elements: str | None = None
 
     def build_function(self, loop: Loop, values: Sequence[Value]) -> Callable[[], tuple[int, int, int]]:
+        statements = list(walk_statements([loop]))
+        if not any(isinstance(statement, syntax.Alias) for statement in statements):
+            symbols = {name: self._symbols.get_symbol(name) for item in statements for name in list_written_names(item)}
+            self._written_bits = {name: symbol for name, symbol in symbols.items() if isinstance(symbol, Clbits)}
         # A subroutine can change an array.
         self._elements = None if loop.has_calls else self._add_argument(_Elements())
         with self._open_block("try:"):
@@ -353,9 +371,20 @@ class _Translator:
         symbol = self._symbols.scopes[0].get(name) if self._callers else self._symbols.get_symbol(name)
         if name not in scope and isinstance(symbol, Variable) and (symbol.is_constant or not self._callers):
             scope[name] = _Local(self._add_argument(_unwrap_number(symbol.value)), symbol.type)
+        if name not in scope and isinstance(symbol, Clbits) and not self._callers:
+            scope[name] = self._create_bit_local(name, symbol)
         if (local := scope.get(name)) is None:
             raise _UnknownValueError
         return local
+
+    def _create_bit_local(self, name: str, clbits: Clbits) -> _Local | None:
+        """Return the local of a `bit` variable, unless it is measured or the loop can change it under another name."""
+        if self._written_bits is None or isinstance(value := self._read_bits(clbits), Clbits | Word):
+            return None
+        indices = set(clbits.indices)
+        if any(other != name and not indices.isdisjoint(bits.indices) for other, bits in self._written_bits.items()):
+            return None
+        return _Local(self._add_argument(_unwrap_number(value)), get_type(clbits))
 
     def _convert_term(self, target: ScalarType, term: _Term) -> _Term:
         if get_type(term.sample) == target != INT:

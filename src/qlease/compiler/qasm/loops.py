@@ -17,7 +17,7 @@ from qlease.compiler.qasm.expressions import Scope
 from qlease.compiler.qasm.numbers import FUNCTIONS_BY_SYMBOL
 from qlease.compiler.qasm.symbols import SymbolTable, Variable
 from qlease.compiler.qasm.syntax import Statement
-from qlease.compiler.qasm.values import Sized, Value, get_type, require_number
+from qlease.compiler.qasm.values import Duration, Sized, Value, get_type, require_number
 from qlease.compiler.qasm.work_bounds import Work, WorkAnalyzer, can_leave, list_written_names, walk_statements
 from qlease.model.errors import InvalidInputError, LimitExceededError
 
@@ -58,7 +58,8 @@ class LoopChecker:
             index += 1
         maximum = Work(limits.MAX_OPERATIONS, limits.MAX_LOOP_ITERATIONS, limits.MAX_EXPANSION_STEPS)
         remaining = maximum.add(Work(len(builder.rows), *builder.get_work()), -1)
-        self._check_work(count_loop_work(loop, values[index:], self._symbols, self._analyzer.bound_leaf, remaining))
+        read_bits, bound_leaf = self._scope.read_bits, self._analyzer.bound_leaf
+        self._check_work(count_loop_work(loop, values[index:], self._symbols, read_bits, bound_leaf, remaining))
         yield from itertools.repeat(None)
 
     def watch_while_loop(self, loop: syntax.WhileLoop) -> Iterator[None]:
@@ -126,7 +127,12 @@ class LoopChecker:
         yield
         count = math.inf
         for (name, symbol, bound, _), previous in zip(comparisons, previous_values, strict=True):
-            values = (previous, self._scope.get_value(name, loop.position), bound(self._scope))
+            values = [previous, self._scope.get_value(name, loop.position), bound(self._scope)]
+            durations = [value.seconds for value in values if isinstance(value, Duration)]
+            if len(durations) == len(values):
+                # In units of their common denominator, durations are integers.
+                denominator = math.lcm(*(seconds.denominator for seconds in durations))
+                values = [int(seconds * denominator) for seconds in durations]
             if not all(
                 type(value) in (int, float) or (isinstance(value, Sized) and value.type.name in ("int", "uint"))
                 for value in values
