@@ -20,8 +20,19 @@ nothing used later.
 That is outside the octahedron of stabilizer states, so no mixture of Clifford operations is this channel. Every such state can be distilled to a magic state
 (Reichardt, "Quantum universality from magic states distillation applied to CSS codes", 2005). Clifford gates, feed-forward and delays on one processor with T1,
 beside a noiseless one, are therefore universal, and a polynomial exact sampler for them would simulate any quantum computer. The same holds for a wide
-non-Clifford component at any T2. A sum over stabilizer states would be exact but exponential in a shot's damping events, so it would only move the limit; it was not built.
+non-Clifford component at any T2.
 With T2 <= T1 the limit is the CPU budget alone, and fewer shots are exact. One case of `test_relaxation_is_exact_within_a_wide_clifford_component` shows the rest.
+
+**Failed attempt: a sum over stabilizer states.** A prototype kept a sparse vector in the Clifford frame, and dropped amplitudes below 1e-8. Without a decay, each wait
+still applies a I + b Z, which can double the terms. One trajectory of that test's circuit (1,141 waits, T2 = 2 T1), without its measurements, one run each:
+
+| T1 | Median decay of a wait | Terms | CPU seconds |
+|---|---|---|---|
+| 100 ms | 0.0001 | 26,332 | 1.2 |
+| 10 ms | 0.001 | 1.6 million, when stopped at wait 1,066 | 60 |
+| 1 ms | 0.01 | 4 million, when stopped at wait 324 | 19 |
+
+Even in the first row, about 15% of the shots have a decay in a short wait and need their own trajectory, so 1,000 shots would take three times the budget.
 
 **Cost.** CPU seconds on `superconducting`, one run each on a busy machine, with the plan's estimate in parentheses. Surface codes of d rounds and
 1,024 shots: d = 3 0.05 (0.06), d = 5 0.6 (0.5), d = 9 7.7 (15); d = 15 exceeds the budget. d = 3 with 100,000 shots 4.1 (4.7). Sixty qubits with 480 random CZ and
