@@ -50,6 +50,43 @@ def test_minority_whose_log_is_unreadable_is_rebuilt_after_a_cold_start(monkeypa
     assert not [name for name in group.disks["a"].files if name.startswith(("damaged-", "rebuilding-"))]
 
 
+def lose_databases(group, names):
+    for name in names:
+        assert "log-000000000001" not in group.disks[name].files
+        group.disks[name].database = MemoryDisk().database
+
+
+@pytest.mark.parametrize("missed_count", [1, 2, 5])
+def test_replica_that_is_behind_does_not_replace_the_logs_that_a_majority_has_set_aside(missed_count):
+    group = stop_after_commits(60).start()
+    group.wait_for_convergence()
+    group.crash("c")
+    command = group.commit(missed_count)
+    group.crash()
+    databases = {name: group.disks[name].database for name in "ab"}
+    lose_databases(group, databases)
+    for _ in range(2):
+        assert not group.start().run_until(group.find_leader, 3000)
+        group.crash()
+    for name in databases:
+        assert any(command in content for file, content in group.disks[name].files.items() if "damaged-log" in file)
+
+
+@pytest.mark.parametrize("names", ["a", "ab"])
+def test_group_recovers_if_no_acknowledged_entry_is_only_in_logs_that_were_set_aside(names):
+    group = stop_after_commits(60).start()
+    assert (leader := group.wait_for_convergence()).name == "a"
+    group.isolate("a")
+    group.propose(leader)
+    group.run_for(20)
+    group.crash()
+    group.cut_links.clear()
+    lose_databases(group, names)
+    group.start().check_final_state()
+    group.run_for(100)
+    assert not [name for name in group.disks["a"].files if name.startswith(("damaged-", "rebuilding-"))]
+
+
 def test_second_failure_does_not_replace_the_files_that_were_set_aside():
     disk = MemoryDisk()
     for content in (b"last copy", b"empty"):

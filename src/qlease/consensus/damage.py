@@ -1,9 +1,10 @@
 """Sets a replica's unusable files aside. They may be the last copy, so they stay until a leader replaces them."""
 
+import re
 import string
 from typing import Final
 
-from qlease.consensus.detached_log import DETACHED_PREFIX
+from qlease.consensus.detached_log import DETACHED_PREFIX, EntryId
 from qlease.consensus.file_system import FileSystem
 from qlease.consensus.recovery import SEGMENT_PREFIX, SNAPSHOT_FILE
 
@@ -12,6 +13,8 @@ _SALVAGED_PREFIX: Final = "salvaged-"
 # The name of this file ends in the highest index that was committed in the files that were set aside. It is empty, so
 # that a full disk can hold it.
 _LOST_INDEX_PREFIX: Final = "rebuilding-"
+# The same for the term and index of their last entry, which may have been acknowledged.
+_LOST_END_PATTERN: Final = re.compile(r"rebuilding-end-(\d+)-(\d+)")
 # This empty file says that the log was set aside after a read error, so that its length is unknown.
 _UNREAD_LOG_MARKER: Final = "rebuilding-unread"
 # The name of a damaged snapshot in releases up to 0.5.0.
@@ -66,15 +69,25 @@ def write_lost_index(files: FileSystem, index: int) -> None:
     files.write_file(f"{_LOST_INDEX_PREFIX}{index}", 0, b"")
 
 
+def read_lost_end(files: FileSystem) -> EntryId:
+    matches = filter(None, map(_LOST_END_PATTERN.fullmatch, files.list_files()))
+    return max(((int(match[1]), int(match[2])) for match in matches), default=(0, 0))
+
+
+def write_lost_end(files: FileSystem, end: EntryId) -> None:
+    files.write_file(f"{_LOST_INDEX_PREFIX}end-{end[0]}-{end[1]}", 0, b"")
+
+
 def is_rebuilding(files: FileSystem) -> bool:
     return bool(read_lost_index(files) or list_damaged_files(files) or has_unread_log(files))
 
 
 def finish_rebuild(files: FileSystem) -> None:
     remove_damaged_files(files)
-    files.remove_file(_UNREAD_LOG_MARKER)
-    for index in _list_lost_indices(files):
-        files.remove_file(f"{_LOST_INDEX_PREFIX}{index}")
+    # The lost index goes last, because it shows that the rebuild has not ended.
+    for name in reversed(files.list_files()):
+        if name.startswith(_LOST_INDEX_PREFIX):
+            files.remove_file(name)
 
 
 def abandon_rebuild(files: FileSystem) -> None:

@@ -204,7 +204,7 @@ class Election:
         has_priority = member.name == member.preferred_leader and not (member.is_voter or request.is_voter)
         has_priority &= (request.last_term, request.last_index) == log.get_entry_id(log.last_index)
         has_priority &= not request.overrides_priority
-        is_refused = self.has_live_leader() or (has_priority and self._is_disk_usable())
+        is_refused = self.has_live_leader() or (has_priority and self._is_disk_usable(request))
         is_granted = self._is_eligible(request, is_leading) and not is_refused
         if is_granted and not (log.jobs.is_idle or self._may_vote_from_memory()):
             self._waiting_pre_votes[candidate], is_granted = request, False
@@ -287,13 +287,17 @@ class Election:
 
     def _has_enough_grants(self, grants: dict[str, VoteReply]) -> bool:
         member = self._member
-        usable_disk_count = self._is_disk_usable() + sum(reply.is_disk_usable for reply in grants.values())
+        assert self._request is not None
+        usable_disk_count = self._is_disk_usable(self._request) + sum(reply.is_disk_usable for reply in grants.values())
         if 2 * usable_disk_count <= len(member.members):
             return False
         return member.has_won_election([member.name, *grants], [member.name, *_list_usable_voters(grants)])
 
-    def _is_disk_usable(self) -> bool:
-        return not (self._member.storage.has_unread_log or self._may_vote_from_memory())
+    def _is_disk_usable(self, request: VoteRequest) -> bool:
+        """Return whether this replica can store its vote, and knows that it held no entry that the candidate lacks."""
+        storage = self._member.storage
+        is_log_known = not storage.has_unread_log and (request.last_term, request.last_index) >= storage.lost_end
+        return is_log_known and not self._may_vote_from_memory()
 
     def _may_vote_from_memory(self) -> bool:
         """A unanimous election must not wait for a disk that rejects writes. A majority still stores its votes."""
@@ -328,7 +332,7 @@ class Election:
             member.is_voter,
             member.incarnation,
             *times_ns,
-            self._is_disk_usable() and (request.is_pre_vote or member.log.is_vote_durable),
+            self._is_disk_usable(request) and (request.is_pre_vote or member.log.is_vote_durable),
         )
         member.send(candidate, reply)
 

@@ -43,7 +43,8 @@ class VoteReply(Message, frozen=True, tag=1):
     incarnation: int
     log_time_ns: int | None
     wall_time_ns: int
-    # False if the replica could not read its log, or cannot store this vote.
+    # False if the replica could not read its log, has set aside a more recent one than the candidate's, or cannot
+    # store this vote.
     is_disk_usable: bool = True
 
 

@@ -120,3 +120,14 @@ def read_log(files: FileSystem, base: Position) -> StoredLog:
     del log.entries[:covered_count]
     log.commit_index = min(log.commit_index, base.index + len(log.entries))
     return log
+
+
+def read_log_end(files: FileSystem) -> tuple[int, tuple[int, int]]:
+    """Return the commit index and the last term and index that any frames show, even behind a gap."""
+    commit_index, end = 0, (0, 0)
+    for name in list_segments(files):
+        for payload, _ in iterate_frames(read_content(files, name), name):
+            frame = _frame_decoder.decode(payload)
+            commit_index = max(commit_index, frame.commit_index)
+            end = frame.entries[-1].term, frame.first_index + len(frame.entries) - 1
+    return commit_index, end

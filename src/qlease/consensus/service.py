@@ -230,7 +230,9 @@ class ReplicatedService:
         if not rejects_writes and (replica.is_voter or replica.leader):
             return None
         last_index = max(log.last_index, log.detached.end[1])
-        return StorageStatus(last_index, storage.known_commit_index, storage.has_unread_log, rejects_writes)
+        return StorageStatus(
+            last_index, storage.known_commit_index, storage.has_unread_log, rejects_writes, storage.lost_end[1]
+        )
 
     def _report_leadership(self) -> None:
         term = self.replica.term if self.replica.is_leader else None

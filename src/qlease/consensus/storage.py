@@ -19,6 +19,7 @@ from qlease.consensus.recovery import (
     UnreadableFileError,
     list_segments,
     read_log,
+    read_log_end,
     read_replaceable_content,
     read_snapshot,
     read_vote,
@@ -67,8 +68,8 @@ class Storage:
     """Recovers the stored state on construction. The log and the bulk data (records, snapshots) are written apart.
 
     `is_current` is whether `voter_record` proves that the disk holds all that an earlier process promised. The files
-    show that `known_commit_index` was committed, even if the log no longer reaches it. With `has_unread_log`, any
-    number of later entries may have been.
+    show that `known_commit_index` was committed, even if the log no longer reaches it. Those up to `lost_end`, where
+    a log that was set aside ended, may have been too, and with `has_unread_log` any number.
 
     `force_recovery` makes the replica vote at once, trusting a disk that may be old. It gains availability when a
     majority has restarted and another replica cannot return. It is off by default because it MAY LOSE ACKNOWLEDGED
@@ -104,6 +105,7 @@ class Storage:
             record_writer.discard_after(self.log.last_index)
             damage.abandon_rebuild(files)
         self._is_rebuilding, self.has_unread_log = damage.is_rebuilding(files), damage.has_unread_log(files)
+        self.lost_end = damage.read_lost_end(files)
 
     def start_voter_record(self) -> None:
         """Keep the voter record equal to the durable state from now on. Only a voter may call this."""
@@ -115,6 +117,7 @@ class Storage:
         """Remove the files that were set aside. Call this once the replica has everything that is committed."""
         if self._is_rebuilding:
             self._is_rebuilding = self.has_unread_log = False
+            self.lost_end = (0, 0)
             _logger.info("the rebuild has ended, and the damaged files are removed")
             self.bulk_jobs.submit(lambda: damage.finish_rebuild(self._bulk_files))
 
@@ -190,11 +193,14 @@ class Storage:
         names = [*reversed(list_segments(files)), *({SNAPSHOT_FILE} & {*files.list_files()})]
         invalid_names = [name for name in names if name not in valid_names]
         last_index = stored.base.index + len(stored.entries)
+        commit_index, log_end = read_log_end(files) if invalid_names else (0, (0, 0))
+        self.known_commit_index = max(self.known_commit_index, commit_index)
         has_lost_entries = last_index < self.known_commit_index
         if invalid_names:
             _logger.warning("%s are corrupt, or depend on files that are corrupt or missing", sorted(invalid_names))
         if (has_lost_entries or self.force_recovery) and invalid_names:
             damage.write_lost_index(files, self.known_commit_index)
+            damage.write_lost_end(files, log_end)
             damage.set_aside(files, invalid_names)
         else:
             for name in invalid_names:

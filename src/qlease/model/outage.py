@@ -12,6 +12,8 @@ class StorageStatus(msgspec.Struct, frozen=True):
     known_commit_index: int
     has_unread_log: bool
     rejects_writes: bool
+    # The last index of a log that the replica has set aside.
+    lost_last_index: int = 0
 
 
 def is_unwritable(status: StorageStatus | None) -> bool:
@@ -31,7 +33,9 @@ def describe_storage_outage(
     if len(disks) < len(members):
         return describe_unwritable_disks(unwritable) if 2 * len(unwritable) > len(members) else None
     unreadable = [name for name, disk in disks.items() if disk.has_unread_log]
-    commit_index = max(disk.known_commit_index for disk in disks.values())
+    # An entry that a majority has set aside was acknowledged, or could have been.
+    majority_index = sorted(disk.lost_last_index for disk in disks.values())[(len(members) - 1) // 2]
+    commit_index = max(majority_index, *(disk.known_commit_index for disk in disks.values()))
     has_lost_entries = all(disk.last_index < commit_index for disk in disks.values())
     if not has_lost_entries and 2 * len({*unreadable, *unwritable}) < len(members):
         return None
