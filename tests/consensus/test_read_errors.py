@@ -75,7 +75,8 @@ def test_replica_that_is_behind_does_not_replace_the_logs_that_a_majority_has_se
 @pytest.mark.parametrize("names", ["a", "ab"])
 def test_group_recovers_if_no_acknowledged_entry_is_only_in_logs_that_were_set_aside(names):
     group = stop_after_commits(60).start()
-    assert (leader := group.wait_for_convergence()).name == "a"
+    leader = group.wait_for_convergence()
+    assert leader.name == "a"
     group.isolate("a")
     group.propose(leader)
     group.run_for(20)
