@@ -5,6 +5,7 @@ OpenQASM 3 exporter look up a nested condition's bits and registers by name inst
 """
 
 import functools
+from collections import Counter
 from collections.abc import Sequence
 from typing import Any
 
@@ -45,8 +46,7 @@ def _append_block(
         )
         operation = instruction.operation
         if instruction.is_control_flow():
-            mapped_set = set(mapped.clbits)
-            registers = [register for register in destination.cregs if mapped_set.issuperset(register)]
+            registers = _list_registers(destination, mapped.clbits)
             blocks = [QuantumCircuit([*mapped.qubits, *mapped.clbits], *registers) for _ in operation.blocks]
             for block, source_block in zip(blocks, operation.blocks, strict=True):
                 _append_block(block, source_block, mapped.qubits, mapped.clbits, scopes)
@@ -54,6 +54,12 @@ def _append_block(
         if instruction.is_control_flow() or instruction.name == "store":
             mapped = mapped.replace(operation=_resolve_expressions(destination, scopes, operation))
         destination.append(mapped, copy=False)
+
+
+def _list_registers(circuit: QuantumCircuit, clbits: Sequence[Clbit]) -> list[ClassicalRegister]:
+    """Return the registers of `circuit` that have only bits of `clbits`."""
+    counts = Counter(register for clbit in clbits for register, _ in circuit.find_bit(clbit).registers)
+    return [register for register, count in counts.items() if count == register.size]
 
 
 def _resolve_expressions(destination: QuantumCircuit, scopes: _Scopes, operation: Instruction) -> Instruction:
@@ -74,10 +80,10 @@ def _resolve_leaf(destination: QuantumCircuit, scopes: _Scopes, leaf: Any) -> An
         return expr.lift(_resolve_leaf(destination, scopes, leaf.var))
     if isinstance(leaf, Clbit):
         return _resolve_clbit(scopes, leaf)
-    if not isinstance(leaf, ClassicalRegister):
+    if not isinstance(leaf, ClassicalRegister) or not leaf.size:
         return leaf
     clbits = [_resolve_clbit(scopes, clbit) for clbit in leaf]
-    register = next((register for register in destination.cregs if list(register) == clbits), None)
+    register = next((register for register in _list_registers(destination, clbits) if list(register) == clbits), None)
     return _join_clbits(clbits, types.Uint(len(clbits))) if register is None else register
 
 
