@@ -21,6 +21,10 @@ where a stale leader counts the old host and one informed follower.
 
 Replacing a coordinator's host now reconnects the other replicas of its groups once, which can cause an election. A stale replica that cannot write the file is cut off until it gets the cluster file.
 
+The first version ignored a corrupt or missing `host-epochs`, which an independent model suspected from reading. The replica then restarted as a voter and elected a leader with the old host.
+The file now has a checksum and a second copy beside the voter record, and each repairs the other. A reboot loses that copy together with the right to vote, and the peers that restore the vote send the epochs.
+Starting as a non-voter after damage was rejected, because a missing file is no detectable damage.
+
 ## Test
 
-`test_replica_with_a_stale_cluster_file_refuses_the_replaced_host` in `tests/cluster/test_deployment.py`.
+`test_replica_with_a_stale_cluster_file_refuses_the_replaced_host` in `tests/cluster/test_deployment.py`, with a truncated, a changed and a deleted file.

@@ -19,7 +19,7 @@ from qlease.cluster.deployment import replace_host, write_deployment
 from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.doctor import examine_cluster
 from qlease.cluster.group_markers import MARKER_DIRECTORY
-from qlease.cluster.host_epochs import EPOCHS_FILE
+from qlease.cluster.host_epochs import EPOCHS_FILE, MEMORY_COPY_SUFFIX
 from qlease.cluster.identity import IDENTITY_FILE
 from qlease.cluster.launcher import open_cluster
 from qlease.cluster.partial_restore import PENDING_FILE
@@ -66,7 +66,8 @@ def remove_voter_records(tmp_path):
         for epoch in range(3):
             addresses = {name: msgspec.structs.replace(plan.config.addresses[name], epoch=epoch)}
             config = msgspec.structs.replace(plan.config, addresses=addresses)
-            get_record_path(plan.directory, config, name).unlink(missing_ok=True)
+            for suffix in ("", MEMORY_COPY_SUFFIX):
+                get_record_path(plan.directory, config, name).with_suffix(suffix).unlink(missing_ok=True)
 
 
 @contextlib.contextmanager
@@ -371,7 +372,15 @@ def test_node_of_a_replaced_host_does_not_restart_with_the_new_epoch(tmp_path):
         assert not cluster.query_statistics(["worker-0"])
 
 
-def test_replica_with_a_stale_cluster_file_refuses_the_replaced_host(tmp_path):
+EPOCH_FILE_FAULTS = {
+    "truncated": lambda path: os.truncate(path, 5),
+    "flipped bit": lambda path: path.write_bytes(path.read_bytes().replace(b'-c0":1', b'-c0":0')),
+    "deleted": lambda path: path.unlink(),
+}
+
+
+@pytest.mark.parametrize("fault", EPOCH_FILE_FAULTS)
+def test_replica_with_a_stale_cluster_file_refuses_the_replaced_host(tmp_path, fault):
     write_plan(tmp_path, "--no-tls")
     cluster = open_cluster(tmp_path / "plan")
     old_host, stale_host, informed_host = (cluster.config.addresses[f"catalog-c{index}"].host for index in range(3))
@@ -393,6 +402,7 @@ def test_replica_with_a_stale_cluster_file_refuses_the_replaced_host(tmp_path):
             # The new host never runs, so only the informed peer can tell the stale one.
             wait_until(lambda: len(list(tmp_path.glob(f"old/{stale_host}/nodes/*/{EPOCHS_FILE}"))) == 2, 30)
         for group in groups:
+            EPOCH_FILE_FAULTS[fault](tmp_path / f"old/{stale_host}/nodes/{group}-c1/{EPOCHS_FILE}")
             open_cluster(tmp_path / "old" / stale_host).restart_node(f"{group}-c1")
         stack.enter_context(run_host(tmp_path / "old", old_host))
         wait_until(lambda: len(list_leaders()) == 4)

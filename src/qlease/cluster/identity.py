@@ -3,36 +3,33 @@
 A log's terms and indices cannot show that, because every group counts from 1.
 """
 
-import contextlib
 import hashlib
 import logging
 import secrets
 from collections.abc import Collection
 from pathlib import Path
-from typing import Final, TypeVar
+from typing import Final
 
 import msgspec
 
+from qlease.cluster.checked_records import read_record, write_record
 from qlease.cluster.config import ClusterConfig, get_group_name, list_replica_groups, list_replicas
 from qlease.cluster.directory import ClusterDirectory, create_directory, tolerate_full_disk, write_file_atomically
 from qlease.cluster.log_comparison import StoredPositions, Verdict, judge_stopped_group
 from qlease.cluster.replica_content import read_replica_content
-from qlease.consensus.file_system import DiskFileSystem, sync_path
-from qlease.consensus.recovery import SEGMENT_PREFIX, SNAPSHOT_FILE, UnreadableFileError, read_replaceable_content
-from qlease.model.errors import DOWNGRADE_HINT, InvalidInputError
+from qlease.consensus.file_system import sync_path
+from qlease.consensus.recovery import SEGMENT_PREFIX, SNAPSHOT_FILE, UnreadableFileError
+from qlease.model.errors import InvalidInputError
 from qlease.model.layout import get_role
 from qlease.model.testbed import Testbed
 
 IDENTITY_FILE: Final = "identity"
-FORMAT_VERSION: Final = 1
 UNVERIFIED_PREFIX: Final = "unverified-"
 FOREIGN_LOG_HINT: Final = (
     "so one may hold the data of another group, cluster or copy; put the replica's own directory there, or an empty one"
 )
 
 logger = logging.getLogger(__name__)
-
-Record = TypeVar("Record", bound=msgspec.Struct)
 
 
 class ReplicaIdentity(msgspec.Struct, frozen=True):
@@ -48,11 +45,6 @@ class _StartHistory(msgspec.Struct, frozen=True):
     """A random ID for each `cluster up`. A copy of the data directory lacks those that follow the copying."""
 
     start_ids: list[str]
-
-
-class _Envelope(msgspec.Struct, frozen=True):
-    version: int
-    content: msgspec.Raw
 
 
 def get_cluster_id(config: ClusterConfig) -> str:
@@ -75,7 +67,7 @@ class IdentityChecker:
         self._directory = directory
         self._config = config
         self._layout_digest = compute_layout_digest(config)
-        history = _read_record(directory.start_history_file, _StartHistory) if config.is_local else None
+        history = read_record(directory.start_history_file, _StartHistory) if config.is_local else None
         self._start_ids = history.start_ids if history else []
 
     def check_replica(self, name: str) -> None:
@@ -132,7 +124,7 @@ class IdentityChecker:
         if self._read_identity(name) == (identity := self._build_identity(name)):
             return
         with tolerate_full_disk(path / IDENTITY_FILE):
-            _write_record(path / IDENTITY_FILE, identity)
+            write_record(path / IDENTITY_FILE, identity)
 
     def record_start(self) -> None:
         """Check every replica of a single-machine cluster, and then add a start to its history."""
@@ -149,7 +141,7 @@ class IdentityChecker:
                 self.apply_verdict(name, verdicts.get(name, Verdict("verified")))
         self._start_ids.append(secrets.token_hex(8))
         with tolerate_full_disk(self._directory.start_history_file):
-            _write_record(self._directory.start_history_file, _StartHistory(self._start_ids))
+            write_record(self._directory.start_history_file, _StartHistory(self._start_ids))
 
     def _check_groups_exist(self) -> None:
         """Replicas that are all empty would elect a leader, and report the group's programs or users as unknown."""
@@ -179,7 +171,7 @@ class IdentityChecker:
         return ReplicaIdentity(get_cluster_id(self._config), self._layout_digest, get_group_name(name), start_id)
 
     def _read_identity(self, name: str) -> ReplicaIdentity | None:
-        return _read_record(self._directory.get_node_directory(name) / IDENTITY_FILE, ReplicaIdentity)
+        return read_record(self._directory.get_node_directory(name) / IDENTITY_FILE, ReplicaIdentity)
 
 
 def check_data_directory(directory: ClusterDirectory) -> None:
@@ -210,25 +202,3 @@ def _set_files_aside(directory: Path) -> Path:
         for synced_path in (destination, directory):
             sync_path(synced_path)
     return destination
-
-
-def _compute_checksum(line: bytes) -> bytes:
-    return hashlib.sha256(line).hexdigest().encode()
-
-
-def _write_record(path: Path, record: msgspec.Struct) -> None:
-    """Write a line of JSON and a line with its checksum, so that damage never reads as another identity."""
-    line = msgspec.json.encode({"version": FORMAT_VERSION, "content": record})
-    write_file_atomically(path, b"%s\n%s\n" % (line, _compute_checksum(line)), 0o600)
-
-
-def _read_record(path: Path, record_type: type[Record]) -> Record | None:
-    """Return None if the file is missing or corrupt."""
-    line, _, checksum = read_replaceable_content(DiskFileSystem(path.parent), path.name).partition(b"\n")
-    if checksum.strip() != _compute_checksum(line):
-        return None
-    with contextlib.suppress(msgspec.DecodeError):
-        envelope = msgspec.json.decode(line, type=_Envelope)
-        if envelope.version == FORMAT_VERSION:
-            return msgspec.json.decode(envelope.content, type=record_type)
-    raise InvalidInputError(f"{path} does not have format version {FORMAT_VERSION}. {DOWNGRADE_HINT}")

@@ -199,7 +199,7 @@ async def serve_node(
     credentials = load_credentials(directory, config.use_tls)
     data_directory = directory.get_node_directory(name)
     create_directory(data_directory)
-    epochs = HostEpochs(addresses, name, data_directory)
+    epochs = HostEpochs(addresses, name, directory)
     if is_replica := get_role(name) in ("ledger", "catalog"):
         await _wait_until_verified(name, addresses, credentials, directory)
     runner = create_runner(name, credentials, addresses.resolve_address)

@@ -36,12 +36,12 @@ def open_voter_record(directory: ClusterDirectory, config: ClusterConfig, name: 
     try:
         descriptor = os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600)
     except OSError as error:
-        if _is_trusted(path, directory):
+        if is_trusted(path, directory):
             # Voting without updating an existing record would let it vouch for an old disk later.
             raise
         _warn_of_missing_record(path, error.strerror)
         return None
-    if not _is_trusted(path, directory):
+    if not is_trusted(path, directory):
         os.close(descriptor)
         _warn_of_missing_record(path, "it belongs to another user")
         return None
@@ -63,7 +63,7 @@ def open_voter_record(directory: ClusterDirectory, config: ClusterConfig, name: 
 def has_voted_before(directory: ClusterDirectory, config: ClusterConfig, name: str) -> bool:
     """Return whether an earlier process of this running replica was a voter since the host booted."""
     path = get_record_path(directory, config, name)
-    return _is_trusted(path, directory) and path.stat().st_size > RECORD_BYTES
+    return is_trusted(path, directory) and path.stat().st_size > RECORD_BYTES
 
 
 def remove_local_records(directory: ClusterDirectory, config: ClusterConfig) -> None:
@@ -85,7 +85,8 @@ def scope_local_records(directory: ClusterDirectory, config: ClusterConfig) -> I
                 path.unlink()
 
 
-def _is_trusted(path: Path, directory: ClusterDirectory) -> bool:
+def is_trusted(path: Path, directory: ClusterDirectory) -> bool:
+    """Return whether `path` exists, and belongs to this user or to the owner of `directory`."""
     try:
         return path.lstat().st_uid in (os.geteuid(), directory.path.stat().st_uid)
     except (FileNotFoundError, NotADirectoryError):

@@ -1,0 +1,44 @@
+"""Small versioned files with a checksum, so that damage reads as a missing file and never as other content."""
+
+import contextlib
+import hashlib
+from pathlib import Path
+from typing import Final, TypeVar
+
+import msgspec
+
+from qlease.cluster.directory import write_file_atomically
+from qlease.consensus.file_system import DiskFileSystem
+from qlease.consensus.recovery import read_replaceable_content
+from qlease.model.errors import DOWNGRADE_HINT, InvalidInputError
+
+FORMAT_VERSION: Final = 1
+
+Record = TypeVar("Record")
+
+
+class _Envelope(msgspec.Struct, frozen=True):
+    version: int
+    content: msgspec.Raw
+
+
+def write_record(path: Path, record: object) -> None:
+    """Write a line of JSON and a line with its checksum."""
+    line = msgspec.json.encode({"version": FORMAT_VERSION, "content": record})
+    write_file_atomically(path, b"%s\n%s\n" % (line, _compute_checksum(line)), 0o600)
+
+
+def read_record(path: Path, record_type: type[Record]) -> Record | None:
+    """Return None if the file is missing or corrupt."""
+    line, _, checksum = read_replaceable_content(DiskFileSystem(path.parent), path.name).partition(b"\n")
+    if checksum.strip() != _compute_checksum(line):
+        return None
+    with contextlib.suppress(msgspec.DecodeError):
+        envelope = msgspec.json.decode(line, type=_Envelope)
+        if envelope.version == FORMAT_VERSION:
+            return msgspec.json.decode(envelope.content, type=record_type)
+    raise InvalidInputError(f"{path} does not have format version {FORMAT_VERSION}. {DOWNGRADE_HINT}")
+
+
+def _compute_checksum(line: bytes) -> bytes:
+    return hashlib.sha256(line).hexdigest().encode()
