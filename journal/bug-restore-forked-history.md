@@ -28,6 +28,9 @@ No fix keeps both documented ways to start. Hosts start without the plan's machi
 Every input of `init` then equals that of a new deployment with a missing host, which it must found. `restore` cannot leave evidence either, because it may run after `init`.
 A required flag would only repeat what running `init` already states.
 
+A second attempt looked for other evidence. The access time of `admin.token` shows a use of the plan only on some mounts, and a copy changes it. A returning restored replica could stop the empty groups,
+but then any stale restored host could stop a healthy cluster. What changed instead is that `cluster status` names that replica and its reason, and that `deploy.yml` carries the markers to new hosts.
+
 ## Test
 
 `test_deployment_serves_only_after_every_host_of_a_coordinator_is_restored` and `test_init_founds_no_group_*`, one case of which is expected to fail, in `tests/cluster/test_deployment.py`.

@@ -12,7 +12,7 @@ from unittest.mock import patch
 import msgspec
 import pytest
 
-from qlease.cluster import initialization, replica_copy
+from qlease.cluster import initialization, inventory, replica_copy
 from qlease.cluster.backup import create_backup, restore_backup
 from qlease.cluster.config import Address, list_replicas, write_config
 from qlease.cluster.deployment import replace_host, write_deployment
@@ -107,7 +107,7 @@ def test_init_elects_leaders_without_a_missing_host_only_once(tmp_path):
         (tmp_path / "erased" / "plan").symlink_to(tmp_path / "plan")
         for host in hosts[1:]:
             stack.enter_context(run_host(tmp_path / "erased", host))
-        wait_until(lambda: len(cluster.query_replicas(replicas)) == len(replicas))
+        wait_until(lambda: len(cluster.query_statistics(replicas)) == len(replicas))
         assert "no leader" in run_qlease(*command, "--timeout", 0, expected_status=1).stderr
 
 
@@ -121,7 +121,7 @@ def check_init_founds_no_group(cluster, hosts_directory, hosts, message):
     with contextlib.ExitStack() as stack:
         for host in hosts:
             stack.enter_context(run_host(hosts_directory, host))
-        wait_until(lambda: len(cluster.query_replicas(replicas)) == len(replicas))
+        wait_until(lambda: len(cluster.query_statistics(replicas)) == len(replicas))
         with patch.object(initialization, "QUERY_TIMEOUT_S", 1), pytest.raises(QleaseError, match=message):
             initialization.initialize_cluster(cluster, 5)
     assert not cluster.directory.founders_file.exists()
@@ -248,7 +248,7 @@ def test_deployment_serves_only_after_every_host_of_a_coordinator_is_restored(tm
 
     restore_hosts(catalog_host)
     with run_hosts():
-        cluster.wait_until_ready(cluster.layout.list_ledger_replicas(0))
+        wait_until(lambda: "was restored, but" in cluster.query_wait_reasons(["catalog-c0"]).get("catalog-c0", ""))
         wait_until(lambda: is_listening(cluster.config.addresses["gateway-0-c0"]))
         read_error_message(cluster, f"/v1/programs/{program_id}", 503)
 
@@ -258,7 +258,7 @@ def test_deployment_serves_only_after_every_host_of_a_coordinator_is_restored(tm
     with contextlib.ExitStack() as stack:
         for host in set(hosts) - {ledger_host, catalog_host}:
             stack.enter_context(run_host(tmp_path, host))
-        wait_until(lambda: len(cluster.query_replicas(list_replicas(cluster.layout))) == 4)
+        wait_until(lambda: len(cluster.query_statistics(list_replicas(cluster.layout))) == 4)
         run_qlease("cluster", "init", "--data-dir", tmp_path / "plan", "--timeout", 3, expected_status=1)
     simulate_reboot(cluster)
     shutil.rmtree(tmp_path / "plan" / MARKER_DIRECTORY)
@@ -324,6 +324,48 @@ def test_data_directory_of_another_host_is_refused(tmp_path, file_name):
     with (log_path := tmp_path / "host.log").open("wb") as log, run_host(tmp_path, host, log) as process:
         assert process.wait(30) == 2
     assert f"the plan runs on {addresses['ledger-0-c2'].host}" in log_path.read_text()
+
+
+@pytest.mark.parametrize("evidence", ["marker", "voter record"])
+def test_erased_groups_start_empty_only_if_forced(tmp_path, evidence):
+    """A backup that went to a worker's host or to the wrong directory leaves every coordinator empty."""
+    hosts = list(write_plan(tmp_path, "--no-tls")["hosts"])
+    cluster = open_cluster(tmp_path / "plan")
+    with contextlib.ExitStack() as stack:
+        for host in hosts:
+            stack.enter_context(run_host(tmp_path, host))
+        cluster.wait_until_ready()
+        program_id = run_circuit(cluster)
+    for host in hosts:
+        shutil.rmtree(tmp_path / host)
+    simulate_reboot(cluster) if evidence == "marker" else shutil.rmtree(tmp_path / "plan" / MARKER_DIRECTORY)
+    with contextlib.ExitStack() as stack:
+        for host in hosts:
+            stack.enter_context(run_host(tmp_path, host))
+        wait_until(lambda: len(cluster.query_statistics(list_replicas(cluster.layout))) == 6)
+        wait_until(lambda: is_listening(cluster.config.addresses["gateway-0-c0"]))
+        assert "Restore a backup" in read_error_message(cluster, f"/v1/programs/{program_id}", 503)
+        assert "catalog has had data" in run_qlease("cluster", "status", "--data-dir", tmp_path / "plan").stdout
+        for host in hosts[:2]:
+            run_qlease("cluster", "force-recovery", "--accept-data-loss", "--data-dir", tmp_path / host)
+        cluster.wait_until_ready()
+        run_circuit(cluster)
+
+
+def test_restore_refuses_another_host_of_the_plan(tmp_path):
+    hosts = list(write_plan(tmp_path, "--no-tls")["hosts"])
+    with contextlib.ExitStack() as stack:
+        for host in hosts[:3]:
+            stack.enter_context(run_host(tmp_path, host))
+        (cluster := open_cluster(tmp_path / "plan")).wait_until_ready(list_replicas(cluster.layout))
+        create_backup(open_cluster(tmp_path / hosts[0]), tmp_path / "backup")
+    with patch.object(inventory, "_is_own_address", hosts[3].__eq__):
+        with pytest.raises(QleaseError, match=f"of host {hosts[0]}, but this machine is {hosts[3]}"):
+            restore_backup(tmp_path / "backup", tmp_path / "restored")
+        assert not (tmp_path / "restored").exists()
+        assert restore_backup(tmp_path / "backup", tmp_path / "restored", hosts[0])
+    with patch.object(inventory, "_is_own_address", HOSTS[4].__eq__):
+        assert restore_backup(tmp_path / "backup", tmp_path / "replacement")
 
 
 def test_doctor_fails_if_one_worker_cannot_reach_another(tmp_path):

@@ -43,7 +43,7 @@ class ReplicaDirectories:
     def try_confirm(self, name):
         self._queried_names.clear()
         try:
-            asyncio.run(confirm_restore(self, LAYOUT, name, self.root / name))
+            asyncio.run(confirm_restore(self, LAYOUT, name, self.root / name, print))
         except SecondQueryError:
             return False
         return True

@@ -13,7 +13,7 @@ from qlease.cluster.config import read_config
 from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.identity import IDENTITY_FILE, UNVERIFIED_PREFIX
 from qlease.cluster.launcher import start_cluster
-from qlease.cluster.log_comparison import StoredPositions
+from qlease.cluster.log_comparison import StoredPositions, judge_log, list_end_indices, summarize_log
 from qlease.cluster.maintenance import force_recovery
 from qlease.cluster.options import ClusterOptions
 from qlease.cluster.replica_content import read_replica_content
@@ -116,6 +116,16 @@ def test_single_newest_log_without_a_common_entry_is_refused(history):
     check_start_is_refused(history, "ledger-0-c2 has no log entry in common with ledger-0-c0, ledger-0-c1")
 
 
+@pytest.mark.parametrize(("name", "peer"), [("ledger-0-c0", "ledger-0-c1"), ("ledger-0-c1", "ledger-0-c0")])
+def test_replica_that_is_far_behind_a_single_peer_is_named_as_the_one_to_empty(tmp_path, name, peer):
+    nodes = History(ARCHIVES[0].with_name("0.5.0.tar.xz"), tmp_path / "data").directory / "nodes"
+    truncate_log(nodes / "ledger-0-c0")
+    log, peer_log = StoredPositions(nodes / name), StoredPositions(nodes / peer)
+    summaries = {peer: summarize_log(peer_log, "undecided", list_end_indices(log)), "ledger-0-c2": None}
+    pattern = "Start ledger-0-c2.* ledger-0-c1 has the longest log.* keep it, and move the files of ledger-0-c0 away"
+    assert re.search(pattern, judge_log(name, log, summaries).reason)
+
+
 @pytest.mark.cluster
 @pytest.mark.parametrize("is_cluster_running", [False, True])
 def test_replica_that_has_fallen_behind_is_refilled(tmp_path, is_cluster_running):
@@ -145,6 +155,6 @@ def test_forced_recovery_ends_the_wait_for_a_missing_peer(tmp_path):
         for name in group[:2]:
             cluster.start_node(name)
         wait_until(lambda: len(cluster.query_statistics(group[:2])) == 2)
-        assert list(cluster.query_replicas(group[:2])) == [group[1]]
+        wait_until(lambda: list(cluster.query_replicas(group[:2])) == [group[1]])
         assert sorted(force_recovery(cluster)) == group[:2]
         assert read_counts(cluster, program_id) == {"11": 10}

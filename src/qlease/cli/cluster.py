@@ -96,11 +96,16 @@ def print_cluster_status(data_directory: DataDirectoryOption, as_json: JsonOptio
     print_table([("NODE", "HOST", "PID", "STATE", "CRASHES"), *rows])
     for outage in outages:
         print(f"\n{outage}.")
+    for node in nodes:
+        if node.wait_reason and not any(node.wait_reason in outage for outage in outages):
+            print(f"\n{node.name} waits: {node.wait_reason}.")
 
 
 def _describe_node(node: "NodeStatus", is_local: bool) -> str:
     if node.moved_to is not None:
         return f"moved to {node.moved_to}"
+    if node.wait_reason is not None:
+        return "waiting"
     if is_unwritable(node.storage):
         return "cannot write"
     if node.is_leader or node.is_voter:

@@ -53,11 +53,17 @@ def back_up_cluster(backup_directory: BackupArgument, data_directory: DataDirect
     print(f"Copied {', '.join(names)} to {backup_directory}")
 
 
-def restore_cluster(backup_directory: BackupArgument, data_directory: DataDirectoryOption) -> None:
+def restore_cluster(
+    backup_directory: BackupArgument,
+    data_directory: DataDirectoryOption,
+    host: Annotated[
+        str | None, typer.Option("--host", metavar="NAME", help="This machine's name in the backup's plan [inferred].")
+    ] = None,
+) -> None:
     """Verify a backup and create the data directory DIR from it."""
     from qlease.cluster.backup import restore_backup
 
-    names = restore_backup(backup_directory, data_directory)
+    names = restore_backup(backup_directory, data_directory, host)
     print(f"Restored {backup_directory} to {data_directory}")
     if names:
         print(f"It must be the data directory of the host on which the plan runs {', '.join(names)}.")

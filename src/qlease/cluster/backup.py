@@ -18,6 +18,7 @@ from qlease.cluster.credentials import create_cluster_secret
 from qlease.cluster.directory import LOST_AND_FOUND, ClusterDirectory, prepare_output_directory
 from qlease.cluster.handle import ClusterHandle
 from qlease.cluster.identity import IdentityChecker, claim_host_directory
+from qlease.cluster.inventory import list_own_hosts, normalize_host_name
 from qlease.cluster.maintenance import check_protocol_version
 from qlease.cluster.partial_restore import mark_restore_pending
 from qlease.cluster.replica_copy import copy_running_group, copy_stopped_group, verify_copy
@@ -67,11 +68,11 @@ def create_backup(cluster: ClusterHandle, output_path: Path) -> list[str]:
     return names
 
 
-def restore_backup(backup_path: Path, data_directory: Path) -> list[str]:
+def restore_backup(backup_path: Path, data_directory: Path, host: str | None = None) -> list[str]:
     """Verify a backup and create `data_directory` from it. Return the replicas, if a deployment's host must run them.
 
     A single-machine cluster gets every replica. A deployment's host gets the replicas that were copied; the others
-    receive the data from them.
+    receive the data from them. `host` is this machine's name in the plan, which is otherwise inferred.
     """
     backup = ClusterDirectory(backup_path)
     manifest = _read_manifest(backup)
@@ -80,6 +81,8 @@ def restore_backup(backup_path: Path, data_directory: Path) -> list[str]:
         config = read_config(restored.cluster_file)
         sources = [name for name in list_replicas(config.layout) if restored.get_node_directory(name).is_dir()]
         _check_groups_are_present(config, sources)
+        if not config.is_local:
+            _check_restore_host(config, sources, host)
         checker = IdentityChecker(restored, config)
         for source in sources:
             try:
@@ -115,6 +118,20 @@ def _check_groups_are_present(config: ClusterConfig, sources: list[str]) -> None
         is_expected = len(hosts) != 1 or any(config.addresses[name].host in hosts for name in group)
         if is_expected and set(group).isdisjoint(sources):
             raise InvalidInputError(f"the backup is incomplete: it has no replica of {get_group_name(group[0])}")
+
+
+def _check_restore_host(config: ClusterConfig, sources: list[str], host: str | None) -> None:
+    """Refuse another host of the plan. A machine that the backup's cluster file lacks may be a later replacement."""
+    source_hosts = {config.addresses[name].host for name in sources}
+    if host is None and list_own_hosts(source_hosts):
+        return
+    own_hosts = [normalize_host_name(host)] if host else list_own_hosts(config.group_nodes_by_host())
+    if own_hosts and own_hosts[0] not in source_hosts:
+        source_host = min(source_hosts)
+        raise InvalidInputError(
+            f"this backup holds {', '.join(sources)} of host {source_host}, but this machine is {own_hosts[0]}. "
+            f"Restore it on {source_host}; if this machine has replaced that host, pass --host {source_host}"
+        )
 
 
 def _copy_cluster_files(source: ClusterDirectory, destination: ClusterDirectory) -> None:

@@ -16,7 +16,7 @@ from qlease.cluster.conversion_space import check_conversion_space
 from qlease.cluster.credentials import create_secrets, load_credentials
 from qlease.cluster.directory import ClusterDirectory, create_directory, prepare_output_directory, write_file_atomically
 from qlease.cluster.identity import IdentityChecker, check_data_directory, claim_host_directory
-from qlease.cluster.inventory import normalize_host_name
+from qlease.cluster.inventory import match_host_name, normalize_host_name
 from qlease.cluster.partial_restore import PENDING_FILE, read_data_origin
 from qlease.model.errors import InvalidInputError
 from qlease.model.layout import DEVICE_ROLES, get_role
@@ -157,7 +157,6 @@ def _find_host(config: ClusterConfig, requested_host: str | None) -> str:
     name = (requested_host or socket.gethostname()).lower()
     if name in hosts:
         return name
-    matches = [host for host in hosts if host.partition(".")[0] == name.partition(".")[0]]
-    if requested_host is None and len(matches) == 1:
-        return matches[0]
+    if requested_host is None and (match := match_host_name(hosts)):
+        return match
     raise InvalidInputError(f"the plan has no node for host {name!r}; --host takes a name such as {next(iter(hosts))}")

@@ -18,7 +18,7 @@ from qlease.cluster.probe import GetNodeStatistics, NodeStatistics
 from qlease.cluster.queries import is_gateway_ready, query_nodes
 from qlease.consensus.inspection import needs_migration
 from qlease.consensus.service import GetReplicaStatus, ReplicaStatus
-from qlease.model.errors import QleaseError
+from qlease.model.errors import ConflictError, QleaseError
 from qlease.model.layout import get_coordinator, get_role
 from qlease.model.ledger_api import GetWorkerStatus, WorkerStatus
 from qlease.model.outage import (
@@ -46,7 +46,8 @@ class StorageOutageError(QleaseError):
 class NodeStatus(msgspec.Struct, frozen=True):
     """`pid` is None while the node is down or on another host. The `is_*` fields apply to replicas.
 
-    `moved_to` is the node that runs a worker in place of its own.
+    `moved_to` is the node that runs a worker in place of its own. `wait_reason` is why a running replica has not
+    joined its group.
     """
 
     name: str
@@ -61,6 +62,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
     crash_count: int
     moved_to: str | None = None
     storage: StorageStatus | None = None
+    wait_reason: str | None = None
 
 
 class ClusterHandle:
@@ -98,6 +100,13 @@ class ClusterHandle:
                 mark_group(self.directory, self.config, name)
         return statuses
 
+    def query_wait_reasons(self, names: Collection[str]) -> dict[str, str]:
+        """Return why those of the replicas `names` that run have not joined their groups."""
+        errors: dict[str, QleaseError] = {}
+        requests = dict.fromkeys(names, GetReplicaStatus())
+        query_nodes(self.directory, requests, ReplicaStatus, QUERY_TIMEOUT_S, errors=errors)
+        return {name: error.message for name, error in errors.items() if isinstance(error, ConflictError)}
+
     def query_statistics(self, names: Collection[str], timeout_s: float = QUERY_TIMEOUT_S) -> dict[str, NodeStatistics]:
         """Return the transport counters of those nodes in `names` that answer."""
         requests = dict.fromkeys(names, GetNodeStatistics())
@@ -110,7 +119,9 @@ class ClusterHandle:
             processes = self.get_processes()
         pids = {name: process.pid for name, process in processes.items()}
         replicas = list_replicas(self.layout)
-        statuses = self.query_replicas([name for name in replicas if pids.get(name) or not self.config.is_local])
+        queried_names = [name for name in replicas if pids.get(name) or not self.config.is_local]
+        statuses = self.query_replicas(queried_names)
+        wait_reasons = self.query_wait_reasons([name for name in queried_names if name not in statuses])
         leaders = self._find_leaders(statuses)
         moves = self._query_moves([name for name in self.layout.list_catalog_replicas() if name in statuses])
         return [
@@ -127,6 +138,7 @@ class ClusterHandle:
                 crash_count=processes[name].crash_count if name in processes else 0,
                 moved_to=moves.get(name),
                 storage=statuses[name].storage if name in statuses else None,
+                wait_reason=wait_reasons.get(name),
             )
             for name in list_node_names(self.layout)
         ]
@@ -135,10 +147,12 @@ class ClusterHandle:
         """Return the cause and the remedy for each replica group that cannot elect a leader without an operator."""
         by_name = {node.name: node for node in nodes}
         storage_statuses = {name: node.storage for name, node in by_name.items()}
+        wait_reasons = {name: node.wait_reason for name, node in by_name.items() if node.wait_reason}
         outages = []
         for group in list_replica_groups(self.layout):
             voter_flags = {name: bool(by_name[name].is_voter) for name in group if by_name[name].is_reachable}
-            if outage := describe_group_outage(group, voter_flags, self._directory_argument, storage_statuses):
+            outage = describe_group_outage(group, voter_flags, self._directory_argument, storage_statuses, wait_reasons)
+            if outage:
                 outages.append(f"{get_group_name(group[0])} is unavailable: {outage}")
         return outages
 

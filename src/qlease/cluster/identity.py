@@ -25,9 +25,6 @@ from qlease.model.testbed import Testbed
 
 IDENTITY_FILE: Final = "identity"
 UNVERIFIED_PREFIX: Final = "unverified-"
-FOREIGN_LOG_HINT: Final = (
-    "so one may hold the data of another group, cluster or copy; put the replica's own directory there, or an empty one"
-)
 
 logger = logging.getLogger(__name__)
 
@@ -107,7 +104,7 @@ class IdentityChecker:
         logs = {name: StoredPositions(self._directory.get_node_directory(name)) for name in names}
         verdicts = judge_stopped_group(logs, verified_names)
         if reasons := [verdict.reason for verdict in verdicts.values() if verdict.state == "refused"]:
-            raise InvalidInputError(f"in {self._directory.nodes}, {'; '.join(reasons)}, {FOREIGN_LOG_HINT}")
+            raise InvalidInputError(f"in {self._directory.nodes}, {'. '.join(reasons)}")
         return {name: verdict for name, verdict in verdicts.items() if name not in verified_names}
 
     def apply_verdict(self, name: str, verdict: Verdict) -> None:

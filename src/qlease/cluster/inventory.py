@@ -1,7 +1,11 @@
 """The host inventory of a deployment: a TOML file of host names, ranges and sizes."""
 
 import collections
+import contextlib
 import re
+import socket
+from collections.abc import Collection
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Annotated, Final, NamedTuple
 
@@ -12,6 +16,7 @@ from qlease.model.errors import InvalidInputError, LimitExceededError
 from qlease.model.schema import convert_document, read_toml
 
 MAX_HOST_COUNT: Final = 20_000
+RESOLVER_THREAD_COUNT: Final = 64
 _RANGE_PATTERN: Final = re.compile(r"([^\[\]]*)\[([0-9]{1,9})[-:]([0-9]{1,9})\]([^\[\]]*)")
 _LABEL: Final = r"[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?"
 _HOST_PATTERN: Final = re.compile(rf"{_LABEL}(\.{_LABEL})*")
@@ -74,3 +79,26 @@ def normalize_host_name(name: str) -> str:
     if len(name) > 253 or not _HOST_PATTERN.fullmatch(name.lower()):
         raise InvalidInputError(f"{name[:100]!r} is not a host name or a range such as rack[01-20]")
     return name.lower()
+
+
+def match_host_name(names: Collection[str]) -> str | None:
+    """Return the one of `names` that is this machine's host name, with or without its domain."""
+    if (own_name := socket.gethostname().lower()) in names:
+        return own_name
+    matches = [name for name in names if name.partition(".")[0] == own_name.partition(".")[0]]
+    return matches[0] if len(matches) == 1 else None
+
+
+def list_own_hosts(names: Collection[str]) -> list[str]:
+    """Return those of `names` that denote this machine, by its host name or else by one of its addresses."""
+    if name := match_host_name(names):
+        return [name]
+    with ThreadPoolExecutor(RESOLVER_THREAD_COUNT) as pool:
+        return [name for name, is_own in zip(names, pool.map(_is_own_address, names), strict=True) if is_own]
+
+
+def _is_own_address(name: str) -> bool:
+    with contextlib.suppress(OSError), socket.socket(type=socket.SOCK_DGRAM) as probe:
+        probe.bind((name, 0))
+        return True
+    return False

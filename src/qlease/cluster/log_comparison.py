@@ -6,7 +6,7 @@ Log time has nanoseconds, so two logs that share a `Position` have one origin. W
 from collections.abc import Collection, Mapping
 from itertools import product
 from pathlib import Path
-from typing import Literal, NamedTuple, Protocol
+from typing import Final, Literal, NamedTuple, Protocol
 
 import msgspec
 
@@ -17,6 +17,11 @@ from qlease.consensus.recovery import StoredLog, read_log, read_snapshot
 # "obsolete": a verified peer has committed more, so the replica loses nothing by starting empty.
 # "undecided": the peers that have not answered decide.
 LogState = Literal["verified", "obsolete", "undecided", "refused"]
+
+FOREIGN_LOG_HINT: Final = (
+    "so one may hold the data of another group, cluster or copy; put the replica's own directory there, or an empty one"
+)
+EMPTY_DISK_HINT: Final = "with its own data or else on an empty disk"
 
 
 class LogReader(Protocol):
@@ -92,19 +97,32 @@ def judge_log(name: str, log: LogReader, peers: Mapping[str, LogSummary | None])
             continue
         own = summarize_log(log, "undecided", [position.index for position in summary.positions])
         if _have_conflict(own, summary):
-            return Verdict("refused", f"{name} and {peer} have different committed entries")
+            return Verdict("refused", f"{name} and {peer} have different committed entries, {FOREIGN_LOG_HINT}")
         (related if any(position in own.positions for position in summary.positions) else unrelated)[peer] = summary
     if any(item.state == "verified" for item in related.values()) or 2 * (len(related) + 1) > len(peers) + 1:
         return Verdict("verified")
+    silent_names = [peer for peer, summary in peers.items() if summary is None]
     if unrelated:
-        is_obsolete = any(
-            item.state == "verified" and item.commit_index > log.commit_index for item in unrelated.values()
-        )
         reason = f"{name} has no log entry in common with {', '.join(unrelated)}"
-        return Verdict("obsolete" if is_obsolete else "refused", reason)
-    if silent_names := [peer for peer, summary in peers.items() if summary is None]:
-        return Verdict("undecided", f"{', '.join(silent_names)} do not answer")
+        if any(item.state == "verified" and item.commit_index > log.commit_index for item in unrelated.values()):
+            return Verdict("obsolete", reason)
+        commit_indices = {name: log.commit_index} | {peer: item.commit_index for peer, item in unrelated.items()}
+        return Verdict("refused", f"{reason}. {_describe_unrelated_logs(commit_indices, silent_names)}")
+    if silent_names:
+        return Verdict("undecided", f"only {', '.join(silent_names)} can verify its log; start each, {EMPTY_DISK_HINT}")
     return Verdict("verified")
+
+
+def _describe_unrelated_logs(commit_indices: Mapping[str, int], silent_names: Collection[str]) -> str:
+    """A replica that has fallen far behind looks like a foreign one. Emptying the wrong one would lose the data."""
+    newest, *older_names = sorted(commit_indices, key=lambda name: (-commit_indices[name], name))
+    first_step = f"Start {', '.join(silent_names)}, {EMPTY_DISK_HINT}. " if silent_names else ""
+    return (
+        f"{first_step}{newest} has the longest log, with {commit_indices[newest]:,} committed entries. If "
+        f"{'the wait then lasts and ' if silent_names else ''}that directory is this cluster's, keep it, and "
+        f"move the files of {', '.join(older_names)} away, "
+        "which may have fallen behind. Otherwise put the replica's own directory there"
+    )
 
 
 def judge_stopped_group(logs: Mapping[str, LogReader], verified_names: Collection[str]) -> dict[str, Verdict]:

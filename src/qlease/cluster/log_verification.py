@@ -5,13 +5,11 @@ If an earlier release wrote its database, their rows must also show that it is c
 
 import asyncio
 import contextlib
-import logging
-import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from pathlib import Path
 from typing import Final
 
-from qlease.cluster.identity import FOREIGN_LOG_HINT, IdentityChecker
+from qlease.cluster.identity import IdentityChecker
 from qlease.cluster.log_comparison import (
     GetLogSummary,
     LogReader,
@@ -21,7 +19,7 @@ from qlease.cluster.log_comparison import (
     list_end_indices,
     summarize_log,
 )
-from qlease.cluster.partial_restore import LOG_INTERVAL_S, QUERY_TIMEOUT_S
+from qlease.cluster.partial_restore import QUERY_TIMEOUT_S
 from qlease.cluster.row_comparison import RowListing, read_row_listing, request_rebuild_if_incomplete
 from qlease.cluster.row_exchange import fetch_row_listing, write_row_listing
 from qlease.model.errors import QleaseError
@@ -29,13 +27,18 @@ from qlease.transport.client import AsyncRequestClient
 
 POLL_INTERVAL_S: Final = 0.05
 
-logger = logging.getLogger(__name__)
-
 
 class LogVerifier:
     def __init__(
-        self, checker: IdentityChecker, name: str, directory: Path, peers: Collection[str], log: LogReader
+        self,
+        checker: IdentityChecker,
+        name: str,
+        directory: Path,
+        peers: Collection[str],
+        log: LogReader,
+        report_wait: Callable[[str], None],
     ) -> None:
+        self._report_wait = report_wait
         self._directory = directory
         self._checker = checker
         self._name = name
@@ -54,7 +57,7 @@ class LogVerifier:
                 return await client.call([peer], request, LogSummary, QUERY_TIMEOUT_S)
             return None
 
-        request, log_at = GetLogSummary(list_end_indices(self._log)), time.monotonic() + LOG_INTERVAL_S
+        request = GetLogSummary(list_end_indices(self._log))
         while not self._checker.has_identity(self._name):
             summaries = await asyncio.gather(*map(query_peer, self._peers))
             self._verdict = judge_log(self._name, self._log, dict(zip(self._peers, summaries, strict=True)))
@@ -63,10 +66,7 @@ class LogVerifier:
                     await self._compare_rows(client)
                 self._checker.apply_verdict(self._name, self._verdict)
                 return
-            if time.monotonic() > log_at:
-                log_at = time.monotonic() + LOG_INTERVAL_S
-                hint = f", {FOREIGN_LOG_HINT}" if self._verdict.state == "refused" else ""
-                logger.error("this replica has no identity, and waits: %s%s", self._verdict.reason, hint)
+            self._report_wait(self._verdict.reason)
             await asyncio.sleep(POLL_INTERVAL_S)
 
     async def _compare_rows(self, client: AsyncRequestClient) -> None:
@@ -82,10 +82,9 @@ class LogVerifier:
             return
         await asyncio.to_thread(write_row_listing, self._directory, listing)
         listings: dict[str, RowListing] = {}
-        silent_names, log_at = set(self._peers), time.monotonic() + LOG_INTERVAL_S
+        silent_names = set(self._peers)
         while 2 * len(silent_names) > len(self._peers) and not self._checker.has_identity(self._name):
             await asyncio.gather(*map(query_peer, sorted(silent_names)), asyncio.sleep(POLL_INTERVAL_S))
-            if silent_names and time.monotonic() > log_at:
-                log_at = time.monotonic() + LOG_INTERVAL_S
-                logger.warning("this replica waits to compare its records with %s", ", ".join(sorted(silent_names)))
+            if silent_names:
+                self._report_wait(f"it must compare its records with those of {', '.join(sorted(silent_names))}")
         await asyncio.to_thread(request_rebuild_if_incomplete, self._directory, listing, listings)

@@ -11,6 +11,7 @@ from qlease.cluster.control import ControlCommand, send_command
 from qlease.cluster.handle import POLL_INTERVAL_S, QUERY_TIMEOUT_S, ClusterHandle
 from qlease.cluster.identity import IdentityChecker
 from qlease.cluster.log_comparison import GetLogSummary, LogSummary
+from qlease.cluster.partial_restore import GetDataOrigin, OriginReport
 from qlease.cluster.probe import RestartProcess
 from qlease.cluster.queries import query_leader, query_nodes
 from qlease.consensus.service import GetCommittedPosition, TransferLeadership
@@ -79,11 +80,14 @@ def check_protocol_version(cluster: ClusterHandle) -> None:
 
 
 def _claim_undecided_replicas(cluster: ClusterHandle, names: list[str]) -> list[str]:
-    """Give an identity to those of `names` that wait only for a missing peer to verify their logs, and return them."""
+    """Give an identity to those of `names` that wait for a missing peer or for lost data, and return them."""
     checker = IdentityChecker(cluster.directory, cluster.config)
     requests = {name: GetLogSummary(()) for name in names if not checker.has_identity(name)}
     summaries = query_nodes(cluster.directory, requests, LogSummary, QUERY_TIMEOUT_S, PROBE_PREFIX)
+    origin_requests = dict.fromkeys(requests, GetDataOrigin())
+    reports = query_nodes(cluster.directory, origin_requests, OriginReport, QUERY_TIMEOUT_S, PROBE_PREFIX)
     names = [name for name, summary in summaries.items() if summary.state == "undecided"]
+    names += [name for name, report in reports.items() if report.origin == "erased"]
     for name in names:
         checker.claim_replica(name)
     return names

@@ -30,10 +30,11 @@ from qlease.cluster.identity import IdentityChecker
 from qlease.cluster.log_comparison import StoredPositions, summarize_log
 from qlease.cluster.log_verification import LogVerifier
 from qlease.cluster.options import count_usable_cores
-from qlease.cluster.partial_restore import PENDING_FILE, WaitingNode, confirm_restore
+from qlease.cluster.partial_restore import PENDING_FILE, confirm_restore, read_data_origin, wait_for_group_data
 from qlease.cluster.probe import ProbeService, RestartRequestedError
 from qlease.cluster.trace_file import TraceWriter
 from qlease.cluster.voter_records import has_voted_before, open_voter_record
+from qlease.cluster.waiting import WaitingNode
 from qlease.consensus.encoding import CorruptionError
 from qlease.model.errors import InvalidInputError
 from qlease.model.layout import DEVICE_ROLES, Layout, get_role
@@ -224,9 +225,8 @@ async def serve_node(
     if is_replica:
         assert isinstance(probes.router, RoutedNode)
         probes.summarize_log = partial(summarize_log, probes.router.node.storage.log, "verified")
-        probes.has_voted_before = has_voted_before(directory, config, name)
+        probes.has_voted_before = _has_had_data(directory, config, name)
         if not config.is_local:
-            probes.has_voted_before |= is_group_marked(directory, config, name)
             cleanup.callback(asyncio.create_task(mark_group_after_first_write(directory, config, name)).cancel)
         coroutines.append(_release_memory_periodically())
     if not config.is_local:
@@ -255,30 +255,42 @@ async def _drain_workers(runner: SocketRunner, host: WorkerHost) -> None:
         await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
 
 
+def _has_had_data(directory: ClusterDirectory, config: ClusterConfig, name: str) -> bool:
+    is_marked = not config.is_local and is_group_marked(directory, config, name)
+    return is_marked or has_voted_before(directory, config, name)
+
+
 async def _wait_until_verified(
     name: str, addresses: AddressBook, credentials: NodeCredentials, directory: ClusterDirectory
 ) -> None:
-    """Answer only probes for as long as the data of replica `name` may be of another history than its peers'."""
+    """Keep replica `name` out of its group for as long as it could start or join another history than the group's."""
     data_directory, layout = directory.get_node_directory(name), addresses.config.layout
     (checker := IdentityChecker(directory, addresses.config)).check_replica(name)
-    verifier = None
-    if not (data_directory / PENDING_FILE).exists():
-        if checker.has_identity(name) or not (log := StoredPositions(data_directory)).commit_index:
+    is_erased = False
+    if not (is_restored := (data_directory / PENDING_FILE).exists()):
+        if checker.has_identity(name):
             return
-        group = next(group for group in list_replica_groups(layout) if name in group)
-        verifier = LogVerifier(checker, name, data_directory, [peer for peer in group if peer != name], log)
+        is_erased = read_data_origin(data_directory, _has_had_data(directory, addresses.config, name)) == "erased"
+        if not (log := StoredPositions(data_directory)).commit_index and not is_erased:
+            return
+    peers = [peer for group in list_replica_groups(layout) if name in group for peer in group if peer != name]
     with contextlib.closing(SocketRunner(name, credentials, addresses.resolve_address)) as runner:
         probes = ProbeService(runner, credentials, addresses.resolve_address, data_directory)
+        probes.has_voted_before = is_erased
         runner.network.get_epoch = addresses.build_epoch_getter(name)
-        probes.summarize_log = verifier.build_summary if verifier else None
         runner.handle_probe = probes.handle_message
-        runner.start(WaitingNode(runner.read_clock))
+        runner.start(node := WaitingNode(runner))
         address = addresses.config.addresses[name]
         await runner.network.listen(address.listen_host, address.port)
         async with open_client(credentials, addresses.resolve_address, PROBE_PREFIX) as client:
-            await (
-                verifier.wait_for_verdict(client) if verifier else confirm_restore(client, layout, name, data_directory)
-            )
+            if is_restored:
+                await confirm_restore(client, layout, name, data_directory, node.report_wait)
+            elif is_erased:
+                await wait_for_group_data(client, peers, partial(checker.has_identity, name), node.report_wait)
+            else:
+                verifier = LogVerifier(checker, name, data_directory, peers, log, node.report_wait)
+                probes.summarize_log = verifier.build_summary
+                await verifier.wait_for_verdict(client)
 
 
 def _add_step_hook(runner: SocketRunner, hook: Callable[[], None]) -> None:

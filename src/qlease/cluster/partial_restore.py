@@ -1,14 +1,12 @@
 """Keeps a deployment's restored replica out of its group until the whole deployment has been restored.
 
-The replicas of a group that was left out are all empty, and cannot tell that from a new deployment. Peers that were
-not emptied, or that have founded the group again, have another log with the same terms and indices.
+The replicas of a group that was left out are all empty, and only an erased one can tell that from a new deployment.
+Peers that were not emptied, or that have founded the group again, have another log with the same terms and indices.
 """
 
 import asyncio
-import logging
 import secrets
-import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Final, Literal
 
@@ -20,7 +18,6 @@ from qlease.consensus.file_system import DiskFileSystem, sync_path
 from qlease.consensus.recovery import SNAPSHOT_FILE, list_segments, read_replaceable_content
 from qlease.model.errors import QleaseError
 from qlease.model.layout import Layout
-from qlease.model.node import SECOND
 from qlease.transport.client import AsyncRequestClient
 
 # It holds the random restore ID of this copy of the replica.
@@ -29,12 +26,9 @@ PENDING_FILE: Final = "restore-pending"
 CONFIRMED_FILE: Final = "restored"
 QUERY_TIMEOUT_S: Final = 1.0
 POLL_INTERVAL_S: Final = 0.2
-LOG_INTERVAL_S: Final = 10.0
 
 # An "erased" directory is empty, but its replica is known to have had data.
 DataOrigin = Literal["backup", "empty", "erased", "other"]
-
-logger = logging.getLogger(__name__)
 
 
 class GetDataOrigin(msgspec.Struct, frozen=True, tag=True):
@@ -47,19 +41,6 @@ class OriginReport(msgspec.Struct, frozen=True):
     origin: DataOrigin
     restore_id: str = ""
     confirmed_ids: tuple[str, ...] | None = None
-
-
-class WaitingNode:
-    """The `Node` of a replica's process while it answers only probes."""
-
-    def __init__(self, read_clock: Callable[[], int]) -> None:
-        self._read_clock = read_clock
-
-    def handle_message(self, sender: str, payload: bytes) -> None:
-        pass
-
-    def advance(self) -> int:
-        return self._read_clock() + 60 * SECOND
 
 
 def read_data_origin(node_directory: Path, has_voted: bool) -> DataOrigin:
@@ -115,7 +96,9 @@ def find_restore_problem(layout: Layout, name: str, restore_id: str, reports: Ma
     return None
 
 
-async def confirm_restore(client: AsyncRequestClient, layout: Layout, name: str, node_directory: Path) -> None:
+async def confirm_restore(
+    client: AsyncRequestClient, layout: Layout, name: str, node_directory: Path, report_wait: Callable[[str], None]
+) -> None:
     """Return when `find_restore_problem` finds none, or the operator has deleted `PENDING_FILE`."""
     reports: dict[str, OriginReport] = {}
     restore_id = read_origin_report(node_directory, has_voted=False).restore_id
@@ -126,21 +109,53 @@ async def confirm_restore(client: AsyncRequestClient, layout: Layout, name: str,
         except QleaseError:
             reports.pop(peer, None)
 
-    pending_file, log_at = node_directory / PENDING_FILE, time.monotonic() + LOG_INTERVAL_S
+    pending_file = node_directory / PENDING_FILE
     while pending_file.exists():
         await asyncio.gather(*map(query_replica, list_replicas(layout)))
         if (problem := find_restore_problem(layout, name, restore_id, reports)) is None:
             break
-        if time.monotonic() > log_at:
-            log_at = time.monotonic() + LOG_INTERVAL_S
-            logger.error(
-                "this restored replica waits: %s. Start the missing hosts, or else stop every host, empty every data "
-                "directory and repeat the restore. Deleting %s ends the wait, and may lose data",
-                problem,
-                pending_file,
-            )
+        report_wait(
+            f"it was restored, but {problem}. Start the missing hosts, or else stop every host, empty every data "
+            f"directory and repeat the restore. Deleting its file {PENDING_FILE} ends the wait, and may lose data"
+        )
         await asyncio.sleep(POLL_INTERVAL_S)
     confirmed_ids = sorted({restore_id, *_select_current_restore(restore_id, reports).values()})
     write_file_atomically(node_directory / CONFIRMED_FILE, "\n".join([restore_id, *confirmed_ids]).encode(), 0o600)
     pending_file.unlink(missing_ok=True)
     sync_path(node_directory)
+
+
+async def wait_for_group_data(
+    client: AsyncRequestClient, peers: Sequence[str], is_forced: Callable[[], bool], report_wait: Callable[[str], None]
+) -> None:
+    """Return when one of an erased replica's `peers` has data. Until then, the group could elect an empty leader."""
+    reports: dict[str, OriginReport] = {}
+
+    async def poll_peer(peer: str) -> None:
+        while not is_forced():
+            try:
+                reports[peer] = await client.call([peer], GetDataOrigin(), OriginReport, QUERY_TIMEOUT_S)
+            except QleaseError:
+                reports.pop(peer, None)
+            if peer in reports and reports[peer].origin in ("backup", "other"):
+                return
+            silent_names = [name for name in peers if name not in reports]
+            report_wait(_describe_missing_data(get_group_name(peer), silent_names))
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    tasks = [asyncio.create_task(poll_peer(peer)) for peer in peers]
+    try:
+        await next(asyncio.as_completed(tasks))
+    finally:
+        for task in tasks:
+            task.cancel()
+
+
+def _describe_missing_data(group_name: str, silent_names: Sequence[str]) -> str:
+    cause = f"its directory is empty although {group_name} has had data, and"
+    if silent_names:
+        return f"{cause} it needs that of {' or '.join(silent_names)}, which must be started"
+    return (
+        f"{cause} so are those of its peers. Restore a backup on the hosts that it was taken from, or start the group "
+        "without its data: `qlease cluster force-recovery --accept-data-loss` on the hosts of a majority"
+    )

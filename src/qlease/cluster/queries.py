@@ -1,7 +1,6 @@
 """Blocking requests to a cluster's nodes, for commands and tests."""
 
 import asyncio
-import contextlib
 import http.client
 import threading
 from collections.abc import Coroutine, Mapping, Sequence
@@ -29,8 +28,9 @@ def query_nodes(
     timeout_s: float,
     name_prefix: str = "client-",
     concurrency: int = MAX_CONCURRENT_QUERIES,
+    errors: dict[str, QleaseError] | None = None,
 ) -> dict[str, Value]:
-    """Send each node its request, `concurrency` at a time. Nodes that fail or exceed `timeout_s` are omitted."""
+    """Send each node its request, `concurrency` at a time. Nodes that fail or exceed `timeout_s` go to `errors`."""
     addresses = AddressBook(directory.cluster_file)
     credentials = load_credentials(directory, addresses.config.use_tls)
     responses: dict[str, Value] = {}
@@ -39,8 +39,11 @@ def query_nodes(
     async def query_pending_nodes() -> None:
         for name in pending_names:
             async with open_client(credentials, addresses.resolve_address, name_prefix) as client:
-                with contextlib.suppress(QleaseError):
+                try:
                     responses[name] = await client.call([name], requests[name], response_type, timeout_s)
+                except QleaseError as error:
+                    if errors is not None:
+                        errors[name] = error
 
     async def query_all_nodes() -> None:
         task_count = min(concurrency, MAX_CONCURRENT_QUERIES, len(requests))

@@ -61,9 +61,9 @@ def open_voter_record(directory: ClusterDirectory, config: ClusterConfig, name: 
 
 
 def has_voted_before(directory: ClusterDirectory, config: ClusterConfig, name: str) -> bool:
-    """Return whether an earlier process of this running replica was a voter since the host booted."""
+    """Return whether the replica has been a voter since the host booted."""
     path = get_record_path(directory, config, name)
-    return is_trusted(path, directory) and path.stat().st_size > RECORD_BYTES
+    return is_trusted(path, directory) and any(path.read_bytes())
 
 
 def remove_local_records(directory: ClusterDirectory, config: ClusterConfig) -> None:

@@ -10,7 +10,7 @@ from qlease.catalog.status import ClusterStatus
 from qlease.consensus.service import GetReplicaStatus, ReplicaStatus
 from qlease.gateway.backend import Backend, mark_exception_retrieved
 from qlease.model.catalog_api import GetClusterStatus, ListUnreachableShards
-from qlease.model.errors import QleaseError, UnavailableError
+from qlease.model.errors import ConflictError, QleaseError, UnavailableError
 from qlease.model.layout import get_coordinator, get_node_index, get_role
 from qlease.model.outage import StorageStatus, describe_group_outage, is_unwritable
 
@@ -25,7 +25,7 @@ SHARD_LIST_TIMEOUT_S = 0.25
 
 
 class ReplicaHealth(msgspec.Struct, frozen=True, kw_only=True):
-    """One catalog or ledger replica. The fields after `is_reachable` keep their defaults if it did not answer."""
+    """One catalog or ledger replica. The fields after `is_reachable` keep their defaults without its status."""
 
     name: str
     role: str
@@ -38,6 +38,7 @@ class ReplicaHealth(msgspec.Struct, frozen=True, kw_only=True):
     applied_index: int | None = None
     free_disk_bytes: int | None = None
     storage: StorageStatus | None = None
+    wait_reason: str | None = None
 
 
 class SharedFetch(Generic[T]):
@@ -93,9 +94,9 @@ class HealthMonitor:
         """Return ": " and what an operator must do for the group of `members`, or "" if it recovers by itself."""
         replicas = await self.replicas.get_value()
         voter_flags = {item.name: item.is_voter for item in replicas if item.is_reachable and item.name in members}
-        outage = describe_group_outage(
-            members, voter_flags, storage_statuses={item.name: item.storage for item in replicas}
-        )
+        statuses = {item.name: item.storage for item in replicas}
+        reasons = {item.name: item.wait_reason for item in replicas if item.wait_reason}
+        outage = describe_group_outage(members, voter_flags, storage_statuses=statuses, wait_reasons=reasons)
         return f": {outage}" if outage else ""
 
     async def _fetch_unreachable_shards(self, include_congested: bool = True) -> list[int]:
@@ -116,6 +117,8 @@ class HealthMonitor:
         try:
             client = self._backend.client
             status = await client.call([name], GetReplicaStatus(), ReplicaStatus, timeout_s=PROBE_TIMEOUT_S)
+        except ConflictError as error:
+            return msgspec.structs.replace(health, wait_reason=error.message)
         except QleaseError:
             return health
         return msgspec.structs.replace(

@@ -60,10 +60,11 @@ def describe_group_outage(
     voter_flags: Mapping[str, bool],
     data_directory: str = "DIR",
     storage_statuses: Mapping[str, StorageStatus | None] | None = None,
+    wait_reasons: Mapping[str, str] | None = None,
 ) -> str | None:
     """Return the cause and the safe remedy, or None if the group can elect a leader by itself.
 
-    `voter_flags` holds `is_voter` of each member that answers.
+    `voter_flags` holds `is_voter` of each member that answers, and `wait_reasons` why others have not joined.
     """
     missing = [name for name in members if name not in voter_flags]
     unwritable = [name for name in voter_flags if is_unwritable((storage_statuses or {}).get(name))]
@@ -71,6 +72,8 @@ def describe_group_outage(
     majority = len(members) // 2 + 1
     if voter_count >= majority:
         return None
+    if wait_reasons and (waiting_names := [name for name in missing if name in wait_reasons]):
+        return f"{waiting_names[0]} waits: {wait_reasons[waiting_names[0]]}"
     if not missing:
         return describe_storage_outage(members, storage_statuses or {}, data_directory)
     cause = f"the group has {voter_count} of the {majority} voters that it needs: no answer from {', '.join(missing)}"

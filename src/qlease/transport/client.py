@@ -68,6 +68,8 @@ class _Group:
     calls: dict[int, "_Call"] = field(default_factory=dict)
     # Each replica's last answer to a probe, with its time.
     probe_answers: dict[str, tuple[int, _ProbeResult]] = field(default_factory=dict)
+    # The same for replicas that have answered with the reason why they wait to join the group.
+    wait_reasons: dict[str, tuple[int, str]] = field(default_factory=dict)
 
 
 @dataclass(slots=True, eq=False)
@@ -163,8 +165,11 @@ class RequestClient:
                 self._handle_redirect(call, sender, response.leader)
             else:
                 self._handle_result(call, sender, response)
-        elif (group := self._probed_groups.get(response.id)) and not response.is_redirect and not response.error:
-            self._handle_probe_result(group, sender, _get_decoder(_ProbeResult).decode(response.body))
+        elif (group := self._probed_groups.get(response.id)) and not response.is_redirect:
+            if response.error:
+                group.wait_reasons[sender] = self._environment.read_clock(), response.error.message
+            else:
+                self._handle_probe_result(group, sender, _get_decoder(_ProbeResult).decode(response.body))
 
     def advance(self) -> int:
         """Retry, probe and time out what is due. Return the monotonic time of the next such work."""
@@ -232,7 +237,8 @@ class RequestClient:
             answers = {name: item for name, (time_ns, item) in group.probe_answers.items() if time_ns >= oldest_ns}
             flags = {name: answer.is_voter for name, answer in answers.items()}
             statuses = {name: answer.storage for name, answer in answers.items()}
-            if outage := describe_group_outage(group.replicas, flags, storage_statuses=statuses):
+            reasons = {name: reason for name, (time_ns, reason) in group.wait_reasons.items() if time_ns >= oldest_ns}
+            if outage := describe_group_outage(group.replicas, flags, storage_statuses=statuses, wait_reasons=reasons):
                 message += f": {outage}"
         call.callback(UnavailableError(message))
 

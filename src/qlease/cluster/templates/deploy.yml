@@ -60,6 +60,29 @@
         mode: "0640"
       when: inventory_hostname in groups['gateways']
 
+    # An emptied replica of a marked group waits for a peer with data, and does not start the group empty.
+    - name: Create the directory in which replicas mark their groups as founded
+      ansible.builtin.file:
+        path: /etc/qlease/founded-groups
+        state: directory
+        owner: qlease
+        group: qlease
+        mode: "0755"
+
+    - name: Copy the markers of the plan
+      ansible.builtin.copy:
+        src: "{{ item }}"
+        dest: /etc/qlease/founded-groups/
+        mode: "0644"
+      with_fileglob: "{{ playbook_dir }}/founded-groups/*"
+      when: inventory_hostname in groups['coordinators']
+
+    - name: Remove the marker of an earlier plan
+      ansible.builtin.file:
+        path: /etc/qlease/founded-groups/all
+        state: absent
+      when: (playbook_dir ~ '/founded-groups/all') is not exists
+
     - name: Install the systemd unit
       ansible.builtin.copy:
         src: "{{ playbook_dir }}/qlease-node@.service"
