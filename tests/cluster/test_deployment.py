@@ -20,9 +20,9 @@ from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.doctor import examine_cluster
 from qlease.cluster.group_markers import MARKER_DIRECTORY
 from qlease.cluster.host_epochs import EPOCHS_FILE, MEMORY_COPY_SUFFIX
-from qlease.cluster.identity import IDENTITY_FILE
+from qlease.cluster.identity import IDENTITY_FILE, UNVERIFIED_PREFIX
 from qlease.cluster.launcher import open_cluster
-from qlease.cluster.partial_restore import PENDING_FILE
+from qlease.cluster.partial_restore import HISTORY_FILE, PENDING_FILE
 from qlease.cluster.voter_records import get_record_path
 from qlease.model.errors import QleaseError
 from qlease.model.testbed_file import write_testbed
@@ -350,6 +350,56 @@ def test_erased_groups_start_empty_only_if_forced(tmp_path, evidence):
             run_qlease("cluster", "force-recovery", "--accept-data-loss", "--data-dir", tmp_path / host)
         cluster.wait_until_ready()
         run_circuit(cluster)
+
+
+@pytest.mark.parametrize("fault", ["directory from before the restore", "corrupt history ID"])
+def test_replica_of_another_history_is_set_aside_and_refilled(tmp_path, fault):
+    hosts = list(write_plan(tmp_path, "--no-tls")["hosts"])
+    cluster = open_cluster(tmp_path / "plan")
+    # The preferred leader of the shard, which a higher term would also elect.
+    directory = tmp_path / hosts[0] / "nodes/ledger-0-c0"
+
+    @contextlib.contextmanager
+    def run_hosts():
+        with contextlib.ExitStack() as stack:
+            for host in hosts:
+                stack.enter_context(run_host(tmp_path, host))
+            cluster.wait_until_ready(timeout_s=60)
+            yield
+
+    with run_hosts():
+        program_ids = [run_circuit(cluster)]
+        create_backup(open_cluster(tmp_path / hosts[1]), tmp_path / "backup")
+        abandoned_id = run_circuit(cluster)
+    directory.rename(tmp_path / "old")
+    for host in hosts:
+        shutil.rmtree(tmp_path / host)
+    restore_backup(tmp_path / "backup", tmp_path / hosts[1])
+    with run_hosts():
+        program_ids.append(run_circuit(cluster))
+        (host_handle := open_cluster(tmp_path / hosts[0])).stop_node(directory.name)
+        if fault == "corrupt history ID":
+            os.truncate(directory / HISTORY_FILE, 5)
+        else:
+            replace_directory(tmp_path / "old", directory)
+        host_handle.start_node(directory.name)
+        wait_until(lambda: any(directory.glob(f"{UNVERIFIED_PREFIX}*")), 30)
+        cluster.wait_until_ready()
+        wait_until(lambda: any(status.is_leader for status in cluster.query_replicas([directory.name]).values()))
+        assert [read_counts(cluster, program_id) for program_id in program_ids] == [{"11": 10}] * 2
+        read_error_message(cluster, f"/v1/programs/{abandoned_id}", 404)
+
+
+def test_backup_refuses_the_copies_that_were_collected_in_a_plan(tmp_path):
+    hosts = list(write_plan(tmp_path, "--no-tls")["hosts"])[:3]
+    with contextlib.ExitStack() as stack:
+        for host in hosts:
+            stack.enter_context(run_host(tmp_path, host))
+        (cluster := open_cluster(tmp_path / "plan")).wait_until_ready(list_replicas(cluster.layout))
+    for host in hosts:
+        shutil.copytree(tmp_path / host / "nodes", cluster.directory.nodes, dirs_exist_ok=True)
+    with pytest.raises(QleaseError, match="may be out of date"):
+        create_backup(cluster, tmp_path / "backup")
 
 
 def test_restore_refuses_another_host_of_the_plan(tmp_path):

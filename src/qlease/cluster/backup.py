@@ -48,8 +48,11 @@ def create_backup(cluster: ClusterHandle, output_path: Path) -> list[str]:
             check_protocol_version(cluster)
             supervised_names = set(cluster.get_processes())
         except NotRunningError:
-            if cluster.directory.cluster_id_file.exists():
-                raise ConflictError("one host cannot show that it is up to date; back it up while it runs") from None
+            if not cluster.config.is_local:
+                raise ConflictError(
+                    f"no node runs in {cluster.data_directory}, so its data may be out of date; back up a deployment "
+                    "from the data directories of one coordinator's running hosts"
+                ) from None
             stack.enter_context(lock_directory(cluster.directory))
             supervised_names = None
         names = []

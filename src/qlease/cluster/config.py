@@ -73,6 +73,12 @@ def get_group_name(replica_name: str) -> str:
     return replica_name.rpartition("-c")[0]
 
 
+def list_peers(layout: Layout, replica_name: str) -> list[str]:
+    """Return the other members of a replica's group."""
+    group = next(group for group in list_replica_groups(layout) if replica_name in group)
+    return [name for name in group if name != replica_name]
+
+
 def list_replicas(layout: Layout) -> list[str]:
     return [name for group in list_replica_groups(layout) for name in group]
 

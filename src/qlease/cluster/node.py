@@ -20,14 +20,15 @@ from typing import Any, Final
 import uvloop
 
 from qlease.cluster import priorities
-from qlease.cluster.config import AddressBook, ClusterConfig, list_replica_groups
+from qlease.cluster.config import AddressBook, ClusterConfig, list_peers
 from qlease.cluster.credentials import load_credentials, load_server_context
 from qlease.cluster.directory import ClusterDirectory, create_directory
 from qlease.cluster.garbage import collect_garbage_when_idle
 from qlease.cluster.group_markers import is_group_marked, mark_group_after_first_write
+from qlease.cluster.history_id import SUPERSEDED_FILE, HistoryGuard
 from qlease.cluster.host_epochs import HostEpochs
 from qlease.cluster.identity import IdentityChecker
-from qlease.cluster.log_comparison import StoredPositions, summarize_log
+from qlease.cluster.log_comparison import StoredPositions, Verdict, summarize_log
 from qlease.cluster.log_verification import LogVerifier
 from qlease.cluster.options import count_usable_cores
 from qlease.cluster.partial_restore import PENDING_FILE, confirm_restore, read_data_origin, wait_for_group_data
@@ -227,6 +228,9 @@ async def serve_node(
         probes.summarize_log = partial(summarize_log, probes.router.node.storage.log, "verified")
         probes.has_voted_before = _has_had_data(directory, config, name)
         if not config.is_local:
+            guard = HistoryGuard(list_peers(config.layout, name), data_directory)
+            runner.network.get_history_id, runner.network.accept_history = guard.get_history_id, guard.accept_peer
+            coroutines.append(_restart_if_superseded(guard, addresses, credentials))
             cleanup.callback(asyncio.create_task(mark_group_after_first_write(directory, config, name)).cancel)
         coroutines.append(_release_memory_periodically())
     if not config.is_local:
@@ -255,6 +259,11 @@ async def _drain_workers(runner: SocketRunner, host: WorkerHost) -> None:
         await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
 
 
+async def _restart_if_superseded(guard: HistoryGuard, addresses: AddressBook, credentials: NodeCredentials) -> None:
+    await guard.wait_until_superseded(partial(open_client, credentials, addresses.resolve_address, PROBE_PREFIX))
+    raise RestartRequestedError
+
+
 def _has_had_data(directory: ClusterDirectory, config: ClusterConfig, name: str) -> bool:
     is_marked = not config.is_local and is_group_marked(directory, config, name)
     return is_marked or has_voted_before(directory, config, name)
@@ -266,6 +275,8 @@ async def _wait_until_verified(
     """Keep replica `name` out of its group for as long as it could start or join another history than the group's."""
     data_directory, layout = directory.get_node_directory(name), addresses.config.layout
     (checker := IdentityChecker(directory, addresses.config)).check_replica(name)
+    if (data_directory / SUPERSEDED_FILE).exists():
+        checker.apply_verdict(name, Verdict("obsolete", f"a restore lies between {name} and a majority of its group"))
     is_erased = False
     if not (is_restored := (data_directory / PENDING_FILE).exists()):
         if checker.has_identity(name):
@@ -273,7 +284,7 @@ async def _wait_until_verified(
         is_erased = read_data_origin(data_directory, _has_had_data(directory, addresses.config, name)) == "erased"
         if not (log := StoredPositions(data_directory)).commit_index and not is_erased:
             return
-    peers = [peer for group in list_replica_groups(layout) if name in group for peer in group if peer != name]
+    peers = list_peers(layout, name)
     with contextlib.closing(SocketRunner(name, credentials, addresses.resolve_address)) as runner:
         probes = ProbeService(runner, credentials, addresses.resolve_address, data_directory)
         probes.has_voted_before = is_erased

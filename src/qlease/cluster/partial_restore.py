@@ -5,13 +5,15 @@ Peers that were not emptied, or that have founded the group again, have another 
 """
 
 import asyncio
+import contextlib
 import secrets
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 from typing import Final, Literal
 
 import msgspec
 
+from qlease.cluster.checked_records import read_record, write_record
 from qlease.cluster.config import get_group_name, list_replica_groups, list_replicas
 from qlease.cluster.directory import write_file_atomically
 from qlease.consensus.file_system import DiskFileSystem, sync_path
@@ -24,6 +26,8 @@ from qlease.transport.client import AsyncRequestClient
 PENDING_FILE: Final = "restore-pending"
 # It holds that ID, and then those of the replicas that were restored with it.
 CONFIRMED_FILE: Final = "restored"
+# It holds the least restore ID of the group's last restore. Data that was never restored has the empty history ID.
+HISTORY_FILE: Final = "history-id"
 QUERY_TIMEOUT_S: Final = 1.0
 POLL_INTERVAL_S: Final = 0.2
 
@@ -36,11 +40,15 @@ class GetDataOrigin(msgspec.Struct, frozen=True, tag=True):
 
 
 class OriginReport(msgspec.Struct, frozen=True):
-    """`confirmed_ids` are the restore IDs with which a restored replica ended its wait. It is None until then."""
+    """`confirmed_ids` are the restore IDs with which a restored replica ended its wait. It is None until then.
+
+    `history_id` is None unless the replica has data, and has joined its group with it.
+    """
 
     origin: DataOrigin
     restore_id: str = ""
     confirmed_ids: tuple[str, ...] | None = None
+    history_id: str | None = None
 
 
 def read_data_origin(node_directory: Path, has_voted: bool) -> DataOrigin:
@@ -52,17 +60,37 @@ def read_data_origin(node_directory: Path, has_voted: bool) -> DataOrigin:
     return "erased" if has_voted else "empty"
 
 
+def read_history_id(node_directory: Path) -> str | None:
+    """Return None for an empty replica that has met no peer of a restored group."""
+    default_id = None if read_data_origin(node_directory, has_voted=False) == "empty" else ""
+    return read_record(node_directory / HISTORY_FILE, str) or default_id
+
+
 def mark_restore_pending(node_directory: Path) -> None:
     write_file_atomically(node_directory / PENDING_FILE, secrets.token_hex(16).encode(), 0o600)
 
 
 def read_origin_report(node_directory: Path, has_voted: bool) -> OriginReport:
     if (origin := read_data_origin(node_directory, has_voted)) != "backup":
-        return OriginReport(origin)
+        return OriginReport(origin, history_id=read_history_id(node_directory) if origin == "other" else None)
     is_pending = (node_directory / PENDING_FILE).exists()
     content = read_replaceable_content(DiskFileSystem(node_directory), PENDING_FILE if is_pending else CONFIRMED_FILE)
     restore_id, *confirmed_ids = content.decode(errors="replace").split("\n")
-    return OriginReport(origin, restore_id, None if is_pending else tuple(confirmed_ids))
+    if is_pending:
+        return OriginReport(origin, restore_id)
+    return OriginReport(origin, restore_id, tuple(confirmed_ids), read_history_id(node_directory))
+
+
+async def query_origins(client: AsyncRequestClient, names: Collection[str]) -> dict[str, OriginReport]:
+    """Return the reports of those of the replicas `names` that answer."""
+    reports: dict[str, OriginReport] = {}
+
+    async def query_replica(name: str) -> None:
+        with contextlib.suppress(QleaseError):
+            reports[name] = await client.call([name], GetDataOrigin(), OriginReport, QUERY_TIMEOUT_S)
+
+    await asyncio.gather(*map(query_replica, names))
+    return reports
 
 
 def _select_current_restore(restore_id: str, reports: Mapping[str, OriginReport]) -> dict[str, str]:
@@ -102,16 +130,9 @@ async def confirm_restore(
     """Return when `find_restore_problem` finds none, or the operator has deleted `PENDING_FILE`."""
     reports: dict[str, OriginReport] = {}
     restore_id = read_origin_report(node_directory, has_voted=False).restore_id
-
-    async def query_replica(peer: str) -> None:
-        try:
-            reports[peer] = await client.call([peer], GetDataOrigin(), OriginReport, QUERY_TIMEOUT_S)
-        except QleaseError:
-            reports.pop(peer, None)
-
     pending_file = node_directory / PENDING_FILE
     while pending_file.exists():
-        await asyncio.gather(*map(query_replica, list_replicas(layout)))
+        reports = await query_origins(client, list_replicas(layout))
         if (problem := find_restore_problem(layout, name, restore_id, reports)) is None:
             break
         report_wait(
@@ -119,7 +140,10 @@ async def confirm_restore(
             f"directory and repeat the restore. Deleting its file {PENDING_FILE} ends the wait, and may lose data"
         )
         await asyncio.sleep(POLL_INTERVAL_S)
-    confirmed_ids = sorted({restore_id, *_select_current_restore(restore_id, reports).values()})
+    restore_ids = _select_current_restore(restore_id, reports) | {name: restore_id}
+    history_id = min(value for peer, value in restore_ids.items() if get_group_name(peer) == get_group_name(name))
+    write_record(node_directory / HISTORY_FILE, history_id)
+    confirmed_ids = sorted(set(restore_ids.values()))
     write_file_atomically(node_directory / CONFIRMED_FILE, "\n".join([restore_id, *confirmed_ids]).encode(), 0o600)
     pending_file.unlink(missing_ok=True)
     sync_path(node_directory)
@@ -129,18 +153,17 @@ async def wait_for_group_data(
     client: AsyncRequestClient, peers: Sequence[str], is_forced: Callable[[], bool], report_wait: Callable[[str], None]
 ) -> None:
     """Return when one of an erased replica's `peers` has data. Until then, the group could elect an empty leader."""
-    reports: dict[str, OriginReport] = {}
+    silent_names = set(peers)
 
     async def poll_peer(peer: str) -> None:
         while not is_forced():
-            try:
-                reports[peer] = await client.call([peer], GetDataOrigin(), OriginReport, QUERY_TIMEOUT_S)
-            except QleaseError:
-                reports.pop(peer, None)
-            if peer in reports and reports[peer].origin in ("backup", "other"):
+            if (report := (await query_origins(client, [peer])).get(peer)) is None:
+                silent_names.add(peer)
+            elif report.origin in ("backup", "other"):
                 return
-            silent_names = [name for name in peers if name not in reports]
-            report_wait(_describe_missing_data(get_group_name(peer), silent_names))
+            else:
+                silent_names.discard(peer)
+            report_wait(_describe_missing_data(get_group_name(peer), sorted(silent_names)))
             await asyncio.sleep(POLL_INTERVAL_S)
 
     tasks = [asyncio.create_task(poll_peer(peer)) for peer in peers]
