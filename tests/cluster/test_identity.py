@@ -8,7 +8,7 @@ import subprocess
 import msgspec
 import pytest
 
-from qlease.cluster import identity, launcher
+from qlease.cluster import checked_records, identity, launcher
 from qlease.cluster.config import list_replicas, read_config
 from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.identity import IDENTITY_FILE, IdentityChecker
@@ -105,7 +105,7 @@ def test_replica_starts_on_a_full_disk(tmp_path, monkeypatch, caplog):
     def fail_write(*_arguments):
         raise OSError(errno.ENOSPC, "No space left on device")
 
-    monkeypatch.setattr(identity, "write_file_atomically", fail_write)
+    monkeypatch.setattr(checked_records, "write_file_atomically", fail_write)
     IdentityChecker(ClusterDirectory(tmp_path), CONFIG).claim_replica("ledger-0-c0")
     assert "No space left" in caplog.text
 
