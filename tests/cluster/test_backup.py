@@ -1,10 +1,12 @@
 """A backup that succeeds is intact and whole, and a restore that did not finish never starts."""
 
+import contextlib
 import dataclasses
 import hashlib
 import json
 import os
 import shutil
+import sqlite3
 import subprocess
 import sys
 
@@ -20,7 +22,7 @@ from qlease.consensus.file_system import DiskFileSystem
 from qlease.consensus.recovery import read_log
 from qlease.model.errors import InvalidInputError, QleaseError
 from qlease.verify.audit import audit_cluster
-from tests.cluster.harness import OPTIONS, read_counts, read_files, run_circuit, run_qlease, wait_until
+from tests.cluster.harness import OPTIONS, QLEASE_COMMAND, read_counts, read_files, run_circuit, run_qlease, wait_until
 
 pytestmark = pytest.mark.cluster
 
@@ -67,6 +69,27 @@ def test_stopped_backup_skips_a_corrupt_replica_or_fails(tmp_path, program_id):
     with pytest.raises(QleaseError, match="no intact replica of ledger-0"):
         create_backup(cluster, tmp_path / "third")
     assert not (tmp_path / "third").exists()
+
+
+@pytest.mark.parametrize("missing_files", ["none", "index", "write-ahead log"])
+def test_read_only_directory_is_backed_up(tmp_path, program_id, missing_files):
+    for path in tmp_path.glob("data/nodes/*/records.sqlite"):
+        if missing_files == "index":
+            path.with_name(f"{path.name}-shm").unlink()
+        elif missing_files == "write-ahead log":
+            with contextlib.closing(sqlite3.connect(path)) as connection:
+                connection.execute("PRAGMA wal_checkpoint")
+    if missing_files != "none":
+        (tmp_path / "data/supervisor.lock").unlink()
+    subprocess.run(["chmod", "-R", "a-w", tmp_path / "data"], check=True)
+    prefix = ["setpriv", "--bounding-set=-dac_override"] if os.geteuid() == 0 else []
+    arguments = ["cluster", "backup", tmp_path / "second", "--data-dir", tmp_path / "data"]
+    completed = subprocess.run([*prefix, *QLEASE_COMMAND, *arguments], capture_output=True, text=True)
+    subprocess.run(["chmod", "-R", "u+w", tmp_path / "data"], check=True)
+    assert completed.returncode == 0, completed.stderr
+    restore_backup(tmp_path / "second", tmp_path / "restored")
+    with start_cluster(tmp_path / "restored", OPTIONS) as cluster:
+        assert read_counts(cluster, program_id) == {"11": 10}
 
 
 def test_stopped_backup_does_not_count_a_replica_of_another_group(tmp_path, program_id):

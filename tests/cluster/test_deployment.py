@@ -12,7 +12,8 @@ from unittest.mock import patch
 import msgspec
 import pytest
 
-from qlease.cluster import initialization, inventory, replica_copy
+from qlease.cli.cluster import print_cluster_status
+from qlease.cluster import deployment, handle, initialization, inventory, replica_copy
 from qlease.cluster.backup import create_backup, restore_backup
 from qlease.cluster.config import Address, list_replicas, write_config
 from qlease.cluster.deployment import replace_host, write_deployment
@@ -26,6 +27,7 @@ from qlease.cluster.partial_restore import HISTORY_FILE, PENDING_FILE
 from qlease.cluster.voter_records import get_record_path
 from qlease.model.errors import QleaseError
 from qlease.model.testbed_file import write_testbed
+from qlease.transport import handshake
 from qlease.verify.audit import audit_cluster
 from tests.cluster.harness import (
     QLEASE_COMMAND,
@@ -450,6 +452,39 @@ def test_running_host_that_was_replaced_loses_its_connections(tmp_path):
         old_cluster = open_cluster(tmp_path / "old" / "plan")
         names = ["catalog-c0", "ledger-0-c0"]
         wait_until(lambda: [item.leader for item in old_cluster.query_replicas(names).values()] == [None, None], 60)
+
+
+def test_majority_of_hosts_is_not_replaced_while_it_runs_and_its_successors_start_no_empty_group(tmp_path):
+    hosts = list(write_plan(tmp_path, "--no-tls")["hosts"])[:3]
+    shutil.copytree(tmp_path / "plan", tmp_path / "old/plan")
+    with contextlib.ExitStack() as stack:
+        for host in hosts:
+            stack.enter_context(run_host(tmp_path / "old", host))
+        (cluster := open_cluster(tmp_path / "plan")).wait_until_ready(replicas := list_replicas(cluster.layout))
+        replace_host(tmp_path / "plan", hosts[0], HOSTS[4])
+        with pytest.raises(QleaseError, match="no majority without it"):
+            replace_host(tmp_path / "plan", hosts[1], hosts[0])
+    with patch.object(deployment, "REPLICA_QUERY_TIMEOUT_S", 0.1):
+        assert "keep the replaced hosts off" in replace_host(tmp_path / "plan", hosts[1], hosts[0])[1][0]
+        replace_host(tmp_path / "plan", hosts[2], hosts[1])
+    shutil.rmtree(tmp_path / "plan" / MARKER_DIRECTORY)
+    with contextlib.ExitStack() as stack:
+        for host in (HOSTS[4], *hosts[:2]):
+            stack.enter_context(run_host(tmp_path, host))
+        query_wait_reasons = open_cluster(tmp_path / "plan").query_wait_reasons
+        wait_until(lambda: sum("Restore a backup" in text for text in query_wait_reasons(replicas).values()) == 6, 30)
+
+
+def test_nodes_of_another_release_are_not_reported_as_an_outage(tmp_path):
+    hosts = list(write_plan(tmp_path, "--no-tls")["hosts"])[:3]
+    with contextlib.ExitStack() as stack:
+        for host in hosts:
+            stack.enter_context(run_host(tmp_path, host))
+        open_cluster(tmp_path / "plan").wait_until_ready(["gateway-0-c0"])
+        with patch.object(handshake, "PROTOCOL_VERSION", 99), patch.object(handle, "PROTOCOL_VERSION", 99):
+            for name, message in (("plan", "the cluster serves"), (hosts[0], "the installed release uses 99")):
+                with pytest.raises(QleaseError, match=message):
+                    print_cluster_status(tmp_path / name)
 
 
 def test_node_of_a_replaced_host_does_not_restart_with_the_new_epoch(tmp_path):

@@ -2,8 +2,10 @@
 
 import dataclasses
 import errno
+import os
 import shutil
 import subprocess
+from unittest.mock import patch
 
 import msgspec
 import pytest
@@ -99,6 +101,13 @@ def test_damaged_history_is_replaced(tmp_path):
     simulate_start(tmp_path)
     replace_directory(directory.nodes / "ledger-0-c0", directory.nodes / "ledger-1-c0")
     check_refusal(directory, "group ledger-0")
+
+
+def test_identity_that_root_writes_belongs_to_the_owner_of_the_directory(tmp_path):
+    (path := tmp_path / "nodes/ledger-0-c0").mkdir(parents=True)
+    with patch.object(os, "geteuid", lambda: 0), patch.object(os, "fchown") as change_owner:
+        IdentityChecker(ClusterDirectory(tmp_path), CONFIG).claim_replica(path.name)
+    assert change_owner.call_args.args[1:] == (path.stat().st_uid, path.stat().st_gid)
 
 
 def test_replica_starts_on_a_full_disk(tmp_path, monkeypatch, caplog):

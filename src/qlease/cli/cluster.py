@@ -82,8 +82,7 @@ def start_local_cluster(
 def print_cluster_status(data_directory: DataDirectoryOption, as_json: JsonOption = False) -> None:
     """Print the gateway URLs and every node."""
     cluster = open_handle(data_directory)
-    if cluster.config.is_local:
-        cluster.get_processes()
+    cluster.check_connection()
     nodes = cluster.list_nodes()
     outages = cluster.list_outages(nodes)
     if as_json:

@@ -95,8 +95,7 @@ def reset_cluster_admin_token(data_directory: DataDirectoryOption) -> None:
     from qlease.cluster.admin_recovery import reset_admin_token
 
     cluster = open_handle(data_directory)
-    if cluster.config.is_local:
-        cluster.get_processes()
+    cluster.check_connection()
     reset_admin_token(cluster)
     print(f"The new token of admin is in {cluster.directory.admin_token_file}")
 
@@ -107,9 +106,8 @@ def run_doctor(data_directory: DataDirectoryOption, as_json: JsonOption = False)
     from qlease.cluster.doctor import examine_cluster
 
     cluster = open_handle(data_directory)
-    if cluster.config.is_local:
-        cluster.get_processes()
-    else:
+    cluster.check_connection()
+    if not cluster.config.is_local:
         # The query marks the groups that have data in the plan's directory.
         cluster.query_replicas(list_replicas(cluster.layout))
     report = examine_cluster(cluster)

@@ -19,7 +19,6 @@ from qlease.cluster.directory import LOST_AND_FOUND, ClusterDirectory, prepare_o
 from qlease.cluster.handle import ClusterHandle
 from qlease.cluster.identity import IdentityChecker, claim_host_directory
 from qlease.cluster.inventory import list_own_hosts, normalize_host_name
-from qlease.cluster.maintenance import check_protocol_version
 from qlease.cluster.partial_restore import mark_restore_pending
 from qlease.cluster.replica_copy import copy_running_group, copy_stopped_group, verify_copy
 from qlease.cluster.trace_file import mark_lost_trace
@@ -45,7 +44,7 @@ def create_backup(cluster: ClusterHandle, output_path: Path) -> list[str]:
     """
     with _build_directory(output_path) as backup, contextlib.ExitStack() as stack:
         try:
-            check_protocol_version(cluster)
+            cluster.check_protocol_version()
             supervised_names = set(cluster.get_processes())
         except NotRunningError:
             if not cluster.config.is_local:
@@ -53,7 +52,9 @@ def create_backup(cluster: ClusterHandle, output_path: Path) -> list[str]:
                     f"no node runs in {cluster.data_directory}, so its data may be out of date; back up a deployment "
                     "from the data directories of one coordinator's running hosts"
                 ) from None
-            stack.enter_context(lock_directory(cluster.directory))
+            # No cluster can start in a read-only directory that has no lock file.
+            if cluster.directory.lock_file.exists() or os.access(cluster.data_directory, os.W_OK):
+                stack.enter_context(lock_directory(cluster.directory))
             supervised_names = None
         names = []
         # The catalog is last, so it knows the owner of every program in the shards.

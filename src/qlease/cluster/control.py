@@ -63,13 +63,19 @@ def build_supervisor_command(options: SupervisorOptions) -> list[str]:
 
 def lock_directory(directory: ClusterDirectory) -> BinaryIO:
     """Return the locked lock file. The lock lasts until every process that inherits the descriptor has closed it."""
-    file = directory.lock_file.open("ab")
+    file = open(os.open(directory.lock_file, _get_lock_flags(directory), 0o644), "rb")  # noqa: SIM115
     try:
         fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
     except BlockingIOError:
         file.close()
         raise ConflictError(f"a cluster is already running in {directory.path}") from None
     return file
+
+
+def _get_lock_flags(directory: ClusterDirectory) -> int:
+    """NFS locks only files that are open for writing. Elsewhere, a read-only file can be locked too."""
+    is_read_only = directory.lock_file.exists() and not os.access(directory.lock_file, os.W_OK)
+    return os.O_RDONLY if is_read_only else os.O_RDWR | os.O_CREAT
 
 
 @contextlib.contextmanager

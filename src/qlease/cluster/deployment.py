@@ -10,19 +10,21 @@ from typing import Final, NoReturn
 
 import msgspec
 
-from qlease.cluster.config import ClusterConfig, list_replicas, read_config, write_config
+from qlease.cluster.config import ClusterConfig, list_peers, list_replicas, read_config, write_config
 from qlease.cluster.control import SupervisorOptions, build_supervisor_command, lock_directory
 from qlease.cluster.conversion_space import check_conversion_space
 from qlease.cluster.credentials import create_secrets, load_credentials
 from qlease.cluster.directory import ClusterDirectory, create_directory, prepare_output_directory, write_file_atomically
+from qlease.cluster.handle import ClusterHandle, is_writable_voter
 from qlease.cluster.identity import IdentityChecker, check_data_directory, claim_host_directory
 from qlease.cluster.inventory import match_host_name, normalize_host_name
 from qlease.cluster.partial_restore import PENDING_FILE, read_data_origin
-from qlease.model.errors import InvalidInputError
+from qlease.model.errors import ConflictError, InvalidInputError
 from qlease.model.layout import DEVICE_ROLES, get_role
 from qlease.transport.process import build_child_environment
 
 TEMPLATE_NAMES: Final = ("qlease-node@.service", "deploy.yml", "restart.yml", "collect.yml")
+REPLICA_QUERY_TIMEOUT_S: Final = 3.0
 ANSIBLE_INVENTORY_NAME: Final = "inventory.ini"
 ANSIBLE_GROUPS: Final[dict[str, Callable[[str], bool]]] = {
     "coordinators": lambda role: role not in DEVICE_ROLES,
@@ -69,7 +71,8 @@ def replace_host(plan_directory: Path, old_host: str, new_host: str) -> tuple[li
         for name, address in config.addresses.items()
         if address.host == old_host
     }
-    new_config, steps = msgspec.structs.replace(config, addresses=config.addresses | moved), []
+    steps = _check_majorities_remain(ClusterHandle(directory), old_host)
+    new_config = msgspec.structs.replace(config, addresses=config.addresses | moved)
     old_gateways, new_gateways = _list_gateway_hosts(config), _list_gateway_hosts(new_config)
     if old_gateways != new_gateways and not update_gateway_certificate(directory, old_gateways, new_gateways):
         steps.append(f"{directory.gateway_key_file} is your own and is unchanged; it must be valid for {new_host}")
@@ -111,6 +114,33 @@ def exec_host_supervisor(config_directory: Path, data_directory: Path, host: str
         os.set_inheritable(lock.fileno(), True)
         command = build_supervisor_command(SupervisorOptions(str(directory.path), restart=restart, host=host))
         os.execve(command[0], command, build_child_environment())
+
+
+def _check_majorities_remain(cluster: ClusterHandle, old_host: str) -> list[str]:
+    """Refuse to replace a running replica that its group needs. Return the admin's steps for one that is silent.
+
+    Replaced hosts get no new cluster file, so a majority of them would go on serving beside their successors.
+    """
+    addresses, steps = cluster.config.addresses, []
+    peers_by_name = {
+        name: list_peers(cluster.layout, name)
+        for name in list_replicas(cluster.layout)
+        if addresses[name].host == old_host
+    }
+    names = {member for name, peers in peers_by_name.items() for member in (name, *peers)}
+    statuses = cluster.query_replicas(names, REPLICA_QUERY_TIMEOUT_S)
+    for name, peers in peers_by_name.items():
+        non_voters = [peer for peer in peers if peer not in statuses or not is_writable_voter(statuses[peer])]
+        if 2 * (len(peers) - len(non_voters)) > len(peers) + 1:
+            continue
+        if name in statuses and statuses[name].term:
+            raise ConflictError(
+                f"{name} runs on {old_host}, and its group has no majority without it, because {', '.join(non_voters)} "
+                "do not vote. Deploy each replacement, and wait until `cluster status` shows its replicas as followers"
+            )
+        if any(addresses[peer].epoch for peer in non_voters):
+            steps = ["keep the replaced hosts off, because a majority of them would serve as a second cluster"]
+    return steps
 
 
 def _check_replicas_are_assigned(

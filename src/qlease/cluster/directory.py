@@ -60,12 +60,22 @@ def stage_file(path: Path, data: bytes, mode: int) -> Iterator[Path]:
     temporary_path = path.with_name(f".{path.name}.tmp")
     temporary_path.unlink(missing_ok=True)
     with open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:
+        _copy_owner(path if path.exists() else path.parent, file.fileno())
         file.write(data)
         file.flush()
         os.fsync(file.fileno())
     yield temporary_path
     temporary_path.replace(path)
     sync_path(path.parent)
+
+
+def _copy_owner(source: Path, descriptor: int) -> None:
+    """A command that runs as root must leave its files readable for the user that runs the nodes."""
+    if os.geteuid() == 0:
+        status = source.stat()
+        # Root of a user namespace, or on some network file systems, cannot change owners.
+        with contextlib.suppress(OSError):
+            os.fchown(descriptor, status.st_uid, status.st_gid)
 
 
 @contextlib.contextmanager

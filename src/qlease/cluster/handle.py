@@ -29,10 +29,12 @@ from qlease.model.outage import (
     is_unwritable,
 )
 from qlease.model.ownership import Owner, merge_owners
+from qlease.transport.handshake import PROTOCOL_VERSION
 from qlease.transport.process import read_process_state
 from qlease.transport.runner import PROBE_PREFIX
 
 QUERY_TIMEOUT_S: Final = 1.0
+CONNECTION_TIMEOUT_S: Final = 2.0
 POLL_INTERVAL_S: Final = 0.02
 STOP_TIMEOUT_S: Final = 60.0
 MAX_CRASH_COUNT: Final = 3
@@ -92,6 +94,32 @@ class ClusterHandle:
         """Return this machine's node processes without contacting them. Raises `NotRunningError`."""
         return send_command(self.directory, ControlCommand("status")).nodes
 
+    def check_protocol_version(self) -> None:
+        """Raise `ConflictError` if this release cannot connect to this machine's nodes, or `NotRunningError`."""
+        running_version = send_command(self.directory, ControlCommand("status")).protocol_version
+        if running_version != PROTOCOL_VERSION:
+            raise ConflictError(
+                f"the running nodes use protocol version {running_version} and the installed release uses "
+                f"{PROTOCOL_VERSION}; stop every node and then start them all (`cluster down`, then `cluster up`)"
+            )
+
+    def check_connection(self) -> None:
+        """Raise `ConflictError` if the cluster runs, but this command would take all of its nodes for dead."""
+        try:
+            self.check_protocol_version()
+        except NotRunningError:
+            if self.config.is_local:
+                raise
+            if self.query_statistics(catalog := self.layout.list_catalog_replicas(), CONNECTION_TIMEOUT_S):
+                return
+            # A ready gateway has reached a leader of every group.
+            gateways = self.layout.list_gateways()[: len(catalog)]
+            if any(is_gateway_ready(self.directory, self.config, name, QUERY_TIMEOUT_S) for name in gateways):
+                raise ConflictError(
+                    f"the cluster serves, but its nodes do not answer this command: they run a release without "
+                    f"protocol version {PROTOCOL_VERSION}, have other credentials, or a firewall blocks their ports"
+                ) from None
+
     def query_replicas(self, names: Collection[str], timeout_s: float = QUERY_TIMEOUT_S) -> dict[str, ReplicaStatus]:
         """Return the status of the replicas `names` that answer, and mark a deployment's groups that have data."""
         statuses = query_nodes(self.directory, dict.fromkeys(names, GetReplicaStatus()), ReplicaStatus, timeout_s)
@@ -132,7 +160,7 @@ class ClusterHandle:
                 pid=pids.get(name),
                 data_directory=str(self.directory.get_node_directory(name)),
                 is_leader=name in leaders if name in replicas else None,
-                is_voter=name in statuses and _is_writable_voter(statuses[name]) if name in replicas else None,
+                is_voter=name in statuses and is_writable_voter(statuses[name]) if name in replicas else None,
                 is_reachable=name in statuses if name in replicas else None,
                 host=self.config.addresses[name].host,
                 crash_count=processes[name].crash_count if name in processes else 0,
@@ -203,7 +231,7 @@ class ClusterHandle:
         statuses = self.query_replicas([name for group in groups for name in group]) if groups else {}
         leaders = self._find_leaders(statuses)
         led_replicas = [name for group in groups if not leaders.isdisjoint(group) for name in group]
-        ready = {name for name, status in statuses.items() if _is_writable_voter(status) and not status.is_replaying}
+        ready = {name for name, status in statuses.items() if is_writable_voter(status) and not status.is_replaying}
         ready.intersection_update(led_replicas)
         for group in groups if skips_unwritable else ():
             if 2 * len(ready.intersection(group)) > len(group):
@@ -292,5 +320,5 @@ class ClusterHandle:
         return f"{line[:500]} (log: {path})"
 
 
-def _is_writable_voter(status: ReplicaStatus) -> bool:
+def is_writable_voter(status: ReplicaStatus) -> bool:
     return status.is_voter and not is_unwritable(status.storage)

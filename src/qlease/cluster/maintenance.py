@@ -7,7 +7,6 @@ from types import NoneType
 from typing import Final
 
 from qlease.cluster.config import list_replica_groups, list_replicas
-from qlease.cluster.control import ControlCommand, send_command
 from qlease.cluster.handle import POLL_INTERVAL_S, QUERY_TIMEOUT_S, ClusterHandle
 from qlease.cluster.identity import IdentityChecker
 from qlease.cluster.log_comparison import GetLogSummary, LogSummary
@@ -18,7 +17,6 @@ from qlease.consensus.service import GetCommittedPosition, TransferLeadership
 from qlease.model.errors import ConflictError, QleaseError
 from qlease.model.layout import get_coordinator
 from qlease.model.outage import describe_unwritable_disks, is_unwritable
-from qlease.transport.handshake import PROTOCOL_VERSION
 from qlease.transport.runner import PROBE_PREFIX
 
 # Every batch of workers rolls back the programs that use it, so workers restart in few batches.
@@ -32,7 +30,7 @@ def restart_cluster(
     cluster: ClusterHandle, timeout_s: float = 300.0, report_batch: Callable[[Sequence[str]], None] | None = None
 ) -> None:
     """Restart one coordinator at a time, then the workers. Each batch serves again before the next one stops."""
-    check_protocol_version(cluster)
+    cluster.check_protocol_version()
     for batch in _split_into_batches(list(cluster.get_processes())):
         _check_other_replicas(cluster, batch)
         if report_batch is not None:
@@ -46,7 +44,7 @@ def force_recovery(cluster: ClusterHandle) -> list[str]:
 
     This MAY LOSE ACKNOWLEDGED DATA: an entry is lost if only absent replicas have it.
     """
-    check_protocol_version(cluster)
+    cluster.check_protocol_version()
     processes = cluster.get_processes()
     names = []
     for group in list_replica_groups(cluster.layout):
@@ -67,16 +65,6 @@ def restart_workers(cluster: ClusterHandle) -> list[str]:
     requests = dict.fromkeys(names, RestartProcess())
     restarted = query_nodes(cluster.directory, requests, NoneType, RESTART_REQUEST_TIMEOUT_S, PROBE_PREFIX)
     return [name for name in names if name not in restarted]
-
-
-def check_protocol_version(cluster: ClusterHandle) -> None:
-    """The installed release, which a restarted node loads too, cannot connect to nodes of another protocol version."""
-    running_version = send_command(cluster.directory, ControlCommand("status")).protocol_version
-    if running_version != PROTOCOL_VERSION:
-        raise ConflictError(
-            f"the running nodes use protocol version {running_version} and the installed release uses "
-            f"{PROTOCOL_VERSION}; stop every node and then start them all (`cluster down`, then `cluster up`)"
-        )
 
 
 def _claim_undecided_replicas(cluster: ClusterHandle, names: list[str]) -> list[str]:

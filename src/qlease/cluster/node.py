@@ -265,8 +265,11 @@ async def _restart_if_superseded(guard: HistoryGuard, addresses: AddressBook, cr
 
 
 def _has_had_data(directory: ClusterDirectory, config: ClusterConfig, name: str) -> bool:
+    """A group with a majority of replaced hosts is not new either, although its new hosts may lack the markers."""
+    group = [name, *list_peers(config.layout, name)]
+    is_replaced = 2 * sum(config.addresses[member].epoch > 0 for member in group) > len(group)
     is_marked = not config.is_local and is_group_marked(directory, config, name)
-    return is_marked or has_voted_before(directory, config, name)
+    return is_replaced or is_marked or has_voted_before(directory, config, name)
 
 
 async def _wait_until_verified(

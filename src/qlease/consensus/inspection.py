@@ -149,7 +149,15 @@ def verify_replica(directory: str | Path) -> None:
 
 
 def connect_read_only(directory: Path) -> sqlite3.Connection:
-    return connect_database(f"{(directory / RECORDS_FILE).resolve().as_uri()}?mode=ro", uri=True)
+    uri = f"{(directory / RECORDS_FILE).resolve().as_uri()}?mode=ro"
+    if os.access(directory, os.W_OK) or (directory / f"{RECORDS_FILE}-shm").exists():
+        return connect_database(uri, uri=True)
+    # SQLite cannot create the index of its write-ahead log here. Every running replica has one, so nothing writes.
+    if not (directory / f"{RECORDS_FILE}-wal").exists():
+        return connect_database(f"{uri}&immutable=1", uri=True)
+    # In this locking mode the index is in memory, and that VFS takes no lock, which would need write access.
+    (connection := connect_database(f"{uri}&vfs=unix-none", uri=True)).execute("PRAGMA locking_mode = EXCLUSIVE")
+    return connection
 
 
 def _replay_log(
