@@ -3,9 +3,10 @@
 import numpy as np
 import pytest
 
+from qlease.scheduler.link_rate import LINK_CAPACITY
 from qlease.scheduler.load import Load
 from qlease.scheduler.planner import load_policy, plan_on_idle_network
-from qlease.scheduler.queueing import LINK_CAPACITY, compute_link_prices
+from qlease.scheduler.queueing import compute_link_prices
 from tests.scheduler.demands import build_demand, build_line_spec, build_network
 from tests.scheduler.steps import run_steps
 

@@ -3,6 +3,7 @@
 import math
 import sys
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from random import Random
 from typing import NamedTuple
 
@@ -65,11 +66,15 @@ def generate_submission(random, processor_count):
     )
 
 
-def run_mix(seed):
-    """Half of the programs have a deadline of 1.25 to 20 times their estimate on the idle testbed."""
+def run_mix(seed, coordinator_count=1):
+    """Half of the programs have a deadline of 1.25 to 20 times their estimate on the idle testbed.
+
+    With several coordinators, the leaders of the catalog and of the shard crash once.
+    """
     random = Random(seed)
     spec, settings = generate_testbed(random), Settings(max_running_programs=random.choice([3, 400, 400]))
-    cluster = SimulatedCluster(build_layout(spec, random.choice([1, 2]), coordinator_count=1, settings=settings), seed)
+    layout = build_layout(spec, random.choice([1, 2]), coordinator_count=coordinator_count, settings=settings)
+    cluster = SimulatedCluster(layout, seed)
     cluster.wait_until_ready()
     programs = []
     for _ in range(PROGRAM_COUNT):
@@ -84,6 +89,10 @@ def run_mix(seed):
     for program in programs:
         at_ns = cluster.time_ns + round(random.uniform(0, ARRIVAL_WINDOW_S) * SECOND)
         cluster.submit(program, f"user-{random.randrange(3)}", at_ns=at_ns)
+    if coordinator_count > 1:
+        cluster.simulator.run_for(round(random.uniform(1, ARRIVAL_WINDOW_S) * SECOND))
+        for group in cluster.groups:
+            cluster.crash_node(cluster.find_leader(group))
     cluster.run_until_done(300 * SECOND)
     defects = []
     for index, status in enumerate(job.status for job in cluster.jobs):
@@ -97,8 +106,10 @@ def run_mix(seed):
 
 
 if __name__ == "__main__":
+    first_seed, end_seed, coordinator_count = map(int, sys.argv[1:])
     with ProcessPoolExecutor(4) as pool:
-        counts = list(zip(*pool.map(run_mix, range(*map(int, sys.argv[1:]))), strict=True))
+        outcomes = pool.map(partial(run_mix, coordinator_count=coordinator_count), range(first_seed, end_seed))
+        counts = list(zip(*outcomes, strict=True))
     all_defects = [defect for defects in counts[3] for defect in defects]
     print(*all_defects, sep="\n")
     print(f"{sum(counts[1])} of {sum(counts[0])} admitted, {len(all_defects)} defects, {sum(counts[2])} rollbacks")

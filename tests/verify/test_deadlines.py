@@ -4,12 +4,16 @@ import pytest
 from msgspec.structs import replace
 
 from qlease.compiler.pipeline import compile_submission
-from qlease.model.node import SECOND
+from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.program import Submission
+from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec, build_grid_links
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.verify.deadline_mixes import run_mix
 from tests.verify.harness import build_line_testbed
+
+# What a deadline allows for the failure of a coordinator, with the default settings and several coordinators.
+FAILOVER_S = 0.515
 
 
 def build_submission(hop_count, width, depth, local_layer_count=0, first_processor=0):
@@ -19,7 +23,7 @@ def build_submission(hop_count, width, depth, local_layer_count=0, first_process
 
 
 def submit_with_tightest_deadline(cluster, submission):
-    program = compile_submission(submission, cluster.testbed)
+    program = compile_submission(submission, cluster.testbed, cluster.layout.settings.correction_mode)
     for step in range(150):
         demand = replace(program.demand, deadline_s=0.02 * 1.04**step)
         job = cluster.submit(replace(program, demand=demand))
@@ -44,7 +48,11 @@ def test_tightest_admitted_deadline_is_met(shape, other_count):
     assert cluster.simulator.wait_until(lambda: job.is_done, 60 * SECOND)
     status = job.status
     assert status.state == "completed"
-    assert status.deadline_s / 3 < status.finished_at - status.submitted_at <= status.deadline_s
+    assert (
+        (status.deadline_s - FAILOVER_S) / 3
+        < status.finished_at - status.submitted_at
+        <= status.deadline_s - FAILOVER_S
+    )
 
 
 @pytest.mark.parametrize("shape", [(1, 1, 300), (1, 20, 20), (1, 10, 270)], ids=["chain", "wide", "long"])
@@ -133,7 +141,6 @@ def measure_lateness_s(cluster, job):
     return job.status.finished_at - job.status.submitted_at - job.status.deadline_s
 
 
-@pytest.mark.xfail(reason="admission reserves no time for an election", raises=AssertionError, strict=True)
 def test_tightest_deadline_is_met_after_the_leaders_crash():
     cluster = SimulatedCluster(build_layout(build_line_testbed(2), coordinator_count=3))
     cluster.wait_until_ready()
@@ -143,7 +150,53 @@ def test_tightest_deadline_is_met_after_the_leaders_crash():
     assert measure_lateness_s(cluster, job) <= 0
 
 
-@pytest.mark.xfail(reason="the estimate of a wide program is too low on fast links", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("shape", [(1, 20, 20), (1, 20, 1, 500), (1, 1, 1)], ids=["wide", "mostly local", "one gate"])
+def test_tightest_deadline_is_met_whenever_the_leaders_crash(shape):
+    for delay_ms in (0, 1, 2, 4, 20, 800):
+        cluster = SimulatedCluster(build_layout(build_line_testbed(2), coordinator_count=3))
+        cluster.wait_until_ready()
+        job = submit_with_tightest_deadline(cluster, build_submission(*shape))
+        cluster.simulator.run_for(delay_ms * MILLISECOND)
+        for group in cluster.groups:
+            cluster.crash_node(cluster.find_leader(group))
+        assert measure_lateness_s(cluster, job) <= 0
+
+
+STAR = {"processor_count": 8, "links": tuple((0, leaf) for leaf in range(1, 8))}
+RING = {"processor_count": 5, "links": ((0, 1), (1, 2), (2, 3), (3, 4), (0, 4))}
+
+
+@pytest.mark.parametrize(
+    ("fields", "policy", "shape"),
+    [
+        ({**STAR, "communication_qubits": 16, "success_probability": 1.0, "link_delay_us": 2000}, None, (1, 32, 10)),
+        ({**STAR, "attempt_period_us": 10}, None, (1, 32, 40, 0, 1)),
+        ({**RING, "communication_qubits": 2, "success_probability": 1.0}, None, (1, 32, 40)),
+        ({**RING, "success_probability": 1.0, "link_delay_us": 1000}, None, (2, 32, 40)),
+        (
+            {**RING, "success_probability": 0.3, "coordinator_round_trip_ms": (12, 12)},
+            "reserve-after-herald",
+            (1, 32, 10),
+        ),
+    ],
+    ids=["long links", "hub", "one slot per link", "bookings", "pools"],
+)
+def test_tightest_deadline_is_met_where_slots_limit_the_rate_of_a_link(fields, policy, shape):
+    settings = Settings(policy=policy or "reserve-ahead")
+    cluster = SimulatedCluster(build_layout(TestbedSpec(**fields), coordinator_count=1, settings=settings))
+    cluster.run_until(2 * SECOND)
+    assert measure_lateness_s(cluster, submit_with_tightest_deadline(cluster, build_submission(*shape))) <= 0
+
+
+def test_tightest_deadline_allows_for_the_variance_of_a_slow_pair():
+    cluster = SimulatedCluster(build_layout(build_line_testbed(2, success_probability=0.001), coordinator_count=1))
+    cluster.wait_until_ready()
+    job = submit_with_tightest_deadline(cluster, build_submission(1, 1, 1))
+    for _ in range(150):
+        assert measure_lateness_s(cluster, job) <= 0
+        job = cluster.submit(job.program)
+
+
 def test_tightest_deadline_is_met_on_fast_links():
     cluster = SimulatedCluster(build_layout(build_line_testbed(3, success_probability=1.0), coordinator_count=1))
     cluster.wait_until_ready()

@@ -27,6 +27,7 @@ from qlease.catalog.summary import StatusBuilder
 from qlease.catalog.upgrade import UpgradeCoordinator, build_replay_response, replay_covered_log
 from qlease.consensus.service import GetReplicaStatus, ReplicatedService, fail_on_error
 from qlease.consensus.storage import Storage
+from qlease.ledger.finality import compute_failover_ns
 from qlease.model.catalog_api import (
     AdmitBatch,
     AdmitProgram,
@@ -101,7 +102,8 @@ class CatalogService(ReplicatedService):
         self._layout = layout
         self._admin_token_hash = admin_token_hash
         self._initial_running_limit = initial_running_limit
-        self._model = RouteModel(Testbed(layout.testbed), layout.settings, layout.worker_count)
+        testbed = Testbed(layout.testbed)
+        self._model = RouteModel(testbed, layout.settings, layout.worker_count, compute_failover_ns(testbed, layout))
         self._policy = load_policy(layout.settings.placement)
         self._leader: CatalogLeader | None = None
         self._upgrade: UpgradeCoordinator | None = None

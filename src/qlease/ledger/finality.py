@@ -6,9 +6,10 @@ journal/slow-leaders.md has the budget of every path.
 
 from typing import Final, NamedTuple
 
+from qlease.model.layout import Layout
 from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.ownership import compute_lease_duration_ns
-from qlease.model.pacing import MAX_HOLD_NS, MAX_REPORT_INTERVAL_NS
+from qlease.model.pacing import MAX_HOLD_NS, MAX_REPORT_INTERVAL_NS, MIN_RENEWAL_INTERVAL_NS
 from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed
 
@@ -47,6 +48,18 @@ class ShardTimeouts(NamedTuple):
     report_ns: int
     worker_ns: int
     lease_ns: int
+
+
+def compute_failover_ns(testbed: Testbed, layout: Layout) -> int:
+    """Return the longest time for which the failure of a leader stops a program, or 0 without a second replica.
+
+    That is the leader's silence, the election, and one renewal of the leases by its successor.
+    """
+    if layout.coordinator_count == 1:
+        return 0
+    timeouts = compute_timeouts(testbed, layout.settings)
+    election_ns = timeouts.max_grace_ns + round((1 + ELECTION_DURATION_FACTOR) * timeouts.election_ns)
+    return election_ns + testbed.scale_host_duration(MIN_RENEWAL_INTERVAL_NS)
 
 
 def compute_timeouts(testbed: Testbed, settings: Settings) -> ShardTimeouts:

@@ -174,6 +174,7 @@ class LeaseService:
         for run in heartbeat.missing_runs:
             if now_ns - contact.plans_sent_ns.get(run, now_ns) > PLAN_RESEND_INTERVAL_NS:
                 del contact.plans_sent_ns[run]
+                contact.renewal_due_ns = now_ns
         if heartbeat.status.incarnation != self._state.get_incarnation(worker):
             self._propose_incarnation(worker, contact, heartbeat.status.incarnation)
         elif had_no_sample or worker not in self._programs_by_worker or heartbeat.piece_request is not None:
@@ -349,7 +350,9 @@ class LeaseService:
                     plans.append(self._plans.build_plan(program, run, worker))
                     if not self._has_pieces(contact, program):
                         pieces += select_pieces(program.packed, plans[-1].section_sizes)
-                plans_sent_ns[run] = contact.plans_sent_ns.get(run, now_ns)
+                    contact.plans_sent_ns[run] = now_ns
+                # A plan that this leader has not sent cannot be in transit, so no resend interval applies to it.
+                plans_sent_ns[run] = contact.plans_sent_ns.get(run, now_ns - PLAN_RESEND_INTERVAL_NS)
                 granted_runs[program.record.program_id] = (run, program.record.placement_version)
         contact.plans_sent_ns, contact.granted_runs = plans_sent_ns, granted_runs
         expires_ns, max_offset_ns = -(1 << 62), None

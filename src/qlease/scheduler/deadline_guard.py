@@ -7,7 +7,12 @@ import numpy as np
 
 from qlease.scheduler.capacity import check_data_qubits
 from qlease.scheduler.deadline_schedule import TOLERANCE_S, Conflict, DeadlineSchedule, Reservation
-from qlease.scheduler.estimate import estimate_run_time_s, estimate_start_and_finish_s
+from qlease.scheduler.estimate import (
+    compute_delay_factors,
+    estimate_reserve_s,
+    estimate_run_time_s,
+    estimate_start_and_finish_s,
+)
 from qlease.scheduler.footprint import Footprint
 from qlease.scheduler.load import Load
 from qlease.scheduler.network import IntArray, Network
@@ -64,7 +69,9 @@ class DeadlineGuard:
             )
         run_time_s, fraction = self._run_times_s[footprint], program.remaining_fraction
         alone_s = (wave_count - 1 + fraction) * run_time_s + (1 - fraction) * estimate_start_and_finish_s(self._network)
-        return Reservation(program, footprint, alone_s, wave_count, parallel_count)
+        reserve_s = estimate_reserve_s(self._network, program.demand, footprint, alone_s)
+        delay_factors = compute_delay_factors(self._network, footprint)
+        return Reservation(program, footprint, delay_factors, alone_s, reserve_s, wave_count, parallel_count)
 
     def extend_schedule(self, reservation: Reservation) -> tuple[DeadlineSchedule, ScheduledProgram | None]:
         """Return the schedule with `reservation` as its last, and a program that would then be late.

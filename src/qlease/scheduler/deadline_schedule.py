@@ -11,7 +11,6 @@ from typing import NamedTuple
 import numpy as np
 
 from qlease.model.pacing import DEADLINE_SAFETY_FACTOR
-from qlease.scheduler.estimate import compute_route_contention
 from qlease.scheduler.footprint import Footprint
 from qlease.scheduler.load import Load
 from qlease.scheduler.network import FloatArray, IntArray, Network
@@ -30,14 +29,17 @@ TOLERANCE_S = 1e-3
 
 
 class Reservation(NamedTuple):
-    """A program with a deadline, which still needs `alone_s` on an idle testbed.
+    """A program with a deadline, which still needs `alone_s` on an idle testbed, and must end `reserve_s` early.
 
     It stands for `wave_count` programs of its batch in succession, each with `parallel_count` copies of `footprint`.
+    `delay_factors` are those of `compute_delay_factors`.
     """
 
     program: ScheduledProgram
     footprint: Footprint
+    delay_factors: FloatArray
     alone_s: float
+    reserve_s: float
     wave_count: float = 1.0
     parallel_count: int = 1
 
@@ -67,9 +69,10 @@ class DeadlineSchedule:
         self._rows = rows = np.arange(len(footprints)).repeat(entry_counts)
         self._resources: IntArray = np.concatenate([np.zeros(0, np.intp), *(f.resources for f in footprints)])
         work_s = np.concatenate([np.zeros(0), *(footprint.work_s for footprint in footprints)])
-        self._factors = np.array([compute_route_contention(footprint) for footprint in footprints])[rows]
+        self._factors = np.concatenate([np.zeros(0), *(item.delay_factors for item in reservations)])
+        self._is_one_hop = np.array([footprint.mean_hop_count <= 1 for footprint in footprints], np.bool_)[rows]
         self._own_queues_s = work_s * np.array([footprint.queue_share for footprint in footprints])[rows]
-        self._due_s = np.array([program.due_at_s - program.demand.sampling_cost_s for program in programs])
+        self._due_s = np.array([item.program.due_at_s - item.reserve_s for item in reservations])
 
         fractions = np.array([program.remaining_fraction for program in programs])[rows]
         waves = np.array([item.wave_count for item in reservations])[rows]
@@ -112,7 +115,7 @@ class DeadlineSchedule:
         delays_s = self._bound_delays_s(self.needed_s, totals[:2] - self._running_unyielding)
         spare_s = ((self._due_s - now_s) / _CONFLICT_FACTOR - self.needed_s)[self._rows]
         max_queue_s = _MAX_OVERTAKEN_QUEUE_S * self._network.testbed.spec.time_scale
-        overtakes = (self._factors == 1) & (spare_s > 0) & (totals[2] - self._own_queues_s <= max_queue_s)
+        overtakes = self._is_one_hop & (spare_s > 0) & (totals[2] - self._own_queues_s <= max_queue_s)
         tolerated_s = np.maximum(spare_s, _NEGLIGIBLE_PAIR_COUNT * self._network.typical_generation_s)
         excess_s = (delays_s - tolerated_s) * (is_examined & ~overtakes)
         if excess_s.max(initial=0) <= 0:

@@ -7,13 +7,19 @@ import math
 import numpy as np
 
 from qlease.model.errors import ProgramRefusedError
+from qlease.model.node import SECOND
 from qlease.model.pacing import DEADLINE_SAFETY_FACTOR, MIN_WINDOW_DIVISOR, USER_WINDOW_FACTOR, compute_deadline_window
 from qlease.model.program import Demand
 from qlease.scheduler.conditions import Conditions, build_refusal
 from qlease.scheduler.deadline_guard import DeadlineGuard
 from qlease.scheduler.deadline_schedule import TOLERANCE_S
 from qlease.scheduler.dispatch import Dispatcher
-from qlease.scheduler.estimate import estimate_lease_time_s, estimate_run_time_s
+from qlease.scheduler.estimate import (
+    compute_delay_factors,
+    estimate_lease_time_s,
+    estimate_reserve_s,
+    estimate_run_time_s,
+)
 from qlease.scheduler.footprint import Footprint
 from qlease.scheduler.load import Load
 from qlease.scheduler.network import Network
@@ -46,12 +52,14 @@ class DeadlineChecker:
     def check_idle_testbed(self, demand: Demand, deadline_s: float, footprint: Footprint, count: int = 1) -> None:
         network = self._network
         run_time_s = estimate_run_time_s(network, demand, footprint, Load(network))
-        if (needed_s := DEADLINE_SAFETY_FACTOR * run_time_s + demand.sampling_cost_s) > deadline_s:
+        needed_s = DEADLINE_SAFETY_FACTOR * run_time_s + estimate_reserve_s(network, demand, footprint, run_time_s)
+        if needed_s > deadline_s:
             raise ProgramRefusedError(
                 f"deadline_s = {deadline_s:g} cannot be met: on an idle testbed the program needs {needed_s:.3g} s "
                 f"with a safety margin (dependency chain {footprint.chain_s:.3g} s, busiest link "
-                f"{footprint.work_s.max(initial=0):.3g} s, "
-                f"lease window {estimate_lease_time_s(network, demand):.3g} s, sampling {demand.sampling_cost_s:.3g} s)"
+                f"{(footprint.work_s * compute_delay_factors(network, footprint)).max(initial=0):.3g} s, "
+                f"lease window {estimate_lease_time_s(network, demand):.3g} s, "
+                f"sampling {demand.sampling_cost_s:.3g} s, failover {network.model.failover_ns / SECOND:.3g} s)"
             )
         if count == 1:
             return
@@ -78,7 +86,8 @@ class DeadlineChecker:
     ) -> None:
         demand, table = program.demand, self._table
         run_time_s = self._estimate_run_time_s(demand, footprint)
-        needed_s = DEADLINE_SAFETY_FACTOR * run_time_s + demand.sampling_cost_s
+        reserve_s = estimate_reserve_s(self._network, demand, footprint, run_time_s)
+        needed_s = DEADLINE_SAFETY_FACTOR * run_time_s + reserve_s
         if count > 1 and table.programs:
             needed_s += self._estimate_batch_delay_s(demand, footprint, run_time_s, count, False)
         if needed_s > deadline_s:

@@ -3,14 +3,15 @@
 import math
 
 import numpy as np
+from scipy.special import gammainccinv
 
 from qlease.model.catalog_api import Estimate
 from qlease.model.node import MILLISECOND, SECOND
-from qlease.model.pacing import choose_pacing, compute_lease_window
+from qlease.model.pacing import DEADLINE_SAFETY_FACTOR, choose_pacing, compute_lease_window
 from qlease.model.program import Demand
 from qlease.scheduler.footprint import Footprint
 from qlease.scheduler.load import Load
-from qlease.scheduler.network import Network
+from qlease.scheduler.network import FloatArray, Network
 from qlease.scheduler.planner import Plan
 
 # The first lease and the last report: commits, batching and one coordinator round trip. A `time_scale` below 1
@@ -22,11 +23,18 @@ _NORM_EXPONENT = 1.7
 # A booking needs one period that is free on every hop, so a busy route is slower than a single link. The
 # excess is this factor times the logarithm of the hop count.
 _ROUTE_CONTENTION_FACTOR = 0.4
+# Devices choose among an edge's routes by their calendars, so the busiest gets more than its planned share.
+_ROUTE_IMBALANCE_FACTOR = 1.1
+# The probability with which the random generation times of a program may exceed what its deadline allows for them.
+_GENERATION_OVERRUN_PROBABILITY = 1e-4
 
 
-def compute_route_contention(footprint: Footprint) -> float:
-    """Return the factor by which work on a busy resource delays a program with the routes of `footprint`."""
-    return 1 + _ROUTE_CONTENTION_FACTOR * math.log(max(footprint.mean_hop_count, 1))
+def compute_delay_factors(network: Network, footprint: Footprint) -> FloatArray:
+    """Return, for each of its resources, the factor by which work there delays a program with `footprint`."""
+    route_factor = 1 + _ROUTE_CONTENTION_FACTOR * math.log(max(footprint.mean_hop_count, 1))
+    if footprint.has_alternative_routes:
+        route_factor *= _ROUTE_IMBALANCE_FACTOR
+    return route_factor * network.get_backlog_factors(footprint.mean_hop_count > 1)[footprint.resources]
 
 
 def estimate_start_and_finish_s(network: Network) -> float:
@@ -38,8 +46,7 @@ def estimate_duration_s(network: Network, footprint: Footprint, load: Load, phas
     resources = footprint.resources
     # Other programs take their share of a resource for as long as this one runs, or until their work ends.
     competing_s = np.minimum(load.backlog_s[resources], load.utilization[resources] * footprint.duration_s)
-    resource_s = float((footprint.work_s + competing_s).max(initial=0))
-    resource_s *= compute_route_contention(footprint)
+    resource_s = float(((footprint.work_s + competing_s) * compute_delay_factors(network, footprint)).max(initial=0))
     duration_s = float(np.linalg.norm([footprint.chain_s, resource_s], _NORM_EXPONENT))
     return phase_factor * duration_s + estimate_start_and_finish_s(network)
 
@@ -61,6 +68,20 @@ def estimate_run_time_s(network: Network, demand: Demand, footprint: Footprint, 
         estimate_lease_time_s(network, demand),
     ]
     return float(np.linalg.norm(bounds_s, _NORM_EXPONENT))
+
+
+def estimate_reserve_s(network: Network, demand: Demand, footprint: Footprint, run_time_s: float) -> float:
+    """Return what a deadline must allow beyond `DEADLINE_SAFETY_FACTOR` times `run_time_s`.
+
+    That is the sampling, one failover, and the upper tail of the generation times where the factor does not cover it.
+    """
+    tail_s = 0.0
+    if pair_s := footprint.max_pair_s:
+        # The sum of this many exponential generation times has a gamma distribution.
+        count = max(min(run_time_s / pair_s, demand.remote_operation_count), 1)
+        tail_s = pair_s * (float(gammainccinv(count, _GENERATION_OVERRUN_PROBABILITY)) - count)
+    uncovered_s = max(tail_s - (DEADLINE_SAFETY_FACTOR - 1) * run_time_s, 0)
+    return demand.sampling_cost_s + network.model.failover_ns / SECOND + uncovered_s
 
 
 def build_estimate(network: Network, demand: Demand, plan: Plan, load: Load, queue_wait_s: float) -> Estimate:

@@ -18,7 +18,7 @@ class Footprint:
     It occupies `resources[i]` for `work_s[i]`, and links for `link_work_s` in all. `chain_s` is the duration of its
     longest dependency chain, and `duration_s` the least that it takes alone on the testbed.
     `min_window_ns` is the least generation window of its routes. `max_step_s` bounds the expected time between two
-    results on an idle testbed.
+    results on an idle testbed, and `max_pair_s` the expected time for which one operation waits for its pairs.
 
     A remote operation takes `visits[i]` pairs of `resources[i]` on average. One on the chain takes `step_s` on an idle
     testbed, and the program has `parallelism` remote operations for each of those.
@@ -32,10 +32,12 @@ class Footprint:
     chain_s: float
     duration_s: float
     mean_hop_count: float
+    has_alternative_routes: bool
     pair_count: float
     mean_fidelity: float
     min_window_ns: int
     max_step_s: float
+    max_pair_s: float
     visits: FloatArray
     step_s: float
     parallelism: float
@@ -69,12 +71,14 @@ class FootprintBuilder:
         self._half_waits_s = np.zeros(network.processor_count)
         self._pair_s = self._correction_s = self._hop_count = self._pair_count = self._fidelity = 0.0
         self._operation_count = 0
-        self._max_latency_s = 0.0
+        self._has_alternative_routes = False
+        self._max_latency_s = self._max_pair_s = 0.0
         self._min_window_ns = network.testbed.lifetime_ns
 
     def add_edge(self, routes: tuple[Route, ...], operation_count: int) -> None:
         model = self._network.model
         self._operation_count += operation_count
+        self._has_alternative_routes |= len(set(routes)) > 1
         for route, repeat_count in Counter(routes).items():
             profile = model.get_profile(route)
             share = operation_count * repeat_count / len(routes)
@@ -89,6 +93,7 @@ class FootprintBuilder:
             self._pair_s += share * profile.pair_s
             self._correction_s += share * profile.correction_s
             self._max_latency_s = max(self._max_latency_s, profile.pair_s + profile.correction_s)
+            self._max_pair_s = max(self._max_pair_s, profile.pair_s)
             self._hop_count += share * hop_count
             self._pair_count += share * hop_count * profile.attempt_count
             self._fidelity += share * profile.fidelity
@@ -121,10 +126,12 @@ class FootprintBuilder:
             chain_s=chain_s,
             duration_s=max(chain_s, float(work_s.max()), 1e-6),
             mean_hop_count=self._hop_count / divisor,
+            has_alternative_routes=self._has_alternative_routes,
             pair_count=self._pair_count,
             mean_fidelity=self._fidelity / divisor if self._operation_count else 1.0,
             min_window_ns=self._min_window_ns,
             max_step_s=max([self._max_latency_s, *signal_times_s]) + local_s,
+            max_pair_s=self._max_pair_s,
             visits=work_s[resources] / network.service_s[resources] / divisor,
             step_s=chain_s / max(demand.remote_depth, 1),
             parallelism=demand.parallelism,

@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from qlease.model.node import MICROSECOND, SECOND
+from qlease.scheduler.link_rate import compute_link_factor, compute_processor_factor
 from qlease.scheduler.noise import PlacementNoise
 from qlease.scheduler.route_model import RouteModel
 
@@ -78,6 +79,8 @@ class Network:
         # By resource, the typical work of one pair.
         typical_holding_s = float(np.median(holding_s)) if testbed.links else 1.0
         self.service_s: FloatArray = np.concatenate([self.generation_s, typical_holding_s / self.slot_counts])
+        self._reuse_ns: list[float] = ((holding_s - self.generation_s) * SECOND).tolist()
+        self.get_backlog_factors = functools.cache(self._compute_backlog_factors)
         self.nominal_pair_s = self.typical_generation_s + 2 * self.typical_link_delay_s
         self.nominal_correction_s = 2 * float(self.one_way_delay_s.mean())
 
@@ -91,6 +94,14 @@ class Network:
         if resource < self.link_count:
             return "link {}-{}".format(*self.testbed.links[resource].ends)
         return f"the communication qubits of processor {resource - self.link_count}"
+
+    def _compute_backlog_factors(self, is_booked: bool) -> FloatArray:
+        """Return, by resource, the factor by which a shortage of communication qubits lengthens a backlog."""
+        testbed = self.testbed
+        links = zip(testbed.links, self._reuse_ns, strict=True)
+        factors = [compute_link_factor(self.model, link, reuse_ns, is_booked=is_booked) for link, reuse_ns in links]
+        factors += [compute_processor_factor(testbed, i) if is_booked else 1.0 for i in range(self.processor_count)]
+        return np.array(factors)
 
     def _compute_hop_counts(self, source: int) -> list[int]:
         """Return the fewest hops from `source` to each processor, or `UNREACHABLE`."""

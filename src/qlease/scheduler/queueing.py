@@ -12,10 +12,10 @@ import numpy as np
 
 from qlease.model.program import Demand
 from qlease.scheduler.footprint import Footprint
+from qlease.scheduler.link_rate import LINK_CAPACITY
 from qlease.scheduler.network import FloatArray, IntArray, Network, compute_mean
 
-# The shares of a link's time and of a processor's communication qubits that can be used.
-LINK_CAPACITY = 0.96
+# The share of a processor's communication qubits that can be used.
 SLOT_CAPACITY = 0.9
 # A processor's communication qubits serve several pairs at once, so its queue grows with this power of its load.
 SLOT_LOAD_EXPONENT = 4.0

@@ -46,9 +46,13 @@ class RouteProfile(NamedTuple):
 
 
 class RouteModel:
-    """Computes and caches the `RouteProfile` of the routes of one testbed. `margin_ns` shortens every window."""
+    """Computes and caches the `RouteProfile` of the routes of one testbed. `margin_ns` shortens every window.
 
-    def __init__(self, testbed: Testbed, settings: Settings, worker_count: int = 1) -> None:
+    `failover_ns` is the time for which the failure of a coordinator can stop a program.
+    """
+
+    def __init__(self, testbed: Testbed, settings: Settings, worker_count: int = 1, failover_ns: int = 0) -> None:
+        self.failover_ns = failover_ns
         self.testbed = testbed
         self.settings = settings
         clock_margin_ns = CLOCK_MARGIN_NS * (worker_count > 1)
