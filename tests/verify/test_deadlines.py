@@ -194,7 +194,7 @@ def test_tightest_deadline_allows_for_the_variance_of_a_slow_pair():
     job = submit_with_tightest_deadline(cluster, build_submission(1, 1, 1))
     for _ in range(150):
         assert measure_lateness_s(cluster, job) <= 0
-        job = cluster.submit(job.program)
+        job = cluster.submit(job.program, at_ns=cluster.time_ns + SECOND // 2)
 
 
 def test_tightest_deadline_is_met_on_fast_links():
