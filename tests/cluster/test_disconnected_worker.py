@@ -20,14 +20,7 @@ def list_nodes(cluster, role):
         ("relay", -1, True),
         ("ledger", 1, False),
         ("ledger", 1, True),
-        pytest.param(
-            "ledger",
-            -1,
-            True,
-            marks=pytest.mark.xfail(
-                reason="the shard does not list the worker as silent", raises=AssertionError, strict=True
-            ),
-        ),
+        ("ledger", -1, True),
     ],
 )
 def test_worker_that_is_cut_off_from_one_role_moves(role, step, is_one_way):
@@ -58,13 +51,32 @@ def test_no_worker_moves_if_all_are_cut_off(role):
     assert cluster.simulator.get_node(cluster.find_leader(cluster.groups[0])).state.worker_owners == {}
 
 
-@pytest.mark.xfail(reason="nothing attributes late corrections to one worker", raises=AssertionError, strict=True)
-def test_program_finishes_although_its_worker_loses_a_quarter_of_its_messages():
-    cluster, _, _ = start_program(spare_count=1, gate_count=300)
+def drop_messages(cluster, names, loss_probability):
     random = Random(0)
 
     def drop_message(source, destination, payload):
-        return None if "worker-1" in (source, destination) and random.random() < 0.25 else payload
+        return None if {source, destination} & set(names) and random.random() < loss_probability else payload
 
     cluster.simulator.interceptor = drop_message
+
+
+@pytest.mark.parametrize(("loss_probability", "spare_count"), [(0.1, 0), (0.25, 1), (0.5, 1)])
+def test_program_finishes_although_its_worker_loses_messages(loss_probability, spare_count):
+    cluster, auditor, job = start_program(spare_count=spare_count, gate_count=300)
+    drop_messages(cluster, ["worker-1"], loss_probability)
     assert cluster.run_until_done(20 * SECOND)
+    assert list_owners(cluster, "worker-1") not in ([], ["worker-1"])
+    cluster.simulator.interceptor = None
+    assert auditor.audit_after_recovery().list_unexplained_violations() == []
+    assert job.status.state == "completed"
+
+
+@pytest.mark.parametrize(
+    "names", [["relay-0-c0"], ["relay-0-c0", "relay-0-c1"], ["relay-0-c0", "relay-0-c1", "relay-0-c2"]]
+)
+def test_no_worker_moves_if_relays_lose_messages(names):
+    cluster, _, _ = start_program(spare_count=1)
+    assert set(names) <= cluster.simulator.hosts.keys()
+    drop_messages(cluster, names, 0.15)
+    cluster.simulator.run_for(15 * SECOND)
+    assert cluster.simulator.get_node(cluster.find_leader(cluster.groups[0])).state.worker_owners == {}

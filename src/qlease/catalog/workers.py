@@ -24,6 +24,8 @@ DOWN_AFTER_NS = 2 * SECOND
 FRESH_NS = SECOND
 # While a worker is down, random others are probed until this many are heard, to tell that the fault is the worker's.
 _WITNESS_COUNT = 3
+# A worker with this `relay_loss_count` loses messages. It stays up, because no other node may be better.
+MIN_LOSS_COUNT = 3
 # A worker that has gone down twice within this time is unreliable, until this long after the last time.
 UNRELIABLE_NS = 60 * SECOND
 # A worker is slow while its lag plus its round trip to the relays exceeds this multiple of the median worker's, plus
@@ -51,7 +53,7 @@ class WorkerMonitor:
         self, environment: Environment, layout: Layout, testbed: Testbed, client: RequestClient, down_workers: Set[int]
     ) -> None:
         self.down_workers: set[int] = set()
-        # These answer probes, but reach no relay or are silent for a shard, unlike at least as many others.
+        # These answer probes, but reach no relay, lose messages or are silent for a shard, unlike as many others.
         self.disconnected_workers: set[int] = set()
         self.down_processors: set[int] = set()
         self.down_links: set[int] = set()
@@ -165,8 +167,12 @@ class WorkerMonitor:
             self._set_down_keys(down_keys)
         disconnected = {worker for worker in statuses if frozenset((worker,)) in suspects}
         witnesses = (statuses.keys() - disconnected).intersection(self._layout.processor_workers)
-        self.disconnected_workers = disconnected if len(disconnected) <= len(witnesses) else set()
-        faulty_workers = self.down_workers | disconnected
+        self.disconnected_workers = set(disconnected) if len(disconnected) <= len(witnesses) else set()
+        lossy = {worker for worker, status in statuses.items() if status.relay_loss_count >= MIN_LOSS_COUNT}
+        if len(lossy) <= sum(not statuses[worker].relay_loss_count for worker in witnesses):
+            self.disconnected_workers |= lossy
+        faulty_workers = self.down_workers | disconnected | lossy
+        doubted |= lossy
         if faulty_workers and len(statuses.keys() - faulty_workers) < _WITNESS_COUNT:
             doubted.add(self._environment.random.randrange(self._worker_count))
         return doubted

@@ -10,6 +10,7 @@ from qlease.devices.latency import RoundTripEstimator
 from qlease.devices.messages import Bits, RelayBatch, RelayMessage
 from qlease.devices.pacing import INITIAL_CLOCK_ERROR_NS, Pacing
 from qlease.devices.relay_clock import RelayClock
+from qlease.devices.relay_loss import LOSS_WINDOW_NS, LossMonitor
 from qlease.devices.relay_paths import PathMonitor
 from qlease.devices.timeline import Timeline
 from qlease.model.forwarding import RelayInput
@@ -113,6 +114,7 @@ class RelayClient:
         self._first_message_ns = self._deadline_ns = NEVER_NS
         self.outbox: defaultdict[int, list[RelayMessage]] = defaultdict(list)
         self.latency = RoundTripEstimator()
+        self.losses = LossMonitor(self._relays, round(LOSS_WINDOW_NS * max(layout.testbed.time_scale, 1)))
         self.sent_frame_count = 0
 
     def limit_hold(self, time_ns: int, is_urgent: bool) -> None:
@@ -208,6 +210,10 @@ class RelayClient:
         if len(overdue) < len(self._relays):
             relays = sorted(self._relays, key=overdue.__contains__)
             self._selected, self._herald_relays = relays[: self._copy_count], relays[: len(self._herald_relays)]
+        # A path that is merely long loses nothing.
+        limit_ns = now_ns - self._ping_timeout_ns - self.latency.round_trip_ns
+        self.losses.record_overdue_relays({relay for relay in overdue if unanswered[relay] < limit_ns}, now_ns)
+        is_idle = is_idle and not self.losses.is_suspicious
         if now_ns - self._pinged_ns >= (IDLE_PING_INTERVAL_NS if is_idle else PING_INTERVAL_NS):
             self._send_pings(overdue)
         if peers := self._paths.list_due_peers(now_ns):
@@ -255,7 +261,7 @@ class RelayClient:
         self._pinged_ns = now_ns = self._timeline.now_ns
         # With both copies lost, the standby relays may be unreachable too.
         includes_standby = len(overdue) >= self._copy_count or now_ns - self._pinged_all_ns >= IDLE_PING_INTERVAL_NS
-        if includes_standby:
+        if includes_standby := includes_standby or self.losses.is_suspicious:
             self._pinged_all_ns = now_ns
         relays = [relay for relay in self._relays if includes_standby or relay in overdue or relay in self._selected]
         for relay in relays:

@@ -185,6 +185,7 @@ class Worker:
             sent_frame_count=sum(sender.sent_frame_count for sender in senders),
             peer_round_trips_ns={peer: channel.latency.round_trip_ns for peer, channel in wiring.channels.items()},
             busy_runs=[number for number, run in host.runs.items() if run.busy_until_ns > self._events.real_ns],
+            relay_loss_count=self._relay.losses.count_losses(),
         )
 
     def begin_shutdown(self) -> None:

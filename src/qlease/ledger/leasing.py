@@ -57,6 +57,8 @@ class _Contact:
         self.silence_ns = 0
         # Its last `WorkerRecord.complete_us`, and for how long that has not advanced although it holds a lease.
         self.complete_us = self.report_lag_ns = 0
+        # The same for the log index of the last grant that it has received.
+        self.seen_index = self.grant_lag_ns = 0
         self.renewal_due_ns = 0
         self.is_proposing = False
         # The incarnation that has seen more than this leader, and the same once this leader is known not to be deposed.
@@ -129,7 +131,7 @@ class LeaseService:
         }
 
     def list_silent_workers(self) -> list[int]:
-        """Return the workers that send nothing, or only heartbeats because no grant reaches them."""
+        """Return the workers that send nothing or no reports, and those that no grant reaches."""
         return self._list_lagging_workers(max(self._lease_duration_ns, self._sweep_timeout_ns))
 
     def list_suspect_workers(self) -> list[int]:
@@ -137,8 +139,13 @@ class LeaseService:
         return self._list_lagging_workers(max(self._worker_timeout_ns, self._sweep_timeout_ns - CATCH_UP_NS))
 
     def _list_lagging_workers(self, limit_ns: int) -> list[int]:
-        contacts = ((worker, self._get_contact(worker)) for worker in self._programs_by_worker)
-        return [worker for worker, contact in contacts if self._is_silent(contact) or contact.report_lag_ns > limit_ns]
+        return [
+            worker
+            for worker in self._programs_by_worker
+            if self._is_silent(contact := self._get_contact(worker))
+            or contact.report_lag_ns > limit_ns
+            or contact.grant_lag_ns > max(limit_ns, self._lease_duration_ns)
+        ]
 
     def handle_report(self, payload: bytes) -> None:
         header = read_report_header(payload)
@@ -167,6 +174,8 @@ class LeaseService:
         log_time_ns = self._replica.read_log_time()
         had_no_sample = log_time_ns - contact.clock_sample[1] > self._lease_duration_ns
         contact.status, contact.clock_sample, contact.silence_ns = heartbeat.status, (heartbeat.sent_ns, log_time_ns), 0
+        if heartbeat.seen.index > contact.seen_index:
+            contact.seen_index, contact.grant_lag_ns = heartbeat.seen.index, 0
         while contact.unchecked_reports:
             self.handle_report(contact.unchecked_reports.pop(0))
         if heartbeat.network_lag_ns is not None:
@@ -275,7 +284,7 @@ class LeaseService:
         for worker in self._programs_by_worker:
             contact = self._get_contact(worker)
             contact.silence_ns += elapsed_ns
-            self._update_report_lag(worker, contact, elapsed_ns)
+            self._update_lags(worker, contact, elapsed_ns)
             if self._is_silent(contact) and state.get_incarnation(worker):
                 self._propose_incarnation(worker, contact, 0)
             if now_ns >= contact.renewal_due_ns:
@@ -293,12 +302,13 @@ class LeaseService:
         status = self._get_contact(self._state.layout.link_workers[link]).status
         return status.link_herald_counts.get(link, 0) if status else 0
 
-    def _update_report_lag(self, worker: int, contact: _Contact, elapsed_ns: int) -> None:
+    def _update_lags(self, worker: int, contact: _Contact, elapsed_ns: int) -> None:
+        if any(program.record.run is not None for program in self._programs_by_worker[worker]):
+            contact.report_lag_ns += elapsed_ns
+            contact.grant_lag_ns += elapsed_ns
         record = self._state.record.workers.get(worker)
         if record is not None and record.complete_us != contact.complete_us:
             contact.complete_us, contact.report_lag_ns = record.complete_us, 0
-        elif any(program.record.run is not None for program in self._programs_by_worker[worker]):
-            contact.report_lag_ns += elapsed_ns
 
     def _has_seen_lost_entries(self, worker: int, heartbeat: Heartbeat) -> bool:
         record = self._state.record.workers.get(worker)

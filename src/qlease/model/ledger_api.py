@@ -287,6 +287,7 @@ class WorkerStatus(msgspec.Struct, frozen=True, array_like=True):
     `link_herald_counts` and `occupied_slots` are keyed by device index. Bucket i of `added_latency_counts` counts
     corrections whose latency exceeded the declared path delay by at most `LATENCY_BUCKETS_MS[i]`.
     `peer_round_trips_ns` is keyed by neighboring worker. `busy_runs` have a delay, gate or measurement in progress.
+    `relay_loss_count` is how often a ping has recently been lost on its best path to a relay.
     """
 
     incarnation: int
@@ -303,6 +304,7 @@ class WorkerStatus(msgspec.Struct, frozen=True, array_like=True):
     peer_round_trips_ns: dict[int, int] = {}
     added_latency_sum_ns: int = 0
     busy_runs: list[int] = []
+    relay_loss_count: int = 0
 
 
 LATENCY_BUCKETS_MS = (0.25, 0.5, 0.75, 1, 1.5, 2, 2.5, 3, 4, 5, 7.5, 10, 15, 25, 50, float("inf"))

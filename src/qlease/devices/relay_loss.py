@@ -1,0 +1,40 @@
+"""Detects that a worker's own network loses messages, from the pings that its relays answer late or never."""
+
+from collections import deque
+from collections.abc import Sequence, Set
+from typing import Final
+
+from qlease.model.node import SECOND
+
+LOSS_WINDOW_NS: Final = 5 * SECOND
+
+
+class LossMonitor:
+    """Counts, by relay, how often within `window_ns` it has become overdue.
+
+    Lost packets affect each connection at its own times. An outage counts once, and a stall of this worker or of the
+    whole network, which makes every relay overdue at once, does not count.
+    """
+
+    def __init__(self, relays: Sequence[str], window_ns: int) -> None:
+        self._window_ns = window_ns
+        self._loss_times_ns: dict[str, deque[int]] = {relay: deque() for relay in relays}
+        self._overdue_relays: Set[str] = frozenset()
+
+    @property
+    def is_suspicious(self) -> bool:
+        """Whether more than one relay has a recent loss, so that all should be pinged equally often."""
+        return sum(map(bool, self._loss_times_ns.values())) > 1
+
+    def record_overdue_relays(self, relays: Set[str], now_ns: int) -> None:
+        new_relays, self._overdue_relays = relays - self._overdue_relays, relays
+        for relay, times_ns in self._loss_times_ns.items():
+            if relay in new_relays and len(new_relays) < len(self._loss_times_ns):
+                times_ns.append(now_ns)
+            while times_ns and times_ns[0] < now_ns - self._window_ns:
+                times_ns.popleft()
+
+    def count_losses(self) -> int:
+        """Return the recent losses on the best path. A relay that has been overdue throughout is no path."""
+        items = self._loss_times_ns.items()
+        return min((len(times) for relay, times in items if times or relay not in self._overdue_relays), default=0)
