@@ -9,10 +9,12 @@ from qlease.consensus.disk_storage import DiskStorage
 from qlease.consensus.encoding import Entry
 from qlease.consensus.file_system import DiskFileSystem
 from qlease.consensus.job_queue import JobQueue
-from qlease.consensus.rows import build_row
+from qlease.consensus.memory_storage import MemoryDisk
+from qlease.consensus.recovery import SNAPSHOT_FILE, list_segments
 from qlease.verify.replica_checks import read_replica
 from qlease.verify.simulated_cluster import build_layout
-from tests.verify.harness import build_line_testbed
+from tests.consensus.harness import Group
+from tests.verify.harness import build_line_testbed, write_disk
 
 LAYOUT = build_layout(build_line_testbed(2))
 
@@ -26,8 +28,29 @@ def test_detached_entries_count_as_stored(tmp_path):
     assert [index for index in range(1, 20) if export.has_entry(index)] == [11, 12]
 
 
-@pytest.mark.xfail(reason="records that are ahead of the log look like a lost log", raises=AssertionError, strict=True)
-def test_unfinished_transfer_is_no_damage(tmp_path):
-    with contextlib.closing(DiskStorage(directory := tmp_path / "ledger-0-c0", lambda _: None)) as storage:
-        storage.records.writer.write_rows([build_row("page/0", "", 0, 5, b"transferred")])
-    assert read_replica(directory, LAYOUT, False, False, tmp_path).damage is None
+@pytest.mark.parametrize("has_restart", [False, True])
+def test_unfinished_transfer_is_no_damage_but_a_lost_log_is(tmp_path, has_restart):
+    group, readings = Group().start(), []
+    name = next(name for name in group.names if name != group.wait_for_convergence().name)
+    group.crash(name)
+    group.commit(60, size=500)
+    group.start(name, disk=MemoryDisk())
+
+    def read_disk():
+        write_disk(group.disks[name], directory := tmp_path / str(len(readings)) / "catalog-c0")
+        readings.append(read_replica(directory, LAYOUT, False, False, tmp_path))
+        return readings[-1]
+
+    group.wait_until(lambda: group[name].replica.transferred_index)
+    if has_restart:
+        group.crash(name)
+        group.start(name)
+    while not read_disk().is_intact_catalog:
+        assert readings[-1].damage is None
+        group.run_for(2)
+    assert len(readings) > 1
+    group.wait_for_convergence()
+    group.run_for(100)
+    for file_name in [*list_segments(group.disks[name]), SNAPSHOT_FILE]:
+        group.disks[name].remove_file(file_name)
+    assert "inconsistent" in read_disk().damage

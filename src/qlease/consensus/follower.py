@@ -74,6 +74,8 @@ class Follower:
         if not member.is_voter:
             member.finish_recovery(self._recovery_index)
             self._is_reply_due |= member.is_voter
+        if member.log.durable_index >= max(member.transferred_index, member.storage.known_commit_index):
+            member.storage.transfer_marker.remove_file()
         if member.log.detached.durable_bytes:
             self._detached_receiver.release_entries(self._get_match_index())
         if self._is_reply_due or self._get_match_index() > self._acknowledged_index:

@@ -24,6 +24,7 @@ from qlease.consensus.recovery import (
     read_snapshot,
     read_vote,
 )
+from qlease.consensus.transfer_marker import TransferMarker
 from qlease.consensus.voter_record import VoterRecord
 from qlease.model.node import SECOND
 
@@ -91,6 +92,7 @@ class Storage:
         self.bulk_jobs = JobQueue(bulk_channel.executor)
         self.records = RecordStore(record_reader, record_writer, self.bulk_jobs)
         self._bulk_files = bulk_channel.files
+        self.transfer_marker = TransferMarker(self._bulk_files, self.bulk_jobs)
         self.disk_id = self._bulk_files.get_disk_id()
         files = log_channel.files
         self._recovered_snapshot, stored, detached = self._recover_readable_files(files)

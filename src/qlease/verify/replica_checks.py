@@ -14,6 +14,7 @@ from qlease.consensus.damage import DAMAGED_PREFIX
 from qlease.consensus.encoding import NewerFormatError
 from qlease.consensus.inspection import InconsistentReplicaError, verify_replica
 from qlease.consensus.recovery import SNAPSHOT_FILE
+from qlease.consensus.transfer_marker import TRANSFER_MARKER_FILE
 from qlease.model.errors import QleaseError
 from qlease.model.layout import Layout, get_role
 from qlease.verify.evidence import Violation
@@ -59,7 +60,7 @@ def read_replica(
             raise NewerFormatError(f"{directory}: {error.message}") from None
         except (QleaseError, msgspec.DecodeError) as error:
             # A running replica has recovered its files, and only a transfer makes them inconsistent again.
-            if is_running and isinstance(error, InconsistentReplicaError):
+            if (is_running or (source / TRANSFER_MARKER_FILE).exists()) and isinstance(error, InconsistentReplicaError):
                 return ReplicaReading()
             return ReplicaReading(damage=str(error).replace(str(source), str(directory)))
 
