@@ -89,6 +89,29 @@ def test_heralds_are_listed_within_the_limit_if_a_minority_of_coordinators_fails
     assert_first_epoch_is_listed(cluster, job)
 
 
+@pytest.mark.parametrize("coordinator_count", [3, 5])
+def test_heralds_are_listed_within_the_limit_if_the_leader_reaches_no_relay(coordinator_count):
+    cluster, auditor, job = start_program(coordinator_count=coordinator_count)
+    cluster.simulator.partition_network([cluster.find_leader(cluster.groups[1])], cluster.layout.list_relays())
+    restart_worker(cluster, WORKER)
+    assert auditor.audit_after_recovery().violations == []
+    assert_first_epoch_is_listed(cluster, job)
+
+
+def test_heralds_are_listed_within_the_limit_if_only_a_follower_is_reachable():
+    cluster, auditor, job = start_program()
+    follower = next(name for name in cluster.groups[1] if name != cluster.find_leader(cluster.groups[1]))
+    others = [name for name in cluster.simulator.hosts if name not in (WORKER, follower)]
+    heal_partition = cluster.simulator.partition_network([WORKER], others)
+    # With a way back, that follower would become the leader.
+    heal_return_path = cluster.simulator.partition_network([follower], [WORKER], is_one_way=True)
+    cluster.simulator.run_for(2 * SECOND)
+    heal_partition()
+    heal_return_path()
+    assert auditor.audit_after_recovery().violations == []
+    assert_first_epoch_is_listed(cluster, job)
+
+
 def test_turn_that_is_paused_after_a_herald_has_no_effect(monkeypatch):
     cluster, auditor, job = start_program()
     host = cluster.simulator.get_node(WORKER)._host
@@ -148,7 +171,7 @@ def test_fault_explains_no_pair_whose_copy_the_leader_could_have_fetched(monkeyp
 
 
 def test_fault_explains_no_pair_whose_worker_could_have_reached_a_relay(monkeypatch):
-    monkeypatch.setattr(HeraldCopier, "resend_copies", lambda _: None)
+    monkeypatch.setattr(HeraldCopier, "resend_copies", lambda *_: None)
     cluster, auditor, _ = start_program()
     reachable_names = (WORKER, list_candidates(cluster.layout, 0)[-1])
     others = [name for name in cluster.simulator.hosts if name not in reachable_names]

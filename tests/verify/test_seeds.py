@@ -131,6 +131,10 @@ def test_feed_forward_through_the_ledger_avoids_a_replica_that_cannot_reach_a_wo
     assert run_seed(3_000_761).report.violations == []
 
 
+def test_sequential_swaps_with_feed_forward_through_the_ledger_survive_a_partial_partition():
+    assert run_seed(3_202_137).report.violations == []
+
+
 def test_non_voter_that_waits_for_a_slow_disk_does_not_block_the_election():
     result = run_seed(3_002_106)
     assert {"crash", "lasting slow disk"} <= result.fault_counts.keys()

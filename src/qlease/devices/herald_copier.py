@@ -1,6 +1,8 @@
 """Sends copies of a worker's heralds to relays, and repeats those that their shard is late to list."""
 
 from collections import defaultdict, deque
+from collections.abc import Mapping
+from itertools import takewhile
 from typing import Final
 
 from qlease.devices.relay_client import RelayClient
@@ -13,7 +15,7 @@ RESEND_INTERVAL_NS: Final = 100 * MILLISECOND
 
 
 class HeraldCopier:
-    """A copy that is unlisted after `sweep_ns` goes to every relay, in each interval until it is twice as old.
+    """A copy that is unlisted after `sweep_ns` goes to every relay and to its shard's followers, until twice as old.
 
     `pending` has the copies of the present turn, none of which was computed or born before `oldest_ns`.
     """
@@ -58,21 +60,17 @@ class HeraldCopier:
         while sent and self._is_listed(sent[0][1]):
             sent.popleft()
 
-    def resend_copies(self) -> None:
+    def resend_copies(self, sessions: Mapping[int, ShardSession]) -> None:
         if (now_ns := self._timeline.now_ns) < self._resend_ns:
             return
-        copies = []
-        for sent in self._sent.values():
+        for shard, sent in self._sent.items():
             while sent and now_ns - sent[0][0] > 2 * self._sweep_ns:
                 sent.popleft()
-            for sent_ns, copy in sent:
-                if now_ns - sent_ns < self._sweep_ns:
-                    break
-                if not self._is_listed(copy):
-                    copies.append(copy)
-        if copies:
-            self._resend_ns = now_ns + RESEND_INTERVAL_NS
-            self._relay.send_herald_copies(encode_payload(Kind.HERALD_COPIES, copies), to_all_relays=True)
+            overdue = takewhile(lambda item: now_ns - item[0] >= self._sweep_ns, sent)
+            if copies := [copy for _, copy in overdue if not self._is_listed(copy)]:
+                self._resend_ns, payload = now_ns + RESEND_INTERVAL_NS, encode_payload(Kind.HERALD_COPIES, copies)
+                self._relay.send_herald_copies(payload, to_all_relays=True)
+                sessions[shard].send_to_followers(payload)
 
     def get_listed_count(self, shard: int, incarnation: int) -> int:
         return self._listed_counts[shard].get(incarnation, 0)

@@ -167,6 +167,11 @@ class ShardSession:
                 self._sealed.append(_SealedReport(part, self._number_report(part), part.find_first_birth_us()))
                 self._timeline.schedule(self.latest_ns + self._delay_ns, self._send_sealed_report, self.latest_ns)
 
+    def send_to_followers(self, payload: bytes) -> None:
+        for replica in self._replicas:
+            if replica != self._leader:
+                self._send(replica, payload)
+
     def reserve_herald_number(self) -> int:
         self.next_herald_number += 1
         return self.next_herald_number - 1

@@ -339,7 +339,7 @@ class Worker:
         for channel in self._channels:
             channel.run_timers()
         self._witness.report_heralds()
-        self._host.copier.resend_copies()
+        self._host.copier.resend_copies(self._host.sessions)
         sessions = [session for session in self._host.sessions.values() if not session.is_idle]
         for session in sessions:
             session.run_timers()

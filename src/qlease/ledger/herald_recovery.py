@@ -1,6 +1,6 @@
 """Fetches from the relays the heralds that a worker is late to report, so that they are listed within P5's limit."""
 
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable
 from typing import Final
 
@@ -9,7 +9,7 @@ import numpy as np
 from qlease.ledger.commands import ListHeralds, encode_command
 from qlease.ledger.state import LedgerState
 from qlease.ledger.tables import REPORT_ROW
-from qlease.model.herald_copies import HeraldQuery, compute_retention_ns, decode_copies, take_new_rows
+from qlease.model.herald_copies import HeraldQuery, compute_retention_ns, decode_copies, encode_detour, take_new_rows
 from qlease.model.node import MILLISECOND, Environment, Kind, encode_payload
 from qlease.model.ranges import add_range, list_missing_ranges
 from qlease.model.relay_choice import list_candidates, list_neighbors
@@ -38,27 +38,33 @@ class HeraldRecovery:
         self._min_age_us = (sweep_ns - QUERY_LEAD_NS) // 1000
         self._retention_us = compute_retention_ns(state.layout.testbed) // 1000
         self._query_due_us = 0
+        self._shard = state.next_run % state.layout.shard_count
+        self._replicas = state.layout.list_ledger_replicas(self._shard)
+        self._followers = deque(name for name in self._replicas if name != environment.name)
         # By incarnation, the numbers of the heralds that are listed or that this term has queued.
         self._known_numbers: defaultdict[int, list[int]] = defaultdict(list)
 
     def send_queries(self, now_us: int) -> None:
-        """Ask the relays of the late workers, if a query is due at log time `now_us`."""
+        """Ask the late workers' relays and the shard's replicas, if a query is due at log time `now_us`.
+
+        The followers take turns to forward a second query, in case this leader does not reach a relay.
+        """
         if now_us < self._query_due_us:
             return
-        self._query_due_us, state = now_us + QUERY_INTERVAL_NS // 1000, self._state
-        numbers_by_relay: defaultdict[str, dict[int, list[int]]] = defaultdict(dict)
+        self._query_due_us, state, name = now_us + QUERY_INTERVAL_NS // 1000, self._state, self._environment.name
+        numbers_by_holder: defaultdict[str, dict[int, list[int]]] = defaultdict(dict)
         for worker in sorted(self._find_late_workers(now_us)):
             numbers = {item: self._merge_numbers(worker, item) for item in state.record.workers[worker].sequences}
             # The remote end of an offer sends the copy of its pair.
-            for relay in {
-                relay
-                for item in {worker, *list_neighbors(state.layout, worker)}
-                for relay in list_candidates(state.layout, item)
-            }:
-                numbers_by_relay[relay] |= numbers
-        for relay, numbers in sorted(numbers_by_relay.items()):
-            query = HeraldQuery(state.next_run % state.layout.shard_count, now_us - self._min_age_us, numbers)
-            self._environment.send(relay, encode_payload(Kind.HERALD_QUERY, query))
+            senders = {worker, *list_neighbors(state.layout, worker)}
+            for holder in set(self._replicas).union(*(list_candidates(state.layout, item) for item in senders)):
+                numbers_by_holder[holder] |= numbers
+        self._followers.rotate()
+        for holder, numbers in sorted(numbers_by_holder.items()):
+            query = HeraldQuery(self._shard, now_us - self._min_age_us, numbers, name)
+            self._environment.send(holder, payload := encode_payload(Kind.HERALD_QUERY, query))
+            if self._followers and holder not in (name, self._followers[0]):
+                self._environment.send(self._followers[0], encode_detour(holder, payload))
 
     def handle_response(self, payload: bytes) -> None:
         """Propose the unknown heralds of one incarnation's copies. They overtake a backlog of reports."""

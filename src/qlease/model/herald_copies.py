@@ -39,19 +39,29 @@ class HeraldCopy(msgspec.Struct, array_like=True, gc=False):
 
 
 class HeraldQuery(msgspec.Struct, array_like=True):
-    """Asks for the heralds up to log time `before_us`. `known_numbers` has, by incarnation, those to omit."""
+    """Asks for the heralds up to log time `before_us`. `known_numbers` has, by incarnation, those to omit.
+
+    If another node than `leader` delivers the query, the response returns through that node.
+    """
 
     shard: int
     before_us: int
     known_numbers: dict[int, list[int]]
+    leader: str
 
 
 _copies_decoder = msgspec.msgpack.Decoder(list[HeraldCopy])
 _query_decoder = msgspec.msgpack.Decoder(HeraldQuery)
+_detour_decoder = msgspec.msgpack.Decoder(tuple[str, bytes])
 
 
 def decode_copies(payload: bytes) -> list[HeraldCopy]:
     return _copies_decoder.decode(memoryview(payload)[1:])
+
+
+def encode_detour(destination: str, payload: bytes) -> bytes:
+    """Return a payload that its receiver's `HeraldStore` forwards as `payload` to `destination`."""
+    return encode_payload(Kind.HERALD_DETOUR, (destination, payload))
 
 
 def count_herald_relays(coordinator_count: int) -> int:
@@ -77,7 +87,7 @@ def take_new_rows(known_numbers: list[int], first_number: int, rows: bytes) -> b
 
 
 class HeraldStore:
-    """The copies on one relay, in memory. Each is kept for at least the retention period."""
+    """The copies on one relay or replica, in memory. Each is kept for at least the retention period."""
 
     def __init__(self, environment: Environment, testbed: TestbedSpec) -> None:
         self._environment = environment
@@ -87,14 +97,19 @@ class HeraldStore:
         self._copies: OrderedDict[tuple[int, int], deque[tuple[int, int, HeraldCopy]]] = OrderedDict()
 
     def handle_message(self, sender: str, payload: bytes) -> None:
-        """Store copies or answer a query. Ignore any other payload."""
+        """Store copies, answer a query, or forward a detour. Ignore any other payload."""
         if payload[0] == Kind.HERALD_COPIES:
             self._add_copies(decode_copies(payload))
         elif payload[0] == Kind.HERALD_QUERY:
             query = _query_decoder.decode(memoryview(payload)[1:])
             for incarnation in query.known_numbers:
                 if copies := self._find_copies(query, incarnation):
-                    self._environment.send(sender, encode_payload(Kind.HERALD_RESPONSE, copies))
+                    response = encode_payload(Kind.HERALD_RESPONSE, copies)
+                    self._environment.send(
+                        sender, response if sender == query.leader else encode_detour(query.leader, response)
+                    )
+        elif payload[0] == Kind.HERALD_DETOUR:
+            self._environment.send(*_detour_decoder.decode(memoryview(payload)[1:]))
 
     def _add_copies(self, copies: list[HeraldCopy]) -> None:
         now_ns = self._environment.read_clock()

@@ -34,6 +34,7 @@ class Kind:
     HERALD_COPIES: Final = 23
     HERALD_QUERY: Final = 24
     HERALD_RESPONSE: Final = 25
+    HERALD_DETOUR: Final = 26
     REPORT: Final = 32
 
 
