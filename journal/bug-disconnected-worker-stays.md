@@ -14,13 +14,27 @@ provided that at least as many other workers are known to be healthy. In the sim
 
 Nothing tests the home's paths while the worker is away, so it returns after a minute. A lasting partition therefore interrupts its programs about once a minute.
 
+## A worker that no grant reached
+
+The shard judged it by the lag of its reports. Without a lease it still reported each attempt that timed out, so it looked current until the stall timeout.
+The leader now also measures for how long a worker's heartbeats have shown no newer grant, and lists it as silent after a lease's duration.
+
+## A worker that lost some messages
+
+In the simulator a program of 1.9 s took 51 s with 10% of loss, and failed with 27%. A late correction does not show which participant was at fault, but pings do.
+A worker counts how often each relay becomes overdue, which covers both a dropped message and TCP's retransmission. With three such losses in 5 s on its best path it counts as disconnected,
+if as many other workers have none. It is not marked down, because there may be no better node.
+
+A share of lost pings would have counted one outage many times. Relays that become overdue together are ignored, since a stall of the worker looks like that.
+
+With 10 to 27% of loss the worker now moves after 4 to 8 s, and that program takes 7 to 10 s (18 runs). On real processes with TLS, and nftables dropping 10 or 25% of one worker's packets,
+it moved after 5.7 and 5.4 s. While two relays have a recent loss, a worker pings all of its relays ten times a second.
+
 ## What remains
 
-If only the shard's messages to the worker are lost, the shard does not always list it as silent, and it stays. It moved in a test with two workers, but not in one with four. I have not found why.
-
-A worker that loses some of its messages stays. In the simulator a program of 1.9 s took 51 s with 10% of loss, and failed with 27%. A late correction does not show which
-participant was at fault, and I made no attempt to infer that. A cluster's only worker has no other to be compared with, and stays too.
+With 2 to 5% of loss the worker may stay, and the simulated program takes up to 15 s. Loss only between a worker and its neighbors or its shard is not measured.
+If every node loses 5% of its messages, programs make little progress, and no move can help. A cluster's only worker has no other to be compared with, and stays too.
 
 ## Test
 
-`tests/cluster/test_disconnected_worker.py`, which has expected failures for the one-way partition and for the loss.
+`tests/cluster/test_disconnected_worker.py`.

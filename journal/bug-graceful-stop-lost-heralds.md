@@ -1,0 +1,17 @@
+# A stop under load left pairs unlisted or late
+
+Found by an independent model, testing the operator's tools.
+
+**How it showed.** After `cluster down` under load and `cluster up`, the audit reported heralds that the ledger never listed. After a rolling restart, pairs were live for 1.34 s.
+
+**Cause.** The supervisor stopped all nodes at once, so a worker's last heralds ended with the relays that held their copies. After a start, a replica could also win the election
+while it still had its log to replay, and finalized nothing meanwhile.
+
+**Fix.** On SIGTERM a worker stops its runs, and waits until the shards have revoked them and listed each of its heralds. The supervisor stops workers first.
+A ledger replica replays its committed log before it listens.
+
+**Cost.** A worker's stop takes a commit longer, or 2 s if its shard does not answer. A replica's start includes its replay.
+
+**What remains.** Nothing orders the stops of different hosts. The documented command stops the workers' hosts first.
+
+**Tests.** `test_cluster_that_stops_under_load_has_listed_every_herald` in `tests/cluster/test_lifecycle.py`, and `tests/ledger/test_restart_replay.py`.
