@@ -23,7 +23,7 @@ REMOTE_OPERATION_COST = 8
 MAX_SLACK_NS = 200 * MILLISECOND
 # Under load, a step of the nominal path takes about this many times as long.
 SLACK_FACTOR = 6
-# Every bit that an operation needs is measured before it is ready. It is lost this long after a lifetime.
+# Every bit that a local operation needs is measured before it is ready. It is lost this long after a lifetime.
 FRAME_TIMEOUT_NS = 250 * MILLISECOND
 # The time allowed for rebuilding the frame, for each operation of an execution.
 REBUILD_TIMEOUT_NS = 20 * MICROSECOND
@@ -106,10 +106,18 @@ class PartExecution:
         self._fire_ready()
 
     def check_timeouts(self) -> None:
+        """Fault the run if a `FrameValue` is lost.
+
+        That of a remote operation also needs the bits of its other end, which may be any time behind. Only the shard's
+        stall timeout detects its loss.
+        """
         if self._awaiting_frame:
-            testbed = self._host.testbed
-            timeout_ns = testbed.lifetime_ns + testbed.scale_host_duration(FRAME_TIMEOUT_NS)
-            if self._events.real_ns - min(time_ns for _, time_ns in self._awaiting_frame.values()) > timeout_ns:
+            testbed, kinds = self._host.testbed, self._graph.kinds.cast("i")
+            limit_ns = self._events.real_ns - testbed.lifetime_ns - testbed.scale_host_duration(FRAME_TIMEOUT_NS)
+            if any(
+                time_ns < limit_ns and (index == REBUILT or kinds[index % self._row_count] < REMOTE)
+                for index, time_ns in self._awaiting_frame.values()
+            ):
                 self._host.fault_run(self.run)
 
     def complete_if_deferred(self, index: int, measured_ns: int) -> bool:
