@@ -57,6 +57,10 @@ class PoolSource(ClaimingSource):
         self._margin_ns = compute_margin_ns(host.testbed, host.layout.settings)
         self._holding_ns = {link: compute_holding_ns(host.testbed, link, self._margin_ns) for link in table.ports}
         self._halves: dict[tuple[int, int], Herald] = {}
+        # By run and link, the sequence of the last herald. A link's heralds arrive in order.
+        self._last_sequences: dict[tuple[int, int], int] = {}
+        # The assignments that have overtaken a herald, whose path can be slower than that through the shard.
+        self._early_assignments: dict[Attempt, Assignment] = {}
 
     def list_handlers(self) -> Handlers:
         return super().list_handlers() | {PairDemand: self._handle_demand, Assignment: self._handle_assignment}
@@ -76,8 +80,15 @@ class PoolSource(ClaimingSource):
         self._halves[herald.run, herald.sequence] = herald
         expiry_ns = herald.time_ns - port.delay_ns + self._holding_ns[herald.link]
         self._events.schedule(expiry_ns, self._drop_half, (herald.run, herald.sequence, expiry_ns))
+        if not self._host.is_run_over(herald.run):
+            self._last_sequences[herald.run, herald.link] = herald.sequence
+        for attempt in list(self._early_assignments):
+            # Using one attempt's halves can fault the run of another.
+            if (assignment := self._early_assignments.pop(attempt, None)) is not None:
+                self._use_halves(attempt, assignment)
 
     def withdraw_attempt(self, attempt: Attempt, time_ns: int) -> None:
+        self._early_assignments.pop(attempt, None)
         self._release_claim(attempt, time_ns)
         if attempt.priority is not None:
             port = attempt.stop.ports[-1 if attempt.booking_step > 0 else 0]
@@ -89,6 +100,8 @@ class PoolSource(ClaimingSource):
 
     def stop_run(self, run: int) -> None:
         super().stop_run(run)
+        for link in self._table.ports:
+            self._last_sequences.pop((run, link), None)
         for key in [key for key in self._halves if key[0] == run]:
             self._drop_half((*key, self._events.real_ns))
 
@@ -139,8 +152,8 @@ class PoolSource(ClaimingSource):
     def _start_assignment(self, item: tuple[Reservation, int]) -> None:
         reservation, time_ns = item
         attempt = self._table.attempts.get(reservation.run << KEY_BITS | reservation.key)
-        # A repeated reservation finds its attempt closed, or holding its half.
-        if attempt is not None and attempt.state & (REQUESTED | BOOKED):
+        # A repeated reservation finds its attempt closed, holding its half, or waiting for its herald.
+        if attempt is not None and attempt.state & (REQUESTED | BOOKED) and attempt not in self._early_assignments:
             stop = attempt.stop
             header = (0, 0, time_ns, reservation.run, reservation.key, stop.route, stop.position, _get_step(attempt))
             self._handle_assignment(Assignment(*header, 0, self._host.pacing.clock_margin_ns, 0, reservation.sequences))
@@ -162,13 +175,16 @@ class PoolSource(ClaimingSource):
                 table.handle_abort(Abort(0, 0, time_ns, number, key, route, position, step, Outcome.LEASE_REVOKED))
 
     def _use_halves(self, attempt: Attempt, assignment: Assignment) -> None:
+        stop, run = attempt.stop, assignment.run
+        sequences = {port.link: assignment.sequences[stop.get_hop(port)] for port in stop.ports}
+        if any(sequence > self._last_sequences.get((run, link), NO_SEQUENCE) for link, sequence in sequences.items()):
+            self._early_assignments[attempt] = assignment
+            return
         attempt.adopt_latencies(assignment)
         attempt.has_full_lead = (attempt.key + 1) % FULL_LEAD_INTERVAL == 0
-        stop, time_ns = attempt.stop, max(assignment.time_ns, self._events.real_ns)
+        time_ns = max(assignment.time_ns, self._events.real_ns)
         max_age_ns = _get_pool_timing(self._host.testbed, stop.route, self._margin_ns).max_assignment_age_ns
-        found = [
-            self._halves.pop((assignment.run, assignment.sequences[stop.get_hop(port)]), None) for port in stop.ports
-        ]
+        found = [self._halves.pop((run, sequence), None) for sequence in sequences.values()]
         halves = [(port, half) for port, half in zip(stop.ports, found, strict=True) if half is not None]
         if len(halves) == len(found) and all(
             time_ns - half.time_ns + port.delay_ns <= max_age_ns for port, half in halves
