@@ -25,6 +25,16 @@ Cost: one more crossing of the route, or three for a pool. A contended line with
 A calendar let three swaps overlap at a processor with slots for two, and `hold-and-wait` consumed 92 to 93% of its pairs (3 x 8 grid, three seeds).
 With two it consumes 98 to 99%, at the same goodput. Claims gave 99.7% at half of it. Test: `test_hold_and_wait.py`.
 
+## Hubs with fast links
+
+Found by an independent model, surveying deadlines. A lone program with 1,472 gates on two routes through a hub had done under 600 after 20 s, with an estimate of under 1 s.
+
+A hub without dedicated slots lends them on demand. If pairs take less time than a demand's round trip, two links filled every slot with halves that waited for a third, until their cutoff.
+That began below 2.4 link delays per pair. Swaps at such a hub now claim their slots below four, and the program takes 1 to 1.7 s. Test: `test_slot_claims.py`.
+
+Claims at every hub without dedicated slots were rejected: with default links, where nothing starves, `pinned` on `hub-heavy` took 4.3 s instead of 2.7 s (simulator, two seeds).
+Cost: estimates for these routes are about twice their duration, so fewer deadlines are admitted.
+
 ## Open
 
 - Seeds 5 and 7 of that experiment pin more data qubits than a processor has, and programs queue for 3.5 s and 2.3 s. No fix was tried.

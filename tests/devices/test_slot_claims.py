@@ -5,6 +5,7 @@ from random import Random
 import pytest
 
 from qlease.model.node import SECOND
+from qlease.model.program import Submission
 from qlease.model.testbed import TestbedSpec, build_grid_links
 from qlease.verify.simulated_audit import SimulatedAuditor
 from tests.devices.test_booking import PROTOCOLS, compute_consumed_share, list_processors
@@ -47,3 +48,17 @@ def test_ledger_accepts_every_age_that_devices_accept_if_the_lifetime_has_a_frac
     testbed, worker_count, settings, submission = draw_case(159)
     assert testbed.pair_lifetime_ms == pytest.approx(0.05105, abs=1e-5)
     assert run_lone_program(start_cluster(testbed, worker_count, seed, **settings), submission)[1]
+
+
+@pytest.mark.parametrize(
+    ("slot_count", "fields"),
+    [(4, {"attempt_period_us": 1}), (8, {"attempt_period_us": 5}), (8, {"link_delay_us": 1500})],
+)
+def test_fast_links_do_not_fill_a_hub_with_waiting_halves(slot_count, fields):
+    links = tuple((0, leaf) for leaf in range(1, 8))
+    testbed = TestbedSpec(8, links, communication_qubits=slot_count, pair_lifetime_ms=200, **fields)
+    cluster = start_cluster(testbed, 1)
+    source = 'include "qelib1.inc"; qreg a[32]; qreg b[32]; qreg c[32];' + "cx a, b; cx b, c;" * 4
+    job = cluster.submit(Submission(source, (6,) * 32 + (1,) * 32 + (7,) * 32, pinned=True, optimize=False, shots=0))
+    assert cluster.run_until_done(3 * SECOND)
+    assert job.status.consumed_pair_count > 0.99 * job.status.heralded_pair_count

@@ -10,6 +10,8 @@ MIN_HUB_LINK_COUNT = 6
 MIN_HUB_SLOTS_PER_LINK = 1.5
 # Bookings in a calendar overlap, so a processor needs the slots for two swaps at once.
 MIN_CALENDAR_SLOT_COUNT = 4
+# A calendar counts a link's generation, and not its demand for a slot. So that must take this many link delays.
+MIN_CALENDAR_DELAY_COUNT = 4
 
 
 def count_dedicated_slots(testbed: Testbed, processor: int) -> int:
@@ -32,4 +34,15 @@ def needs_slot_claim(testbed: Testbed, settings: Settings, route: Sequence[int])
         return False
     if settings.is_pooling or settings.swapping == "sequential" or not settings.claim_protocol.startswith("calendar"):
         return True
-    return any(testbed.processors[index].communication_qubits < MIN_CALENDAR_SLOT_COUNT for index in route)
+    if any(testbed.processors[index].communication_qubits < MIN_CALENDAR_SLOT_COUNT for index in route):
+        return True
+    return any(_can_starve_link(testbed, index) for index in route[1:-1])
+
+
+def _can_starve_link(testbed: Testbed, processor: int) -> bool:
+    """Return whether some links can fill every slot of `processor` with halves before another's demand arrives."""
+    if count_dedicated_slots(testbed, processor):
+        return False
+    links = [testbed.links[link] for link in testbed.neighbors[processor].values()]
+    max_delay_ns = max(link.delay_ns for link in links)
+    return min(link.mean_generation_ns for link in links) < MIN_CALENDAR_DELAY_COUNT * max_delay_ns
