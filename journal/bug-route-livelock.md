@@ -31,9 +31,23 @@ In 900 simulated runs with 3 to 30 ms on random paths, every program advanced, a
 A first attempt raised the lookahead to its maximum after seven failures. It failed seed 2000025, because that included
 `reserve-after-herald`, whose reservations are always too late for devices that run ahead. So each failure renewed the lookahead.
 
+## Routes that also fail by chance
+
+A seeded search over testbeds, paths and program mixes (`tests/devices/test_random_mixes.py`) found sequential routes that never delivered a pair with 16 to 28 ms between workers.
+
+| Cause | Fix |
+|---|---|
+| The lead covered the slowest hop, but a sequential hop is requested at the herald of the one before | Probes add up the paths of sequential hops |
+| A timeout raised the lead only on a route that seldom fails, so never if swaps can fail or the window is narrow | It does once the operation has failed more often than chance explains with a probability of 0.1% |
+
 ## What remains
 
-Two hops with 120 ms need a lookahead of over 300 ms, so they fail unless `lookahead_ms` is raised. A pair's time crosses the path twice, and the bound on its birth a third time.
+Two hops with 120 ms need a lookahead of over 300 ms. A pair's time crosses the path twice, and the bound on its birth a third time. Reports wait for the lookahead, so a longer one would make
+final states late. Such a program fails with the route's round trips and a `time_scale` that covers them (`catalog/route_latency.py`), as does one whose pool pairs expire on the way.
+It is not refused, because the estimate is an upper bound, and would refuse programs that finish.
+
+With 18 to 30 ms between workers, about one mix in 300 has a late correction and a rollback without a fault. A swap's estimate of the remaining real time spreads the route's latency evenly over its hops.
+Counting all of it removed one of two such cases, but doubled the duration of the other, and was dropped.
 
 ## Tests
 

@@ -1,5 +1,7 @@
 """Routes whose workers differ in their stalls or in the latency of their paths. All times are virtual."""
 
+import re
+
 import pytest
 
 from qlease.devices.open_attempts import OpenAttempts
@@ -63,7 +65,7 @@ def test_stalls_of_one_worker_time_out_no_route(device):
     assert status.consumed_pair_count > 0.85 * status.heralded_pair_count
 
 
-def test_operation_finishes_although_its_probes_understate_the_lead(monkeypatch):
+def remove_lead_from_probes(monkeypatch):
     add_latency = OpenAttempts.add_latency
 
     def add_latency_without_lead(table, message):
@@ -71,6 +73,10 @@ def test_operation_finishes_although_its_probes_understate_the_lead(monkeypatch)
         message.lead_ns = 0
 
     monkeypatch.setattr(OpenAttempts, "add_latency", add_latency_without_lead)
+
+
+def test_operation_finishes_although_its_probes_understate_the_lead(monkeypatch):
+    remove_lead_from_probes(monkeypatch)
     run_program(start_with_stalling_worker("generator"), (0, 4), start_s=6, timeout_s=15)
 
 
@@ -112,6 +118,22 @@ def test_longer_lookahead_allows_for_a_slower_path():
     run_on_slow_path((2, 4), 120, lookahead_ms=500.0)
 
 
+@pytest.mark.parametrize(("policy", "delay_ms"), [("reserve-ahead", 120), ("reserve-after-herald", 20)])
+def test_program_on_an_unusable_path_fails_with_a_time_scale_that_works(policy, delay_ms):
+    def run_at_time_scale(time_scale):
+        testbed = build_line_testbed(6, coordinator_round_trip_ms=(5, 5), time_scale=time_scale)
+        cluster = create_cluster(testbed, 2, policy=policy, unavailable_timeout_s=5)
+        delay_paths(cluster, ["worker-0"], ["worker-1"], delay_ms)
+        job = cluster.submit(build_chains((2, 4), 4, shots=0), at_ns=round(3 * time_scale * SECOND))
+        assert cluster.run_until_done(round(15 * time_scale * SECOND))
+        return job.status
+
+    error = run_at_time_scale(1).error
+    assert re.search(f"from processor 2 to processor 4 add up to {2 * delay_ms // 10}. ms", error), error
+    status = run_at_time_scale(float(re.search(r"a time_scale of (\d+)", error)[1]))
+    assert (status.state, status.rollback_count) == ("completed", 0)
+
+
 @pytest.mark.xfail(reason="a lead beyond the longest lookahead is not possible", raises=AssertionError, strict=True)
 def test_path_that_is_slower_than_the_longest_lookahead_is_usable():
     run_on_slow_path((2, 4), 120)
@@ -145,3 +167,33 @@ def test_route_learns_the_lead_that_its_estimates_miss(slot_count, swapping):
     delay_paths(cluster, cluster.layout.list_workers(), cluster.layout.list_workers(), 30)
     status = run_program(cluster, (0, 8), timeout_s=25)
     assert status.consumed_pair_count > 0.4 * status.heralded_pair_count
+
+
+@pytest.mark.parametrize(("slot_count", "attempt_period_us"), [(2, 400), (8, 400), (8, 100)])
+def test_lead_covers_every_hop_of_a_sequential_route(slot_count, attempt_period_us):
+    testbed = build_line_testbed(
+        3, communication_qubits=slot_count, attempt_period_us=attempt_period_us, swap_success_probability=0.9
+    )
+    cluster = create_cluster(testbed, None, swapping="sequential")
+    delay_paths(cluster, cluster.layout.list_workers(), cluster.layout.list_workers(), 25)
+    status = run_program(cluster, (0, 2), timeout_s=40)
+    assert status.consumed_pair_count > 0.7 * status.heralded_pair_count
+
+
+def test_route_that_also_fails_by_chance_learns_its_lead(monkeypatch):
+    remove_lead_from_probes(monkeypatch)
+    testbed = TestbedSpec(9, build_grid_links(3, 3), communication_qubits=2, attempt_period_us=400)
+    cluster = create_cluster(testbed, 5, swapping="sequential")
+    delay_paths(cluster, cluster.layout.list_workers(), cluster.layout.list_workers(), 20)
+    run_program(cluster, (0, 6), timeout_s=40)
+
+
+def test_reservation_that_overtakes_its_herald_waits_for_it():
+    testbed = build_line_testbed(3, coordinator_round_trip_ms=(2, 2), pair_lifetime_ms=200, communication_qubits=2)
+    cluster = create_cluster(testbed, None, policy="reserve-after-herald")
+    delay_paths(cluster, cluster.layout.list_workers(), cluster.layout.list_workers(), 10)
+    auditor = SimulatedAuditor(cluster)
+    jobs = [cluster.submit(build_chains(ends, 4, shots=0), at_ns=2 * SECOND) for ends in ((0, 1), (1, 2), (0, 2))]
+    assert cluster.run_until_done(5 * SECOND)
+    assert {(job.status.state, job.status.rollback_count) for job in jobs} == {("completed", 0)}
+    assert auditor.audit_after_recovery().violations == []

@@ -216,7 +216,7 @@ class CatalogLeader:
         keeper.dispatcher.allowances.update_allowances()
         self._update_conditions([status for _, status in statuses])
         if not self.workers.is_isolated:
-            keeper.timeouts.fail_overdue_programs(self._tick_ns / SECOND)
+            keeper.timeouts.fail_overdue_programs(self._tick_ns / SECOND, self.workers.list_statuses(only_fresh=False))
         keeper.dispatcher.avoided_processors = self.workers.list_avoided_processors()
         keeper.needs_dispatch = True
 

@@ -63,7 +63,7 @@ class ProgramKeeper:
             ShardFollower(environment, layout, client, index, self, reported_workers)
             for index in range(layout.shard_count)
         ]
-        self.timeouts = TimeoutMonitor(layout, self.table, self._get_shard)
+        self.timeouts = TimeoutMonitor(layout, network.testbed, self.table, self._get_shard)
         self.sampling = SamplingBacklog()
         self.needs_dispatch = True
         self._layout = layout

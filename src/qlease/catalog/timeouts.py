@@ -1,10 +1,13 @@
 """Fails the programs that cannot continue, so that no accepted program waits for ever."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
+from qlease.catalog.route_latency import describe_route_latency
 from qlease.catalog.shards import ShardFollower
 from qlease.model.layout import Layout
+from qlease.model.ledger_api import WorkerStatus
+from qlease.model.testbed import Testbed
 from qlease.scheduler.table import ProgramTable, ScheduledProgram
 
 # A step of a program outlasts this multiple of its expected duration with a negligible probability.
@@ -21,15 +24,19 @@ class _Stall(NamedTuple):
 class TimeoutMonitor:
     """Times are counted only while a program's shard is reachable, and start again with each catalog leader."""
 
-    def __init__(self, layout: Layout, table: ProgramTable, get_shard: Callable[[str], ShardFollower]) -> None:
+    def __init__(
+        self, layout: Layout, testbed: Testbed, table: ProgramTable, get_shard: Callable[[str], ShardFollower]
+    ) -> None:
         self._timeout_s = layout.settings.unavailable_timeout_s * max(layout.testbed.time_scale, 1.0)
+        self._layout = layout
+        self._testbed = testbed
         self._table = table
         self._unchecked_s = 0.0
         self._get_shard = get_shard
         self._unavailable_s: dict[str, float] = {}
         self._stalls: dict[ScheduledProgram, _Stall] = {}
 
-    def fail_overdue_programs(self, elapsed_s: float) -> None:
+    def fail_overdue_programs(self, elapsed_s: float, statuses: Mapping[int, WorkerStatus]) -> None:
         """Add `elapsed_s` to the wait of each program that lacks a device, or that runs and commits nothing."""
         previous_s, self._unavailable_s = self._unavailable_s, {}
         for program in self._table.list_waiting():
@@ -44,9 +51,11 @@ class TimeoutMonitor:
         elapsed_s, self._unchecked_s = self._unchecked_s, 0.0
         self._stalls = {program: stall for program, stall in self._stalls.items() if program.id in self._table.programs}
         for program in self._table.list_running():
-            self._check_progress(program, elapsed_s)
+            self._check_progress(program, elapsed_s, statuses)
 
-    def _check_progress(self, program: ScheduledProgram, elapsed_s: float) -> None:
+    def _check_progress(
+        self, program: ScheduledProgram, elapsed_s: float, statuses: Mapping[int, WorkerStatus]
+    ) -> None:
         """A move or a deferral stops the clock and does not reset it, so a program that moves often also ends.
 
         A preemption resets it, because the work that it discards says nothing about the program or its devices.
@@ -62,11 +71,14 @@ class TimeoutMonitor:
         if duration_s > self._timeout_s and duration_s > self._timeout_s + STEP_TIMEOUT_FACTOR * (
             step_s := self._estimate_step_s(program)
         ):
+            assert program.plan is not None
+            routes = {route for routes in program.plan.placement.routes for route in routes}
+            cause = describe_route_latency(self._layout, self._testbed, routes, statuses)
             shard.fail_program(
                 program.id,
                 f"no operation committed for {duration_s:.0f} s, although the slowest step should take {step_s:.3g} s; "
                 f"{count} of {program.demand.operation_count} operations are acknowledged, "
-                f"after {progress.rollback_count} rollbacks",
+                f"after {progress.rollback_count} rollbacks{f'; {cause}' if cause else ''}",
             )
 
     def _estimate_step_s(self, program: ScheduledProgram) -> float:

@@ -17,7 +17,6 @@ from qlease.devices.joining import Joiner
 from qlease.devices.messages import Booking, Cancel, Herald, Offer, Probe, Request
 from qlease.devices.offers import OfferMatcher
 from qlease.devices.open_attempts import OpenAttempts
-from qlease.devices.route_stop import RouteStop
 from qlease.devices.slots import BOOKED_PRIORITY_OFFSET, Port
 from qlease.devices.teleportation import Teleporter
 from qlease.model.node import CLOCK_DRIFT_DIVISOR
@@ -62,7 +61,7 @@ class BookingAgent(ClaimingSource):
         if last_outcome == Outcome.LIVE:
             stop.extra_lead_ns -= stop.extra_lead_ns // EXTRA_LEAD_DECAY_COUNT
         elif attempt.failure_count >= REPEATED_FAILURE_COUNT:
-            self._raise_extra_lead(stop, last_outcome)
+            self._raise_extra_lead(attempt, last_outcome)
         self._start_probing(attempt, time_ns, last_outcome)
 
     def handle_booking(self, booking: Booking) -> None:
@@ -142,9 +141,11 @@ class BookingAgent(ClaimingSource):
             self._expect_pair(attempt, attempt.stop.ports[1], True, herald.time_ns)
         self._joiner.add_half(attempt, herald, herald.time_ns)
 
-    def _raise_extra_lead(self, stop: RouteStop, outcome: int) -> None:
+    def _raise_extra_lead(self, attempt: EndAttempt, outcome: int) -> None:
         """Add half of the route's transit time to its lead, if real time can explain the failure `outcome`."""
-        if outcome == Outcome.TOO_OLD or (outcome == Outcome.ROUTE_TIMEOUT and stop.is_reliable):
+        stop = attempt.stop
+        is_improbable = attempt.failure_count >= stop.improbable_failure_count
+        if outcome == Outcome.TOO_OLD or (outcome == Outcome.ROUTE_TIMEOUT and is_improbable):
             stop.extra_lead_ns = min(stop.extra_lead_ns + stop.transit_ns // 2, self._host.pacing.max_lookahead_ns)
 
     def _compute_earliest_start_ns(self, attempt: Attempt, time_ns: int) -> int:

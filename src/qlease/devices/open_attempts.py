@@ -30,6 +30,7 @@ class OpenAttempts:
         self.slots = slots
         self.neighbor_ports = {neighbor: ports[link] for neighbor, link in host.testbed.neighbors[processor].items()}
         self._lends_on_demand = lends_on_demand(host.testbed, processor)
+        self._is_sequential = host.layout.settings.swapping == "sequential"
         self.stops = RouteStops(host.layout, host.testbed, processor, self.neighbor_ports)
         self.attempts: dict[int, Attempt] = {}
         # A herald can postpone a booking or a claim, so the abort of its attempt can arrive before it.
@@ -55,12 +56,15 @@ class OpenAttempts:
             message.margin_ns = pacing.clock_margin_ns
         for port in self.stops[message.route].ports:
             channel = port.generator_channel
-            lead_ns = pacing.min_lead_ns if channel is None else channel.peer_lead_ns + channel.hop_ns
+            lead_ns, path_ns = (pacing.min_lead_ns, 0) if channel is None else (channel.peer_lead_ns, channel.hop_ns)
             # The generator demands a shared slot only once it has the request.
-            if self._lends_on_demand and channel is not None:
-                lead_ns += 2 * channel.hop_ns
-            if lead_ns > message.lead_ns:
-                message.lead_ns = lead_ns
+            if self._lends_on_demand:
+                path_ns *= 3
+            # A sequential hop is requested at the herald of the one before, so the paths of all hops add up.
+            if self._is_sequential:
+                message.lead_ns = max(message.lead_ns, lead_ns) + path_ns
+            elif lead_ns + path_ns > message.lead_ns:
+                message.lead_ns = lead_ns + path_ns
             # The bound on a remote birth is too low by the latency to its generator.
             if channel is not None and channel.latency.round_trip_ns // 2 > message.margin_ns:
                 message.margin_ns = channel.latency.round_trip_ns // 2

@@ -1,5 +1,6 @@
 """What one processor needs to know about its position on a route. It is computed once per route."""
 
+import math
 from itertools import pairwise
 
 from qlease.devices.slots import Port
@@ -12,6 +13,8 @@ Route = tuple[int, ...]
 
 # In mean generation times, the window that a hop on an idle link misses in under 1% of its attempts.
 RELIABLE_WINDOW_FACTOR = 5
+# Chance alone fails an operation `improbable_failure_count` times in a row with this probability.
+IMPROBABLE_FAILURE_PROBABILITY = 0.001
 MAX_CACHED_ROUTES = 1024
 
 
@@ -29,6 +32,7 @@ class RouteStop:
         "first",
         "hop_count",
         "hop_cutoffs_ns",
+        "improbable_failure_count",
         "is_one_hop",
         "is_reliable",
         "last",
@@ -71,8 +75,13 @@ class RouteStop:
         self.window_ns = timing.generation_window_ns
         # Whether an attempt seldom fails unless the route is overloaded.
         generation_ns = max(testbed.links[link].mean_generation_ns for link in testbed.list_route_links(route))
-        can_swap_fail = any(testbed.processors[index].swap_success_probability < 1 for index in route[1:-1])
-        self.is_reliable = self.window_ns > RELIABLE_WINDOW_FACTOR * generation_ns and not can_swap_fail
+        swap_probability = math.prod(testbed.processors[index].swap_success_probability for index in route[1:-1])
+        self.is_reliable = self.window_ns > RELIABLE_WINDOW_FACTOR * generation_ns and swap_probability == 1
+        # Each hop after the first must herald within the window, which sequential hops share.
+        swap_count = self.hop_count - 1
+        hop_window_ns = max(self.window_ns, 0) / (max(swap_count, 1) if layout.settings.swapping == "sequential" else 1)
+        failure_probability = 1 - swap_probability * (1 - math.exp(-hop_window_ns / generation_ns)) ** swap_count
+        self.improbable_failure_count = _count_improbable_failures(failure_probability)
         self.hop_cutoffs_ns = {port.link: timing.hop_windows_ns[self.get_hop(port)] + port.delay_ns for port in ports}
         recipients = {self.first, self.last} - {route[position]}
         self.recipient_workers = sorted({layout.processor_workers[end] for end in recipients})
@@ -87,6 +96,12 @@ class RouteStop:
 
     def get_hop(self, port: Port) -> int:
         return self.position - 1 if self.position and port is self.ports[0] else self.position
+
+
+def _count_improbable_failures(failure_probability: float) -> float:
+    if not 0 < failure_probability < 1:
+        return math.inf if failure_probability else 0
+    return math.log(IMPROBABLE_FAILURE_PROBABILITY) / math.log(failure_probability)
 
 
 class RouteStops(dict[Route, RouteStop]):
