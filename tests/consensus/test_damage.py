@@ -8,10 +8,11 @@ from random import Random
 
 import pytest
 
-from qlease.consensus.disk_storage import RECORDS_FILE, DiskStorage
+from qlease.consensus.disk_storage import CORRUPTION_MARKER_FILE, RECORDS_FILE, DiskStorage
 from qlease.consensus.encoding import FILE_HEADER, CorruptionError, Entry, LogFrame, NewerFormatError, encode_frame
 from qlease.consensus.inspection import copy_replica, verify_replica
 from qlease.consensus.memory_storage import MemoryDisk, MemoryStorage
+from qlease.consensus.messages import Append
 from tests.consensus.damage_sweep import DiskGroup, list_writes, run_damage
 from tests.consensus.test_disk_storage import FIXTURE_DIRECTORY
 
@@ -123,6 +124,41 @@ def test_replicas_that_are_all_damaged_keep_their_files_and_elect_nobody(group):
     group.start(force_recovery=True).check_final_state()
     assert len(group["a"].machine.commands) == command_count
     assert (group.root / "a" / f"salvaged-{RECORDS_FILE}").exists()
+
+
+def request_rebuild(group, name):
+    group.crash(name)
+    (group.root / name / CORRUPTION_MARKER_FILE).touch()
+
+
+def test_forced_recovery_prefers_the_files_that_were_set_aside_to_an_unfinished_rebuild(group):
+    def drop_entries(sender, destination, message):
+        return destination == "c" and isinstance(message, Append) and bool(message.entries)
+
+    while group["a"].storage.snapshot_position.index > group["a"].replica.log.last_index - 3:
+        group.commit()
+    group.wait_for_convergence()
+    last_index = group["c"].replica.log.last_index
+    request_rebuild(group, "c")
+    group.drop_filter = drop_entries
+    group.start("c").wait_until(lambda: group["c"].storage.snapshot_position.index)
+    assert group["c"].replica.log.last_index < last_index
+    group.reboot()
+    group.start("c", force_recovery=True)
+    assert group["c"].replica.log.last_index == last_index
+    group.drop_filter = None
+    group.start("a", "b").check_final_state()
+
+
+def test_forced_recovery_accepts_a_database_that_never_had_a_row(tmp_path, monkeypatch):
+    monkeypatch.setattr("qlease.consensus.records.RecordStore.put_rows", lambda *_: None)
+    with DiskGroup(tmp_path / "group") as group:
+        group.start().commit(60)
+        for name in group.names:
+            request_rebuild(group, name)
+        assert not group.start().run_until(group.find_leader, 1000)
+        group.crash()
+        assert group.start(force_recovery=True).wait_for_convergence().machine.commands == list(group.acknowledged)
 
 
 @pytest.mark.parametrize("damage_segment", [Path.unlink, lambda path: path.write_bytes(b"")])

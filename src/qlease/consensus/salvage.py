@@ -3,16 +3,17 @@
 import contextlib
 import logging
 import sqlite3
-from collections.abc import Iterator
-from itertools import islice
+from itertools import product
 from pathlib import Path
 from typing import Final
 
-from qlease.consensus.damage import DAMAGED_PREFIX, list_damaged_files, restore_unread_log
-from qlease.consensus.encoding import CorruptionError, Snapshot, decode_snapshot
-from qlease.consensus.file_system import FileSystem
+from qlease.consensus.damage import DAMAGED_PREFIX, restore_unread_log
+from qlease.consensus.detached_log import EntryId
+from qlease.consensus.encoding import CorruptionError, Position, Snapshot, decode_snapshot, encode_snapshot
+from qlease.consensus.file_system import FileSystem, replace_file
+from qlease.consensus.memory_storage import MemoryDisk
 from qlease.consensus.record_table import RecordTable
-from qlease.consensus.recovery import SEGMENT_PREFIX, SNAPSHOT_FILE, list_segments, read_replaceable_content
+from qlease.consensus.recovery import SEGMENT_PREFIX, SNAPSHOT_FILE, list_segments, read_log, read_replaceable_content
 from qlease.consensus.rows import Row
 from qlease.consensus.table_format import ROW_COLUMNS, convert_row, is_corruption
 
@@ -22,38 +23,70 @@ _logger = logging.getLogger(__name__)
 
 
 def salvage_replica(files: FileSystem, damaged_database: Path, table: RecordTable) -> None:
-    """Restore the snapshot and the log that were set aside, and copy each intact row of the database to `table`."""
+    """Restore the most recent log, and copy each intact row of the database that was set aside to `table`."""
     restore_unread_log(files)
-    if _try_read_snapshot(files, SNAPSHOT_FILE) is None and _try_read_snapshot(files, DAMAGED_PREFIX + SNAPSHOT_FILE):
-        for name in list_segments(files):
-            files.remove_file(name)
-        segments = [name for name in list_damaged_files(files) if name.startswith(DAMAGED_PREFIX + SEGMENT_PREFIX)]
-        for name in [*segments, DAMAGED_PREFIX + SNAPSHOT_FILE]:
-            files.rename_file(name, name.removeprefix(DAMAGED_PREFIX))
-    snapshot = _try_read_snapshot(files, SNAPSHOT_FILE)
+    snapshot = _restore_most_recent_log(files)
     if snapshot is None or snapshot.position.index <= table.get_covered_index():
         return
-    rows = _iterate_intact_rows(damaged_database)
-    while batch := list(islice(rows, _ROWS_PER_BATCH)):
-        table.write_rows(list({row.key: row for row in batch}.values()))
-    if not table.get_max_version() and damaged_database.exists():
+    is_complete = not damaged_database.exists() or _copy_intact_rows(damaged_database, table)
+    if not (is_complete or table.get_max_version()):
         raise CorruptionError(f"{damaged_database} has no readable record; restore a backup, or remove it to go on")
     table.write_rows([], snapshot.position.index)
-    _logger.warning("salvaged the readable records of %s; the others are lost", damaged_database)
+    _logger.warning("salvaged the readable records of %s; any others are lost", damaged_database)
 
 
-def _try_read_snapshot(files: FileSystem, name: str) -> Snapshot | None:
-    return decode_snapshot(read_replaceable_content(files, name))
+def _restore_most_recent_log(files: FileSystem) -> Snapshot | None:
+    """An unfinished rebuild may have received less than it replaces. Files are copied, so that a crash loses none."""
+
+    def read_end(choice: tuple[str, str]) -> EntryId:
+        snapshot = snapshots[choice[0]]
+        log = read_log(segments[choice[1]], snapshot.position if snapshot else Position())
+        return log.entries[-1].term if log.entries else log.base.term, log.base.index + len(log.entries)
+
+    prefixes = ("", DAMAGED_PREFIX)
+    snapshots = {
+        prefix: decode_snapshot(read_replaceable_content(files, prefix + SNAPSHOT_FILE)) for prefix in prefixes
+    }
+    segments = {prefix: _read_segments(files, prefix) for prefix in prefixes}
+    snapshot_prefix, segment_prefix = max(product(prefixes, prefixes), key=read_end)
+    if segment_prefix:
+        for name in reversed(list_segments(files)):
+            files.remove_file(name)
+        for name, content in segments[segment_prefix].files.items():
+            replace_file(files, name, [memoryview(content)])
+    if snapshot_prefix and (snapshot := snapshots[snapshot_prefix]):
+        replace_file(files, SNAPSHOT_FILE, encode_snapshot(snapshot))
+    return snapshots[snapshot_prefix]
 
 
-def _iterate_intact_rows(path: Path) -> Iterator[Row]:
-    """Read the table from its start and, if that meets a corrupt page, from its end."""
-    for direction in ("ASC", "DESC") if path.exists() else ():
+def _read_segments(files: FileSystem, prefix: str) -> MemoryDisk:
+    disk = MemoryDisk()
+    for name in files.list_files():
+        if name.startswith(prefix + SEGMENT_PREFIX) and (content := read_replaceable_content(files, name)):
+            disk.files[name.removeprefix(prefix)] = bytearray(content)
+    return disk
+
+
+def _copy_intact_rows(path: Path, table: RecordTable) -> bool:
+    """Read from the start and, after a corrupt page, from the end. Return whether the whole table was readable."""
+    for direction in ("ASC", "DESC"):
+        rows: list[Row] = []
         try:
             with contextlib.closing(sqlite3.connect(path)) as connection:
                 query = f"SELECT {ROW_COLUMNS} FROM records NOT INDEXED ORDER BY rowid {direction}"
-                yield from filter(Row.is_intact, map(convert_row, connection.execute(query)))
-                return
+                for row in filter(Row.is_intact, map(convert_row, connection.execute(query))):
+                    rows.append(row)
+                    if len(rows) == _ROWS_PER_BATCH:
+                        _move_rows(rows, table)
+            return True
         except Exception as error:
             if not is_corruption(error):
                 raise
+        finally:
+            _move_rows(rows, table)
+    return False
+
+
+def _move_rows(rows: list[Row], table: RecordTable) -> None:
+    table.write_rows(list({row.key: row for row in rows}.values()))
+    rows.clear()
