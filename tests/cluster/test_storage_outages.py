@@ -5,6 +5,7 @@ import os
 import re
 import resource
 from pathlib import Path
+from types import SimpleNamespace
 from unittest.mock import patch
 
 import httpx
@@ -14,6 +15,7 @@ from qlease.cluster.admin_recovery import reset_admin_token
 from qlease.cluster.doctor import examine_cluster
 from qlease.cluster.launcher import open_cluster, start_cluster
 from qlease.cluster.maintenance import restart_cluster
+from qlease.cluster.recovery_order import select_most_recent_replica
 from qlease.consensus.damage import write_lost_index
 from qlease.consensus.file_system import DiskFileSystem
 from qlease.gateway.backend import Backend
@@ -30,6 +32,18 @@ def test_only_a_majority_of_failed_disks_is_an_outage(failed, remedy):
     intact = StorageStatus(9, 5, False, False)
     assert describe_storage_outage("abc", {"a": failed, "b": intact, "c": intact}) is None
     assert remedy in describe_storage_outage("abc", {"a": failed, "b": failed, "c": intact})
+
+
+def test_forced_recovery_begins_with_the_most_recent_log():
+    statuses = {
+        name: SimpleNamespace(is_voter=False, storage=StorageStatus(0, 0, False, False, best_end=end))
+        for name, end in {"a": (1, 90), "b": (2, 50), "c": (2, 50)}.items()
+    }
+    assert select_most_recent_replica(statuses, "ac") == "c"
+    with pytest.raises(ConflictError, match="b has a more recent log"):
+        select_most_recent_replica(statuses, "a")
+    statuses["b"].is_voter = statuses["c"].is_voter = True
+    assert select_most_recent_replica(statuses, "a") == "a"
 
 
 @pytest.mark.cluster

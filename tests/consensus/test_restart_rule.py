@@ -141,6 +141,19 @@ def test_recovered_replica_does_not_vote_again_in_the_leaders_term():
     assert [reply.is_granted for reply in replies] == [False]
 
 
+@pytest.mark.parametrize("seed", range(5))
+def test_forced_majority_does_not_outvote_a_running_voter_with_a_longer_log(seed):
+    group = start_group(5, seed=seed, preferred_leader="a")
+    old_disks = {name: disk.clone() for name, disk in group.disks.items()}
+    command = group.commit(3)
+    group.wait_for_convergence()
+    group.crash()
+    group.start("d", force_recovery=True).run_for(1000 + 13 * seed)
+    for name in "abc":
+        group.start(name, disk=old_disks[name], force_recovery=True)
+    assert command in group.wait_for_convergence().machine.commands
+
+
 def test_force_recovery_resumes_without_the_missing_replica():
     group = start_group()
     command = group.commit()

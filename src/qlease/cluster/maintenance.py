@@ -13,6 +13,7 @@ from qlease.cluster.log_comparison import GetLogSummary, LogSummary
 from qlease.cluster.partial_restore import GetDataOrigin, OriginReport
 from qlease.cluster.probe import RestartProcess
 from qlease.cluster.queries import query_leader, query_nodes
+from qlease.cluster.recovery_order import select_most_recent_replica, wait_until_salvaged
 from qlease.consensus.service import GetCommittedPosition, TransferLeadership
 from qlease.model.errors import ConflictError, QleaseError
 from qlease.model.layout import get_coordinator
@@ -46,13 +47,17 @@ def force_recovery(cluster: ClusterHandle) -> list[str]:
     """
     cluster.check_protocol_version()
     processes = cluster.get_processes()
-    names = []
+    names: list[str] = []
+    first_names: list[str] = []
     for group in list_replica_groups(cluster.layout):
         statuses = cluster.query_replicas(group)
         if not any(status.is_leader for status in statuses.values()):
+            first_names += filter(None, [select_most_recent_replica(statuses, processes)])
             names += [name for name, status in statuses.items() if name in processes and not status.is_voter]
             names += _claim_undecided_replicas(cluster, [name for name in group if name in processes])
-    _restart_nodes(cluster, names, is_forced=True)
+    _restart_nodes(cluster, first_names, is_forced=True)
+    wait_until_salvaged(cluster, first_names)
+    _restart_nodes(cluster, [name for name in names if name not in first_names], is_forced=True)
     return names
 
 

@@ -9,6 +9,7 @@ Timeouts increase with rank, and a replica that was stalled, or has much of its 
 import logging
 from typing import Final
 
+from qlease.consensus.detached_log import EntryId
 from qlease.consensus.detached_replication import LogExtender
 from qlease.consensus.encoding import Vote
 from qlease.consensus.job_queue import NEVER
@@ -22,6 +23,8 @@ _MAX_BACKOFF_EXPONENT: Final = 5
 _MAX_DEFERRAL_FACTOR: Final = 3
 # At a cold start, the preferred leader has this many election timeouts to win once another candidate could.
 _PRIORITY_FACTOR: Final = 5
+# In election timeouts. A voter without a leader asks for pre-votes more often than this.
+_VOTER_SILENCE_FACTOR: Final = 5
 # The election timeout divided by this is the step between two ranks.
 _RANK_STEP_DIVISOR: Final = 6
 # A group without a leader is diagnosed from the replies of this long, and the log repeats the result this often.
@@ -64,11 +67,17 @@ class Election:
         self._ranking = member.members[first:] + member.members[:first]
         now_ns = member.environment.read_clock()
         self._deadline_ns = now_ns if self._ranking[0] == member.name else now_ns + self._draw_timeout()
+        # A forced majority may lack committed entries, so it must not outvote a running voter that has them.
+        # By voter: its log's end, and until when it counts as running. The initial item gives the others time to ask.
+        self._voter_logs: dict[str, tuple[EntryId, int]] = {}
+        if member.storage.force_recovery:
+            self._voter_logs[member.name] = (NEVER, NEVER), now_ns + _VOTER_SILENCE_FACTOR * member.election_timeout_ns
 
     def record_leader_contact(self, leader: str, grace_ns: int = 0) -> None:
         now_ns = self._member.environment.read_clock()
         self._request, self._failure_count, self._leader, self._grace_ns = None, 0, leader, grace_ns
         self._may_drain_inbox = self._may_defer = True
+        self._voter_logs.clear()
         self._disk_wait_start_ns = self._diagnosis_ns = NEVER
         self._leader_valid_ns = now_ns + grace_ns + self._member.election_timeout_ns * 2 // 3
         # This replica still supports the campaign of one that does not stall.
@@ -153,6 +162,9 @@ class Election:
         if request.is_pre_vote:
             if request.is_voter:
                 member.campaign_ends_ns[sender] = member.environment.read_clock() + member.election_timeout_ns
+                if self._voter_logs:
+                    silence_ns = _VOTER_SILENCE_FACTOR * member.election_timeout_ns
+                    self._voter_logs[sender] = candidate_log, member.environment.read_clock() + silence_ns
             if request.term >= member.term:
                 self.record_departure(sender, self._step_ns)
             self._answer_pre_vote(sender, request, is_leading)
@@ -196,7 +208,12 @@ class Election:
     def _is_eligible(self, request: VoteRequest, is_leading: bool) -> bool:
         member, candidate_log = self._member, (request.last_term, request.last_index)
         is_log_recent = candidate_log >= member.log.get_entry_id(member.log.last_index)
+        is_log_recent &= not self._has_better_voter(candidate_log)
         return request.term >= member.term and is_log_recent and not is_leading and member.may_lead(candidate_log)
+
+    def _has_better_voter(self, candidate_log: EntryId) -> bool:
+        now_ns = self._member.environment.read_clock()
+        return any(end > candidate_log and now_ns < expiry_ns for end, expiry_ns in self._voter_logs.values())
 
     def _answer_pre_vote(self, candidate: str, request: VoteRequest, is_leading: bool) -> None:
         member, log = self._member, self._member.log
@@ -289,7 +306,8 @@ class Election:
         member = self._member
         assert self._request is not None
         usable_disk_count = self._is_disk_usable(self._request) + sum(reply.is_disk_usable for reply in grants.values())
-        if 2 * usable_disk_count <= len(member.members):
+        own_log = self._request.last_term, self._request.last_index
+        if 2 * usable_disk_count <= len(member.members) or self._has_better_voter(own_log):
             return False
         return member.has_won_election([member.name, *grants], [member.name, *_list_usable_voters(grants)])
 

@@ -230,8 +230,14 @@ class ReplicatedService:
         if not rejects_writes and (replica.is_voter or replica.leader):
             return None
         last_index = max(log.last_index, log.detached.end[1])
+        best_end = max(log.get_entry_id(log.last_index), log.detached.end, storage.lost_end)
         return StorageStatus(
-            last_index, storage.known_commit_index, storage.has_unread_log, rejects_writes, storage.lost_end[1]
+            last_index,
+            storage.known_commit_index,
+            storage.has_unread_log,
+            rejects_writes,
+            storage.lost_end[1],
+            best_end,
         )
 
     def _report_leadership(self) -> None:

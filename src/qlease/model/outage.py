@@ -14,6 +14,8 @@ class StorageStatus(msgspec.Struct, frozen=True):
     rejects_writes: bool
     # The last index of a log that the replica has set aside.
     lost_last_index: int = 0
+    # The last term and index that a forced recovery could restore.
+    best_end: tuple[int, int] = (0, 0)
 
 
 def is_unwritable(status: StorageStatus | None) -> bool:
