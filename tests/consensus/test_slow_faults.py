@@ -1,5 +1,7 @@
 """Disks and links that are slow or lossy, but not dead."""
 
+import errno
+
 import pytest
 
 from qlease.consensus.messages import Append, VoteReply, VoteRequest
@@ -151,3 +153,25 @@ def test_preferred_leader_that_has_led_for_long_returns_without_a_backoff():
         stall_until_deposed(group)
         assert group.run_until(lambda: group["a"].replica.is_leader, 4000)
         group.run_for(61_000)
+
+
+def fail_bulk_writes(group, name, is_hanging):
+    def raise_error():
+        raise OSError(errno.EIO, "Input/output error")
+
+    jobs = group[name].storage.bulk_jobs
+    if is_hanging:
+        jobs._executor = lambda job, on_done: None
+    jobs.submit(raise_error)
+
+
+@pytest.mark.parametrize("is_hanging", [False, True])
+@pytest.mark.parametrize(("names", "expected_leaders"), [("a", "bc"), ("ab", "c"), ("abc", "a")])
+def test_leader_that_cannot_store_records_hands_over_once_to_one_that_can(names, expected_leaders, is_hanging):
+    group = Group(3, preferred_leader="a").start()
+    term = group.wait_for_convergence().replica.term
+    for name in names:
+        fail_bulk_writes(group, name, is_hanging)
+    assert measure_commits(group, 15_000) < 200 * MILLISECOND
+    assert group.find_leader().name in expected_leaders
+    assert group.find_leader().replica.term <= term + 2

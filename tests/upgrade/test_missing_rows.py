@@ -9,13 +9,18 @@ import pytest
 from msgspec.structs import replace
 
 from qlease.cluster import row_exchange
+from qlease.cluster.backup import create_backup
 from qlease.cluster.config import LOOPBACK_HOST, list_replica_groups, list_replicas, read_config, write_config
+from qlease.cluster.identity import IdentityChecker
 from qlease.cluster.launcher import open_cluster, start_cluster
+from qlease.cluster.log_comparison import LogSummary, StoredPositions, summarize_log
+from qlease.cluster.log_verification import LogVerifier
 from qlease.cluster.options import ClusterOptions
 from qlease.cluster.ports import PortBindings
 from qlease.cluster.row_comparison import read_row_listing, request_rebuild_of_incomplete_replicas
 from qlease.cluster.voter_records import get_record_path
 from qlease.consensus.disk_storage import CORRUPTION_MARKER_FILE, RECORDS_FILE, DiskStorage
+from qlease.model.errors import UnavailableError
 from tests.cluster.harness import QLEASE_COMMAND
 from tests.upgrade.test_histories import ARCHIVES, History
 
@@ -72,6 +77,43 @@ def test_listing_is_served_in_chunks_after_the_conversion(history, monkeypatch):
     assert read_row_listing(directory) is None
     assert len(listing.sorted_entries) > 100
     assert asyncio.run(row_exchange.fetch_row_listing(Client(), "ledger-0-c0")) == listing
+
+
+@pytest.mark.parametrize("is_running", [False, True], ids=["late peer", "slow peer"])
+def test_replica_waits_for_the_listing_of_the_only_complete_peer(history, is_running):
+    """The other peer has started empty if the complete one is late, and lacks the row too if that is only slow."""
+
+    class Client:
+        request_count = 0
+
+        async def call(self, replicas, request, response_type, timeout_s):
+            if replicas == [names[2]] and (is_running, response_type) != (True, LogSummary):
+                self.request_count += 1
+                if self.request_count < 10:
+                    raise UnavailableError("timed out")
+            if response_type is LogSummary:
+                return summarize_log(StoredPositions(nodes / names[1]), "verified", request.indices)
+            return row_exchange.read_listing_chunk(nodes / replicas[0], request.offset)
+
+    nodes, names = history.directory / "nodes", history.layout.list_ledger_replicas(0)
+    for coordinator in (0, 1):
+        change_database(history, coordinator, DELETE_OLDEST_PROGRAM)
+    for name in names[1:]:
+        row_exchange.write_row_listing(nodes / name, read_row_listing(nodes / name))
+    if not is_running:
+        (nodes / names[1] / row_exchange.LISTING_FILE).write_bytes(b"")
+    cluster = open_cluster(history.directory)
+    checker, log = IdentityChecker(cluster.directory, cluster.config), StoredPositions(nodes / names[0])
+    asyncio.run(LogVerifier(checker, names[0], nodes / names[0], names[1:], log, print).wait_for_verdict(Client()))
+    assert (nodes / names[0] / CORRUPTION_MARKER_FILE).exists()
+
+
+def test_backup_before_the_upgrade_copies_no_replica_that_lacks_a_program(history, tmp_path):
+    cluster = open_cluster(history.directory)
+    assert "ledger-0-c0" in create_backup(cluster, tmp_path / "intact")
+    change_database(history, 0, "UPDATE coverage SET log_index = (SELECT max(version) FROM records)")
+    change_database(history, 0, DELETE_OLDEST_PROGRAM)
+    assert "ledger-0-c0" not in create_backup(cluster, tmp_path / "backup")
 
 
 def check_replica_has_every_program(history):

@@ -70,21 +70,28 @@ class LogVerifier:
             await asyncio.sleep(POLL_INTERVAL_S)
 
     async def _compare_rows(self, client: AsyncRequestClient) -> None:
-        """Compare with a majority, of which one has a complete database, and with every other peer that answers."""
+        """Compare with every peer that runs. Unless that is all, a majority needs listings, since one is complete."""
 
-        async def query_peer(peer: str) -> None:
+        async def query_peer(peer: str) -> bool:
+            """Return whether `peer` runs, and has yet to write its listing."""
             with contextlib.suppress(QleaseError):
                 if peer_listing := await fetch_row_listing(client, peer):
                     listings[peer] = peer_listing
                 silent_names.remove(peer)
+                return False
+            with contextlib.suppress(QleaseError):
+                return (await client.call([peer], GetLogSummary(()), LogSummary, QUERY_TIMEOUT_S)).state != "refused"
+            return False
 
         if (listing := await asyncio.to_thread(read_row_listing, self._directory)) is None:
             return
         await asyncio.to_thread(write_row_listing, self._directory, listing)
         listings: dict[str, RowListing] = {}
         silent_names = set(self._peers)
-        while 2 * len(silent_names) > len(self._peers) and not self._checker.has_identity(self._name):
-            await asyncio.gather(*map(query_peer, sorted(silent_names)), asyncio.sleep(POLL_INTERVAL_S))
-            if silent_names:
-                self._report_wait(f"it must compare its records with those of {', '.join(sorted(silent_names))}")
+        while not self._checker.has_identity(self._name):
+            is_pending = any(await asyncio.gather(*map(query_peer, sorted(silent_names))))
+            if not silent_names or (2 * len(listings) >= len(self._peers) and not is_pending):
+                break
+            self._report_wait(f"it must compare its records with those of {', '.join(sorted(silent_names))}")
+            await asyncio.sleep(POLL_INTERVAL_S)
         await asyncio.to_thread(request_rebuild_if_incomplete, self._directory, listing, listings)

@@ -57,7 +57,7 @@ def force_recovery(cluster: ClusterHandle) -> list[str]:
             names += _claim_undecided_replicas(cluster, [name for name in group if name in processes])
     _restart_nodes(cluster, first_names, is_forced=True)
     wait_until_salvaged(cluster, first_names)
-    _restart_nodes(cluster, [name for name in names if name not in first_names], is_forced=True)
+    _restart_nodes(cluster, [name for name in dict.fromkeys(names) if name not in first_names], is_forced=True)
     return names
 
 
@@ -79,7 +79,7 @@ def _claim_undecided_replicas(cluster: ClusterHandle, names: list[str]) -> list[
     summaries = query_nodes(cluster.directory, requests, LogSummary, QUERY_TIMEOUT_S, PROBE_PREFIX)
     origin_requests = dict.fromkeys(requests, GetDataOrigin())
     reports = query_nodes(cluster.directory, origin_requests, OriginReport, QUERY_TIMEOUT_S, PROBE_PREFIX)
-    names = [name for name, summary in summaries.items() if summary.state == "undecided"]
+    names = [name for name, summary in summaries.items() if summary.state in ("undecided", "verified")]
     names += [name for name, report in reports.items() if report.origin == "erased"]
     for name in names:
         checker.claim_replica(name)

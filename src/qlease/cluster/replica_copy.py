@@ -12,6 +12,7 @@ from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.handle import ClusterHandle
 from qlease.cluster.identity import IdentityChecker
 from qlease.cluster.queries import query_leader
+from qlease.cluster.row_comparison import read_row_listing
 from qlease.consensus.detached_log import EntryId, read_detached_segments
 from qlease.consensus.disk_storage import RECORDS_FILE
 from qlease.consensus.encoding import Position, StorageError
@@ -79,10 +80,16 @@ def copy_stopped_group(cluster: ClusterHandle, group: list[str], backup: Cluster
         if verdict.state == "obsolete":
             failures[name] = verdict.reason
             del ends[name]
+    listings = {
+        name: listing for name in ends if (listing := read_row_listing(cluster.directory.get_node_directory(name)))
+    }
     commit_index = max((end.commit_index for end in ends.values()), default=0)
     for name in sorted(ends, key=ends.__getitem__, reverse=True):
         if 2 * sum(max(end[:2], end.detached_end) <= ends[name][:2] for end in ends.values()) <= len(group):
             break
+        if name in listings and (count := max(map(listings[name].count_missing_rows, listings.values()))):
+            failures[name] = f"it lacks {count} records of a peer"
+            continue
         min_index = max(ends[name].last_index, commit_index)
         if (failure := _try_copy(cluster, name, backup, ends[name].term, min_index)) is None:
             return name

@@ -119,6 +119,8 @@ class Follower:
             member.storage.disk_id,
             tuple(peer for peer, end_ns in member.campaign_ends_ns.items() if end_ns > self._replied_ns),
             self._append_time_ns,
+            # Earlier than the leader does, so that a fault of every disk causes no handover.
+            member.is_bulk_stalled(limit_share=0.5),
         )
         member.send(self.leader, reply)
 

@@ -26,6 +26,8 @@ class JobQueue:
 
     def __init__(self, executor: Executor) -> None:
         self.is_blocked = False
+        # Since when jobs have waited without any of them succeeding.
+        self.waiting_since_ns = NEVER
         self._executor = executor
         self._jobs: deque[tuple[Callable[[], Any], Callable[[Any], None] | None]] = deque()
         self._is_running = False
@@ -57,6 +59,7 @@ class JobQueue:
                 self._start_job()
         if self.is_blocked and now_ns >= self._retry_ns:
             self._start_job()
+        self.waiting_since_ns = min(self.waiting_since_ns, now_ns) if self._jobs else NEVER
         return self._retry_ns if self.is_blocked and not self._is_running else NEVER
 
     def _start_job(self) -> None:
@@ -82,7 +85,7 @@ class JobQueue:
             return
         if self._error is not None:
             raise self._error
-        self.is_blocked = False
+        self.is_blocked, self.waiting_since_ns = False, NEVER
         _, on_done = self._jobs.popleft()
         result, self._result = self._result, None
         if on_done is not None:

@@ -196,7 +196,8 @@ class Leader:
     def advance_handover(self, now_ns: int) -> bool:
         """Drain the log to the successor. Return True once it has been told to take over."""
         member, preferred = self._member, self._progress.get(self._member.preferred_leader or "")
-        if self._successor is None and (now_ns >= self._disk_handover_ns or member.log.jobs.is_blocked):
+        is_disk_failing = member.log.jobs.is_blocked or member.is_bulk_stalled()
+        if self._successor is None and (now_ns >= self._disk_handover_ns or is_disk_failing):
             if self.request_handover(now_ns):
                 self._disk_handover_ns = now_ns + _DISK_LAG_FACTOR * member.election_timeout_ns
         elif self._successor is None and preferred is not None and not member.is_preference_suspended:
@@ -282,7 +283,7 @@ class Leader:
     def _start_handover(self, successor: PeerProgress, now_ns: int) -> bool:
         member = self._member
         is_reachable = now_ns - successor.contact_ns < 2 * member.heartbeat_interval_ns
-        is_reachable &= successor.free_disk_bytes is not None
+        is_reachable &= successor.free_disk_bytes is not None and not successor.is_bulk_stalled
         if not (successor.is_counted and is_reachable and self._is_caught_up(successor)) or self.proposals.split_offset:
             return False
         self._successor, self._handover_deadline_ns = successor, now_ns + member.election_timeout_ns // 2

@@ -1,6 +1,7 @@
 """The state that every role of a replica shares, and the decisions on which safety depends."""
 
 from collections.abc import Collection, Sequence
+from typing import Final
 
 from qlease.consensus.apply_cost import ApplyCost
 from qlease.consensus.detached_log import EntryId
@@ -12,6 +13,9 @@ from qlease.consensus.stalls import StallHistory
 from qlease.consensus.state_machine import Applier, StateMachine
 from qlease.consensus.storage import Storage
 from qlease.model.node import Environment, Kind, encode_payload
+
+# In election timeouts. Records that await the disk reach their limit only after several times as long.
+_BULK_STALL_FACTOR: Final = 20
 
 
 class Member:
@@ -76,6 +80,11 @@ class Member:
     @property
     def is_voter(self) -> bool:
         return self.may_vote()
+
+    def is_bulk_stalled(self, limit_share: float = 1.0) -> bool:
+        """Return whether writes of records or snapshots have been failing or hanging, even if the log's succeed."""
+        wait_ns = self.environment.read_clock() - self.storage.bulk_jobs.waiting_since_ns
+        return wait_ns > limit_share * _BULK_STALL_FACTOR * self.election_timeout_ns
 
     def may_vote(self) -> bool:
         """Return whether this replica's votes and acknowledgements count toward a majority."""

@@ -89,6 +89,7 @@ class AppendReply(Message, frozen=True, tag=3):
     campaigners: tuple[str, ...] = ()
     # The `log_time_ns` of the latest append.
     append_time_ns: int = 0
+    is_bulk_stalled: bool = False
 
 
 class TimeoutNow(Message, frozen=True, tag=4):

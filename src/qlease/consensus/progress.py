@@ -25,6 +25,7 @@ class PeerProgress:
         self.applied_index = 0
         self.recovery_index = 0
         self.free_disk_bytes: int | None = None
+        self.is_bulk_stalled = False
         self.campaigners: tuple[str, ...] = ()
         self.round_trip_ns = self._append_time_ns = 0
         self.disk_id: int | None = None
@@ -52,7 +53,7 @@ class PeerProgress:
             self.stable_since_ns = now_ns
         self.contact_ns, self.free_disk_bytes, self.disk_id = now_ns, reply.free_disk_bytes, reply.disk_id
         self.is_counted |= reply.is_voter
-        self.campaigners = reply.campaigners
+        self.campaigners, self.is_bulk_stalled = reply.campaigners, reply.is_bulk_stalled
         if reply.append_time_ns > self._append_time_ns:
             self._append_time_ns = reply.append_time_ns
             self.round_trip_ns = self._member.clock.read_leader_time() - reply.append_time_ns

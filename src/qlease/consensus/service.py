@@ -226,7 +226,9 @@ class ReplicatedService:
     def _build_storage_status(self) -> StorageStatus | None:
         replica, storage, log = self.replica, self.storage, self.storage.log
         is_catching_up = replica.leader is not None and (not replica.is_voter or replica.is_replaying)
-        rejects_writes = log.jobs.is_blocked or (is_catching_up and storage.bulk_jobs.is_blocked)
+        rejects_writes = log.jobs.is_blocked or (
+            (is_catching_up or replica.is_bulk_stalled()) and storage.bulk_jobs.is_blocked
+        )
         if not rejects_writes and (replica.is_voter or replica.leader):
             return None
         last_index = max(log.last_index, log.detached.end[1])
