@@ -27,6 +27,7 @@ from tests.upgrade.test_histories import ARCHIVES, History
 DELETE_OLDEST_PROGRAM = """
 DELETE FROM records WHERE key = (SELECT key FROM records WHERE category = 'program/' ORDER BY version LIMIT 1)
 """
+COVER_EVERY_ROW = "UPDATE coverage SET log_index = (SELECT max(version) FROM records)"
 
 
 def change_database(history, coordinator, statement):
@@ -97,6 +98,7 @@ def test_replica_waits_for_the_listing_of_the_only_complete_peer(history, is_run
 
     nodes, names = history.directory / "nodes", history.layout.list_ledger_replicas(0)
     for coordinator in (0, 1):
+        change_database(history, coordinator, COVER_EVERY_ROW)
         change_database(history, coordinator, DELETE_OLDEST_PROGRAM)
     for name in names[1:]:
         row_exchange.write_row_listing(nodes / name, read_row_listing(nodes / name))
@@ -111,7 +113,7 @@ def test_replica_waits_for_the_listing_of_the_only_complete_peer(history, is_run
 def test_backup_before_the_upgrade_copies_no_replica_that_lacks_a_program(history, tmp_path):
     cluster = open_cluster(history.directory)
     assert "ledger-0-c0" in create_backup(cluster, tmp_path / "intact")
-    change_database(history, 0, "UPDATE coverage SET log_index = (SELECT max(version) FROM records)")
+    change_database(history, 0, COVER_EVERY_ROW)
     change_database(history, 0, DELETE_OLDEST_PROGRAM)
     assert "ledger-0-c0" not in create_backup(cluster, tmp_path / "backup")
 
