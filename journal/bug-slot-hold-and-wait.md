@@ -39,6 +39,5 @@ Cost: estimates for these routes are about twice their duration, so fewer deadli
 
 - Seeds 5 and 7 of that experiment pin more data qubits than a processor has, and programs queue for 3.5 s and 2.3 s. No fix was tried.
 - On a contended line, seed 0 consumes 93.7%. Its timeouts come in two bursts at one link, whose queued bookings already have their other pairs.
-- A link whose program is about to end is 2.35 times cheaper, not 4 times, because of `MEAN_SENSITIVITY_SHARE`.
 
-`test_hold_and_wait.py`, `test_booking.py` and `test_queueing.py` have the expected failures.
+`test_hold_and_wait.py` and `test_booking.py` have the expected failures.

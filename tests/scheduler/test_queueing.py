@@ -62,15 +62,11 @@ def test_halves_that_wait_for_a_swap_count_as_load_on_the_communication_qubits()
     assert swap_s == pytest.approx(2 * 3.61e-3, rel=0.1)
 
 
-BLENDED_PRICE = pytest.mark.xfail(reason="70% of a price is that of the mean link", raises=AssertionError, strict=True)
-
-
-@pytest.mark.parametrize("factor", [2, pytest.param(4, marks=BLENDED_PRICE)])
-def test_link_of_a_program_that_is_about_to_end_is_cheaper(factor):
+def test_link_of_a_program_that_is_about_to_end_is_cheaper():
     ending = run_steps(plan_on_idle_network(load_policy("load-aware"), NETWORK, build_demand(pinned=(2, 3), depth=300)))
     load, _ = solve_contention(1)
     load.add_footprint(ending.footprint, 1.0)
     load.update_remaining_fraction(ending.footprint, 1.0, 0.002)
     contention = [load.estimate_contention() for _ in range(300)][-1]
     prices_s = compute_link_prices(NETWORK, contention, DEMAND).link_external_s
-    assert 0 < prices_s[2] < prices_s[0] / factor
+    assert 0 < prices_s[2] < prices_s[0] / 4

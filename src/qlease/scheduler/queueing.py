@@ -127,17 +127,20 @@ class QueueingModel:
         entry_slopes = visits * (entry_steps_s + waits_s) * (weights / squares).repeat(table.entry_counts)
         slopes = np.bincount(resources, entry_slopes, count)
         sensitivities = np.multiply(CRITICAL_WAIT_SHARE, slopes, dtype=np.float64)
-        self._blend_with_mean(sensitivities)
+        self._blend_with_mean(sensitivities, np.bincount(resources, weights.repeat(table.entry_counts), count))
         return Contention(
             self._service_s, self._queue_lengths, sensitivities, float(np.sort(steps_s)[len(steps_s) // 2])
         )
 
-    def _blend_with_mean(self, sensitivities: FloatArray) -> None:
-        """Move `sensitivities` toward their mean over the links. A slow link serves fewer programs."""
+    def _blend_with_mean(self, sensitivities: FloatArray, weights: FloatArray) -> None:
+        """Move `sensitivities` toward their mean over the links. A slow link serves fewer programs.
+
+        A resource whose programs' `weights` sum to less than 1 is about to be idle, and gets that share of the mean.
+        """
         network = self._network
         mean_s = compute_mean(sensitivities[: network.link_count] * network.generation_s)
         means = mean_s / np.append(network.generation_s, np.full(network.processor_count, network.typical_generation_s))
-        sensitivities += MEAN_SENSITIVITY_SHARE * (sensitivities > 0) * (means - sensitivities)
+        sensitivities += MEAN_SENSITIVITY_SHARE * (weights.clip(max=1) * means - sensitivities)
 
     def _compute_weights(self) -> FloatArray:
         """Return how much each program counts. The mean is 1, because others replace the programs that end."""
