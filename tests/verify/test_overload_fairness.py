@@ -3,8 +3,6 @@
 from collections import Counter
 from statistics import median
 
-import pytest
-
 from qlease.benchmark.bounds import TestbedCapacity
 from qlease.benchmark.generation import Phase
 from qlease.experiments.loaded_cluster import generate_load
@@ -17,7 +15,6 @@ from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 PHASE_S = 8
 
 
-@pytest.mark.xfail(reason="a burst slows light users more than twofold", raises=AssertionError, strict=True)
 def test_burst_slows_light_users_at_most_twofold():
     spec = TestbedSpec(processor_count=16, links=build_grid_links(4, 4))
     phases = (Phase("before", 0.5, NORMAL_LOAD, 0.0), Phase("burst", 0.5, BURST_LOAD, FLOOD_SHARE))

@@ -43,7 +43,8 @@ class Admission:
         self.conditions.check_disk(self._settings)
         self._check_quota(user)
         is_interactive = may_be_short and self._table.short_running_counts[user] < MAX_INTERACTIVE_COUNT
-        if blocker := self._dispatcher.capacity.check_running_count(ignores_soft_limits=is_interactive):
+        blocker = self._dispatcher.capacity.check_running_count(ignores_soft_limits=is_interactive)
+        if blocker is not None and not self._dispatcher.can_bypass(blocker, user):
             self._check_queue(user, blocker, is_interactive)
 
     def exceeds_quota(self, user: str, new_count: int) -> bool:

@@ -3,10 +3,12 @@
 from collections.abc import Callable
 
 from qlease.model.node import MILLISECOND
+from qlease.scheduler.capacity import Capacity
 from qlease.scheduler.footprint import Footprint
 from qlease.scheduler.network import FloatArray, Network
 from qlease.scheduler.preemption import MIN_HOLDER_SHARE
 from qlease.scheduler.table import ProgramTable, ScheduledProgram
+from qlease.scheduler.usage import UsageRanking
 
 # Priorities cost goodput, most of all where they differ between a user's programs (journal/fair-share.md). So a user
 # who runs `MIN_HOLDER_SHARE` of the programs on contended links gets one small allowance for all of them.
@@ -17,6 +19,10 @@ FREE_UTILIZATION = 0.5
 FREE_MEAN_FACTOR = 2.0
 ALLOWANCE_PER_UTILIZATION_NS = 260 * MILLISECOND
 MAX_ALLOWANCE_NS = 400 * MILLISECOND
+# While programs wait and the links are saturated, light users go first. The allowance rises to this value as the number
+# of lighter users' running programs goes from this share of `Capacity.max_light_count` to all of it.
+OVERLOAD_ALLOWANCE_NS = 220 * MILLISECOND
+OVERLOAD_FREE_SHARE = 0.6
 # An update costs a commit in the catalog and one in the shard, so smaller changes are not made.
 _MIN_CHANGE_NS = 40 * MILLISECOND
 # One review covers, and changes, the allowances of at most this many programs.
@@ -29,43 +35,50 @@ _EDGES_PER_UPDATE = 128
 class AllowanceReview:
     """Follows the users' load, since a flood's first programs start while their user still looks light."""
 
-    def __init__(self, network: Network, table: ProgramTable, on_change: Callable[[ScheduledProgram], None]) -> None:
+    def __init__(
+        self,
+        network: Network,
+        table: ProgramTable,
+        capacity: Capacity,
+        usages: UsageRanking,
+        on_change: Callable[[ScheduledProgram], None],
+    ) -> None:
+        self._capacity = capacity
+        self._usages = usages
         self._network = network
         self._table = table
         self._on_change = on_change
         self._unreviewed: list[ScheduledProgram] = []
 
+    def compute_allowance_ns(self, program: ScheduledProgram, footprint: Footprint) -> int:
+        """Return the allowance of a program that runs, or is about to start, with `footprint`."""
+        table, user = self._table, program.user
+        if program.demand.deadline_s is not None:
+            return 0
+        allowance_ns = 0.0
+        if (load := table.user_loads.get(user)) is not None:
+            others = load.utilization[footprint.resources] - program.is_running * footprint.utilization
+            allowance_ns = _compute_share_allowance_ns(table, user, others)
+        if table.is_overloaded(program) and not table.is_short(program):
+            rank = self._usages.count_lighter_programs(user, program) / self._capacity.max_light_count
+            share = (min(rank, 1) - OVERLOAD_FREE_SHARE) / (1 - OVERLOAD_FREE_SHARE)
+            allowance_ns = max(allowance_ns, share * OVERLOAD_ALLOWANCE_NS)
+        return self._network.testbed.scale(allowance_ns)
+
     def update_allowances(self) -> None:
+        min_change_ns = self._network.testbed.scale(_MIN_CHANGE_NS)
         self._unreviewed = self._unreviewed or self._table.list_running()
         update_count = 0
         for _ in range(min(len(self._unreviewed), _MAX_REVIEW_COUNT)):
             if update_count >= _MAX_UPDATE_COUNT:
                 return
-            if not self._table.is_running(program := self._unreviewed.pop()):
+            if not self._table.is_running(program := self._unreviewed.pop()) or program.plan is None:
                 continue
-            if (allowance_ns := _find_changed_allowance_ns(self._table, self._network, program)) is not None:
+            allowance_ns = self.compute_allowance_ns(program, program.plan.footprint)
+            if abs(allowance_ns - program.delay_allowance_ns) >= min_change_ns:
                 program.delay_allowance_ns = allowance_ns
                 self._on_change(program)
                 update_count += 1 + len(program.demand.edges) // _EDGES_PER_UPDATE
-
-
-def compute_allowance_ns(table: ProgramTable, network: Network, program: ScheduledProgram, footprint: Footprint) -> int:
-    """Return the allowance of a program that is about to start with `footprint`."""
-    if program.demand.deadline_s is not None or (load := table.user_loads.get(program.user)) is None:
-        return 0
-    allowance_ns = _compute_share_allowance_ns(table, program.user, load.utilization[footprint.resources])
-    return network.testbed.scale(allowance_ns)
-
-
-def _find_changed_allowance_ns(table: ProgramTable, network: Network, program: ScheduledProgram) -> int | None:
-    """Return the new allowance of a running program if its user's load has changed much."""
-    if program.plan is None or program.demand.deadline_s is not None:
-        return None
-    scale, footprint = network.testbed.scale, program.plan.footprint
-    others = table.user_loads[program.user].utilization[footprint.resources] - footprint.utilization
-    allowance_ns = scale(_compute_share_allowance_ns(table, program.user, others))
-    excess_ns = program.delay_allowance_ns - allowance_ns
-    return None if scale(-_MIN_CHANGE_NS) < excess_ns < scale(_MIN_CHANGE_NS) else allowance_ns
 
 
 def _compute_share_allowance_ns(table: ProgramTable, user: str, utilization: FloatArray) -> float:

@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterator
 import numpy as np
 
 from qlease.model.errors import ProgramRefusedError
-from qlease.scheduler.allowance import AllowanceReview, compute_allowance_ns
+from qlease.scheduler.allowance import AllowanceReview
 from qlease.scheduler.capacity import Capacity, check_data_qubits
 from qlease.scheduler.deadline_guard import BatchKey, DeadlineGuard, get_batch_key
 from qlease.scheduler.footprint import Footprint
@@ -30,6 +30,7 @@ from qlease.scheduler.preemption import (
 from qlease.scheduler.qubit_hold import QubitHold
 from qlease.scheduler.start_queue import StartQueue
 from qlease.scheduler.table import Blocker, ProgramTable, ProposedPlan, ScheduledProgram
+from qlease.scheduler.usage import UsageRanking
 
 MAX_INTERACTIVE_COUNT = 8
 _REPLAN_INTERVAL_S = 1.0
@@ -59,7 +60,8 @@ class Dispatcher:
         self.deadlines = DeadlineGuard(network, table)
         self.link_hold = LinkHold(network, table, self.deadlines)
         self.queue = StartQueue(network, table, self.capacity)
-        self.allowances = AllowanceReview(network, table, on_change)
+        self._usages = UsageRanking(network, table, self.queue.compute_cost_s)
+        self.allowances = AllowanceReview(network, table, self.capacity, self._usages, on_change)
         # A program that is not pinned gets these only if it fits nowhere else.
         self.avoided_processors: list[int] = []
         # Returns whether another process will plan a queued program, and then call `accept_proposal`.
@@ -76,6 +78,7 @@ class Dispatcher:
         """Add a program that waits, or that an earlier leader has started."""
         program.waiting_since_s = program.admitted_at_s
         self.table.add_program(program)
+        self._usages.add_program(program)
         self.link_hold.record_blocker(program)
         if not program.has_started:
             self.queue.add_program(program)
@@ -86,13 +89,15 @@ class Dispatcher:
         self.queue.remove_program(program, is_starting=False)
         self._qubit_hold.release_hold(program)
         self.table.remove_program(program)
+        self._usages.remove_program(program)
 
     def start_program(self, program: ScheduledProgram, plan: Plan, now_s: float) -> None:
         self.queue.remove_program(program, is_starting=True)
         self._qubit_hold.release_hold(program)
         self.link_hold.record_start(program)
         program.start_acknowledged_count = program.acknowledged_count or 0
-        program.delay_allowance_ns = compute_allowance_ns(self.table, self.network, program, plan.footprint)
+        program.delay_allowance_ns = self.allowances.compute_allowance_ns(program, plan.footprint)
+        program.is_light = self._goes_first(program)
         program.blocker, program.has_started, program.started_at_s = None, True, now_s
         if program.waiting_since_s > -math.inf:
             program.slice_started_at_s = now_s
@@ -131,6 +136,7 @@ class Dispatcher:
         if is_review := now_s >= self._next_review_at_s:
             self._next_review_at_s = now_s + _REVIEW_INTERVAL_S * self._time_scale
             self._qubit_hold.update(now_s)
+            self._usages.decay_usages(now_s)
         yield from self._start_waiting_programs(now_s, is_review)
         if is_review:
             yield from self._start_urgent_programs(now_s)
@@ -148,7 +154,8 @@ class Dispatcher:
             if not self.table.is_waiting(program):
                 continue
             # One without a plan is planned in any case, because that tells whether it lacks a device.
-            if count_blocker is None or program.plan is None or self.is_interactive(program):
+            is_unblocked = count_blocker is None or self.can_bypass(count_blocker, program.user, program)
+            if is_unblocked or program.plan is None or self.is_interactive(program):
                 if not (yield from self._try_start(program, now_s)):
                     return
                 count_blocker = self.capacity.check_running_count()
@@ -196,6 +203,19 @@ class Dispatcher:
     def is_interactive(self, program: ScheduledProgram) -> bool:
         """Return whether `program` is short and one of few such that its user runs. Soft limits do not apply to it."""
         return self.table.short_running_counts[program.user] < MAX_INTERACTIVE_COUNT and self.table.is_short(program)
+
+    def can_bypass(self, count_blocker: Blocker | None, user: str, program: ScheduledProgram | None = None) -> bool:
+        """Return whether `count_blocker` is the saturation of the links, and `user` is light even with `program`."""
+        return count_blocker is not None and count_blocker.resource == "link" and self._is_user_light(user, program)
+
+    def _goes_first(self, program: ScheduledProgram) -> bool:
+        """Return whether `program` would now start as a light one."""
+        if self.table.is_overloaded(program):
+            return self._is_user_light(program.user, program)
+        return self.can_bypass(self.capacity.check_running_count(), program.user, program)
+
+    def _is_user_light(self, user: str, program: ScheduledProgram | None) -> bool:
+        return self._usages.count_lighter_programs(user, program) < self.capacity.max_light_count
 
     def _get_reserved_plan(self, program: ScheduledProgram) -> Plan | None:
         return program.plan if self.deadlines.is_reserved(program) else None
@@ -322,7 +342,9 @@ class Dispatcher:
         return (yield from self._plan_with_qubits(program, self.network.data_qubits))
 
     def _plan_with_qubits(self, program: ScheduledProgram, free_data_qubits: IntArray) -> Steps[Plan]:
-        load, home = self.table.running_load, self._get_home_hop_counts(program.id)
+        """Light programs go first on the links, so they are placed to avoid only each other."""
+        load = self.table.light_load if self._goes_first(program) else self.table.running_load
+        home = self._get_home_hop_counts(program.id)
         return plan_program(self.policy, self.network, program.demand, load, free_data_qubits, home)
 
     def _lacks_data_qubits(self, program: ScheduledProgram) -> bool:
@@ -337,6 +359,8 @@ class Dispatcher:
         starting_count = 0 if self.table.is_waiting(program) else len(self._awaiting_proposal)
         is_interactive = self.is_interactive(program)
         count_blocker = self.capacity.check_running_count(starting_count, ignores_soft_limits=is_interactive)
+        if self.can_bypass(count_blocker, program.user, program):
+            count_blocker = None
         # A deadline may be admitted to wait for the running count alone, so that must not hide another blocker.
         if count_blocker is not None and program.demand.deadline_s is None:
             return count_blocker

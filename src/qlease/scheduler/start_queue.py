@@ -5,6 +5,7 @@ the running limit, the data qubits or the links.
 """
 
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy as np
 
@@ -14,11 +15,18 @@ from qlease.scheduler.footprint import estimate_nominal_times
 from qlease.scheduler.network import Network
 from qlease.scheduler.table import ProgramTable, ScheduledProgram
 
-# For the order, a program costs at most one position of the running limit for this long, so that a long program is not
-# passed by every shorter one. Its user is charged the rest when it starts.
+# For the order, only this much of a program's duration counts, so that a long program is not passed by every shorter
+# one. Its user is charged the rest when it starts.
 QUANTUM_S = 1.0
 # One program costs at most this share of `max_backlog_s`, because others run beside it or preempt it.
 MAX_BACKLOG_SHARE = 0.05
+
+
+class _Cost(NamedTuple):
+    """`order_s` is the part of `total_s` that decides a program's position in the queue."""
+
+    total_s: float
+    order_s: float
 
 
 class StartQueue:
@@ -29,12 +37,12 @@ class StartQueue:
         self._table = table
         self._capacity = capacity
         time_scale = network.testbed.spec.time_scale
-        self._quantum_s = QUANTUM_S * time_scale / capacity.max_running_count
+        self._quantum_s = QUANTUM_S * time_scale
         self._max_cost_s = MAX_BACKLOG_SHARE * network.model.settings.max_backlog_s * time_scale
         self._qubit_count = max(int(network.data_qubits.sum()), 1)
         self._queue: FairQueue[ScheduledProgram] = FairQueue()
-        self._costs_s: dict[ScheduledProgram, float] = {}
-        self.total_cost_s = 0.0
+        self._costs: dict[ScheduledProgram, _Cost] = {}
+        self.total_cost_s = self._total_order_cost_s = 0.0
 
     def __len__(self) -> int:
         return len(self._queue)
@@ -50,25 +58,28 @@ class StartQueue:
         return not self._queue or not (self._queue.count_items(user) or self._queue.get_lead(user))
 
     def add_program(self, program: ScheduledProgram) -> None:
-        cost_s = self._costs_s[program] = self._compute_cost_s(program)
-        self.total_cost_s += cost_s
+        cost = self._costs[program] = self._compute_cost(program)
+        self.total_cost_s += cost.total_s
+        self._total_order_cost_s += cost.order_s
         weight = self._table.get_user(program.user).weight
-        self._queue.push_item(program.user, program, min(cost_s, self._quantum_s), weight)
+        self._queue.push_item(program.user, program, cost.order_s, weight)
 
     def remove_program(self, program: ScheduledProgram, *, is_starting: bool) -> None:
-        if (cost_s := self._costs_s.pop(program, None)) is None:
+        if (cost := self._costs.pop(program, None)) is None:
             return
-        self.total_cost_s = self.total_cost_s - cost_s if self._costs_s else 0.0
+        self.total_cost_s = self.total_cost_s - cost.total_s if self._costs else 0.0
+        self._total_order_cost_s = self._total_order_cost_s - cost.order_s if self._costs else 0.0
         self._queue.remove_item(program.user, program, is_served=is_starting)
         if is_starting:
-            self._queue.charge_user(program.user, max(cost_s - self._quantum_s, 0.0))
+            self._queue.charge_user(program.user, cost.total_s - cost.order_s)
 
     def estimate_wait_s(self, user: str) -> float:
         """Return the time that the programs need which would start before a new one of `user`."""
         if not self._queue:
             return 0.0
-        ahead_s = self._queue.estimate_cost_ahead(user, self._quantum_s, self._table.get_user(user).weight)
-        return ahead_s / self._quantum_s * self.total_cost_s / len(self._queue)
+        mean_s = self._total_order_cost_s / len(self._queue)
+        ahead_s = self._queue.estimate_cost_ahead(user, mean_s, self._table.get_user(user).weight)
+        return ahead_s / self._total_order_cost_s * self.total_cost_s
 
     def estimate_pinned_wait_s(self, program: ScheduledProgram) -> float:
         """Return the longest time for which its user's waiting programs need a device that `program` is pinned to."""
@@ -76,7 +87,7 @@ class StartQueue:
             return 0.0
         network = self._network
         work_s, qubit_s = np.zeros(len(network.service_s)), np.zeros(network.processor_count)
-        for other in self._costs_s:
+        for other in self._costs:
             if other.user == program.user and other.plan and other.demand.pinned_processors is not None:
                 footprint = other.plan.footprint
                 work_s[footprint.resources] += footprint.work_s
@@ -88,7 +99,10 @@ class StartQueue:
     def compute_qubit_share(self, program: ScheduledProgram) -> float:
         return sum(program.demand.qubit_counts) / self._qubit_count
 
-    def _compute_cost_s(self, program: ScheduledProgram) -> float:
+    def compute_cost_s(self, program: ScheduledProgram) -> float:
+        return self._compute_cost(program).total_s
+
+    def _compute_cost(self, program: ScheduledProgram) -> _Cost:
         network, demand = self._network, program.demand
         if program.plan is None:
             duration_s = estimate_nominal_times(network, demand)[1]
@@ -96,4 +110,6 @@ class StartQueue:
         else:
             duration_s, link_work_s = program.plan.footprint.duration_s, program.plan.footprint.link_work_s
         share = max(1 / max(self._capacity.running_limit, 1), self.compute_qubit_share(program))
-        return min(max(share * duration_s, link_work_s / max(network.link_count, 1)), self._max_cost_s)
+        share = max(share, link_work_s / duration_s / max(network.link_count, 1))
+        total_s = min(share * duration_s, self._max_cost_s)
+        return _Cost(total_s, min(share * self._quantum_s, total_s))

@@ -42,6 +42,7 @@ class ScheduledProgram:
     `acknowledged_count` is None until its shard reports it, and was `start_acknowledged_count` at its last start.
     A run that has committed nothing is not preempted within `commit_timeout_s`.
     `LinkHold` maintains `deadline_blocked_at_s` and `link_hold_until_s`.
+    It `is_light` if its present run started on overloaded links, as that of a light user.
     """
 
     id: str
@@ -51,6 +52,7 @@ class ScheduledProgram:
     plan: Plan | None = None
     is_running: bool = False
     has_started: bool = False
+    is_light: bool = False
     delay_allowance_ns: int = 0
     remaining_fraction: float = 1.0
     blocker: Blocker | None = None
@@ -93,17 +95,19 @@ class ProgramTable:
     """`running_load` sums the running programs, and `user_loads` those of each user without backlogs.
 
     Change a program's `plan`, `is_running` and `remaining_fraction` only through this class. `deadline_revision` counts
-    those changes for the programs with deadlines.
+    those changes for the programs with deadlines, and `revision` the first two for all. `light_count` and
+    `light_load` cover the running programs that are light.
     """
 
     def __init__(self, network: Network, users: Mapping[str, User]) -> None:
         self.programs: dict[str, ScheduledProgram] = {}
         self.running_load = Load(network)
+        self.light_load = Load(network)
         self.user_loads: dict[str, Load] = {}
         self.active_counts: Counter[str] = Counter()
         self.running_counts: Counter[str] = Counter()
         self.short_running_counts: Counter[str] = Counter()
-        self.deadline_revision = 0
+        self.revision = self.deadline_revision = self.light_count = 0
         self._short_duration_s = SHORT_DURATION_S * network.testbed.spec.time_scale
         self._network = network
         self._mean_utilization: float | None = None
@@ -132,6 +136,10 @@ class ProgramTable:
         if self._mean_utilization is None:
             self._mean_utilization = compute_mean(self.running_load.utilization[: self._network.link_count])
         return self._mean_utilization
+
+    def is_overloaded(self, excluded: ScheduledProgram) -> bool:
+        """Return whether the links are contended while programs other than `excluded` wait."""
+        return self.waiting_count > self.is_waiting(excluded) and self.get_mean_utilization() > 1
 
     def list_running(self) -> list[ScheduledProgram]:
         return list(self._running.values())
@@ -171,12 +179,15 @@ class ProgramTable:
 
     def set_remaining_fraction(self, program: ScheduledProgram, fraction: float) -> None:
         if program.plan is not None and program.is_running:
-            self.running_load.update_remaining_fraction(program.plan.footprint, program.remaining_fraction, fraction)
+            for load in (self.running_load, self.light_load)[: 1 + program.is_light]:
+                load.update_remaining_fraction(program.plan.footprint, program.remaining_fraction, fraction)
         program.remaining_fraction = fraction
         self.deadline_revision += program.demand.deadline_s is not None
 
     def _count_program(self, program: ScheduledProgram, sign: int) -> None:
         self.deadline_revision += program.demand.deadline_s is not None
+        self.revision += 1
+        self.light_count += sign * (program.is_running and program.is_light)
         index = self._running if program.is_running else self._waiting
         if sign > 0:
             index[program.id] = program
@@ -193,6 +204,8 @@ class ProgramTable:
                 del counts[program.user]
         if program.plan is not None and program.is_running:
             self.running_load.add_footprint(program.plan.footprint, program.remaining_fraction, sign)
+            if program.is_light:
+                self.light_load.add_footprint(program.plan.footprint, program.remaining_fraction, sign)
             self._mean_utilization = None
             self._add_user_load(program.user, program.plan.footprint, sign)
 

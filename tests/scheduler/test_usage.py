@@ -1,0 +1,62 @@
+"""Light users' programs bypass saturated links and go first on them."""
+
+import pytest
+
+from qlease.model.catalog_api import User
+from qlease.model.testbed import TestbedSpec, build_grid_links
+from qlease.scheduler.allowance import OVERLOAD_ALLOWANCE_NS
+from tests.scheduler.demands import build_demand, list_chain_edges
+from tests.scheduler.test_admission import Scheduler
+
+GRID = TestbedSpec(processor_count=16, links=build_grid_links(4, 4), data_qubits=4096)
+
+
+def build_chain(remote_count=3000):
+    return build_demand(list_chain_edges(6), remote_count=remote_count, depth=remote_count // 20)
+
+
+def saturate_links(users=(), **settings):
+    """Eight users, none of whom runs a quarter of the programs, have five programs each."""
+    scheduler = Scheduler(GRID, users, **settings)
+    programs = [scheduler.admit_program(f"heavy-{index % 8}", build_chain()) for index in range(40)]
+    assert programs[-1].blocker.message.endswith("saturate the links")
+    return scheduler, programs
+
+
+def test_light_user_starts_at_once_and_goes_first_although_the_queue_is_full():
+    scheduler, programs = saturate_links(max_queued_programs=8)
+    light = scheduler.admit_program("light", build_chain())
+    for _ in range(4):
+        scheduler.dispatcher.allowances.update_allowances()
+    assert light.is_running and light.delay_allowance_ns == 0
+    yielding = [program for program in programs if program.delay_allowance_ns > 0.8 * OVERLOAD_ALLOWANCE_NS]
+    assert len(yielding) >= 16
+    scheduler.finish_programs(*scheduler.table.list_waiting())
+    for _ in range(4):
+        scheduler.dispatcher.allowances.update_allowances()
+    assert max(program.delay_allowance_ns for program in yielding) < 0.8 * OVERLOAD_ALLOWANCE_NS
+
+
+def test_light_user_waits_for_the_running_limit():
+    scheduler, _ = saturate_links()
+    scheduler.dispatcher.capacity.running_limit = scheduler.table.running_count
+    assert scheduler.admit_program("light", build_chain()).blocker.resource == "worker CPU"
+
+
+@pytest.mark.parametrize(("idle_s", "weight", "is_light"), [(1, 1, False), (200, 1, True), (1, 10, True)])
+def test_ended_programs_count_until_their_cost_has_decayed(idle_s, weight, is_light):
+    scheduler, _ = saturate_links([User("ada", weight=weight)])
+    for _ in range(20):
+        if not (program := scheduler.admit_program("ada", build_chain(6000))).is_running:
+            break
+        scheduler.finish_programs(program, elapsed_s=0)
+    scheduler.finish_programs(*[p for p in scheduler.table.list_waiting() if p.user == "ada"], elapsed_s=idle_s)
+    assert scheduler.admit_program("ada", build_chain(6000 if weight == 1 else 600)).is_running == is_light
+
+
+def test_stream_of_ever_lighter_users_does_not_stop_the_queue():
+    scheduler, programs = saturate_links()
+    for index in range(120):
+        scheduler.admit_program(f"light-{index}", build_chain(2900 - 10 * index))
+        scheduler.finish_programs(scheduler.table.list_running()[0], elapsed_s=0.01)
+    assert all(program.has_started for program in programs)
