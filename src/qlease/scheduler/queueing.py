@@ -127,7 +127,8 @@ class QueueingModel:
         entry_slopes = visits * (entry_steps_s + waits_s) * (weights / squares).repeat(table.entry_counts)
         slopes = np.bincount(resources, entry_slopes, count)
         sensitivities = np.multiply(CRITICAL_WAIT_SHARE, slopes, dtype=np.float64)
-        self._blend_with_mean(sensitivities, np.bincount(resources, weights.repeat(table.entry_counts), count))
+        resource_weights = np.bincount(resources, weights.repeat(table.entry_counts), count).astype(np.float64)
+        self._blend_with_mean(sensitivities, resource_weights)
         return Contention(
             self._service_s, self._queue_lengths, sensitivities, float(np.sort(steps_s)[len(steps_s) // 2])
         )
