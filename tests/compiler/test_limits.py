@@ -122,8 +122,14 @@ EXCESSIVE_INPUTS = {
     "integer width": (HEADER + "int[10**12] n = 1;", "bits in an integer"),
     "literal": (HEADER + f"x q[{'9' * 10_000}];", "characters in a number"),
     "controls": (apply_controls(65), "controls"),
-    "exponential condition": (HEADER + "bool b = c[0]; for i in [1:99] b = b ^ b;", "terms in a condition"),
-    "deep condition": (HEADER + "bool b = c[0]; for i in [1:99] b = b && c[0] || c[1];", "operators in a condition"),
+    "exponential condition": (
+        HEADER + "bit[400] r; bool b = bool(r); for i in [1:99] b = b ^ b;",
+        "terms in a condition",
+    ),
+    "deep condition": (
+        HEADER + "bit[200] r; bool b = c[0]; for i in [1:99] b = b && r[2 * i] || r[2 * i + 1];",
+        "operators in a condition",
+    ),
     "condition reads": ("qreg q[10000]; creg c[10000]; if (c == 0) x q;", "read by conditions"),
 }
 

@@ -12,6 +12,7 @@ from qlease.compiler.builder import CircuitBuilder
 from qlease.compiler.qasm import words
 from qlease.compiler.qasm.guards import GuardStack
 from qlease.compiler.qasm.predicates import Truth, compare_clbits, select_truth
+from qlease.compiler.qasm.simplification import Simplifier
 from qlease.compiler.qasm.values import Clbits, Value, Word, get_type
 from qlease.model.circuit import Condition, Gate
 
@@ -28,7 +29,9 @@ class BitStore:
         self._guards = guards
         self._assigned: dict[int, Truth] = {}
         self._relocated: dict[int, int] = {}
-        self._pinned: set[int] = set()
+        # The pinned bits, each with its index in the order of pinning.
+        self._pinned: dict[int, int] = {}
+        self._simplifier = Simplifier(self._pinned)
 
     def is_plain(self, clbit: int) -> bool:
         """Return whether a measurement into `clbit` needs nothing but the operation."""
@@ -43,12 +46,12 @@ class BitStore:
             return Clbits([self._relocated.get(clbit, clbit) for clbit in clbits.indices], clbits.is_register)
         return words.build_word(get_type(clbits), list(map(self._read_bit, clbits.indices)))
 
-    def pin_value(self, value: Value) -> None:
-        """Keep the measured bits that `value` reads from being overwritten."""
-        if isinstance(value, Clbits):
-            self._pin_clbits(value.indices)
-        elif isinstance(value, Word):
-            self._pin_truths(value.bits)
+    def pin_value(self, value: Clbits | Word) -> Value:
+        """Keep the measured bits that `value` reads from being overwritten, and return it as a function of them."""
+        if isinstance(value, Word):
+            return words.build_word(value.type, self._pin_truths(value.bits))
+        self._pin_clbits(value.indices)
+        return Word(get_type(value), words.list_bits(value))
 
     def assign_bits(self, clbits: Sequence[int], truths: Sequence[Truth]) -> None:
         """Give `clbits` new values in the shots in which the guards hold."""
@@ -56,8 +59,7 @@ class BitStore:
         selected = [
             select_truth(guard, truth, self._read_bit(clbit)) for clbit, truth in zip(clbits, truths, strict=True)
         ]
-        self._pin_truths(selected)
-        self._assigned.update(zip(clbits, selected, strict=True))
+        self._assigned.update(zip(clbits, self._pin_truths(selected), strict=True))
         self.version += 1
 
     def measure_qubit(self, qubit: int, clbit: int, finished_statement: object) -> None:
@@ -83,18 +85,21 @@ class BitStore:
         truth = self._assigned.get(clbit)
         return compare_clbits("equals", (self._relocated.get(clbit, clbit),), 1) if truth is None else truth
 
-    def _pin_truths(self, truths: Iterable[Truth]) -> None:
+    def _pin_truths(self, truths: Sequence[Truth]) -> list[Truth]:
+        """Pin the bits that `truths` read, and return them simplified."""
         for truth in truths:
             self._count_terms(truth)
             if not isinstance(truth, bool):
-                self._pin_clbits(truth.condition.list_clbits())
+                self._pin_clbits(sorted(truth.condition.list_clbits()))
+        return list(map(self._simplifier.simplify_truth, truths))
 
     def _count_terms(self, truth: Truth) -> None:
         self._builder.count_steps(_TERM_STEPS * (1 if isinstance(truth, bool) else truth.size))
 
     def _pin_clbits(self, clbits: Iterable[int]) -> None:
         count = len(self._pinned)
-        self._pinned.update(clbits)
+        for clbit in clbits:
+            self._pinned.setdefault(clbit, len(self._pinned))
         self.version += len(self._pinned) > count
 
 

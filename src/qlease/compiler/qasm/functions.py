@@ -33,12 +33,16 @@ def _define_real_function(on_number: Callable[[float], float], on_column: np.ufu
     return apply_function
 
 
+def _sum_bits(bits: words.Bits) -> Value:
+    """Add the halves, because the terms of a running sum of measured bits grow exponentially."""
+    if len(bits) < 2:
+        return apply_binary("+", 0, words.wrap_truth(bits[0])) if bits else 0
+    return apply_binary("+", _sum_bits(bits[: len(bits) // 2]), _sum_bits(bits[len(bits) // 2 :]))
+
+
 def _count_ones(value: Value) -> Value:
     if isinstance(value, Clbits | Word | Sized):
-        total: Value = 0
-        for bit in words.list_bits(value):
-            total = apply_binary("+", total, words.wrap_truth(bit))
-        return total
+        return _sum_bits(words.list_bits(value))
     if require_integer(value) < 0:
         raise build_type_error("an unsigned integer", value)
     return require_integer(value).bit_count()

@@ -131,9 +131,7 @@ class Variables:
 
     def capture_value(self, value: Value) -> Value:
         """Return `value` in a form that later measurements do not change."""
-        if isinstance(value, Clbits | Word):
-            self.bits.pin_value(value)
-        return Word(get_type(value), words.list_bits(value)) if isinstance(value, Clbits) else value
+        return self.bits.pin_value(value) if isinstance(value, Clbits | Word) else value
 
     def _assign_bits(self, clbits: Clbits, value: Value) -> None:
         self._builder.count_steps(_BIT_STEPS * len(clbits.indices))

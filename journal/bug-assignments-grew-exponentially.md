@@ -1,0 +1,17 @@
+# A repeat-until-success loop of ten rounds was refused
+
+**Found by** an independent model, testing answers. `if (!c) c = run_attempt(q);` exceeded the limit on terms in a condition in its tenth round.
+
+**Cause.** An assignment under a guard stores "new if the guard holds, else old" as a tree. If the guard reads the same variable, the tree triples in each round.
+
+**Fix.** A stored value with many terms for each bit that it reads is rebuilt from its binary decision diagram, and the smaller tree is kept.
+A flag now compiles with 250 rounds, a two-bit syndrome with 100, and a count of attempts beside an assigned flag with 50.
+`popcount` adds halves instead of keeping a running sum, so it takes 38 measured bits instead of 9.
+
+**Cost.** At most a million steps on diagrams for each circuit. An operation no longer waits for a bit on which its simplified condition does not depend.
+
+**Still refused.** A running count of more than 10 independent measured bits, including the attempts of a loop that measures directly into its flag. Its diagram is small, but not its tree.
+Shared subexpressions would need a new circuit format in the graph, the rewriter, every sampler and the audit, and were not built. Storing a value with a skipped
+measurement would make a qubit [wait and relax](bug-added-operations-got-noise.md).
+
+**Tests.** `tests/compiler/test_simplification.py`, with an expected failure for the count.

@@ -1,0 +1,78 @@
+"""Values that are computed from measured bits keep their function when their trees are simplified."""
+
+from random import Random
+
+import pytest
+
+from qlease.compiler.qasm import simplification
+from qlease.compiler.qasm.predicates import combine_truths, compare_clbits, negate_truth
+from qlease.compiler.source import parse_source
+from qlease.model.errors import LimitExceededError
+from qlease.model.results import SamplingJob
+from qlease.sampler.conditions import evaluate_condition
+from qlease.sampler.sampling import sample_counts
+from tests.compiler.reference import QASM3
+from tests.sampler.circuits import assert_probabilities
+
+BIT_COUNT = 6
+ALL_SHOTS = (1 << 2**BIT_COUNT) - 1
+# Shot i has the bits of the number i.
+CLBIT_MASKS = [sum(1 << shot for shot in range(2**BIT_COUNT) if shot >> clbit & 1) for clbit in range(BIT_COUNT)]
+# It succeeds with probability 0.02.
+ATTEMPT = "reset a; ry(2 * arcsin(sqrt(0.02))) a;"
+HEADER = f"{QASM3}def run_attempt(qubit a) -> bit {{ {ATTEMPT} return measure a; }} qubit a; bit c;"
+
+
+def build_truth(random, depth):
+    if not depth:
+        clbits = random.sample(range(BIT_COUNT), random.choice((1, 1, 3)))
+        return compare_clbits(random.choice(("equals", "less")), clbits, random.randrange(1 << len(clbits)))
+    truth = combine_truths(random.choice(("and", "or", "xor")), [build_truth(random, depth - 1) for _ in range(2)])
+    return negate_truth(truth) if random.random() < 0.3 else truth
+
+
+def compute_truth_table(truth):
+    return ALL_SHOTS * truth if isinstance(truth, bool) else evaluate_condition(truth.condition, CLBIT_MASKS, ALL_SHOTS)
+
+
+def test_random_functions_keep_their_truth_tables():
+    changed_count = 0
+    for seed in range(300):
+        random = Random(seed)
+        truth, levels = build_truth(random, 6), dict(enumerate(random.sample(range(BIT_COUNT), BIT_COUNT)))
+        simplified = simplification.Simplifier(levels).simplify_truth(truth)
+        assert compute_truth_table(simplified) == compute_truth_table(truth)
+        changed_count += simplified is not truth
+    assert changed_count > 100
+
+
+def test_function_is_kept_once_the_steps_are_spent(monkeypatch):
+    monkeypatch.setattr(simplification, "_MAX_TOTAL_STEPS", 10)
+    truth = build_truth(Random(0), 6)
+    assert simplification.Simplifier(dict(enumerate(range(BIT_COUNT)))).simplify_truth(truth) is truth
+
+
+@pytest.mark.parametrize(
+    "loop",
+    [
+        "for int i in [1:40] { if (!c) c = run_attempt(a); }",
+        "bool done = false; for int i in [1:40] { if (!done) done = run_attempt(a); } c = done;",
+        "for int i in [1:40] { if (!c) { bit b = run_attempt(a); if (b) c = 1; } }",
+        "int n = 0; for int i in [1:41] { if (!c) { n += 1; c = run_attempt(a); } } c = n <= 40;",
+    ],
+)
+def test_long_repeat_until_success_loop_with_assignments(loop):
+    counts = sample_counts(SamplingJob("ab", parse_source(HEADER + loop), 1, 1000, True, 1, b"", b"", b""))
+    assert_probabilities(counts, {"0": 0.98**40, "1": 1 - 0.98**40})
+
+
+@pytest.mark.parametrize(("one_count", "expected"), [(10, "0"), (11, "1")])
+def test_majority_of_many_measured_bits(one_count, expected):
+    body = f"qubit[21] q; bit[21] r; x q[1:{one_count}]; r = measure q; c = popcount(r) > 10;"
+    (key,) = sample_counts(SamplingJob("ab", parse_source(HEADER + body), 1, 10, True, 1, b"", b"", b""))
+    assert key[-1] == expected
+
+
+@pytest.mark.xfail(reason="a condition is a tree, which shares no partial sum", raises=LimitExceededError, strict=True)
+def test_running_count_of_many_measured_bits():
+    parse_source(HEADER + "uint[8] n = 0; for int i in [1:24] { if (run_attempt(a)) n += uint[8](1); } c = n > 3;")
