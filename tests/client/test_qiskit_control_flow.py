@@ -13,6 +13,7 @@ from qlease.analysis.virtual import VirtualCluster
 from qlease.client.qiskit_backend import CircuitSweep, QleaseBackend, _build_submissions
 from qlease.client.sources import load_source
 from qlease.compiler.source import parse_source
+from qlease.model.circuit import Gate, view_int32
 from qlease.model.errors import InvalidInputError
 from qlease.model.results import SamplingJob
 from qlease.sampler.sampling import sample_counts
@@ -240,3 +241,17 @@ def test_inner_loop_rebinds_the_parameter_of_an_outer_loop(build_rotation):
             circuit.append(build_rotation(math.pi * index), [0])
     circuit.measure(0, 0)
     assert list_outcomes(load_source(circuit)) == ["1"]
+
+
+@pytest.mark.parametrize("name", ["noop", "barrier"])
+@pytest.mark.parametrize("has_unitary", [False, True])
+def test_idle_qubit_of_a_box_waits_for_its_duration(name, has_unitary):
+    circuit = QuantumCircuit(3)
+    with circuit.box(duration=100, unit="ms"):
+        circuit.z(1)
+        getattr(circuit, name)(0)
+    if has_unitary:
+        circuit.unitary(np.eye(2), 2)
+    parsed = parse_source(load_source(circuit))
+    delayed_qubits = view_int32(parsed.first_qubits)[np.frombuffer(parsed.gates, np.uint8) == Gate.DELAY]
+    assert sorted(delayed_qubits) == [0, 1]

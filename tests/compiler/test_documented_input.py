@@ -112,3 +112,18 @@ def test_boolean_literal_is_no_identifier(statement):
     with pytest.raises(InvalidInputError, match="expected an identifier"):
         parse_source(f"{QASM3}qubit q; {statement}")
     assert parse_source("OPENQASM 2.0; qreg true[1]; creg false[1]; measure true -> false;").operation_count == 1
+
+
+@pytest.mark.parametrize(
+    ("body", "expected"),
+    [
+        ("barrier q[1];", "delay[1ms] q[1];"),
+        ("barrier;", "delay[1ms] q;"),
+        ("idle q[1];", "delay[1ms] q[1];"),
+        ("box[0ms] { barrier q[1]; }", "delay[1ms] q[1];"),
+        ("; duration d = durationof({ x q[0]; });", ""),
+    ],
+)
+def test_box_pads_a_qubit_without_an_operation(body, expected):
+    header = QASM3 + "gate idle a {} qubit[2] q;"
+    assert parse_source(f"{header} box[1ms] {{ {body} }}") == parse_source(header + expected)

@@ -158,6 +158,11 @@ def _make_types_explicit(circuit: QuantumCircuit) -> QuantumCircuit:
 def _add_casts_to_operation(operation: Instruction) -> Instruction:
     if not isinstance(operation, Store):
         operation = rename_local_variables(operation.replace_blocks(list(map(_make_types_explicit, operation.blocks))))
+    if isinstance(operation, BoxOp) and operation.duration is not None and operation.num_qubits:
+        # The exporter omits the idle qubits of a box.
+        body = operation.body.copy()
+        body.barrier()
+        return operation.replace_blocks([body])
     if isinstance(operation, ForLoopOp):
         values, parameter, body = operation.params
         # Qiskit before 2.6.3 exports a descending range with a wrong end. The server refuses a longer one either way.

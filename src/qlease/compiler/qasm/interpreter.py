@@ -135,8 +135,15 @@ class Interpreter:
             return self._run_block(statement.body)
         seconds = require_minimum_seconds(statement.duration(self))
         starts = len(self._builder.rows), len(self._builder.parameters)
+        outer_qubits, qubits = self.quantum.box_qubits, set[int]()
+        self.quantum.box_qubits = qubits
         jump = self._run_block(statement.body)
-        for qubit, finish_time in compute_finish_times(self._builder, *starts, self._testbed).items():
+        self.quantum.box_qubits = outer_qubits
+        if outer_qubits is not None:
+            outer_qubits.update(qubits)
+        finish_times = compute_finish_times(self._builder, *starts, self._testbed)
+        finish_times |= dict.fromkeys(sorted(qubits - finish_times.keys()), Fraction())
+        for qubit, finish_time in finish_times.items():
             if finish_time < seconds:
                 self.quantum.add_delay(seconds - finish_time, (qubit,))
         return jump
@@ -145,8 +152,9 @@ class Interpreter:
         builder = self._builder
         row_start, parameter_start = len(builder.rows), len(builder.parameters)
         was_timing, self._is_timing = self._is_timing, True
+        box_qubits, self.quantum.box_qubits = self.quantum.box_qubits, None
         self._run_block(body)
-        self._is_timing = was_timing
+        self._is_timing, self.quantum.box_qubits = was_timing, box_qubits
         finish_times = compute_finish_times(builder, row_start, parameter_start, self._testbed)
         del builder.rows[row_start:], builder.parameters[parameter_start:]
         builder.release_capacity()

@@ -55,7 +55,7 @@ class StatementParser:
             **dict.fromkeys(("qreg", "creg"), declarations.parse_register),
             "measure": self._parse_measurement,
             "reset": lambda: syntax.Reset(self._parse_keyword_operands()),
-            "barrier": lambda: syntax.Ignored(self._parse_keyword_operands()),
+            "barrier": lambda: syntax.Ignored(self._parse_keyword_operands(), is_barrier=True),
             "if": self._parse_branch,
         }
         if version == 3:

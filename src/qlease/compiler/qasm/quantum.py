@@ -28,9 +28,13 @@ _MATRIX_STEPS, _ENTRY_STEPS = 5000, 300
 
 
 class QuantumEmitter:
-    """`scope` evaluates the operands."""
+    """`scope` evaluates the operands.
+
+    In a `box` with a duration, `box_qubits` collects the operands of gates and barriers, which may emit nothing.
+    """
 
     def __init__(self, builder: CircuitBuilder, gates: GateTable, scope: Scope) -> None:
+        self.box_qubits: set[int] | None = None
         self._builder = builder
         self._gates = gates
         self._scope = scope
@@ -39,7 +43,9 @@ class QuantumEmitter:
 
     def check_operands(self, statement: syntax.Ignored) -> None:
         for operand in statement.operands:
-            require_qubits(operand(self._scope))
+            self._add_box_qubits(require_qubits(operand(self._scope)).indices)
+        if statement.is_barrier and not statement.operands:
+            self._add_box_qubits(range(self._builder.qubit_count))
 
     def call_gate(self, call: syntax.GateCall) -> None:
         self._broadcast_template(self._gates.lower_call(call, self._scope), call.operands)
@@ -124,3 +130,9 @@ class QuantumEmitter:
             qubits = [operand.indices[index if operand.is_register else 0] for operand in operands]
             check_distinct(qubits)
             self._builder.add_template(template, qubits)
+            self._add_box_qubits(qubits)
+
+    def _add_box_qubits(self, qubits: Sequence[int]) -> None:
+        if self.box_qubits is not None:
+            self._builder.count_steps(len(qubits))
+            self.box_qubits.update(qubits)

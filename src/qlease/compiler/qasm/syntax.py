@@ -28,9 +28,13 @@ class Statement:
 
 @dataclass(slots=True)
 class Ignored(Statement):
-    """A statement without effect, such as a barrier. Its `operands` must still be qubits."""
+    """A statement without effect, such as a barrier. Its `operands` must still be qubits.
+
+    A barrier without operands names every qubit.
+    """
 
     operands: list[Expression]
+    is_barrier: bool = False
 
 
 @dataclass(slots=True)
