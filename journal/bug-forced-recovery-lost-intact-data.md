@@ -18,7 +18,7 @@ In a second case the catalog's replicas crashed at every start after the command
 The salvage tries each snapshot with each set of segments, and copies the pair that ends last. It fails only if reading the database gave an error and no row.
 
 The command first restarts the replica with the most recent log and waits until it answers. If that one is on another host, it refuses and names it.
-A forced replica waits five election timeouts for the pre-votes of other voters, and supports no log that is less recent than theirs.
+A forced replica waits five election timeouts for the pre-votes of other voters before it campaigns, and supports no log that is less recent than theirs.
 
 Forcing only a bare majority was rejected: the others would follow the new leader and remove the files that they had set aside.
 

@@ -247,3 +247,19 @@ def test_message_from_a_non_member_is_ignored():
     peers = ScriptedPeers()
     peers.deliver("z", VoteRequest(9, 1, False, True, 9, 9))
     assert peers.replica.term == 0
+
+
+def test_late_grant_does_not_let_a_resigned_leader_lead_its_term_again():
+    peers = ScriptedPeers()
+    peers.group.run_for(1000)
+    pre_vote = peers.list_sent(VoteRequest)[-1]
+    peers.deliver("b", VoteReply(pre_vote.term, pre_vote.election_id, True, True, 1, None, 0))
+    vote = peers.list_sent(VoteRequest)[-1]
+    peers.group.wait_until(lambda: peers.list_sent(VoteRequest)[-1].is_pre_vote)
+    grant = VoteReply(vote.term, vote.election_id, True, True, 1, None, 0)
+    peers.deliver("b", grant)
+    assert peers.replica.leader == "a"
+    peers.group.wait_until(lambda: peers.replica.leader is None)
+    peers.group.run_for(100)
+    peers.deliver("c", grant)
+    assert peers.replica.leader is None

@@ -68,16 +68,16 @@ class Election:
         now_ns = member.environment.read_clock()
         self._deadline_ns = now_ns if self._ranking[0] == member.name else now_ns + self._draw_timeout()
         # A forced majority may lack committed entries, so it must not outvote a running voter that has them.
-        # By voter: its log's end, and until when it counts as running. The initial item gives the others time to ask.
+        # By voter: its log's end, and until when it counts as running. They have until `_listening_end_ns` to ask.
         self._voter_logs: dict[str, tuple[EntryId, int]] = {}
-        if member.storage.force_recovery:
-            self._voter_logs[member.name] = (NEVER, NEVER), now_ns + _VOTER_SILENCE_FACTOR * member.election_timeout_ns
+        self._silence_limit_ns = _VOTER_SILENCE_FACTOR * member.election_timeout_ns
+        self._listening_end_ns = now_ns + self._silence_limit_ns if member.storage.force_recovery else None
 
     def record_leader_contact(self, leader: str, grace_ns: int = 0) -> None:
         now_ns = self._member.environment.read_clock()
         self._request, self._failure_count, self._leader, self._grace_ns = None, 0, leader, grace_ns
         self._may_drain_inbox = self._may_defer = True
-        self._voter_logs.clear()
+        self._voter_logs, self._listening_end_ns = {}, None
         self._disk_wait_start_ns = self._diagnosis_ns = NEVER
         self._leader_valid_ns = now_ns + grace_ns + self._member.election_timeout_ns * 2 // 3
         # This replica still supports the campaign of one that does not stall.
@@ -100,6 +100,7 @@ class Election:
     def abandon_campaign(self) -> None:
         """Forget the campaign and the leader of an earlier term. The timer keeps running."""
         self._request, self._leader, self._leader_valid_ns = None, None, 0
+        self._expired_vote = None
 
     def has_live_leader(self) -> bool:
         return self._member.environment.read_clock() < self._leader_valid_ns
@@ -162,9 +163,8 @@ class Election:
         if request.is_pre_vote:
             if request.is_voter:
                 member.campaign_ends_ns[sender] = member.environment.read_clock() + member.election_timeout_ns
-                if self._voter_logs:
-                    silence_ns = _VOTER_SILENCE_FACTOR * member.election_timeout_ns
-                    self._voter_logs[sender] = candidate_log, member.environment.read_clock() + silence_ns
+                if self._listening_end_ns is not None:
+                    self._voter_logs[sender] = candidate_log, member.environment.read_clock() + self._silence_limit_ns
             if request.term >= member.term:
                 self.record_departure(sender, self._step_ns)
             self._answer_pre_vote(sender, request, is_leading)
@@ -307,7 +307,8 @@ class Election:
         assert self._request is not None
         usable_disk_count = self._is_disk_usable(self._request) + sum(reply.is_disk_usable for reply in grants.values())
         own_log = self._request.last_term, self._request.last_index
-        if 2 * usable_disk_count <= len(member.members) or self._has_better_voter(own_log):
+        is_listening = self._listening_end_ns is not None and member.environment.read_clock() < self._listening_end_ns
+        if 2 * usable_disk_count <= len(member.members) or is_listening or self._has_better_voter(own_log):
             return False
         return member.has_won_election([member.name, *grants], [member.name, *_list_usable_voters(grants)])
 
