@@ -17,6 +17,8 @@ comparing with 0.5.0. An error cell now makes a row only after the header, and i
 Another model then found rows that still disappeared: Russian and Greek errors, `###`, and any error in a table with spaces. Capitals of
 every script now count, and so does any `#word` that is followed by a value for each other column.
 
-**Cost.** In a table of one column, a blank line and a comment such as `#END` or `###`, which a spreadsheet's error can resemble, are refused.
+A third found that values under a header's trailing commas were dropped, so a decimal comma cut a number. Only leading columns may now lack a name.
+
+**Cost.** A column of remarks without a name is refused. In a table of one column, a blank line and a comment such as `#END` or `###`, which a spreadsheet's error can resemble, are refused.
 
 **Tests.** The bindings tests of `tests/client/test_batches.py`.

@@ -71,6 +71,13 @@ def test_row_without_a_value_is_refused_with_its_point(tmp_path, text):
         build_batch_submission(SOURCE, tmp_path / "points")
 
 
+@pytest.mark.parametrize("text", ["a,b,\n1,2,\n3,4,5\n", "a,,b\n1,,2\n3,5,4\n", ",a,b,,\n0,1,2,,\n1,3,5,4,5\n"])
+def test_value_without_a_name_is_refused_with_its_point(tmp_path, text):
+    (tmp_path / "points").write_text(text)
+    with pytest.raises(qlease.InvalidInputError, match=r"point 1 has .* without a name"):
+        build_batch_submission(SOURCE, tmp_path / "points")
+
+
 @pytest.mark.parametrize(
     "text",
     [

@@ -160,11 +160,18 @@ def _read_bindings_file(path: Path) -> dict[str, Any]:
     column_count = max((index + 1 for index, name in enumerate(names) if name), default=0)
     if len(set(names[:column_count])) < column_count:
         raise InvalidInputError(f"{path}: a name appears twice in the header")
+    # pandas writes its index as leading columns without a name. Any other such value may be part of its neighbor's.
+    first_index = next((index for index, name in enumerate(names) if name), 0)
     for point, row in enumerate(rows):
         if not row:
             raise InvalidInputError(f"{path}: point {point} is an empty line; remove it, or enter its value")
         # Delimiters at the end of a line add no value.
         if len(row) < column_count or any(map(str.strip, row[len(names) :])):
             raise InvalidInputError(f"{path}: point {point} has {len(row)} values, and the header {len(names)} names")
-    # pandas writes its index as a column without a name.
+        for name, cell in zip(names[first_index:], row[first_index:], strict=False):
+            if cell.strip() and not name:
+                raise InvalidInputError(
+                    f"{path}: point {point} has {cell!r:.40} in a column without a name; remove it, or write a "
+                    "decimal point if it is part of a number"
+                )
     return {name: values for name, values in zip(names, zip(*rows, strict=False), strict=False) if name}
