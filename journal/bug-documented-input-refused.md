@@ -15,6 +15,7 @@
 | A runaway loop that tests an array element, a `switch` or a subroutine's result | Refused only at a limit | The dry run evaluates them |
 | A runaway loop that tests a bit of an integer | Refused only at a limit | The dry run evaluates it |
 | A runaway loop that tests a `bit` variable, or counts a duration | Refused after 13 to 17 s | The dry run evaluates bits that have one name; durations count as integers |
+| Qiskit delays in `dt` and in seconds, beside a gate that needs synthesis | The transpiler's scheduling stage converts them to one unit | That stage is omitted |
 | `(~c)[1]`, which Qiskit exports | Only a name could be indexed | So can any expression |
 | `input float true` | Accepted, and read as the literal | Refused in version 3 |
 

@@ -170,3 +170,8 @@ def test_physical_time_resolves_link_rates_that_the_commit_hides():
     assert (slow - fast, medium - fast) == pytest.approx((0.0098, 0.0018), rel=0.45)
     assert fast == pytest.approx(0.0102, abs=0.0015)
     assert (trials["physical_time_s"] < trials["turnaround_s"]).all()
+
+
+def test_settings_of_another_type_are_refused():
+    with pytest.raises(qlease.InvalidInputError, match=r"must be a qlease\.Settings, not dict"):
+        qlease.VirtualCluster(TESTBED, settings={"corrections": "wait"}).submit(CHAIN)

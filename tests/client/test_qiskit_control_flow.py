@@ -255,3 +255,12 @@ def test_idle_qubit_of_a_box_waits_for_its_duration(name, has_unitary):
     parsed = parse_source(load_source(circuit))
     delayed_qubits = view_int32(parsed.first_qubits)[np.frombuffer(parsed.gates, np.uint8) == Gate.DELAY]
     assert sorted(delayed_qubits) == [0, 1]
+
+
+def test_block_that_compose_has_widened_is_refused_when_parameters_are_bound():
+    circuit, inner = build_measured_circuit(3), QuantumCircuit(1, 2)
+    with inner.for_loop(range(1)), inner.if_test((inner.cregs[0], 1)):
+        inner.rx(Parameter("theta"), 0)
+    circuit.compose(inner, [1], [1, 0], inplace=True)
+    with pytest.raises(InvalidInputError, match="cannot export"):
+        _build_submissions(CircuitSweep(circuit, np.array([[1.0]]), None))

@@ -205,3 +205,11 @@ def test_unbound_parameter_is_named():
     circuit.rx(Parameter("theta"), 0)
     with pytest.raises(qlease.InvalidInputError, match="theta"):
         load_source(circuit)
+
+
+def test_delays_keep_their_units_beside_a_gate_that_needs_synthesis():
+    circuit = QuantumCircuit(1)
+    circuit.delay(100, 0)
+    circuit.delay(3, 0, "us")
+    circuit.unitary(random_unitary(2, seed=1), 0)
+    assert "delay[100dt] q[0];\ndelay[3us] q[0];" in load_source(circuit).replace("3.0us", "3us")

@@ -21,7 +21,7 @@ from qlease.client.client import Client
 from qlease.client.handles import BatchHandle, ProgramHandle, Runner, join_sampling_notes
 from qlease.client.qiskit_parameters import bind_parameters
 from qlease.client.qiskit_result import ResultFormat
-from qlease.client.qiskit_source import build_target, export_circuit
+from qlease.client.qiskit_source import build_target, convert_qiskit_errors, export_circuit
 from qlease.client.submission_group import SubmissionGroup
 from qlease.client.submissions import build_submission
 from qlease.model.batch import MAX_POINTS, BatchStatus, combine_states
@@ -288,7 +288,8 @@ def _build_submissions(sweep: CircuitSweep) -> list[Submission]:
             exports = (export_with_bindings(circuit, values[start : start + MAX_POINTS]) for start in starts)
             return [Submission(source, bindings=columns) for source, columns in exports]
     points = (dict(zip(circuit.parameters, row, strict=True)) for row in values.tolist())
-    return [Submission(export_circuit(bind_parameters(circuit, point) if point else circuit)) for point in points]
+    with convert_qiskit_errors(circuit):
+        return [Submission(export_circuit(bind_parameters(circuit, point) if point else circuit)) for point in points]
 
 
 def _count_points(submission: Submission) -> int:

@@ -1,11 +1,12 @@
 """Exports a Qiskit circuit as OpenQASM 3."""
 
+import contextlib
 import itertools
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
-from qiskit import ClassicalRegister, QuantumCircuit, QuantumRegister, qasm3, transpile
+from qiskit import ClassicalRegister, QuantumCircuit, QuantumRegister, qasm3
 from qiskit.circuit import (
     Barrier,
     BoxOp,
@@ -25,7 +26,7 @@ from qiskit.circuit import (
 from qiskit.circuit.classical import expr, types
 from qiskit.circuit.library import UnitaryGate, get_standard_gate_name_mapping
 from qiskit.exceptions import QiskitError
-from qiskit.transpiler import Target
+from qiskit.transpiler import Target, generate_preset_pass_manager
 from qiskit.transpiler.passes import UnitarySynthesis
 
 from qlease.client.qiskit_blocks import append_circuit
@@ -43,6 +44,15 @@ _CONTROL_FLOW_NAMES = ("if_else", "for_loop", "while_loop", "switch_case", "box"
 _UNUSABLE_NAME = re.compile(r"\b(true|false|c[0-9]+|_loop_i_[0-9]+)\b")
 
 
+@contextlib.contextmanager
+def convert_qiskit_errors(circuit: QuantumCircuit) -> Iterator[None]:
+    """Raise `InvalidInputError` for an error of Qiskit while `circuit` is prepared or exported."""
+    try:
+        yield
+    except QiskitError as error:
+        raise InvalidInputError(f"cannot export circuit {circuit.name!r} as OpenQASM 3: {error.message}") from error
+
+
 def export_circuit(circuit: QuantumCircuit) -> str:
     """Return OpenQASM 3 with the qubits in the order of `circuit.qubits`. No gate is optimized away."""
     if circuit.parameters:
@@ -53,7 +63,7 @@ def export_circuit(circuit: QuantumCircuit) -> str:
 
 def export_parameterized(circuit: QuantumCircuit) -> tuple[str, dict[str, str]]:
     """Return OpenQASM 3 with an `input` for each parameter that has an effect, and its name by the parameter's."""
-    try:
+    with convert_qiskit_errors(circuit):
         circuit = _normalize_registers(circuit)
         if _has_instruction(circuit, lambda item: _needs_synthesis(item) or _is_variable_delay(item)):
             circuit = _synthesize_gates(circuit)
@@ -63,8 +73,6 @@ def export_parameterized(circuit: QuantumCircuit) -> tuple[str, dict[str, str]]:
                     "timing; submit each point with assign_parameters"
                 )
         source: str = qasm3.dumps(_make_types_explicit(circuit), disable_constants=True)
-    except QiskitError as error:
-        raise InvalidInputError(f"cannot export circuit {circuit.name!r} as OpenQASM 3: {error.message}") from error
     # A loop's `Parameter` is a real number in Qiskit, so dividing it must not truncate.
     source = re.sub(r"^( *for) int ", r"\1 float ", source, flags=re.MULTILINE)
     source = _replace_unusable_names(source, {item.name for item in circuit.parameters})
@@ -86,7 +94,8 @@ def order_registers(circuit: QuantumCircuit) -> QuantumCircuit:
     ordered, clbits = QuantumCircuit(circuit.qubits, circuit.clbits, name=circuit.name), iter(circuit.clbits)
     for register in circuit.cregs:
         ordered.add_register(ClassicalRegister(name=register.name, bits=list(itertools.islice(clbits, register.size))))
-    append_circuit(ordered, circuit, ordered.qubits, ordered.clbits)
+    with convert_qiskit_errors(circuit):
+        append_circuit(ordered, circuit, ordered.qubits, ordered.clbits)
     return ordered
 
 
@@ -105,7 +114,7 @@ def build_target(**other_types: type) -> Target:
 def _synthesize_gates(circuit: QuantumCircuit) -> QuantumCircuit:
     """Return `circuit` in standard gates. Given several entangling gates, Qiskit would pick any for each unitary."""
     inlined = inline_definitions(bind_loop_parameters(circuit))
-    # `transpile` does not order a jump relative to the stores of variables.
+    # The transpiler does not order a jump relative to the stores of variables.
     if _has_instruction(inlined, lambda item: isinstance(item.operation, _JUMP_TYPES)):
         if _has_instruction(inlined, _needs_synthesis):
             raise InvalidInputError(
@@ -114,8 +123,10 @@ def _synthesize_gates(circuit: QuantumCircuit) -> QuantumCircuit:
             )
         return inlined
     target = build_target(while_loop=WhileLoopOp, box=BoxOp, unitary=UnitaryGate)
-    lowered = transpile(inlined, target=target, optimization_level=0, qubits_initially_zero=False)
-    return UnitarySynthesis(basis_gates=["u", "cx"])(lowered)
+    pass_manager = generate_preset_pass_manager(optimization_level=0, target=target, qubits_initially_zero=False)
+    # This stage converts delays to one unit, which fails without the testbed's `dt`.
+    pass_manager.scheduling = None
+    return UnitarySynthesis(basis_gates=["u", "cx"])(pass_manager.run(inlined))
 
 
 def _replace_unusable_names(source: str, parameter_names: set[str]) -> str:

@@ -88,6 +88,8 @@ class ClusterOptions:
         return default if self.spare_count is None else self.spare_count
 
     def resolve_settings(self, base: Settings) -> Settings:
+        if not isinstance(self.settings, Settings | None):
+            raise InvalidInputError(f"settings must be a qlease.Settings, not {type(self.settings).__name__}")
         values = msgspec.structs.asdict(self.settings or base) | dict(self.setting_overrides)
         settings = convert_document(values, Settings, "settings", strict=False)
         # Text such as "inf" has become a number only now.
