@@ -46,9 +46,6 @@ Two hops with 120 ms need a lookahead of over 300 ms. A pair's time crosses the 
 final states late. Such a program fails with the route's round trips and a `time_scale` that covers them (`catalog/route_latency.py`), as does one whose pool pairs expire on the way.
 It is not refused, because the estimate is an upper bound, and would refuse programs that finish.
 
-With 18 to 30 ms between workers, about one mix in 300 has a late correction and a rollback without a fault. A swap's estimate of the remaining real time spreads the route's latency evenly over its hops.
-Counting all of it removed one of two such cases, but doubled the duration of the other, and was dropped.
-
 ## Tests
 
 `tests/devices/test_unequal_workers.py`. The test of a contended line required 95% in each of eight seeds, and these changes moved the random draws: seed 0 now consumes 93.7%.

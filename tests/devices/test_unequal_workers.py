@@ -197,3 +197,26 @@ def test_reservation_that_overtakes_its_herald_waits_for_it():
     assert cluster.run_until_done(5 * SECOND)
     assert {(job.status.state, job.status.rollback_count) for job in jobs} == {("completed", 0)}
     assert auditor.audit_after_recovery().violations == []
+
+
+def count_rollbacks_of_contended_routes(testbed, ends, delay_ms, seed):
+    cluster = SimulatedCluster(build_layout(testbed, 2, coordinator_count=1), seed)
+    delay_paths(cluster, ["worker-0"], ["worker-1"], delay_ms)
+    for index, pair in enumerate(ends):
+        cluster.submit(build_chains(pair, 6, 12, shots=0), f"user-{index}", at_ns=2 * SECOND)
+    assert cluster.run_until_done(30 * SECOND)
+    assert {job.status.state for job in cluster.jobs} == {"completed"}
+    return sum(job.status.rollback_count for job in cluster.jobs)
+
+
+def test_contended_routes_with_one_slow_hop_cause_no_rollback():
+    testbed, ends = build_line_testbed(6), [(0, 3), (4, 2), (1, 5), (3, 1)]
+    assert [count_rollbacks_of_contended_routes(testbed, ends, 18, seed) for seed in range(4)] == [0] * 4
+
+
+@pytest.mark.xfail(
+    reason="a swap does not know of other hops' heralds on their way", raises=AssertionError, strict=False
+)
+def test_contended_routes_with_several_slow_hops_cause_no_rollback():
+    testbed, ends = TestbedSpec(9, build_grid_links(3, 3)), [(0, 8), (5, 0), (6, 2), (8, 3)]
+    assert not any(count_rollbacks_of_contended_routes(testbed, ends, 24, seed) for seed in range(1, 7))

@@ -47,6 +47,7 @@ class Attempt:
 
     A booked attempt starts at `start_ns`; its booking travelled in the direction `booking_step`.
     It has a `priority` once it has started. `is_refusable` and the latencies are those of its `Booking`.
+    `reach_transit_ns` is the real time of a message from here to the end that takes longer.
     With `has_full_lead`, it starts beyond the whole lookahead, and no estimate of real time aborts it.
     """
 
@@ -60,6 +61,7 @@ class Attempt:
         "lead_ns",
         "margin_ns",
         "priority",
+        "reach_transit_ns",
         "run",
         "start_ns",
         "state",
@@ -70,6 +72,7 @@ class Attempt:
     is_refusable: bool
     lead_ns: int
     margin_ns: int
+    reach_transit_ns: int
     start_ns: int
     transit_ns: int
 
@@ -101,16 +104,17 @@ class Attempt:
 class SwapAttempt(Attempt):
     """State between the ends. `oldest_ns` is the earliest birth that it knows of, and `cutoff_ns` follows from that.
 
-    `joined` has the messages that wait for the swap, which ends at `swapped_ns`.
+    `joined` has the messages that wait for the swap, which ends at `swapped_ns`. The heralds that this worker has sent
+    to the neighbors have arrived by `delivered_ns` on its clock.
     """
 
-    __slots__ = ("cutoff_ns", "forwarded_count", "joined", "oldest_ns", "swapped_ns")
+    __slots__ = ("cutoff_ns", "delivered_ns", "forwarded_count", "joined", "oldest_ns", "swapped_ns")
 
     def __init__(self, run: Run, key: int, stop: RouteStop) -> None:
         Attempt.__init__(self, run, key, stop)
         self.joined: list[Joined] = []
         self.oldest_ns = self.cutoff_ns = NEVER_NS
-        self.forwarded_count = self.swapped_ns = 0
+        self.forwarded_count = self.swapped_ns = self.delivered_ns = 0
 
 
 class EndAttempt(Attempt):

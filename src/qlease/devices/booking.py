@@ -193,6 +193,8 @@ class BookingAgent(ClaimingSource):
         attempt.booking_step, attempt.is_refusable = booking.step, booking.is_refusable
         attempt.has_full_lead, attempt.stop.transit_ns = booking.has_full_lead, booking.transit_ns
         attempt.adopt_latencies(booking)
+        attempt.reach_transit_ns = max(booking.crossed_ns, booking.transit_ns - booking.crossed_ns)
+        booking.crossed_ns += self._table.get_next_hop_ns(booking)
         attempt.priority = booking.start_ns - BOOKED_PRIORITY_OFFSET
         self._schedule_start(attempt, booking.time_ns)
         self._table.pass_message(booking)

@@ -14,7 +14,7 @@ from collections.abc import Callable
 from qlease.devices.attempt import DONE, HOLDING, MEASURED, Attempt, EndAttempt, SwapAttempt
 from qlease.devices.events import NEVER_NS
 from qlease.devices.host import KEY_BITS, DeviceHost
-from qlease.devices.messages import CutoffNotice, CutoffQuery, Herald, Joined
+from qlease.devices.messages import CutoffNotice, CutoffQuery, Herald, Joined, OfferedHerald
 from qlease.devices.open_attempts import OpenAttempts
 from qlease.devices.slots import Port
 from qlease.devices.teleportation import Teleporter
@@ -41,16 +41,20 @@ class Joiner:
         if not attempt.halves:
             attempt.enter_state(HOLDING)
         attempt.halves[half.link] = half
-        birth_ns = half.time_ns - self._table.ports[half.link].delay_ns
+        port = self._table.ports[half.link]
+        birth_ns = half.time_ns - port.delay_ns
         if isinstance(attempt, EndAttempt):
             attempt.holding_ns, attempt.oldest_ns = time_ns, birth_ns
-            port, step = attempt.stop.ports[0], -1 if attempt.stop.position else 1
+            step = -1 if attempt.stop.position else 1
             header = (port.link, 1 - port.side, time_ns + port.delay_ns, attempt.run.number, attempt.key)
             port.send_to_neighbor(Joined(*header, step, birth_ns, time_ns, -NEVER_NS))
             if attempt.joined is not None and attempt.state == HOLDING:
                 self._finish_route(attempt, attempt.joined)
         elif isinstance(attempt, SwapAttempt):
             attempt.swapped_ns = max(attempt.swapped_ns, time_ns)
+            if port.hosts_generator and port.neighbor_channel:
+                sent_ns = half.offered_ns if type(half) is OfferedHerald else self._host.timeline.now_ns
+                attempt.delivered_ns = max(attempt.delivered_ns, sent_ns + port.neighbor_channel.hop_ns)
             if len(attempt.halves) == 1:
                 self._update_cutoff(attempt, birth_ns)
             elif time_ns > attempt.cutoff_ns:
@@ -132,11 +136,12 @@ class Joiner:
                 if attempt.state == MEASURED:
                     self._pass_joined(attempt, joined)
 
-    def _is_out_of_real_time(self, attempt: Attempt, oldest_ns: int) -> bool:
+    def _is_out_of_real_time(self, attempt: SwapAttempt, oldest_ns: int) -> bool:
         """Return whether the workers are so far behind that one more stall would make the corrections too late."""
-        stop, pacing = attempt.stop, self._host.pacing
-        remaining_ns = pacing.relay_ns + pacing.allowed_stall_ns + attempt.margin_ns
-        remaining_ns += attempt.transit_ns * max(stop.position, stop.hop_count - stop.position) // stop.hop_count
+        pacing = self._host.pacing
+        remaining_ns = attempt.reach_transit_ns + pacing.relay_ns + pacing.allowed_stall_ns + attempt.margin_ns
+        # A neighbor's `Joined` starts only once its half has arrived.
+        remaining_ns += max(attempt.delivered_ns - self._host.timeline.now_ns, 0)
         is_short = self._events.real_ns + remaining_ns > oldest_ns + self._max_age_ns
         return is_short and not (attempt.has_full_lead and self._events.real_ns < oldest_ns + self._max_age_ns)
 

@@ -93,6 +93,12 @@ class OfferReceipt(Herald, tag=12):
     """To the worker that got an offer, for its `HeraldWitness` only: the generator has computed that birth too."""
 
 
+class OfferedHerald(Herald, tag=17):
+    """To the end on the generator's worker: the other end was sent its `Offer` at `offered_ns` on this clock."""
+
+    offered_ns: int = 0
+
+
 class SlotDemand(LinkMessage, tag=4):
     """To a processor: the generator has work and needs a shared slot. It replaces the link's earlier demand."""
 
@@ -145,12 +151,13 @@ class Probe(PlanningMessage, tag=6):
 
 
 class Booking(PlanningMessage, tag=7):
-    """Every link is to generate from `start_ns`."""
+    """Every link is to generate from `start_ns`. `crossed_ns` is the part of `transit_ns` that lies behind."""
 
     period: int
     start_ns: int
     is_refusable: bool
     has_full_lead: bool = False
+    crossed_ns: int = 0
 
 
 class Joined(LinkMessage, tag=8):

@@ -26,6 +26,7 @@ class OfferingGenerator(RequestGenerator):
         self._remote_side = remote_sides[0] if len(remote_sides) == 1 and not self._sharing_sides else None
         self._matcher = OfferMatcher(1, self._close_offer)
         self._offered_entries: deque[QueueEntry] = deque()
+        self._offered_times_ns: deque[int] = deque()
         # This many of the oldest open offers have timed out, and no longer hold a slot of the local end.
         self._expired_offer_count = 0
         # The runs and herald numbers of the open offers whose pairs are recorded.
@@ -52,6 +53,7 @@ class OfferingGenerator(RequestGenerator):
             self._recorded_offers.clear()
             self._matcher.reset()
             self._offered_entries.clear()
+            self._offered_times_ns.clear()
             self._expired_offer_count = 0
             self._return_surplus_credits(1 - side, self._free_ns)
             # The remote end may have used these pairs, so their IDs must never be heralded again.
@@ -104,6 +106,7 @@ class OfferingGenerator(RequestGenerator):
         )
         heappop(self._slots[1 - side])
         self._offered_entries.append(entry)
+        self._offered_times_ns.append(self._host.timeline.now_ns)
         self._matcher.add_offer(offer)
         self.senders[side](offer)
 
@@ -116,6 +119,7 @@ class OfferingGenerator(RequestGenerator):
 
     def _close_offer(self, offer: Offer, delay_ns: int | None) -> None:
         entry, key = self._offered_entries.popleft(), (offer.run, offer.reserved_number)
+        offered_ns = self._offered_times_ns.popleft()
         if delay_ns is not None:
             self._record_offer(offer, entry, delay_ns)
         elif key not in self._recorded_offers:
@@ -132,9 +136,8 @@ class OfferingGenerator(RequestGenerator):
         birth_ns = start_ns + offer.duration_ns
         self._free_ns = max(self._free_ns, birth_ns)
         self._postpone_generation(birth_ns)
-        self._herald_pair(
-            entry, offer.reserved_number, start_ns, birth_ns, offer.is_lost, offer.is_delayed, offer.side, is_expired
-        )
+        flags = (offer.is_lost, offer.is_delayed, offer.side, is_expired)
+        self._herald_pair(entry, offer.reserved_number, start_ns, birth_ns, *flags, offered_ns)
 
     def _restore_credit(self, side: int, empty_ns: int, time_ns: int) -> None:
         """At `time_ns`, take back from an offer the slot of `side`, which is empty from `empty_ns` on."""

@@ -68,10 +68,14 @@ class OpenAttempts:
             # The bound on a remote birth is too low by the latency to its generator.
             if channel is not None and channel.latency.round_trip_ns // 2 > message.margin_ns:
                 message.margin_ns = channel.latency.round_trip_ns // 2
-        position = message.position + message.step
-        if 0 <= position < len(message.route):
-            channel = self.neighbor_ports[message.route[position]].neighbor_channel
-            message.transit_ns += channel.hop_ns if channel else 0
+        message.transit_ns += self.get_next_hop_ns(message)
+
+    def get_next_hop_ns(self, message: RouteMessage) -> int:
+        """Return the real time that `message` takes to the next processor of its route, or 0 at the last."""
+        if not 0 <= (position := message.position + message.step) < len(message.route):
+            return 0
+        channel = self.neighbor_ports[message.route[position]].neighbor_channel
+        return channel.hop_ns if channel else 0
 
     def release_half(self, port: Port, half: Herald, time_ns: int, is_booked: bool) -> None:
         """Empty the slot of `half` at `time_ns`, or when the half arrives if that is later."""

@@ -7,7 +7,7 @@ from qlease.devices.channel import Handlers
 from qlease.devices.events import NEVER_NS
 from qlease.devices.generator import LinkGenerator
 from qlease.devices.host import KEY_BITS, DeviceHost, Run
-from qlease.devices.messages import Cancel, Herald, OfferReceipt, Request
+from qlease.devices.messages import Cancel, Herald, OfferedHerald, OfferReceipt, Request
 from qlease.devices.open_report import pack_row
 from qlease.devices.slots import CREDIT_TARGET
 from qlease.devices.trace import HeraldTrace
@@ -148,6 +148,7 @@ class RequestGenerator(LinkGenerator):
         is_delayed: bool,
         offer_side: int | None,
         is_slot_kept: bool = False,
+        offered_ns: int = 0,
     ) -> None:
         """Tell its ends of a recorded pair. If it was offered, it has its slots, and the end `offer_side` knows.
 
@@ -168,7 +169,10 @@ class RequestGenerator(LinkGenerator):
             else:
                 self.herald_senders[offer_side](OfferReceipt(link, offer_side, *fields, herald_number))
                 side = 1 - offer_side
-                self.herald_senders[side](Herald(link, side, *fields, herald_number, backlog, is_slot_kept, is_delayed))
+                herald = OfferedHerald(
+                    link, side, *fields, herald_number, backlog, is_slot_kept, is_delayed, offered_ns
+                )
+                self.herald_senders[side](herald)
         elif sequence + 1 < SEQUENCE_COUNT:
             heappush(self._queue, (priority, attempt_id, requested_ns, request_delay_ns, sequence + 1, request, run))
         else:

@@ -181,6 +181,8 @@ class PoolSource(ClaimingSource):
             self._early_assignments[attempt] = assignment
             return
         attempt.adopt_latencies(assignment)
+        hop_count = max(stop.position, stop.hop_count - stop.position)
+        attempt.reach_transit_ns = assignment.transit_ns * hop_count // stop.hop_count
         attempt.has_full_lead = (attempt.key + 1) % FULL_LEAD_INTERVAL == 0
         time_ns = max(assignment.time_ns, self._events.real_ns)
         max_age_ns = _get_pool_timing(self._host.testbed, stop.route, self._margin_ns).max_assignment_age_ns
