@@ -37,6 +37,13 @@ def test_light_user_starts_at_once_and_goes_first_although_the_queue_is_full():
     assert max(program.delay_allowance_ns for program in yielding) < 0.8 * OVERLOAD_ALLOWANCE_NS
 
 
+def test_light_program_with_bookings_waits_while_the_links_are_saturated():
+    scheduler, _ = saturate_links()
+    program = scheduler.admit_program("light", build_demand(pinned=(0, 10)))
+    scheduler.finish_programs()
+    assert program.blocker.message.endswith("saturate the links")
+
+
 def test_light_user_waits_for_the_running_limit():
     scheduler, _ = saturate_links()
     scheduler.dispatcher.capacity.running_limit = scheduler.table.running_count

@@ -154,8 +154,12 @@ class Dispatcher:
             if not self.table.is_waiting(program):
                 continue
             # One without a plan is planned in any case, because that tells whether it lacks a device.
-            is_unblocked = count_blocker is None or self.can_bypass(count_blocker, program.user, program)
-            if is_unblocked or program.plan is None or self.is_interactive(program):
+            if (
+                count_blocker is None
+                or program.plan is None
+                or self.is_interactive(program)
+                or self._can_bypass_with(count_blocker, program, program.plan.footprint)
+            ):
                 if not (yield from self._try_start(program, now_s)):
                     return
                 count_blocker = self.capacity.check_running_count()
@@ -207,6 +211,10 @@ class Dispatcher:
     def can_bypass(self, count_blocker: Blocker | None, user: str, program: ScheduledProgram | None = None) -> bool:
         """Return whether `count_blocker` is the saturation of the links, and `user` is light even with `program`."""
         return count_blocker is not None and count_blocker.resource == "link" and self._is_user_light(user, program)
+
+    def _can_bypass_with(self, count_blocker: Blocker | None, program: ScheduledProgram, footprint: Footprint) -> bool:
+        """Bookings precede every one-hop request, so more of them would stall the other programs on saturated links."""
+        return footprint.mean_hop_count <= 1 and self.can_bypass(count_blocker, program.user, program)
 
     def _goes_first(self, program: ScheduledProgram) -> bool:
         """Return whether `program` would now start as a light one."""
@@ -359,7 +367,7 @@ class Dispatcher:
         starting_count = 0 if self.table.is_waiting(program) else len(self._awaiting_proposal)
         is_interactive = self.is_interactive(program)
         count_blocker = self.capacity.check_running_count(starting_count, ignores_soft_limits=is_interactive)
-        if self.can_bypass(count_blocker, program.user, program):
+        if self._can_bypass_with(count_blocker, program, footprint):
             count_blocker = None
         # A deadline may be admitted to wait for the running count alone, so that must not hide another blocker.
         if count_blocker is not None and program.demand.deadline_s is None:
