@@ -25,6 +25,10 @@ COMMIT_NS: Final = 175 * MILLISECOND
 MAX_SILENCE_NS: Final = 325 * MILLISECOND
 # In election timeouts, what an election takes after the silence: two steps of rank, and the votes.
 ELECTION_DURATION_FACTOR: Final = 0.6
+# The shortest claim of a sampler, which is three of its renewal intervals.
+MIN_CLAIM_DURATION_NS: Final = 300 * MILLISECOND
+# After a claim lapses, the leader takes this long to notice it and to hand the program to another sampler.
+SAMPLER_TAKEOVER_NS: Final = 100 * MILLISECOND
 # How much later than planned a report may be before its worker's runs are revoked.
 REPORT_MARGIN_NS: Final = 150 * MILLISECOND
 # A leader that was stalled takes this long to read the reports that have waited for it.
@@ -51,15 +55,16 @@ class ShardTimeouts(NamedTuple):
 
 
 def compute_failover_ns(testbed: Testbed, layout: Layout) -> int:
-    """Return the longest time for which the failure of a leader stops a program, or 0 without a second replica.
+    """Return the longest time for which the failure of a coordinator stops a program, or 0 without a second replica.
 
-    That is the leader's silence, the election, and one renewal of the leases by its successor.
+    That is a change of samplers, or the leader's silence, the election, and one renewal of the leases by its successor.
     """
     if layout.coordinator_count == 1:
         return 0
     timeouts = compute_timeouts(testbed, layout.settings)
     election_ns = timeouts.max_grace_ns + round((1 + ELECTION_DURATION_FACTOR) * timeouts.election_ns)
-    return election_ns + testbed.scale_host_duration(MIN_RENEWAL_INTERVAL_NS)
+    renewal_ns = testbed.scale_host_duration(MIN_RENEWAL_INTERVAL_NS)
+    return max(election_ns + renewal_ns, MIN_CLAIM_DURATION_NS + SAMPLER_TAKEOVER_NS)
 
 
 def compute_timeouts(testbed: Testbed, settings: Settings) -> ShardTimeouts:

@@ -4,6 +4,7 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from typing import get_args
 
+from qlease.ledger.finality import SAMPLER_TAKEOVER_NS
 from qlease.ledger.program import Program
 from qlease.model.fair_share import FairQueue
 from qlease.model.node import SECOND
@@ -20,12 +21,17 @@ class SamplingEntry:
     cost_s: float
     sampling_class: SamplingClass
     ready_ns: int
+    lapsed_ns: int | None = None
 
 
 class SamplingClaims:
-    """One fair queue for each class. An entry is either in its queue or claimed."""
+    """One fair queue for each class. An entry is either in its queue or claimed.
 
-    def __init__(self) -> None:
+    A deadline reserves `failover_ns` for a coordinator's failure, so its program changes samplers within that time.
+    """
+
+    def __init__(self, failover_ns: int = 0) -> None:
+        self._deadline_claim_ns = failover_ns - SAMPLER_TAKEOVER_NS if failover_ns else CLAIM_DURATION_NS
         self._queues = {sampling_class: FairQueue[SamplingEntry]() for sampling_class in get_args(SamplingClass)}
         self._entries: dict[str, SamplingEntry] = {}
         self._expiries_ns: dict[str, int] = {}
@@ -55,6 +61,7 @@ class SamplingClaims:
     def find_entry(self, accepted: SamplingFilter, now_ns: int) -> SamplingEntry | None:
         """Return the next unclaimed entry that passes `accepted`."""
         for program_id in [key for key, expiry_ns in self._expiries_ns.items() if expiry_ns <= now_ns]:
+            self._entries[program_id].lapsed_ns = now_ns
             self.release_claim(program_id)
         for entry in self._iterate_unclaimed():
             if accepted.accepts(entry.user, entry.sampling_class, (now_ns - entry.ready_ns) / SECOND):
@@ -67,7 +74,8 @@ class SamplingClaims:
             return False
         if program_id not in self._expiries_ns:
             self._queues[entry.sampling_class].remove_item(entry.user, entry, is_served=True)
-        self._expiries_ns[program_id] = now_ns + CLAIM_DURATION_NS
+        duration_ns = self._deadline_claim_ns if entry.sampling_class == "deadline" else CLAIM_DURATION_NS
+        self._expiries_ns[program_id] = now_ns + duration_ns
         return True
 
     def release_claim(self, program_id: str) -> None:

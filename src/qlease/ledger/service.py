@@ -16,7 +16,7 @@ from qlease.ledger.archive import ArchivedProgram
 from qlease.ledger.bulk_queues import ReadQueue, WriteQueue
 from qlease.ledger.commands import encode_command
 from qlease.ledger.commit_latency import CommitLatency
-from qlease.ledger.finality import compute_timeouts
+from qlease.ledger.finality import compute_failover_ns, compute_timeouts
 from qlease.ledger.leasing import LeaseService
 from qlease.ledger.long_polls import LongPolls
 from qlease.ledger.program import Program
@@ -111,7 +111,7 @@ class LedgerService(ReplicatedService):
         self.replica.delta_state_machine = self.state
         storage.records.write_interval_ns = RECORD_WRITE_INTERVAL_NS
         self._long_polls, self._reads, self._writes = LongPolls(), ReadQueue(environment), WriteQueue(self.replica.read)
-        self._claims = SamplingClaims()
+        self._claims = SamplingClaims(compute_failover_ns(self.state.testbed, self.state.layout))
         self._refusal_shares = RefusalShares()
         self._polled_index = 0
         self._has_new_report = False
@@ -128,7 +128,7 @@ class LedgerService(ReplicatedService):
                 self.redirect(reply)
         self._long_polls, self._reads = LongPolls(), ReadQueue(self.environment)
         self._writes = WriteQueue(self.replica.read)
-        self._claims = SamplingClaims()
+        self._claims = SamplingClaims(compute_failover_ns(self.state.testbed, self.state.layout))
         if is_leader and self.state.layout.settings.is_pooling:
             self._commit_latency.start_measurement()
 
@@ -261,7 +261,8 @@ class LedgerService(ReplicatedService):
                 )
             case api.ClaimSamplingJob(wait_ms, accepted):
                 # A claim is only a hint, so it needs no read barrier.
-                answer = partial(self.answer, reply, partial(self._claim_sampling_job, accepted))
+                claim = partial(self._claim_sampling_job, accepted, self.environment.read_clock())
+                answer = partial(self.answer, reply, claim)
                 self._answer_or_hold(reply, wait_ms, accepted, lambda: bool(self._find_unclaimed(accepted)), answer)
             case api.RenewSamplingClaim(program_id, is_released):
                 reply.send(self._renew_claim(program_id, is_released))
@@ -390,8 +391,11 @@ class LedgerService(ReplicatedService):
         self._claims.update_entries(self.state.programs, self.replica.applied_index, now_ns)
         return self._claims.find_entry(accepted, now_ns)
 
-    def _claim_sampling_job(self, accepted: SamplingFilter) -> api.SamplingClaim | None:
+    def _claim_sampling_job(self, accepted: SamplingFilter, requested_ns: int) -> api.SamplingClaim | None:
         if (entry := self._find_unclaimed(accepted)) is None:
+            return None
+        # The failure that let a claim lapse may have stopped this poll's sampler too. One that runs polls again.
+        if entry.lapsed_ns is not None and requested_ns < entry.lapsed_ns:
             return None
         now_ns = self.environment.read_clock()
         self._claims.renew_claim(entry.program_id, now_ns)

@@ -35,7 +35,7 @@ PROCESS_NICENESS = 1
 MAX_SAMPLING_ATTEMPTS = 3
 MAX_COMMIT_ATTEMPTS = 6
 REQUEST_TIMEOUT_S = 5.0
-RENEW_INTERVAL_S = 0.3
+RENEW_INTERVAL_S = 0.1
 CLAIM_RETRY_DELAY_S = 0.1
 CLAIM_WAIT_MS = 2000
 # A held request would keep a filter that has become too strict, so a node with one polls at this interval instead.

@@ -81,7 +81,9 @@ def estimate_reserve_s(network: Network, demand: Demand, footprint: Footprint, r
         count = max(min(run_time_s / pair_s, demand.remote_operation_count), 1)
         tail_s = pair_s * (float(gammainccinv(count, _GENERATION_OVERRUN_PROBABILITY)) - count)
     uncovered_s = max(tail_s - (DEADLINE_SAFETY_FACTOR - 1) * run_time_s, 0)
-    return demand.sampling_cost_s + network.model.failover_ns / SECOND + uncovered_s
+    # A sampler that fails just before its end has its work repeated.
+    sampling_s = demand.sampling_cost_s * (2 if network.model.failover_ns else 1)
+    return sampling_s + network.model.failover_ns / SECOND + uncovered_s
 
 
 def build_estimate(network: Network, demand: Demand, plan: Plan, load: Load, queue_wait_s: float) -> Estimate:
