@@ -9,7 +9,7 @@ from qlease.experiments.results import ExperimentOptions
 from qlease.model.testbed import build_grid_links
 
 OPTIONS = ExperimentOptions(
-    testbed=TestbedSpec(processor_count=20, links=build_grid_links(2, 10)), program_count=32, duration_scale=0.3
+    testbed=TestbedSpec(processor_count=20, links=build_grid_links(2, 10)), program_count=48, duration_scale=0.3
 )
 # By experiment: its control, its default, and the figures that tell them apart.
 COMPARISONS = {

@@ -20,7 +20,7 @@ The uncertainty between two clocks was subtracted from every window. Also, a swa
 Cutoffs and the ends' verdict use declared times alone. A pair is used only if its declared age is within the lifetime and its bits have really arrived before the lower bound on its expiry.
 The use is dated no later than that bound, so an error of the bound needs a longer lead and no shorter window.
 
-On a route that often times out, a swap asks the generator of the missing pair, which answers as soon as its next birth lies beyond the cutoff. That costs two messages for such an attempt.
+At its cutoff, a swap asks the generator of the missing pair, which answers as soon as its next birth lies beyond the cutoff. That costs two messages for such an attempt.
 A dependent chain is still slower if its messages really take longer than its attempts are declared to.
 
 ## Test

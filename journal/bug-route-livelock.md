@@ -48,8 +48,7 @@ It is not refused, because the estimate is an upper bound, and would refuse prog
 
 ## Tests
 
-`tests/devices/test_unequal_workers.py`. The test of a contended line required 95% in each of eight seeds, and these changes moved the random draws: seed 0 now consumes 93.7%.
-Over 48 seeds the next lowest is 96.8%, and the mean 99.4%. That test is an expected failure. A second one takes 40 seeds, allows one below 95%, and requires a mean of 98.5%.
+`tests/devices/test_unequal_workers.py`. These changes moved the random draws of a contended line, which showed [another bug](bug-pairs-for-expired-attempts.md).
 
 ## The original case
 

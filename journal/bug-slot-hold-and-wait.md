@@ -38,6 +38,5 @@ Cost: estimates for these routes are about twice their duration, so fewer deadli
 ## Open
 
 - Seeds 5 and 7 of that experiment pin more data qubits than a processor has, and programs queue for 3.5 s and 2.3 s. No fix was tried.
-- On a contended line, seed 0 consumes 93.7%. Its timeouts come in two bursts at one link, whose queued bookings already have their other pairs.
 
-`test_hold_and_wait.py` and `test_booking.py` have the expected failures.
+`test_hold_and_wait.py` has the expected failure.

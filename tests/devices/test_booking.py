@@ -89,7 +89,6 @@ def test_booking_wastes_far_fewer_pairs_than_greedy_on_a_contended_line():
     assert mean(run_contended_line("greedy", seed) for seed in range(3)) < 0.7
 
 
-@pytest.mark.xfail(reason="seed 0 consumes 93.7% of its pairs", raises=AssertionError, strict=True)
 def test_contended_line_consumes_95_percent_of_its_pairs():
     assert min(run_contended_line("reserve-ahead", seed) for seed in range(8)) >= 0.95
 
@@ -112,8 +111,8 @@ def test_releasing_late_bookings_wastes_fewer_pairs_on_overbooked_links():
     with_release, without_release = (
         mean(run_overbooked_line(protocol, seed) for seed in range(18)) for protocol in ("calendar-release", "calendar")
     )
-    assert with_release > 0.96
-    assert 1 - with_release < 0.6 * (1 - without_release)
+    assert with_release > 0.97 and without_release > 0.95
+    assert 1 - with_release < 0.8 * (1 - without_release)
 
 
 @pytest.mark.parametrize(("swapping", "is_ordered"), [("sequential", True), ("parallel", False)])

@@ -99,9 +99,9 @@ class Joiner:
     def _query_generator(self, attempt: SwapAttempt) -> None:
         """Handle the event of a cutoff. With several workers, a herald from before it may really be on its way still.
 
-        Waiting for the clock costs the retry the lookahead, so a route that often times out asks the generator too.
+        While the clock rules that out, the link would spend a pair on this attempt, so the generator is asked too.
         """
-        if attempt.state == HOLDING and self._host.pacing.hop_ns and not attempt.stop.is_reliable:
+        if attempt.state == HOLDING and self._host.pacing.hop_ns:
             port = _find_missing_port(attempt)
             birth_ns = attempt.cutoff_ns - port.delay_ns
             port.send_to_generator(CutoffQuery(port.link, port.side, birth_ns, attempt.run.number, attempt.key))
