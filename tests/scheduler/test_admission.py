@@ -1,3 +1,4 @@
+import contextlib
 import itertools
 from collections import Counter
 
@@ -341,6 +342,15 @@ def test_deadline_counts_the_users_own_sampling_backlog_and_only_a_fair_share_of
     scheduler.admission.conditions.sampler_backlogs_s = {"heavy": 20.0}
     assert scheduler.admit_until_refused("heavy", demand)[1].resource == "sampler backlog"
     assert scheduler.admit_program("light", demand).is_running
+
+
+@pytest.mark.xfail(reason="only programs that already sample are a backlog", raises=AssertionError, strict=True)
+def test_deadline_counts_the_sampling_of_admitted_programs_that_still_run():
+    scheduler, demand, admitted_count = Scheduler(SMALL), build_demand(sampling_cost_s=3.0, deadline_s=8.0), 0
+    for index in range(4):
+        with contextlib.suppress(OverloadedError):
+            admitted_count += scheduler.admit_program(f"user-{index}", demand).is_running
+    assert admitted_count * demand.sampling_cost_s <= demand.deadline_s
 
 
 def test_impossible_deadline_is_not_retryable():

@@ -157,6 +157,7 @@ class LedgerQueries:
 
     def build_sampling_claim(self, program: Program, waited_s: float = 0.0) -> SamplingClaim:
         record, demand = program.record, program.compiled.demand
+        elapsed_s = ((record.operations_finished_us or record.submitted_us) - record.submitted_us) / 1e6 + waited_s
         return SamplingClaim(
             record.program_id,
             record.user,
@@ -167,6 +168,7 @@ class LedgerQueries:
             record.progress.committed_count,
             self.read_blob(record.program_id, None, PROGRAM_BLOB, 0),
             msgspec.Raw(msgspec.msgpack.encode(self.read_results(record.program_id, None, 0))),
+            None if demand.deadline_s is None else demand.deadline_s - elapsed_s,
         )
 
     def load_circuit(self, program_id: str) -> StoredCircuit:

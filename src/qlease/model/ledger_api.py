@@ -207,7 +207,10 @@ class ClaimSamplingJob(LedgerRequest, frozen=True):
 
 
 class SamplingClaim(msgspec.Struct, frozen=True):
-    """`source` and `first_page` answer the first `ReadBlob` of the program and its first `ReadResults`."""
+    """`source` and `first_page` answer the first `ReadBlob` of the program and its first `ReadResults`.
+
+    `remaining_s` is the time until the program's deadline.
+    """
 
     program_id: str
     user: str
@@ -218,6 +221,7 @@ class SamplingClaim(msgspec.Struct, frozen=True):
     result_count: int
     source: PackedBlob
     first_page: msgspec.Raw
+    remaining_s: float | None = None
 
 
 class RenewSamplingClaim(LedgerRequest, frozen=True):

@@ -124,6 +124,7 @@ class _Claim:
         self._replicas = replicas
         self._claim = claim
         self._program_id = claim.program_id
+        self._due_s = math.inf if claim.remaining_s is None else asyncio.get_running_loop().time() + claim.remaining_s
 
     async def run(self, pool: TimeSharingPool, end_claim: Callable[[], None]) -> None:
         """Return when the outcome is committed or no longer needed. Call `end_claim` once, when it holds few bytes."""
@@ -175,9 +176,8 @@ class _Claim:
     async def _sample_job(self, pool: TimeSharingPool, payload: bytes) -> bytes:
         """Return the encoded outputs. Only a crash is retried; any other error would recur."""
         claim = self._claim
-        create_job = partial(
-            SharedJob, claim.user, claim.weight, claim.cost_s, get_args(SamplingClass).index(claim.sampling_class)
-        )
+        priority = get_args(SamplingClass).index(claim.sampling_class)
+        create_job = partial(SharedJob, claim.user, claim.weight, claim.cost_s, priority, self._due_s)
         for _ in range(MAX_SAMPLING_ATTEMPTS - 1):
             try:
                 return await pool.run(create_job(), payload)

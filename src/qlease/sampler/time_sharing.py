@@ -6,11 +6,13 @@ A job that finds no idle process at its first turn forks one, so it waits for a 
 """
 
 import asyncio
+import math
 import signal
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass, field
 
 from qlease.model.fair_share import FairQueue
+from qlease.model.sampling_filter import MAX_SHORT_COST_S
 from qlease.transport.pool import JobTimeoutError, PoolProcess, start_process
 from qlease.transport.running_time import MAX_STEP_S
 
@@ -18,16 +20,23 @@ SLICE_S = 0.05
 # Far above the largest budget, because the processes have a low priority. Stops and pauses are excluded.
 JOB_TIMEOUT_S = 900.0
 SPARE_IDLE_TIMEOUT_S = 10.0
+# A job is urgent from this multiple of its estimated cost, and this margin, before its deadline.
+URGENCY_FACTOR = 3
+URGENCY_MARGIN_S = 0.5
 
 
 @dataclass(eq=False)
 class SharedJob:
-    """Among the jobs of one user, the lowest `priority` runs first. `cost_s` is an estimate."""
+    """Among the jobs of one user, the lowest `priority` runs first. `cost_s` is an estimate.
+
+    `due_s` is the job's deadline on the event loop's clock.
+    """
 
     user: str
     weight: float
     cost_s: float
     priority: int
+    due_s: float = math.inf
     first_turn: asyncio.Event = field(default_factory=asyncio.Event)
     process: PoolProcess | None = None
     timeout: asyncio.Timeout = field(default_factory=lambda: asyncio.timeout(None))
@@ -36,6 +45,10 @@ class SharedJob:
     @property
     def slice_cost_s(self) -> float:
         return SLICE_S if self.served_s else min(self.cost_s, SLICE_S)
+
+    def is_urgent(self, now_s: float) -> bool:
+        """Return whether the deadline is near. A job that has missed it gets only its fair share."""
+        return 0 <= self.due_s - now_s <= URGENCY_FACTOR * self.cost_s + URGENCY_MARGIN_S
 
 
 class TimeSharingPool:
@@ -128,10 +141,17 @@ class TimeSharingPool:
             continuing_job.process.send_signal(signal.SIGSTOP)
 
     def _choose_job(self) -> SharedJob | None:
-        """Return the next user's most urgent job, and among those the one that has run longest."""
+        """Return the next user's job of the lowest priority, and among those the one that has run longest.
+
+        Unless that job is short, the urgent job with the earliest deadline takes its turn. Its user is charged.
+        """
         jobs = list(self._queue)
         own_jobs = (job for job in jobs if job.user == jobs[0].user)
-        return min(own_jobs, key=lambda job: (job.priority, -job.served_s), default=None)
+        next_job = min(own_jobs, key=lambda job: (job.priority, -job.served_s), default=None)
+        if next_job is None or next_job.cost_s <= MAX_SHORT_COST_S:
+            return next_job
+        now_s = self._loop.time()
+        return min((job for job in jobs if job.is_urgent(now_s)), key=lambda job: job.due_s, default=next_job)
 
     def _preempt_job(self, job: SharedJob) -> None:
         self._end_slice(job)

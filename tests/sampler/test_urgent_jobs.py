@@ -1,0 +1,50 @@
+"""Which job gets a sampler's next time slice beside a job with a deadline."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from qlease.ledger.queries import LedgerQueries
+from qlease.sampler.time_sharing import SharedJob, TimeSharingPool
+from qlease.verify.simulated_cluster import build_layout
+from tests.verify.harness import build_line_testbed
+from tests.verify.test_deadlines import build_submission
+from tests.verify.test_silent_sampler import ClusterWithoutSampler
+
+
+def choose_user(other_cost_s, *remaining_times_s):
+    """Return whose job runs if it is the turn of the user "other". The users 0, 1, ... have jobs of 100 s."""
+
+    async def choose():
+        pool, now_s = TimeSharingPool(None, 1), asyncio.get_running_loop().time()
+        jobs = [SharedJob(str(index), 1, 100, 0, now_s + time_s) for index, time_s in enumerate(remaining_times_s)]
+        for job in (SharedJob("other", 1, other_cost_s, 2), *jobs):
+            pool._queue.push_item(job.user, job, job.slice_cost_s, job.weight)
+        return pool._choose_job().user
+
+    return asyncio.run(choose())
+
+
+@pytest.mark.parametrize(
+    ("remaining_times_s", "expected"), [([250], "0"), ([250, 200], "1"), ([1000], "other"), ([-1], "other")]
+)
+def test_only_a_near_deadline_takes_the_turn_of_a_long_job(remaining_times_s, expected):
+    assert choose_user(30, *remaining_times_s) == expected
+
+
+def test_short_job_keeps_its_turn():
+    assert choose_user(0.01, 250) == "other"
+
+
+def test_claim_has_the_time_until_the_deadline():
+    cluster = ClusterWithoutSampler(build_layout(build_line_testbed(2), coordinator_count=1))
+    submission = build_submission(1, 1, 20)
+    source = submission.source + "creg c[1]; measure a -> c;"
+    job = cluster.submit(replace(submission, source=source, shots=8, deadline_s=30))
+    cluster.wait_until_ready()
+    state = cluster.simulator.get_node(cluster.find_leader(cluster.groups[1])).state
+    assert cluster.simulator.wait_until(lambda: job.id in state.programs and state.programs[job.id].is_sampling, 10**10)
+    status = cluster.get_status(job)
+    claim = LedgerQueries(state).build_sampling_claim(state.programs[job.id], waited_s=2)
+    assert claim.remaining_s == pytest.approx(28 - (status.operations_finished_at - status.submitted_at), abs=1e-3)
