@@ -135,6 +135,11 @@ def test_sequential_swaps_with_feed_forward_through_the_ledger_survive_a_partial
     assert run_seed(3_202_137).report.violations == []
 
 
+def test_follower_that_needs_a_snapshot_from_a_slow_leader_stores_the_newest_entries_meanwhile():
+    result = run_seed(5_002_044)
+    assert (result.fault_counts, result.report.violations) == ({"kill": 3, "lasting slow disk": 1}, [])
+
+
 def test_non_voter_that_waits_for_a_slow_disk_does_not_block_the_election():
     result = run_seed(3_002_106)
     assert {"crash", "lasting slow disk"} <= result.fault_counts.keys()

@@ -231,7 +231,9 @@ class Leader:
         holders = [item.peer for item in self._progress.values() if item.is_counted and item.match_index > start_index]
         is_storing = progress.is_counted and now_ns - progress.contact_ns < member.election_timeout_ns
         is_blocked = self._measure_wait_ns(commit_index) > member.election_timeout_ns // _COMMIT_WAIT_DIVISOR
-        if progress.match_index >= commit_index or member.has_quorum([member.name, *holders]):
+        if member.log.durable_index > start_index:
+            holders.append(member.name)
+        if progress.match_index >= commit_index or member.has_quorum(holders):
             progress.detached_sender = None
         elif sender is None and is_storing and is_blocked:
             progress.detached_sender = DetachedSender(member, progress.peer)
