@@ -14,6 +14,7 @@ A generator listed an offered pair only when its credit arrived; it now does so 
 
 An offer's remote end can compute and use a pair of which its generator never learns. The generator now reserves the herald's number in the offer, and the end sends the copy.
 Seed 5000548 showed a leader that reached no relay. Overdue copies now also go to the shard's followers, which take turns to forward the leader's queries.
+In seeds 5002369 and 5002872 the relays had restarted and the leader reached no worker. A silent worker is now queried too, and answers with its own copies and with the heralds that it has received.
 
 **Failed attempts.** Fetched heralds as reports were joined twice, and a slow leader rolled programs back. Fetching a backlog's heralds only after the revocation was up to 0.2 s late.
 

@@ -3,7 +3,9 @@
 import pytest
 
 from qlease.devices.herald_copier import HeraldCopier
+from qlease.devices.relay_client import RelayClient
 from qlease.ledger.herald_recovery import HeraldRecovery
+from qlease.ledger.service import LedgerService
 from qlease.model.layout import get_coordinator
 from qlease.model.node import MILLISECOND, SECOND, Kind
 from qlease.model.relay_choice import list_candidates
@@ -11,7 +13,15 @@ from qlease.verify.pair_checks import ISOLATION_CAUSE
 from qlease.verify.simulated_audit import SimulatedAuditor
 from qlease.verify.simulator import START_UNIX_NS, NetworkFaults
 from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program, wait_for_results
-from tests.verify.test_lost_heralds import crash_worker, isolate_worker, list_heralds, restart_worker
+from tests.verify.test_lost_heralds import (
+    LINK,
+    NETWORK_LATENCY_NS,
+    crash_worker,
+    isolate_worker,
+    list_heralds,
+    restart_worker,
+    wait_for_herald,
+)
 
 # It hosts link 0 and both of its ends, so no other worker receives its heralds.
 WORKER = "worker-0"
@@ -110,6 +120,25 @@ def test_heralds_are_listed_within_the_limit_if_only_a_follower_is_reachable():
     heal_return_path()
     assert auditor.audit_after_recovery().violations == []
     assert_first_epoch_is_listed(cluster, job)
+
+
+@pytest.mark.parametrize("has_crashed", [False, True])
+def test_leader_that_reaches_no_worker_fetches_the_only_record_through_a_follower(monkeypatch, has_crashed):
+    """The record is in the generator's worker, or if that has crashed in the worker of an end."""
+    monkeypatch.setattr(RelayClient, "send_herald_copies", lambda *_, **__: None)
+    monkeypatch.setattr(HeraldCopier, "resend_copies", lambda *_: None)
+    monkeypatch.setattr(LedgerService, "list_suspect_nodes", lambda _: [])
+    cluster = create_cluster(build_line_testbed(4, memory_loss_probability=0), worker_count=None)
+    job = submit_mirror_program(cluster, (1, 2) * 4, gate_count=200)
+    wait_for_results(cluster, job, 5 * SECOND)
+    wait_for_herald(cluster)
+    sent_ns = cluster.time_ns - NETWORK_LATENCY_NS
+    cluster.simulator.partition_network([cluster.find_leader(cluster.groups[1])], cluster.layout.list_workers())
+    if has_crashed:
+        crash_worker(cluster, f"worker-{cluster.layout.link_workers[LINK]}")
+    cluster.simulator.run_for(900 * MILLISECOND)
+    expected_ids = {record.pair_id for record, time_ns in list_heralds(cluster) if time_ns <= sent_ns}
+    assert expected_ids <= {pair.id for pair in cluster.read_pairs(job) if pair.state != "live"}
 
 
 def test_turn_that_is_paused_after_a_herald_has_no_effect(monkeypatch):

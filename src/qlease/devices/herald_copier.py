@@ -1,7 +1,7 @@
 """Sends copies of a worker's heralds to relays, and repeats those that their shard is late to list."""
 
 from collections import defaultdict, deque
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from itertools import takewhile
 from typing import Final
 
@@ -20,10 +20,11 @@ class HeraldCopier:
     `pending` has the copies of the present turn, none of which was computed or born before `oldest_ns`.
     """
 
-    def __init__(self, timeline: Timeline, relay: RelayClient, sweep_ns: int) -> None:
+    def __init__(self, timeline: Timeline, relay: RelayClient, sweep_ns: int, retention_ns: int) -> None:
         self._timeline = timeline
         self._relay = relay
         self._sweep_ns = sweep_ns
+        self._retention_ns = retention_ns
         # By shard, incarnation and the number that would extend the copy.
         self.pending: dict[tuple[int, int, int], HeraldCopy] = {}
         self.oldest_ns = self._resend_ns = timeline.now_ns
@@ -51,7 +52,9 @@ class HeraldCopier:
         copies = list(self.pending.values())
         self.pending.clear()
         for copy in copies:
-            self._sent[copy.shard].append((self._timeline.now_ns, copy))
+            (sent := self._sent[copy.shard]).append((now_ns := self._timeline.now_ns, copy))
+            while now_ns - sent[0][0] > self._retention_ns:
+                sent.popleft()
         return encode_payload(Kind.HERALD_COPIES, copies)
 
     def release_copies(self, shard: int, listed_counts: dict[int, int]) -> None:
@@ -64,13 +67,18 @@ class HeraldCopier:
         if (now_ns := self._timeline.now_ns) < self._resend_ns:
             return
         for shard, sent in self._sent.items():
-            while sent and now_ns - sent[0][0] > 2 * self._sweep_ns:
-                sent.popleft()
-            overdue = takewhile(lambda item: now_ns - item[0] >= self._sweep_ns, sent)
-            if copies := [copy for _, copy in overdue if not self._is_listed(copy)]:
+            if not sent or now_ns - sent[0][0] < self._sweep_ns:
+                continue
+            recent = takewhile(lambda item: now_ns - item[0] <= 2 * self._sweep_ns, reversed(sent))
+            overdue = [copy for sent_ns, copy in recent if now_ns - sent_ns >= self._sweep_ns]
+            if copies := [copy for copy in reversed(overdue) if not self._is_listed(copy)]:
                 self._resend_ns, payload = now_ns + RESEND_INTERVAL_NS, encode_payload(Kind.HERALD_COPIES, copies)
                 self._relay.send_herald_copies(payload, to_all_relays=True)
                 sessions[shard].send_to_followers(payload)
+
+    def iterate_copies(self) -> Iterator[HeraldCopy]:
+        """Yield the sent copies that may be unlisted."""
+        return (copy for sent in self._sent.values() for _, copy in sent)
 
     def get_listed_count(self, shard: int, incarnation: int) -> int:
         return self._listed_counts[shard].get(incarnation, 0)

@@ -19,6 +19,7 @@ from qlease.devices.trace import AnyTrace, PairTrace
 from qlease.devices.turns import INITIAL_WAIT_NS
 from qlease.ledger.finality import compute_timeouts
 from qlease.model.frame import choose_tracking_part
+from qlease.model.herald_copies import compute_retention_ns
 from qlease.model.layout import Layout
 from qlease.model.ledger_api import LATENCY_BUCKETS_MS
 from qlease.model.report_codec import pack_heralds
@@ -113,7 +114,8 @@ class DeviceHost:
         self.runs: dict[int, Run] = {}
         self.sessions: dict[int, ShardSession] = {}
         self.deferred: dict[int, list[Callable[[], None]]] = {}
-        self.copier = HeraldCopier(self.timeline, relay, compute_timeouts(testbed, layout.settings).sweep_ns)
+        sweep_ns = compute_timeouts(testbed, layout.settings).sweep_ns
+        self.copier = HeraldCopier(self.timeline, relay, sweep_ns, compute_retention_ns(layout.testbed))
         self.trace_count = 0
         self.on_time_count = self.late_count = self.added_latency_sum_ns = 0
         self.added_latency_counts = [0] * len(LATENCY_BUCKETS_MS)

@@ -1,11 +1,14 @@
 """Reports the heralds of another worker's generators if that worker reaches neither its shard nor a relay."""
 
 from collections import defaultdict
+from collections.abc import Iterator
 from typing import NamedTuple
 
 from qlease.devices.channel import RECEIVED_HERALD, Channel
 from qlease.devices.host import DeviceHost
 from qlease.devices.shard_session import ShardSession
+from qlease.model.herald_copies import HeraldCopy
+from qlease.model.report_codec import pack_heralds
 from qlease.model.reports import HeraldReport, WitnessReport
 
 
@@ -61,6 +64,19 @@ class HeraldWitness:
                     listed_count = heralds.listed_counts.get(batch.incarnation, 0)
                     self._report_batch(batch, revoked_runs, listed_count, session)
                 heralds.batches = [batch for batch in heralds.batches if batch.rows]
+
+    def iterate_copies(self) -> Iterator[HeraldCopy]:
+        """Yield a copy of each kept herald, for a leader whose grants do not arrive."""
+        for shard, heralds in self._shards.items():
+            session = self._host.sessions[shard]
+            for batch in heralds.batches:
+                for run, key, hop, sequence, link, birth_ns, number in RECEIVED_HERALD.iter_unpack(bytes(batch.rows)):
+                    copy = session.create_herald_copy(
+                        shard, (batch.worker, batch.incarnation), number, birth_ns // 1000
+                    )
+                    (copy.rows,) = pack_heralds([HeraldReport(run, key, hop, sequence, link, birth_ns // 1000, False)])
+                    copy.offset_us = batch.log_offset_ns // 1000
+                    yield copy
 
     def _collect_batches(self) -> None:
         for worker, channel in self._channels.items():

@@ -23,6 +23,7 @@ from qlease.devices.turns import compute_turn_interval_ns
 from qlease.devices.wiring import Wiring
 from qlease.devices.witness import HeraldWitness
 from qlease.ledger.finality import compute_timeouts
+from qlease.model.herald_copies import HeraldStore
 from qlease.model.layout import Layout, get_node_index, get_worker_name
 from qlease.model.ledger_api import GetWorkerStatus, WorkerStatus
 from qlease.model.node import MILLISECOND, SECOND, Environment, Kind
@@ -133,6 +134,10 @@ class Worker:
             for reservation in _reservation_decoder.decode(payload[1:]):
                 if isinstance(source := self._processors[reservation.processor].source, PoolSource):
                     source.accept_reservation(reservation)
+        elif kind == Kind.HERALD_QUERY:
+            store = HeraldStore(self._environment, self._layout.testbed)
+            store.add_copies([*self._witness.iterate_copies(), *self._host.copier.iterate_copies()])
+            store.handle_message(sender, payload)
         elif kind == Kind.REQUEST:
             decode_request(self._environment, sender, payload, _request_decoder)[1].send(self.get_status())
 

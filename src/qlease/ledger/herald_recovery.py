@@ -1,7 +1,7 @@
 """Fetches from the relays the heralds that a worker is late to report, so that they are listed within P5's limit."""
 
 from collections import defaultdict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Set
 from typing import Final
 
 import numpy as np
@@ -10,6 +10,7 @@ from qlease.ledger.commands import ListHeralds, encode_command
 from qlease.ledger.state import LedgerState
 from qlease.ledger.tables import REPORT_ROW
 from qlease.model.herald_copies import HeraldQuery, compute_retention_ns, decode_copies, encode_detour, take_new_rows
+from qlease.model.layout import get_worker_name
 from qlease.model.node import MILLISECOND, Environment, Kind, encode_payload
 from qlease.model.ranges import add_range, list_missing_ranges
 from qlease.model.relay_choice import list_candidates, list_neighbors
@@ -40,14 +41,19 @@ class HeraldRecovery:
         self._query_due_us = 0
         self._shard = state.next_run % state.layout.shard_count
         self._replicas = state.layout.list_ledger_replicas(self._shard)
+        # By worker, the workers of the ends of its links.
+        self._end_workers: defaultdict[int, set[int]] = defaultdict(set)
+        for link, worker in zip(state.testbed.links, state.layout.link_workers, strict=True):
+            self._end_workers[worker].update(state.layout.processor_workers[end] for end in link.ends)
         self._followers = deque(name for name in self._replicas if name != environment.name)
         # By incarnation, the numbers of the heralds that are listed or that this term has queued.
         self._known_numbers: defaultdict[int, list[int]] = defaultdict(list)
 
-    def send_queries(self, now_us: int) -> None:
+    def send_queries(self, now_us: int, silent_workers: Set[int]) -> None:
         """Ask the late workers' relays and the shard's replicas, if a query is due at log time `now_us`.
 
         The followers take turns to forward a second query, in case this leader does not reach a relay.
+        Those of `silent_workers` that have generated or received the heralds are asked too.
         """
         if now_us < self._query_due_us:
             return
@@ -57,7 +63,9 @@ class HeraldRecovery:
             numbers = {item: self._merge_numbers(worker, item) for item in state.record.workers[worker].sequences}
             # The remote end of an offer sends the copy of its pair.
             senders = {worker, *list_neighbors(state.layout, worker)}
-            for holder in set(self._replicas).union(*(list_candidates(state.layout, item) for item in senders)):
+            holders = set(self._replicas).union(*(list_candidates(state.layout, item) for item in senders))
+            holders.update(map(get_worker_name, silent_workers & (senders | self._end_workers[worker])))
+            for holder in holders:
                 numbers_by_holder[holder] |= numbers
         self._followers.rotate()
         for holder, numbers in sorted(numbers_by_holder.items()):

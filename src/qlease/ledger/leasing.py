@@ -281,15 +281,18 @@ class LeaseService:
         state = self._state
         if any(programs[0].record.run is None for programs in self._programs_by_worker.values()):
             self._index_programs()
+        silent_workers = set()
         for worker in self._programs_by_worker:
             contact = self._get_contact(worker)
             contact.silence_ns += elapsed_ns
             self._update_lags(worker, contact, elapsed_ns)
-            if self._is_silent(contact) and state.get_incarnation(worker):
-                self._propose_incarnation(worker, contact, 0)
+            if self._is_silent(contact):
+                silent_workers.add(worker)
+                if state.get_incarnation(worker):
+                    self._propose_incarnation(worker, contact, 0)
             if now_ns >= contact.renewal_due_ns:
                 self._send_grant(worker, now_ns)
-        self.recovery.send_queries(self._replica.read_log_time() // 1000)
+        self.recovery.send_queries(self._replica.read_log_time() // 1000, silent_workers)
         if now_ns >= self._stall_check_ns:
             self._stall_check_ns = now_ns + STALL_CHECK_INTERVAL_NS
             self._update_pacing()

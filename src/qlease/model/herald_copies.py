@@ -5,6 +5,7 @@ whichever way it arrives. Sets of numbers are stored as `ranges` describes.
 """
 
 from collections import OrderedDict, deque
+from collections.abc import Iterable
 from typing import Final
 
 import msgspec
@@ -87,7 +88,7 @@ def take_new_rows(known_numbers: list[int], first_number: int, rows: bytes) -> b
 
 
 class HeraldStore:
-    """The copies on one relay or replica, in memory. Each is kept for at least the retention period."""
+    """The copies on one node, in memory. Each is kept for at least the retention period."""
 
     def __init__(self, environment: Environment, testbed: TestbedSpec) -> None:
         self._environment = environment
@@ -99,7 +100,7 @@ class HeraldStore:
     def handle_message(self, sender: str, payload: bytes) -> None:
         """Store copies, answer a query, or forward a detour. Ignore any other payload."""
         if payload[0] == Kind.HERALD_COPIES:
-            self._add_copies(decode_copies(payload))
+            self.add_copies(decode_copies(payload))
         elif payload[0] == Kind.HERALD_QUERY:
             query = _query_decoder.decode(memoryview(payload)[1:])
             for incarnation in query.known_numbers:
@@ -111,7 +112,7 @@ class HeraldStore:
         elif payload[0] == Kind.HERALD_DETOUR:
             self._environment.send(*_detour_decoder.decode(memoryview(payload)[1:]))
 
-    def _add_copies(self, copies: list[HeraldCopy]) -> None:
+    def add_copies(self, copies: Iterable[HeraldCopy]) -> None:
         now_ns = self._environment.read_clock()
         oldest_ns = now_ns - self._retention_ns
         for copy in copies:
