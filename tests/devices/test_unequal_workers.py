@@ -114,8 +114,19 @@ def test_longest_lookahead_rolls_back_no_other_program():
     assert {(job.status.state, job.status.rollback_count) for job in jobs} == {("completed", 0)}
 
 
-def test_longer_lookahead_allows_for_a_slower_path():
-    run_on_slow_path((2, 4), 120, lookahead_ms=500.0)
+def test_longest_configured_lookahead_leaves_the_time_for_final_states():
+    layout = build_layout(build_line_testbed(4), 2, settings=Settings(trace=True, lookahead_ms=1000.0))
+    cluster = SimulatedCluster(layout, 1)
+    auditor = SimulatedAuditor(cluster)
+    for ends in ((0, 1), (1, 2), (2, 3), (0, 2)):
+        cluster.submit(build_chains(ends, 400, shots=0), at_ns=SECOND)
+    cluster.run_until(2 * SECOND)
+    cluster.crash_node("worker-1")
+    cluster.simulator.run_for(SECOND // 2)
+    cluster.simulator.pause_node(cluster.find_leader(cluster.groups[1]), SECOND)
+    cluster.start_node("worker-1")
+    assert cluster.run_until_done(30 * SECOND)
+    assert auditor.audit_after_recovery().violations == []
 
 
 @pytest.mark.parametrize(("policy", "delay_ms"), [("reserve-ahead", 120), ("reserve-after-herald", 20)])

@@ -22,7 +22,7 @@ from qlease.devices.timeline import Timeline
 from qlease.devices.turns import compute_turn_interval_ns
 from qlease.devices.wiring import Wiring
 from qlease.devices.witness import HeraldWitness
-from qlease.ledger.finality import compute_timeouts
+from qlease.ledger.finality import compute_min_lookahead_ns, compute_timeouts
 from qlease.model.herald_copies import HeraldStore
 from qlease.model.layout import Layout, get_node_index, get_worker_name
 from qlease.model.ledger_api import GetWorkerStatus, WorkerStatus
@@ -89,8 +89,9 @@ class Worker:
         testbed = Testbed(layout.testbed)
         self._max_turn_ns = compute_timeouts(testbed, layout.settings).sweep_ns
         self._timeline = timeline = Timeline(environment.read_clock)
+        lookahead_ms = compute_min_lookahead_ns(testbed, layout.settings) / MILLISECOND
         self._pacing = pacing = Pacing(
-            layout.settings,
+            msgspec.structs.replace(layout.settings, lookahead_ms=lookahead_ms),
             testbed.lifetime_ns,
             layout.worker_count > 1,
             policy.runs_ahead,

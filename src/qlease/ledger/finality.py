@@ -33,6 +33,8 @@ SAMPLER_TAKEOVER_NS: Final = 100 * MILLISECOND
 REPORT_MARGIN_NS: Final = 150 * MILLISECOND
 # A leader that was stalled takes this long to read the reports that have waited for it.
 CATCH_UP_NS: Final = 100 * MILLISECOND
+# Reports wait for the lookahead, so a longer one than this would use up `REPORT_MARGIN_NS` or a pair's time limit.
+MAX_CONFIGURED_LOOKAHEAD_NS: Final = 200 * MILLISECOND
 
 
 class ShardTimeouts(NamedTuple):
@@ -67,6 +69,11 @@ def compute_failover_ns(testbed: Testbed, layout: Layout) -> int:
     return max(election_ns + renewal_ns, MIN_CLAIM_DURATION_NS + SAMPLER_TAKEOVER_NS)
 
 
+def compute_min_lookahead_ns(testbed: Testbed, settings: Settings) -> int:
+    """Return as much of `lookahead_ms` as lets every pair be final in time."""
+    return min(round(settings.lookahead_ms * MILLISECOND), testbed.scale_host_duration(MAX_CONFIGURED_LOOKAHEAD_NS))
+
+
 def compute_timeouts(testbed: Testbed, settings: Settings) -> ShardTimeouts:
     scale_duration = testbed.scale_host_duration
     election_ns = scale_duration(settings.election_timeout_ms * MILLISECOND)
@@ -76,7 +83,7 @@ def compute_timeouts(testbed: Testbed, settings: Settings) -> ShardTimeouts:
     round_trip_ns = 2 * max(processor.one_way_delay_ns for processor in testbed.processors)
     report_lag_ns = scale_duration(MAX_REPORT_INTERVAL_NS + MAX_HOLD_NS + REPORT_MARGIN_NS) + round_trip_ns
     # A report waits for the times in its rows, which devices compute in advance.
-    report_lag_ns += max(testbed.lifetime_ns, round(settings.lookahead_ms * MILLISECOND))
+    report_lag_ns += max(testbed.lifetime_ns, compute_min_lookahead_ns(testbed, settings))
     catch_up_ns = max(limit_ns - failover_ns, report_lag_ns + CATCH_UP_NS)
     return ShardTimeouts(
         election_ns,

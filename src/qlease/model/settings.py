@@ -45,6 +45,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     latency_margin_ms: Annotated[float, Meta(ge=0)] = 4.0
     # How far ahead of the real clock a worker computes, which is the stall that costs it nothing. A program's first
     # operations can wait this long for a busy link. Neither this nor the next is stretched by `time_scale`.
+    # More than 200 ms, times a `time_scale` above 1, counts as that much, because final states wait for it.
     lookahead_ms: Annotated[float, Meta(ge=0, le=1000)] = 40.0
     # The shortest sleep of a worker. Longer sleeps save wakeups.
     worker_tick_us: Annotated[float, Meta(ge=0)] = 1000.0
