@@ -12,5 +12,7 @@ Suspected by an independent model, and reproduced in the simulator. With `succes
 
 The factors enter estimates and deadlines only. Placement is unchanged.
 
+None of the 377 is late now, and the latest takes 0.88 of its deadline. The simulator counts no CPU time.
+
 Tests: `test_tightest_deadline_is_met_on_fast_links`, `test_tightest_deadline_is_met_where_slots_limit_the_rate_of_a_link` and
 `test_tightest_deadline_allows_for_the_variance_of_a_slow_pair` in `tests/verify/test_deadlines.py`.

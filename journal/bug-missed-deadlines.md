@@ -27,3 +27,15 @@ Tried and dropped:
 - Fewer overlapping bookings at processors with few slots. With two slots the program still took 2.4 to 4.6 times its estimate.
 
 Tests: `tests/scheduler/test_deadline_guard.py` and `tests/verify/test_deadlines.py`.
+
+## Admitted share
+
+`python -m tests.verify.deadline_mixes 0 100 COORDINATORS`, before and after the fixes for [elections](bug-deadline-missed-after-election.md) and
+[fast links](bug-deadline-missed-on-fast-links.md). With three coordinators, the leaders crash once in each mix. Cells give the admitted of 620 deadlines, and the missed.
+
+| Coordinators | Before | After |
+|---|---|---|
+| 1 | 382 (62%); 1 | 360 (58%); 0 |
+| 3 | 386 (62%); 2 | 272 (44%); 0 |
+
+Three in five of these deadlines are at most twice the idle estimate, and many programs take a fraction of a second, so the failover often does not fit.
