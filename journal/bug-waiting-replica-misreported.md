@@ -1,11 +1,11 @@
 # A waiting replica was reported as missing, with a hint that could lose data
 
-Suspected by an independent model, testing upgrades.
+Found by two independent models, testing upgrades and restores.
 
 ## How it showed
 
 A deployment was upgraded with one coordinator dead and another far behind. The two running replicas share no log entry, so both wait. Each logged that an empty directory should replace
-its own, also the one with the only current data. `cluster status` and the 503 said that they did not answer and should be started.
+its own, also the one with the only current data. `cluster status` and the 503 said that they did not answer and should be started, and `doctor` found no problem.
 
 ## Cause
 
@@ -14,7 +14,7 @@ One hint served every refused log, and a waiting replica answered no status requ
 ## Fix
 
 The hint names the silent peer to start, the replica with the longest log, and the one whose files to move away. A waiting replica answers a status request with its reason, which
-`cluster status`, `/statusz` and the 503 show. That includes the waits of restored and of erased replicas.
+`cluster status`, `doctor`, `/statusz` and the 503 show. That includes the waits of restored and of erased replicas.
 
 The wait itself stays. Without a third log, a replica that has fallen behind cannot be told from a directory of another cluster.
 

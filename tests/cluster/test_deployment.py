@@ -348,6 +348,8 @@ def test_erased_groups_start_empty_only_if_forced(tmp_path, evidence):
         wait_until(lambda: is_listening(cluster.config.addresses["gateway-0-c0"]))
         assert "Restore a backup" in read_error_message(cluster, f"/v1/programs/{program_id}", 503)
         assert "catalog has had data" in run_qlease("cluster", "status", "--data-dir", tmp_path / "plan").stdout
+        if evidence == "marker":
+            assert any("ledger-0 is unavailable" in problem for problem in examine_cluster(cluster).problems)
         for host in hosts[:2]:
             run_qlease("cluster", "force-recovery", "--accept-data-loss", "--data-dir", tmp_path / host)
         cluster.wait_until_ready()

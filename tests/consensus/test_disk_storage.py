@@ -1,17 +1,20 @@
 """Storage, inspection and backup on a real directory."""
 
 import contextlib
+import os
 import shutil
 import sqlite3
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 
 from qlease.consensus.disk_storage import RECORDS_FILE, DiskStorage, release_disk_space, request_force_recovery
 from qlease.consensus.encoding import StorageError, encode_frame
 from qlease.consensus.inspection import copy_replica, load_memory_disk, load_replica, needs_migration
+from qlease.consensus.rows import build_row
 from tests.consensus.disk_replica import DiskReplica
 from tests.consensus.harness import RECORD_KEY_COUNT, Group, ListMachine, get_record_write
 
@@ -175,3 +178,49 @@ def test_deleting_64_mib_does_not_grow_the_write_ahead_log_beyond_its_usual_size
             records.delete(key)
         node.wait_for_writes()
         assert (tmp_path / f"{RECORDS_FILE}-wal").stat().st_size < 40 << 20
+
+
+def write_large_rows(node):
+    rows = [build_row(f"large/{index}", "", 0, 1, Random(index).randbytes(64 << 10)) for index in range(32)]
+    node.storage.records.writer.write_rows(rows)
+    return rows
+
+
+def test_replayed_rows_take_no_disk_space_but_replace_a_damaged_value(tmp_path):
+    with DiskReplica(tmp_path) as node:
+        rows, table = write_large_rows(node), node.storage.records.writer
+        with table.connection:
+            table.connection.execute("UPDATE records SET value = x'00' WHERE key = ?", (rows[0].key,))
+        table.truncate_wal()
+        table.write_rows(rows)
+        assert (tmp_path / f"{RECORDS_FILE}-wal").stat().st_size < 256 << 10
+        assert [table.get_row(row.key) for row in rows] == rows
+
+
+def test_checkpoint_before_a_start_runs_only_if_it_fits(tmp_path, monkeypatch):
+    with DiskReplica(tmp_path / "running") as node:
+        write_large_rows(node)
+        path = shutil.copytree(tmp_path / "running", tmp_path / "stopped") / RECORDS_FILE
+    for free_bytes, is_expected in ((1 << 20, False), (4 << 20, True)):
+        monkeypatch.setattr(shutil, "disk_usage", lambda _, free=free_bytes: SimpleNamespace(free=free))
+        release_disk_space(path.parent)
+        assert (path.stat().st_size > 1 << 20) == is_expected
+
+
+def test_replica_opens_on_a_read_only_file_system_and_exits_once_it_is_writable(directory, monkeypatch):
+    with DiskReplica(directory) as node:
+        node.commit([b"new"])
+        node.wait_for_writes()
+        last_index = node.storage.log.last_index
+    with monkeypatch.context() as patches:
+        patches.setattr(os, "statvfs", lambda _: SimpleNamespace(f_flag=os.ST_RDONLY))
+        patches.setattr(os, "access", lambda _, mode: not mode & os.W_OK)
+        patches.setattr(os, "truncate", None)
+        storage = DiskStorage(directory, [].append)
+        storage.check_health()
+    with contextlib.closing(storage):
+        assert storage.log.last_index == last_index
+        with pytest.raises(OSError, match="Read-only"):
+            storage.records.writer.write_rows([])
+        with pytest.raises(StorageError, match="writable again"):
+            storage.check_health()

@@ -7,7 +7,7 @@ import pytest
 
 from qlease.compiler.pipeline import compile_payload
 from qlease.model.batch import derive_member_id
-from qlease.model.catalog_api import AdmitBatch, RenewAdmissions
+from qlease.model.catalog_api import AdmitBatch, AdmitProgram, RenewAdmissions
 from qlease.model.errors import OverloadedError, UnavailableError
 from qlease.model.ledger_api import CreateProgram, GetProgram
 from qlease.model.program import derive_program_id
@@ -148,6 +148,22 @@ def test_admissions_are_renewed_while_the_programs_are_stored(gateway, cluster, 
     event.set()
     assert submission.result().status_code == 201
     assert cluster.list_requests(RenewAdmissions)[0].program_ids == MEMBER_IDS
+
+
+@pytest.mark.parametrize(
+    ("path", "body", "request_type"),
+    [("/v1/batches", BODY, AdmitBatch), ("/v1/programs", {"source": "H 0\nCX 0 1\nM 0 1"}, AdmitProgram)],
+)
+def test_admission_that_may_have_lapsed_is_decided_again(gateway, cluster, monkeypatch, path, body, request_type):
+    async def delay_and_then_refuse(_request):
+        if len(cluster.list_requests(request_type)) > 1:
+            raise OverloadedError("quota: another program took the room", 1.0, "quota")
+        await asyncio.sleep(0.1)
+
+    monkeypatch.setattr("qlease.gateway.submission.ADMISSION_LAPSE_S", 0.05, raising=False)
+    cluster.interceptors[request_type] = delay_and_then_refuse
+    assert_error(gateway.alice.post(path, json=body), 429, "overloaded", "quota")
+    assert not cluster.programs
 
 
 def test_stream_limit_never_reports_an_accepted_batch_as_refused(start_gateway):

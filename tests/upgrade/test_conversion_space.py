@@ -37,6 +37,19 @@ def test_start_without_room_for_all_replicas_converts_none(history, monkeypatch)
     assert estimate_migration_bytes(replicas[0]) == 0
 
 
+@pytest.mark.parametrize("wal_mib", [8, 33])
+def test_conversion_extends_the_database_by_no_more_than_the_estimate(history, tmp_path, wal_mib):
+    source = history.directory / "nodes/ledger-0-c0"
+    with contextlib.closing(sqlite3.connect(source / RECORDS_FILE)) as connection:
+        connection.execute("PRAGMA wal_autocheckpoint = 0")
+        with connection:
+            connection.execute("INSERT INTO records VALUES ('blob/a', '', 0, 1, 0, NULL, zeroblob(?))", [wal_mib << 20])
+        path = shutil.copytree(source, tmp_path / "stopped") / RECORDS_FILE
+    estimate, size = estimate_migration_bytes(path.parent), path.stat().st_size
+    with contextlib.closing(DiskStorage(path.parent, [].append)):
+        assert not needs_migration(path.parent) and path.stat().st_size - size < estimate
+
+
 @pytest.mark.parametrize("rows_per_program", [1, 5, 1000])
 def test_estimate_covers_the_write_ahead_log_and_the_checkpoint(history, rows_per_program):
     path, random = history.directory / "nodes/ledger-0-c0" / RECORDS_FILE, Random(0)

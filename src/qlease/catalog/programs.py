@@ -8,7 +8,7 @@ from qlease.catalog.shards import ShardFollower
 from qlease.catalog.state import CatalogEntry, CatalogState, PutProgram, RemovePrograms, encode_command
 from qlease.catalog.timeouts import TimeoutMonitor
 from qlease.consensus.replica import Replica
-from qlease.model.catalog_api import AdmitProgram
+from qlease.model.catalog_api import ADMISSION_LAPSE_S, AdmitProgram
 from qlease.model.layout import Layout
 from qlease.model.ledger_api import PlaceProgram, ProgramDemand, ProgramProgress
 from qlease.model.node import MICROSECOND, SECOND, Environment
@@ -22,9 +22,6 @@ from qlease.scheduler.policy import PlacementPolicy
 from qlease.scheduler.table import ProgramTable, ScheduledProgram
 from qlease.transport.client import RequestClient
 
-# An admission whose program has not appeared in its shard this long after its last renewal is released. If it appears
-# later, it is adopted.
-ADMISSION_LAPSE_S = 3.0
 # Backlogs need no finer resolution of a program's progress, and each step costs an update of the loads.
 # The step therefore grows with the number of running programs.
 _MIN_PROGRESS_STEP = 0.05

@@ -102,14 +102,10 @@ def reset_cluster_admin_token(data_directory: DataDirectoryOption) -> None:
 
 def run_doctor(data_directory: DataDirectoryOption, as_json: JsonOption = False) -> None:
     """Measure round trips, timer error, fsync and CPU on every host, and say which routes and goodput they allow."""
-    from qlease.cluster.config import list_replicas
     from qlease.cluster.doctor import examine_cluster
 
     cluster = open_handle(data_directory)
     cluster.check_connection()
-    if not cluster.config.is_local:
-        # The query marks the groups that have data in the plan's directory.
-        cluster.query_replicas(list_replicas(cluster.layout))
     report = examine_cluster(cluster)
     if as_json:
         print_json(report)

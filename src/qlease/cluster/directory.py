@@ -80,11 +80,11 @@ def _copy_owner(source: Path, descriptor: int) -> None:
 
 @contextlib.contextmanager
 def tolerate_full_disk(path: Path) -> Iterator[None]:
-    """Skip a write of `path` that finds no space. A cluster must start on a full disk, so that users can free it."""
+    """Skip a write of `path` to a full or read-only disk. A cluster must start there, so that users can free space."""
     try:
         yield
     except OSError as error:
-        if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+        if error.errno not in (errno.ENOSPC, errno.EDQUOT, errno.EROFS):
             raise
         logger.warning("cannot write %s: %s", path, error.strerror)
 

@@ -56,7 +56,11 @@ def examine_cluster(cluster: ClusterHandle) -> DoctorReport:
     silent_names += [name for name in chosen_names if name not in measurements]
     connectivity = check_connectivity(cluster, reachable)
     silent_names += [name for name in connectivity.silent_names if name not in silent_names]
-    return judge_measurements(cluster.config, measurements, silent_names, connectivity)
+    report = judge_measurements(cluster.config, measurements, silent_names, connectivity)
+    # A replica that waits, or whose group has no leader, still answers every probe.
+    nodes = cluster.list_nodes()
+    waits = [f"{node.name} waits: {node.wait_reason}" for node in nodes if node.wait_reason]
+    return msgspec.structs.replace(report, problems=report.problems + (cluster.list_outages(nodes) or waits)[:3])
 
 
 def collect_measurements(

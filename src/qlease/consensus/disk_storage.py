@@ -1,12 +1,15 @@
 """Storage in a real directory, written by two threads and scrubbed by a third."""
 
 import contextlib
+import errno
 import fcntl
 import logging
 import os
 import secrets
+import shutil
+import sqlite3
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from queue import SimpleQueue
 from typing import Final
@@ -16,10 +19,16 @@ from qlease.consensus.encoding import CorruptionError, StorageError
 from qlease.consensus.file_system import DiskFileSystem, sync_path
 from qlease.consensus.job_queue import JobQueue
 from qlease.consensus.record_table import RecordTable
+from qlease.consensus.rows import Row
 from qlease.consensus.salvage import salvage_replica
 from qlease.consensus.scrubber import Scrubber
 from qlease.consensus.storage import DEFAULT_LIMITS, Limits, Storage, StorageChannel
-from qlease.consensus.table_format import connect_database
+from qlease.consensus.table_format import (
+    CHECKPOINT_PAGE_COUNT,
+    compute_checkpoint_growth,
+    connect_database,
+    connect_reader,
+)
 from qlease.consensus.voter_record import VoterRecord
 
 RECORDS_FILE: Final = "records.sqlite"
@@ -27,13 +36,11 @@ CORRUPTION_MARKER_FILE: Final = "records.corrupt"
 _FORCE_RECOVERY_FILE: Final = "force-recovery"
 _READER_CACHED_STATEMENTS: Final = 32
 _SALT_BYTES: Final = 16
-# With a longer write-ahead log, a checkpoint writes each index page once for more rows; see
-# journal/ledger-memory-growth.md. `secure_delete` would write each deleted page to that log.
+# `secure_delete` would write each deleted page to the write-ahead log.
 _WRITER_PRAGMAS: Final = """
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
 PRAGMA secure_delete = FAST;
-PRAGMA wal_autocheckpoint = 8000;
 PRAGMA journal_size_limit = 67108864;
 """
 
@@ -65,6 +72,13 @@ class _WriterThread:
                 return
 
 
+class _UnwritableTable(RecordTable):
+    """Fails as a full disk does. SQLite's own error for a read-only database is also that for a corrupt header."""
+
+    def write_rows(self, rows: Sequence[Row], covered_index: int = 0) -> None:
+        raise OSError(errno.EROFS, os.strerror(errno.EROFS))
+
+
 class DiskStorage(Storage):
     """`call_soon_threadsafe(callback)` must run `callback` on the event loop and then call the node's `advance`."""
 
@@ -81,6 +95,7 @@ class DiskStorage(Storage):
         self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._lock_descriptor: int | None = _lock_directory(self._directory)
         self._corruption: CorruptionError | None = None
+        self._is_read_only = _is_read_only(self._directory)
         self._tables: list[RecordTable] = []
         self._file_systems = [DiskFileSystem(self._directory), DiskFileSystem(self._directory)]
         self._threads = [
@@ -110,6 +125,8 @@ class DiskStorage(Storage):
     def check_health(self) -> None:
         if self._corruption is not None:
             raise CorruptionError(f"{self._directory}: {self._corruption}; a restart rebuilds it from the peers")
+        if self._is_read_only and not _is_read_only(self._directory):
+            raise StorageError(f"{self._directory} is writable again; a restart opens it for writing")
 
     def close(self) -> None:
         """Wait for the running jobs and release the directory. Queued writes were never acknowledged."""
@@ -125,6 +142,13 @@ class DiskStorage(Storage):
 
     def _open_tables(self) -> None:
         marker = self._directory / CORRUPTION_MARKER_FILE
+        if self._is_read_only and not marker.exists():
+            # The replica can still compare its log, without which the first election after a full stop cannot end.
+            for _ in range(3):
+                connection = connect_reader(self._directory / RECORDS_FILE, check_same_thread=False)
+                self._tables.append(table := _UnwritableTable(connection, self._mark_table_corrupt))
+                table.create_schema(is_read_only=True)
+            return
         for path in self._directory.glob(f"{RECORDS_FILE}*"):
             # SQLite's error for such a file is also that for a corrupt header.
             if not os.access(path, os.R_OK | os.W_OK):
@@ -151,6 +175,9 @@ class DiskStorage(Storage):
 
         # The writer caches no statement, because a cached one keeps a copy of its parameters.
         writer = connect(0, None)
+        with writer.detect_corruption():
+            # A migration would otherwise end with a checkpoint, for which the disk may have no room.
+            writer.connection.execute(f"PRAGMA wal_autocheckpoint = {CHECKPOINT_PAGE_COUNT}")
         writer.create_schema(secrets.token_bytes(_SALT_BYTES))
         with writer.detect_corruption():
             writer.connection.executescript(_WRITER_PRAGMAS)
@@ -186,9 +213,19 @@ def request_force_recovery(directory: str | Path) -> None:
 
 def release_disk_space(directory: str | Path) -> None:
     """Shrink the write-ahead log of the stopped replica in `directory`, so that it can start on a full disk."""
-    if (path := Path(directory) / RECORDS_FILE).exists():
-        with contextlib.suppress(CorruptionError), contextlib.closing(connect_database(path)) as connection:
-            RecordTable(connection).truncate_wal()
+    if not (path := Path(directory) / RECORDS_FILE).exists():
+        return
+    with contextlib.suppress(CorruptionError, sqlite3.DatabaseError):
+        with contextlib.closing(connect_reader(path)) as reader:
+            growth_bytes = compute_checkpoint_growth(reader, path)
+        # A checkpoint that fails keeps both the log and the space that it has taken.
+        if growth_bytes <= shutil.disk_usage(path).free:
+            with contextlib.closing(connect_database(path)) as connection:
+                RecordTable(connection).truncate_wal()
+
+
+def _is_read_only(directory: Path) -> bool:
+    return bool(os.statvfs(directory).f_flag & os.ST_RDONLY)
 
 
 def _lock_directory(directory: Path) -> int:

@@ -101,8 +101,10 @@ class DiskFileSystem:
             sync_path(self._directory)
 
     def truncate_file(self, name: str, size: int) -> None:
-        os.truncate(self._directory / name, size)
-        sync_path(self._directory / name)
+        # A replica can start on a read-only file system if its log needs no repair.
+        if (path := self._directory / name).stat().st_size != size:
+            os.truncate(path, size)
+        sync_path(path)
 
     def rename_file(self, source: str, destination: str) -> None:
         self.close()

@@ -26,7 +26,7 @@ from qlease.consensus.recovery import (
     read_snapshot,
 )
 from qlease.consensus.state_machine import Applier, StateMachine
-from qlease.consensus.table_format import TABLE_VERSION, connect_database, estimate_format_1_migration_bytes
+from qlease.consensus.table_format import TABLE_VERSION, connect_reader, estimate_format_1_migration_bytes
 
 _MAX_ATTEMPT_COUNT: Final = 5
 _USER_VERSION_OFFSET: Final = 60
@@ -127,7 +127,7 @@ def estimate_migration_bytes(directory: str | Path) -> int:
             contextlib.suppress(sqlite3.DatabaseError, CorruptionError),
             contextlib.closing(connect_read_only(Path(directory))) as reader,
         ):
-            return estimate_format_1_migration_bytes(reader)
+            return estimate_format_1_migration_bytes(reader, Path(directory) / RECORDS_FILE)
     return 0
 
 
@@ -149,15 +149,7 @@ def verify_replica(directory: str | Path) -> None:
 
 
 def connect_read_only(directory: Path) -> sqlite3.Connection:
-    uri = f"{(directory / RECORDS_FILE).resolve().as_uri()}?mode=ro"
-    if os.access(directory, os.W_OK) or (directory / f"{RECORDS_FILE}-shm").exists():
-        return connect_database(uri, uri=True)
-    # SQLite cannot create the index of its write-ahead log here. Every running replica has one, so nothing writes.
-    if not (directory / f"{RECORDS_FILE}-wal").exists():
-        return connect_database(f"{uri}&immutable=1", uri=True)
-    # In this locking mode the index is in memory, and that VFS takes no lock, which would need write access.
-    (connection := connect_database(f"{uri}&vfs=unix-none", uri=True)).execute("PRAGMA locking_mode = EXCLUSIVE")
-    return connection
+    return connect_reader(directory / RECORDS_FILE)
 
 
 def _replay_log(

@@ -27,6 +27,7 @@ _MATCH_KEYS: Final = "FROM (VALUES {}) CROSS JOIN records ON key = column1"
 # The writer thread waits for the interpreter lock after each row that it fetches, so this returns one.
 _SELECT_HEADERS: Final = f"SELECT json_group_array(json_array({HEADER_COLUMNS})) {_MATCH_KEYS}"
 _DELETE_ROWS: Final = f"DELETE FROM records WHERE rowid IN (SELECT records.rowid {_MATCH_KEYS})"
+_SELECT_EQUAL_KEYS: Final = f"SELECT json_group_array(key) {_MATCH_KEYS} WHERE value IS column2"
 _INSERT_ROWS: Final = "INSERT INTO records VALUES {}"
 # It also waits several times per statement. Every SQLite accepts this many parameters.
 _PARAMETERS_PER_STATEMENT: Final = 999
@@ -135,12 +136,20 @@ class RecordTable:
                 self.check_lookups(row)
 
     def write_rows(self, rows: Sequence[Row], covered_index: int = 0) -> None:
-        """Store `rows`, whose keys differ, in one durable transaction. A row never replaces a later version."""
+        """Store `rows`, whose keys differ, in one durable transaction. A row never replaces a later version.
+
+        Equal rows are not written again, so the replay at a start needs no disk space.
+        """
         with self._open_transaction() as state:
             stored = self._read_headers([row.key for row in rows])
+            equal_keys = self._select_equal_values(
+                [row for row in rows if row.key in stored and stored[row.key] == row.header]
+            )
             added = []
             for row in rows:
-                if row.key in stored and stored[row.key].version > row.version:
+                if row.key in equal_keys:
+                    del stored[row.key]
+                elif row.key in stored and stored[row.key].version > row.version:
                     # Damage must not suppress a write.
                     self.get_row(stored.pop(row.key).key)
                 else:
@@ -210,6 +219,11 @@ class RecordTable:
         cursors = self._execute_with_values(_SELECT_HEADERS, [(key,) for key in keys])
         batches = (msgspec.json.decode(cursor.fetchone()[0], type=list[RowHeader]) for cursor in cursors)
         return {header.key: header for batch in batches for header in batch}
+
+    def _select_equal_values(self, rows: list[Row]) -> set[str]:
+        """Return the keys of those `rows` whose value is stored intact."""
+        cursors = self._execute_with_values(_SELECT_EQUAL_KEYS, [(row.key, row.compressed_value) for row in rows])
+        return {key for cursor in cursors for key in msgspec.json.decode(cursor.fetchone()[0], type=list[str])}
 
     def _replace_rows(self, state: TableState, added: list[Row], removed: list[RowHeader], **fields: int) -> TableState:
         # SQLite merges sparse pages after a DELETE, but not after an UPDATE that shrinks a row.

@@ -1,5 +1,6 @@
 """The stored format of the record database, its migration, and which of SQLite's errors mean that it is corrupt."""
 
+import os
 import sqlite3
 from collections.abc import Iterator
 from pathlib import Path
@@ -37,6 +38,9 @@ COMMIT;
 _STATE_HEADER: Final = encode_frame(("qlease", TABLE_VERSION))
 _HEADERS_PER_BATCH: Final = 20_000
 # Upper estimates; see journal/bug-upgrade-on-full-disk.md.
+# With a longer write-ahead log, a checkpoint writes each index page once for more rows; see
+# journal/ledger-memory-growth.md.
+CHECKPOINT_PAGE_COUNT: Final = 8000
 _MIN_TREE_BYTES: Final = 64 << 10
 _TREE_BYTES_PER_ROW: Final = 90
 _TREE_BYTES_PER_LISTED_ROW: Final = 200
@@ -88,6 +92,20 @@ def connect_database(database: str | Path, **options: Any) -> sqlite3.Connection
         raise
 
 
+def connect_reader(path: Path, **options: Any) -> sqlite3.Connection:
+    """Open the database `path` for reading, also in a read-only directory."""
+    uri = f"{path.resolve().as_uri()}?mode=ro"
+    if os.access(path.parent, os.W_OK) or Path(f"{path}-shm").exists():
+        return connect_database(uri, uri=True, **options)
+    # SQLite cannot create the index of its write-ahead log here. Every running writer has one, so nothing writes.
+    if not Path(f"{path}-wal").exists():
+        return connect_database(f"{uri}&immutable=1", uri=True, **options)
+    # In this locking mode the index is in memory, and that VFS takes no lock, which would need write access.
+    connection = connect_database(f"{uri}&vfs=unix-none", uri=True, **options)
+    connection.execute("PRAGMA locking_mode = EXCLUSIVE")
+    return connection
+
+
 def convert_row(columns: object) -> Row:
     return msgspec.convert(columns, Row, builtin_types=[bytes])
 
@@ -135,11 +153,21 @@ def prepare_schema(connection: sqlite3.Connection, salt: bytes, is_read_only: bo
             _migrate_format_1(connection, salt, "main")
 
 
-def estimate_format_1_migration_bytes(connection: sqlite3.Connection) -> int:
-    """The digest tree is in the write-ahead log and, after a checkpoint, also in the database."""
+def compute_checkpoint_growth(connection: sqlite3.Connection, path: Path) -> int:
+    """Return the bytes by which a checkpoint extends the database `path`, before it can free the write-ahead log."""
+    query = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"
+    return max(int(connection.execute(query).fetchone()[0]) - path.stat().st_size, 0)
+
+
+def estimate_format_1_migration_bytes(connection: sqlite3.Connection, path: Path) -> int:
+    """The digest tree is in the write-ahead log and, after a checkpoint, in the database with the log's other pages."""
     (row_count,) = connection.execute("SELECT count(*) FROM records").fetchone()
     (listed_count,) = connection.execute("SELECT count(*) FROM records WHERE category IS NOT NULL").fetchone()
-    return int(2 * (_MIN_TREE_BYTES + row_count * _TREE_BYTES_PER_ROW + listed_count * _TREE_BYTES_PER_LISTED_ROW))
+    tree_bytes = int(_MIN_TREE_BYTES + row_count * _TREE_BYTES_PER_ROW + listed_count * _TREE_BYTES_PER_LISTED_ROW)
+    wal_bytes = wal_path.stat().st_size if (wal_path := Path(f"{path}-wal")).exists() else 0
+    (page_bytes,) = connection.execute("PRAGMA page_size").fetchone()
+    has_checkpoint = wal_bytes + tree_bytes >= CHECKPOINT_PAGE_COUNT * page_bytes
+    return 2 * tree_bytes + (compute_checkpoint_growth(connection, path) if has_checkpoint else 0)
 
 
 def _migrate_format_1(connection: sqlite3.Connection, salt: bytes, schema: str) -> None:

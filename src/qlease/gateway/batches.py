@@ -57,9 +57,9 @@ class BatchSubmitter:
                 error_type = UnavailableError if attempt.request.may_be_retry else OverloadedError
                 message = f"shard: ledger shard {shard}, which would store a part of the batch, is unreachable"
                 raise error_type(message, 1.0, "shard")
-        await submitter.admit_batch(attempts, compiled)
+        admission = await submitter.admit_batch(attempts, compiled)
         async with submitter.hold_admissions(attempts):
-            first_program = await submitter.create_program(attempt, compiled[0].program)
+            first_program = await submitter.create_program(attempt, compiled[0].program, admission)
             if len(list_member_ids(first_program)) != len(compiled):
                 raise UnavailableError("another request with this key has divided the batch differently")
             members = BatchMembers([item.program_id for item in attempts], {first_program.id: first_program})

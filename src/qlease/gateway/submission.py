@@ -26,6 +26,7 @@ from qlease.gateway.refusals import ConnectionHistory, convert_refusal, offer_re
 from qlease.ledger.blob_client import upload_program
 from qlease.model.blobs import PackedBlob
 from qlease.model.catalog_api import (
+    ADMISSION_LAPSE_S,
     AdmitBatch,
     AdmitProgram,
     BatchMember,
@@ -74,6 +75,14 @@ MAX_KEY_ATTEMPT_COUNT = 32
 MAX_REQUEST_AGE_S = 0.9 * REFUSAL_LIFETIME_S
 # A sixth of the time after which the catalog lets an admission lapse.
 RENEWAL_INTERVAL_S = 0.5
+
+
+class Admission(NamedTuple):
+    """The catalog's answer to `request`, which was sent at `requested_at` in monotonic time."""
+
+    request: AdmitProgram | AdmitBatch
+    requested_at: float
+    placement: PlaceProgram | None
 
 
 class SubmissionRequest(NamedTuple):
@@ -244,15 +253,16 @@ class Submitter:
                 request.connection.refusal = (program_id, refusal.time_us)
         return status
 
-    async def admit_batch(self, attempts: Sequence[SubmissionAttempt], compiled: Sequence[CompileResponse]) -> None:
+    async def admit_batch(
+        self, attempts: Sequence[SubmissionAttempt], compiled: Sequence[CompileResponse]
+    ) -> Admission:
         """Get admissions for all programs or for none. They lapse unless `create_program` follows."""
         identity, demands = attempts[0].request.identity, list(dict.fromkeys(item.demand for item in compiled))
         members = [
             BatchMember(attempt.program_id, demands.index(item.demand), item.memory_bytes)
             for attempt, item in zip(attempts, compiled, strict=True)
         ]
-        request = AdmitBatch(members, identity.user.name, demands, identity.token_hash)
-        await self._backend.call_catalog(request, NoneType)
+        return await self._request_admission(AdmitBatch(members, identity.user.name, demands, identity.token_hash))
 
     @contextlib.asynccontextmanager
     async def hold_admissions(self, attempts: Sequence[SubmissionAttempt]) -> AsyncIterator[None]:
@@ -271,11 +281,16 @@ class Submitter:
             task.cancel()
 
     async def create_program(
-        self, attempt: SubmissionAttempt, program: PackedBlob, placement: PlaceProgram | None = None
+        self, attempt: SubmissionAttempt, program: PackedBlob, admission: Admission | None = None
     ) -> ProgramStatus:
-        """Store an admitted program in its shard."""
+        """Store an admitted program in its shard. The first of a submission needs its `admission` to hold."""
         identity, replicas = attempt.request.identity, self._backend.get_replicas(attempt.program_id)
         program = await upload_program(self._backend, replicas, attempt.program_id, identity.user.name, program)
+        lapse_s = ADMISSION_LAPSE_S * max(self._backend.layout.testbed.time_scale, 1.0)
+        if admission is not None and self._read_clock() - admission.requested_at > lapse_s:
+            # If this gateway was paused or cut off, the catalog has given the room to another program.
+            admission = await self._request_admission(admission.request)
+        placement = admission.placement if admission else None
         try:
             return await self._send_creation(attempt, identity, program, placement)
         except StaleCredentialsError:
@@ -333,10 +348,14 @@ class Submitter:
         if has_waited and not is_large and (status := await self.find_program(attempt)):
             return status
         token_hash = attempt.request.identity.token_hash
-        admission = AdmitProgram(attempt.program_id, user.name, compiled.demand, token_hash, compiled.memory_bytes)
-        placement = await self._backend.call_catalog(admission, PlaceProgram | None)
+        request = AdmitProgram(attempt.program_id, user.name, compiled.demand, token_hash, compiled.memory_bytes)
+        admission = await self._request_admission(request)
         async with self.hold_admissions([attempt]):
-            return await self.create_program(attempt, compiled.program, placement)
+            return await self.create_program(attempt, compiled.program, admission)
+
+    async def _request_admission(self, request: AdmitProgram | AdmitBatch) -> Admission:
+        requested_at = self._read_clock()
+        return Admission(request, requested_at, await self._backend.call_catalog(request, PlaceProgram | None))
 
     async def _send_creation(
         self, attempt: SubmissionAttempt, identity: Identity, program: PackedBlob, placement: PlaceProgram | None

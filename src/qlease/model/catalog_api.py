@@ -10,6 +10,10 @@ import msgspec
 
 from qlease.model.program import Demand, Placement
 
+# An admission whose program has not appeared in its shard this long after its last renewal is released. If it appears
+# later, it is adopted.
+ADMISSION_LAPSE_S = 3.0
+
 
 class User(msgspec.Struct, frozen=True):
     """`weight` is the user's fair share. `max_active_programs` limits queued plus running programs."""
