@@ -108,6 +108,20 @@ def test_commit_latency_is_refused_for_good_only_after_a_leader_has_measured_it_
         cluster.admit_program(build_demand(pinned=(0, 3)))
 
 
+@pytest.mark.xfail(
+    reason="a shard stores a delayed creation whose admission has lapsed", raises=AssertionError, strict=True
+)
+def test_delayed_creation_does_not_exceed_the_quota():
+    cluster = CatalogCluster()
+    cluster.call(CreateUser(User("user", max_active_programs=1), b"token"), User)
+    delayed_id = cluster.admit_program()
+    cluster.run_for(5)
+    cluster.submit_program()
+    cluster.create_program(delayed_id, build_demand())
+    cluster.run_for(2)
+    assert cluster.get_status().running_count == 1
+
+
 def test_program_that_has_just_finished_does_not_count_toward_the_quota():
     cluster = CatalogCluster()
     cluster.call(CreateUser(User("user", max_active_programs=1), b"token"), User)

@@ -1,7 +1,7 @@
 """Keeps apart the replicas from before and after a deployment's restore.
 
-A restore forks a group's log, and both branches use the same terms and indices. See
-journal/bug-replica-from-before-restore.md.
+A restore forks a group's log, and both branches use the same terms and indices. Unlike the comparison of log times in
+`consensus.history`, an ID needs no correct wall clock. See journal/bug-replica-of-abandoned-history.md.
 """
 
 import asyncio
