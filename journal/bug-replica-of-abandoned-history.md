@@ -16,10 +16,10 @@ A restore forks the history, and both branches count on from the same term and i
 | Option | Verdict |
 |---|---|
 | Raise the term by a large step at a restore | Stops the takeover, but a transfer would merge the two branches' rows, and two restores of one backup collide |
-| A branch ID in a file | Chosen for a deployment's restore, which already waits for every peer. It needs no clock, but misses forced recovery |
+| A branch ID in a file | Built in 83692f2 and removed. It needs no clock, but misses forced recovery and earlier restores, and empty replicas must take it from a peer before their first entry |
 | Bind a directory to its host's epoch | Misses a disk that was rolled back in place |
 | Compare logs with the peers before each start | Every restart would wait for a majority, and a replica that is only far behind has no entry in common either |
-| Compare log times in the protocol | Chosen for every other fork |
+| Compare log times in the protocol | Chosen |
 
 ## Fix
 
@@ -28,8 +28,7 @@ Snapshots already kept the 32 longest gaps between terms for retention, and now 
 
 A replica drops every message of a peer whose points contradict its own, and exits once a majority does. It changes none of its files, because it may have the only copy of what the restore gave up.
 
-A deployment's restored replica also stores a random `history-id` before it joins, and empty replicas take it from the first peer that they meet. Replicas with different IDs end their handshake.
-One that then finds a majority with another ID moves its files to `unverified-*` and is refilled, which also repairs a corrupt ID. Data that was never restored has the empty ID, so no file is converted.
+For 10 s before each exit, it answers status requests with the reason.
 
 ## Cost
 
@@ -37,9 +36,9 @@ An append grows by about 20 bytes, and 13 for each of up to 32 earlier terms. A 
 
 ## Limits
 
-A fork without a `history-id`, such as a forced recovery, is not recognized if the wall clocks were behind the abandoned history, or if 32 longer gaps have followed and the leader has compacted the abandoned replica's last index.
+The fork is not recognized if the wall clocks at the restore were behind the abandoned history, or if 32 longer gaps have followed and the leader has compacted the abandoned replica's last index.
 
 ## Tests
 
 `tests/consensus/test_forked_history.py`. Without the fix, the returning replica is accepted in 25 of its 40 cases, and makes a healthy one crash in 8. The tester's case on real processes keeps all ten programs.
-`test_replica_of_another_history_is_set_aside_and_refilled` in `tests/cluster/test_deployment.py` covers the ID.
+`test_replica_from_before_a_restore_stays_out_until_it_is_emptied` in `tests/cluster/test_deployment.py` runs such a case.

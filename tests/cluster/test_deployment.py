@@ -21,9 +21,9 @@ from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.doctor import examine_cluster
 from qlease.cluster.group_markers import MARKER_DIRECTORY
 from qlease.cluster.host_epochs import EPOCHS_FILE, MEMORY_COPY_SUFFIX
-from qlease.cluster.identity import IDENTITY_FILE, UNVERIFIED_PREFIX
+from qlease.cluster.identity import IDENTITY_FILE
 from qlease.cluster.launcher import open_cluster
-from qlease.cluster.partial_restore import HISTORY_FILE, PENDING_FILE
+from qlease.cluster.partial_restore import PENDING_FILE
 from qlease.cluster.voter_records import get_record_path
 from qlease.model.errors import QleaseError
 from qlease.model.testbed_file import write_testbed
@@ -356,8 +356,7 @@ def test_erased_groups_start_empty_only_if_forced(tmp_path, evidence):
         run_circuit(cluster)
 
 
-@pytest.mark.parametrize("fault", ["directory from before the restore", "corrupt history ID"])
-def test_replica_of_another_history_is_set_aside_and_refilled(tmp_path, fault):
+def test_replica_from_before_a_restore_stays_out_until_it_is_emptied(tmp_path):
     hosts = list(write_plan(tmp_path, "--no-tls")["hosts"])
     cluster = open_cluster(tmp_path / "plan")
     # The preferred leader of the shard, which a higher term would also elect.
@@ -382,12 +381,14 @@ def test_replica_of_another_history_is_set_aside_and_refilled(tmp_path, fault):
     with run_hosts():
         program_ids.append(run_circuit(cluster))
         (host_handle := open_cluster(tmp_path / hosts[0])).stop_node(directory.name)
-        if fault == "corrupt history ID":
-            os.truncate(directory / HISTORY_FILE, 5)
-        else:
-            replace_directory(tmp_path / "old", directory)
+        replace_directory(tmp_path / "old", directory)
+        segments = {path: path.read_bytes() for path in directory.glob("log-*")}
         host_handle.start_node(directory.name)
-        wait_until(lambda: any(directory.glob(f"{UNVERIFIED_PREFIX}*")), 30)
+        wait_until(lambda: any("other entries" in (node.wait_reason or "") for node in cluster.list_nodes()), 30)
+        host_handle.stop_node(directory.name)
+        assert {path: path.read_bytes() for path in directory.glob("log-*")} == segments
+        shutil.rmtree(directory)
+        host_handle.start_node(directory.name)
         cluster.wait_until_ready()
         wait_until(lambda: any(status.is_leader for status in cluster.query_replicas([directory.name]).values()))
         assert [read_counts(cluster, program_id) for program_id in program_ids] == [{"11": 10}] * 2

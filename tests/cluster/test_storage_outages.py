@@ -4,6 +4,8 @@ import errno
 import os
 import re
 import resource
+import signal
+import threading
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import patch
@@ -11,11 +13,13 @@ from unittest.mock import patch
 import httpx
 import pytest
 
+from qlease.cli.maintenance import force_cluster_recovery
 from qlease.cluster.admin_recovery import reset_admin_token
 from qlease.cluster.doctor import examine_cluster
 from qlease.cluster.launcher import open_cluster, start_cluster
 from qlease.cluster.maintenance import restart_cluster
 from qlease.cluster.recovery_order import select_most_recent_replica
+from qlease.cluster.voter_records import get_record_path
 from qlease.consensus.damage import write_lost_index
 from qlease.consensus.file_system import DiskFileSystem
 from qlease.gateway.backend import Backend
@@ -60,6 +64,22 @@ def test_start_with_every_copy_damaged_ends_and_allows_forced_recovery(tmp_path)
         run_qlease("cluster", "force-recovery", "--accept-data-loss", "--data-dir", tmp_path)
         cluster.wait_until_ready()
         assert read_counts(cluster, program_id) == {"11": 10}
+
+
+@pytest.mark.cluster
+def test_forced_recovery_waits_for_a_replica_that_is_slow_to_start(tmp_path):
+    with start_cluster(tmp_path, OPTIONS) as cluster:
+        group = cluster.layout.list_ledger_replicas(0)
+        for name in group:
+            cluster.stop_node(name)
+            get_record_path(cluster.directory, cluster.config, name).unlink()
+        for name in group[:2]:
+            cluster.start_node(name)
+        os.kill(pid := cluster.get_processes()[group[1]].pid, signal.SIGSTOP)
+        threading.Timer(3, os.kill, (pid, signal.SIGCONT)).start()
+        force_cluster_recovery(tmp_path, accepts_data_loss=True)
+        cluster.wait_until_ready(group[:2], timeout_s=30)
+        run_circuit(cluster)
 
 
 @pytest.mark.cluster

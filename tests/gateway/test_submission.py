@@ -6,9 +6,16 @@ import pytest
 
 from qlease.gateway import digests, submission
 from qlease.model.catalog_api import AdmitProgram, CheckAdmission
-from qlease.model.errors import InvalidInputError, OverloadedError, ProgramRefusedError, UnavailableError
-from qlease.model.ledger_api import CreateProgram, GetProgram, StoredRefusal
+from qlease.model.errors import (
+    AuthenticationError,
+    InvalidInputError,
+    OverloadedError,
+    ProgramRefusedError,
+    UnavailableError,
+)
+from qlease.model.ledger_api import CreateProgram, GetProgram, GetRefusal, StoredRefusal
 from qlease.model.program import FIRST_ATTEMPT_HEADER, derive_program_id
+from qlease.model.tokens import hash_token
 from qlease.transport.pool import ChildExitedError, JobTimeoutError
 from tests.gateway.harness import assert_error, wait_until
 
@@ -95,6 +102,24 @@ def test_concurrent_retries_compile_once(gateway, executor):
     blocker.set()
     assert {retry.result().json()["id"] for retry in retries} == {derive_program_id("alice", "key")}
     assert gateway.pool.sources == ["circuit"]
+
+
+def test_retry_with_a_new_token_does_not_get_the_error_of_the_replaced_one(gateway, executor):
+    async def check_token(request):
+        if request.caller_token_hash != gateway.cluster.token_hashes["alice"]:
+            raise AuthenticationError("the token is unknown or revoked")
+
+    gateway.cluster.interceptors[AdmitProgram] = check_token
+    blocker = gateway.pool.blockers["circuit"] = threading.Event()
+    first = executor.submit(submit_source, gateway.alice, key="key")
+    wait_until(lambda: gateway.pool.sources)
+    gateway.cluster.token_hashes["alice"] = hash_token("new-token")
+    lookup_count = len(gateway.cluster.list_requests(GetRefusal))
+    retry = executor.submit(submit_source, gateway.create_client("new-token"), key="key")
+    wait_until(lambda: len(gateway.cluster.list_requests(GetRefusal)) > lookup_count)
+    gateway.anonymous.get("/healthz")
+    blocker.set()
+    assert (first.result().status_code, retry.result().status_code) == (401, 201)
 
 
 def test_overload_is_refused_before_compilation_after_the_first_refusal(gateway):

@@ -111,7 +111,7 @@ class IdentityChecker:
         """Claim the directory of the stopped replica `name`, after moving obsolete files into a subdirectory."""
         if verdict.state == "obsolete":
             destination = _set_files_aside(self._directory.get_node_directory(name))
-            logger.warning("%s, so it starts empty; its files are in %s", verdict.reason, destination)
+            logger.warning("%s and is older, so it starts empty; its files are in %s", verdict.reason, destination)
         self.claim_replica(name)
 
     def claim_replica(self, name: str) -> None:

@@ -105,7 +105,7 @@ def judge_log(name: str, log: LogReader, peers: Mapping[str, LogSummary | None])
     if unrelated:
         reason = f"{name} has no log entry in common with {', '.join(unrelated)}"
         if any(item.state == "verified" and item.commit_index > log.commit_index for item in unrelated.values()):
-            return Verdict("obsolete", f"{reason} and is older")
+            return Verdict("obsolete", reason)
         commit_indices = {name: log.commit_index} | {peer: item.commit_index for peer, item in unrelated.items()}
         return Verdict("refused", f"{reason}. {_describe_unrelated_logs(commit_indices, silent_names)}")
     if silent_names:

@@ -61,6 +61,18 @@ def force_recovery(cluster: ClusterHandle) -> list[str]:
     return names
 
 
+def wait_for_local_replicas(cluster: ClusterHandle) -> list[str]:
+    """Wait for this machine's replicas that are starting, and return those that run but still do not answer."""
+    cluster.check_protocol_version()
+    deadline, names = time.monotonic() + PRECONDITION_TIMEOUT_S, list_replicas(cluster.layout)
+    while names and time.monotonic() < deadline:
+        processes = cluster.get_processes()
+        names = [name for name in names if name in processes and processes[name].pid]
+        statistics = cluster.query_statistics(names)
+        names = [name for name in names if name not in statistics]
+    return names
+
+
 def restart_workers(cluster: ClusterHandle) -> list[str]:
     """Restart every worker and spare, on any host, and return those that did not answer.
 

@@ -12,7 +12,7 @@ import os
 import signal
 import sys
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import AsyncIterator, Callable, Coroutine
 from functools import partial
 from pathlib import Path
 from typing import Any, Final
@@ -25,10 +25,9 @@ from qlease.cluster.credentials import load_credentials, load_server_context
 from qlease.cluster.directory import ClusterDirectory, create_directory
 from qlease.cluster.garbage import collect_garbage_when_idle
 from qlease.cluster.group_markers import is_group_marked, mark_group_after_first_write
-from qlease.cluster.history_id import SUPERSEDED_FILE, HistoryGuard
 from qlease.cluster.host_epochs import HostEpochs
 from qlease.cluster.identity import IdentityChecker
-from qlease.cluster.log_comparison import StoredPositions, Verdict, summarize_log
+from qlease.cluster.log_comparison import StoredPositions, summarize_log
 from qlease.cluster.log_verification import LogVerifier
 from qlease.cluster.options import count_usable_cores
 from qlease.cluster.partial_restore import PENDING_FILE, confirm_restore, read_data_origin, wait_for_group_data
@@ -36,7 +35,7 @@ from qlease.cluster.probe import ProbeService, RestartRequestedError
 from qlease.cluster.trace_file import TraceWriter
 from qlease.cluster.voter_records import has_voted_before, open_voter_record
 from qlease.cluster.waiting import WaitingNode
-from qlease.consensus.encoding import CorruptionError
+from qlease.consensus.encoding import CorruptionError, ForeignHistoryError
 from qlease.model.errors import InvalidInputError
 from qlease.model.layout import DEVICE_ROLES, Layout, get_role
 from qlease.model.node import Environment, Node
@@ -58,6 +57,8 @@ PROGRAMS_PER_CROWDED_CORE: Final = 0.5
 # A replica's storage thread gets the interpreter lock within this time.
 THREAD_SWITCH_INTERVAL_S: Final = 0.001
 MEMORY_RELEASE_INTERVAL_S: Final = 20.0
+# A replica of an abandoned history tells `cluster status` so for this long, before it exits.
+FOREIGN_HISTORY_REPORT_S: Final = 10.0
 ADDRESS_POLL_INTERVAL_S: Final = 0.25
 # Less than the time after which the supervisor kills a node.
 DRAIN_TIMEOUT_S: Final = 2.0
@@ -228,9 +229,6 @@ async def serve_node(
         probes.summarize_log = partial(summarize_log, probes.router.node.storage.log, "verified")
         probes.has_voted_before = _has_had_data(directory, config, name)
         if not config.is_local:
-            guard = HistoryGuard(list_peers(config.layout, name), data_directory)
-            runner.network.get_history_id, runner.network.accept_history = guard.get_history_id, guard.accept_peer
-            coroutines.append(_restart_if_superseded(guard, addresses, credentials))
             cleanup.callback(asyncio.create_task(mark_group_after_first_write(directory, config, name)).cancel)
         coroutines.append(_release_memory_periodically())
     if not config.is_local:
@@ -241,7 +239,13 @@ async def serve_node(
     await runner.network.listen(config.addresses[name].listen_host, config.addresses[name].port)
     logger.info("started", extra={"pid": os.getpid()})
     cleanup.callback(asyncio.create_task(priorities.lower_session_share(name)).cancel)
-    await _run_until_signal([runner.wait_for_failure(), collect_garbage_when_idle(), *coroutines])
+    try:
+        await _run_until_signal([runner.wait_for_failure(), collect_garbage_when_idle(), *coroutines])
+    except ForeignHistoryError as error:
+        async with _run_waiting_node(name, addresses, credentials, data_directory) as (waiting_node, _):
+            waiting_node.report_wait(error.message)
+            await _run_until_signal([asyncio.sleep(FOREIGN_HISTORY_REPORT_S)])
+        raise
     if isinstance(probes.router, WorkerHost):
         await _drain_workers(runner, probes.router)
 
@@ -259,9 +263,19 @@ async def _drain_workers(runner: SocketRunner, host: WorkerHost) -> None:
         await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
 
 
-async def _restart_if_superseded(guard: HistoryGuard, addresses: AddressBook, credentials: NodeCredentials) -> None:
-    await guard.wait_until_superseded(partial(open_client, credentials, addresses.resolve_address, PROBE_PREFIX))
-    raise RestartRequestedError
+@contextlib.asynccontextmanager
+async def _run_waiting_node(
+    name: str, addresses: AddressBook, credentials: NodeCredentials, data_directory: Path
+) -> AsyncIterator[tuple[WaitingNode, ProbeService]]:
+    """Listen at the address of replica `name`, and answer only probes and status requests."""
+    with contextlib.closing(SocketRunner(name, credentials, addresses.resolve_address)) as runner:
+        probes = ProbeService(runner, credentials, addresses.resolve_address, data_directory)
+        runner.network.get_epoch = addresses.build_epoch_getter(name)
+        runner.handle_probe = probes.handle_message
+        runner.start(node := WaitingNode(runner))
+        address = addresses.config.addresses[name]
+        await runner.network.listen(address.listen_host, address.port)
+        yield node, probes
 
 
 def _has_had_data(directory: ClusterDirectory, config: ClusterConfig, name: str) -> bool:
@@ -278,8 +292,6 @@ async def _wait_until_verified(
     """Keep replica `name` out of its group for as long as it could start or join another history than the group's."""
     data_directory, layout = directory.get_node_directory(name), addresses.config.layout
     (checker := IdentityChecker(directory, addresses.config)).check_replica(name)
-    if (data_directory / SUPERSEDED_FILE).exists():
-        checker.apply_verdict(name, Verdict("obsolete", f"a restore lies between {name} and a majority of its group"))
     is_erased = False
     if not (is_restored := (data_directory / PENDING_FILE).exists()):
         if checker.has_identity(name):
@@ -288,14 +300,8 @@ async def _wait_until_verified(
         if not (log := StoredPositions(data_directory)).commit_index and not is_erased:
             return
     peers = list_peers(layout, name)
-    with contextlib.closing(SocketRunner(name, credentials, addresses.resolve_address)) as runner:
-        probes = ProbeService(runner, credentials, addresses.resolve_address, data_directory)
+    async with _run_waiting_node(name, addresses, credentials, data_directory) as (node, probes):
         probes.has_voted_before = is_erased
-        runner.network.get_epoch = addresses.build_epoch_getter(name)
-        runner.handle_probe = probes.handle_message
-        runner.start(node := WaitingNode(runner))
-        address = addresses.config.addresses[name]
-        await runner.network.listen(address.listen_host, address.port)
         async with open_client(credentials, addresses.resolve_address, PROBE_PREFIX) as client:
             if is_restored:
                 await confirm_restore(client, layout, name, data_directory, node.report_wait)

@@ -13,7 +13,6 @@ from typing import Final, Literal
 
 import msgspec
 
-from qlease.cluster.checked_records import read_record, write_record
 from qlease.cluster.config import get_group_name, list_replica_groups, list_replicas
 from qlease.cluster.directory import write_file_atomically
 from qlease.consensus.file_system import DiskFileSystem, sync_path
@@ -26,8 +25,6 @@ from qlease.transport.client import AsyncRequestClient
 PENDING_FILE: Final = "restore-pending"
 # It holds that ID, and then those of the replicas that were restored with it.
 CONFIRMED_FILE: Final = "restored"
-# It holds the least restore ID of the group's last restore. Data that was never restored has the empty history ID.
-HISTORY_FILE: Final = "history-id"
 QUERY_TIMEOUT_S: Final = 1.0
 POLL_INTERVAL_S: Final = 0.2
 
@@ -40,15 +37,11 @@ class GetDataOrigin(msgspec.Struct, frozen=True, tag=True):
 
 
 class OriginReport(msgspec.Struct, frozen=True):
-    """`confirmed_ids` are the restore IDs with which a restored replica ended its wait. It is None until then.
-
-    `history_id` is None unless the replica has data, and has joined its group with it.
-    """
+    """`confirmed_ids` are the restore IDs with which a restored replica ended its wait. It is None until then."""
 
     origin: DataOrigin
     restore_id: str = ""
     confirmed_ids: tuple[str, ...] | None = None
-    history_id: str | None = None
 
 
 def read_data_origin(node_directory: Path, has_voted: bool) -> DataOrigin:
@@ -60,25 +53,17 @@ def read_data_origin(node_directory: Path, has_voted: bool) -> DataOrigin:
     return "erased" if has_voted else "empty"
 
 
-def read_history_id(node_directory: Path) -> str | None:
-    """Return None for an empty replica that has met no peer of a restored group."""
-    default_id = None if read_data_origin(node_directory, has_voted=False) == "empty" else ""
-    return read_record(node_directory / HISTORY_FILE, str) or default_id
-
-
 def mark_restore_pending(node_directory: Path) -> None:
     write_file_atomically(node_directory / PENDING_FILE, secrets.token_hex(16).encode(), 0o600)
 
 
 def read_origin_report(node_directory: Path, has_voted: bool) -> OriginReport:
     if (origin := read_data_origin(node_directory, has_voted)) != "backup":
-        return OriginReport(origin, history_id=read_history_id(node_directory) if origin == "other" else None)
+        return OriginReport(origin)
     is_pending = (node_directory / PENDING_FILE).exists()
     content = read_replaceable_content(DiskFileSystem(node_directory), PENDING_FILE if is_pending else CONFIRMED_FILE)
     restore_id, *confirmed_ids = content.decode(errors="replace").split("\n")
-    if is_pending:
-        return OriginReport(origin, restore_id)
-    return OriginReport(origin, restore_id, tuple(confirmed_ids), read_history_id(node_directory))
+    return OriginReport(origin, restore_id, None if is_pending else tuple(confirmed_ids))
 
 
 async def query_origins(client: AsyncRequestClient, names: Collection[str]) -> dict[str, OriginReport]:
@@ -140,10 +125,7 @@ async def confirm_restore(
             f"directory and repeat the restore. Deleting its file {PENDING_FILE} ends the wait, and may lose data"
         )
         await asyncio.sleep(POLL_INTERVAL_S)
-    restore_ids = _select_current_restore(restore_id, reports) | {name: restore_id}
-    history_id = min(value for peer, value in restore_ids.items() if get_group_name(peer) == get_group_name(name))
-    write_record(node_directory / HISTORY_FILE, history_id)
-    confirmed_ids = sorted(set(restore_ids.values()))
+    confirmed_ids = sorted({restore_id, *_select_current_restore(restore_id, reports).values()})
     write_file_atomically(node_directory / CONFIRMED_FILE, "\n".join([restore_id, *confirmed_ids]).encode(), 0o600)
     pending_file.unlink(missing_ok=True)
     sync_path(node_directory)

@@ -25,6 +25,10 @@ class NewerFormatError(StorageError):
     """Data whose checksum is right, and which this release cannot read."""
 
 
+class ForeignHistoryError(StorageError):
+    """A majority of the group has committed other entries than this replica."""
+
+
 class CorruptionError(StorageError):
     """Stored data is not what was written."""
 

@@ -3,7 +3,7 @@
 import logging
 from typing import Final
 
-from qlease.consensus.encoding import StorageError
+from qlease.consensus.encoding import ForeignHistoryError
 from qlease.consensus.member import Member
 from qlease.consensus.messages import Append, HistoryConflict, Message, VoteRequest
 from qlease.model.node import SECOND
@@ -40,7 +40,7 @@ class HistoryFilter:
         member, now_ns = self._member, self._member.environment.read_clock()
         self._foreign_peers.add(sender)
         if member.has_quorum(self._foreign_peers):
-            raise StorageError(
+            raise ForeignHistoryError(
                 f"{member.name} has committed other entries than {', '.join(sorted(self._foreign_peers))}. After a "
                 "forced recovery or a restore, start each replica that was not part of it with an empty directory"
             )

@@ -38,6 +38,7 @@ from qlease.model.catalog_api import (
     User,
 )
 from qlease.model.errors import (
+    AuthenticationError,
     ConflictError,
     LimitExceededError,
     NotFoundError,
@@ -324,12 +325,15 @@ class Submitter:
             finally:
                 del self._pending[program_id]
 
-        if program_id not in self._pending:
-            self._pending[program_id] = _PendingSubmission(attempt.digest, asyncio.create_task(accept_program()))
-            self._pending[program_id].task.add_done_callback(mark_exception_retrieved)
-        if self._pending[program_id].digest != attempt.digest:
-            raise ConflictError("the Idempotency-Key is in use for a submission with another body")
-        return await asyncio.shield(self._pending[program_id].task)
+        while pending := self._pending.get(program_id):
+            if pending.digest != attempt.digest:
+                raise ConflictError("the Idempotency-Key is in use for a submission with another body")
+            # That error concerns the token of the other request, which this one may have replaced.
+            with contextlib.suppress(AuthenticationError):
+                return await asyncio.shield(pending.task)
+        self._pending[program_id] = pending = _PendingSubmission(attempt.digest, asyncio.create_task(accept_program()))
+        pending.task.add_done_callback(mark_exception_retrieved)
+        return await asyncio.shield(pending.task)
 
     async def _accept_program(self, attempt: SubmissionAttempt) -> ProgramStatus:
         user, body = attempt.request.identity.user, attempt.request.body

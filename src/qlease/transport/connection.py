@@ -79,10 +79,6 @@ class PeerConnection(asyncio.Protocol):
     def shared_epochs(self) -> dict[str, int]:
         return self._handshake.shared_epochs
 
-    @property
-    def peer_history_id(self) -> str | None:
-        return self._handshake.peer_history_id
-
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
         self.transport.set_write_buffer_limits(MAX_WRITE_BUFFER_BYTES, MAX_WRITE_BUFFER_BYTES // 2)

@@ -28,7 +28,6 @@ class Hello(msgspec.Struct, frozen=True, array_like=True):
     nonce: bytes
     epoch: int = 0
     shared_epochs: dict[str, int] = {}
-    history_id: str | None = None
 
 
 class Challenge(msgspec.Struct, frozen=True, array_like=True):
@@ -36,7 +35,6 @@ class Challenge(msgspec.Struct, frozen=True, array_like=True):
     proof: bytes
     epoch: int = 0
     shared_epochs: dict[str, int] = {}
-    history_id: str | None = None
 
 
 class Handshake:
@@ -44,7 +42,6 @@ class Handshake:
 
     `get_epoch` returns the epoch of a node's address. A peer with an earlier one runs on a host that was replaced.
     `list_shared_epochs` returns the epochs that a peer must know before it sends or receives a message.
-    `get_history_id` returns the ID of a replica's branch of its group's log, which each side tells the other.
     """
 
     def __init__(
@@ -54,10 +51,7 @@ class Handshake:
         peer_name: str = "",
         get_epoch: Callable[[str], int] = lambda _: 0,
         list_shared_epochs: Callable[[str], dict[str, int]] = lambda _: {},
-        get_history_id: Callable[[], str | None] = lambda: None,
     ) -> None:
-        self._get_history_id = get_history_id
-        self.peer_history_id: str | None = None
         self._list_shared_epochs = list_shared_epochs
         # The highest epochs that either side has sent.
         self.shared_epochs = list_shared_epochs(peer_name)
@@ -81,7 +75,6 @@ class Handshake:
             self._nonce,
             self._get_epoch(self._local_name),
             self.shared_epochs,
-            self._get_history_id(),
         )
         self._transcript = msgspec.msgpack.encode(hello)
         return self._transcript
@@ -90,11 +83,10 @@ class Handshake:
         """Return the payload to send next, if any. Raises `ProtocolError` or `msgspec.DecodeError`."""
         if self.is_dialer:
             challenge = msgspec.msgpack.decode(payload, type=Challenge)
-            fields = challenge.epoch, challenge.shared_epochs, challenge.history_id
-            self._transcript += challenge.nonce + msgspec.msgpack.encode(fields)
+            self._transcript += challenge.nonce + msgspec.msgpack.encode((challenge.epoch, challenge.shared_epochs))
             self._verify_proof(b"acceptor", challenge.proof)
             self._check_epoch(self.peer_name, challenge.epoch)
-            self.peer_epoch, self.shared_epochs, self.peer_history_id = fields
+            self.peer_epoch, self.shared_epochs = challenge.epoch, challenge.shared_epochs
             return self._compute_proof(b"dialer")
         if self._transcript:
             self._verify_proof(b"dialer", payload)
@@ -105,15 +97,15 @@ class Handshake:
         if hello.destination != self._local_name:
             raise ProtocolError(f"the connection is addressed to {hello.destination}")
         self._check_epoch(hello.source, hello.epoch)
-        self.peer_name, self.peer_epoch, self.peer_history_id = hello.source, hello.epoch, hello.history_id
+        self.peer_name, self.peer_epoch = hello.source, hello.epoch
         self.shared_epochs = hello.shared_epochs | {
             name: epoch
             for name, epoch in self._list_shared_epochs(hello.source).items()
             if epoch > hello.shared_epochs.get(name, 0)
         }
-        fields = self._get_epoch(self._local_name), self.shared_epochs, self._get_history_id()
-        self._transcript = payload + self._nonce + msgspec.msgpack.encode(fields)
-        return msgspec.msgpack.encode(Challenge(self._nonce, self._compute_proof(b"acceptor"), *fields))
+        epochs = self._get_epoch(self._local_name), self.shared_epochs
+        self._transcript = payload + self._nonce + msgspec.msgpack.encode(epochs)
+        return msgspec.msgpack.encode(Challenge(self._nonce, self._compute_proof(b"acceptor"), *epochs))
 
     def _check_epoch(self, peer_name: str, epoch: int) -> None:
         if epoch < self._get_epoch(peer_name):

@@ -5,7 +5,7 @@ import contextlib
 import socket
 import ssl
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Final
 
@@ -69,9 +69,6 @@ class PeerNetwork:
         self.list_shared_epochs: Callable[[str], dict[str, int]] = lambda _: {}
         # Gets the epochs that a peer has sent, and returns whether one was new.
         self.adopt_epochs: Callable[[dict[str, int]], bool] = lambda _: False
-        self.get_history_id: Callable[[], str | None] = lambda: None
-        # Gets a peer's name and history ID. It returns the peers that must reconnect, or raises `ProtocolError`.
-        self.accept_history: Callable[[str, str | None], Collection[str]] = lambda _name, _history_id: ()
         self._name = name
         self._credentials = credentials
         self._resolve_address = resolve_address
@@ -133,9 +130,6 @@ class PeerNetwork:
             self.close_replaced_connections()
         if self._is_replaced(connection):
             raise ProtocolError("a host was replaced during the handshake")
-        if stale_names := self.accept_history(peer_name, connection.peer_history_id):
-            for other in [other for other in self.connections if other.peer_name in stale_names]:
-                other.transport.abort()
         self.connections.add(connection)
         if self._is_closed:
             connection.transport.abort()
@@ -160,14 +154,7 @@ class PeerNetwork:
         return is_peer_stale or connection.peer_epoch < self.get_epoch(connection.peer_name)
 
     def _create_handshake(self, peer_name: str = "") -> Handshake:
-        return Handshake(
-            self._credentials.secret,
-            self._name,
-            peer_name,
-            self.get_epoch,
-            self.list_shared_epochs,
-            self.get_history_id,
-        )
+        return Handshake(self._credentials.secret, self._name, peer_name, self.get_epoch, self.list_shared_epochs)
 
     def _read_inbox(self, inbox: Inbox) -> None:
         inbox.deliver_payloads()

@@ -25,12 +25,24 @@
         virtualenv: /opt/qlease
         virtualenv_command: "{{ qlease_python | default('python3') }} -m venv"
 
+    # The copy above is unchanged when a failed run is repeated, so a file records what has been installed.
+    - name: Compare the wheel with the installed one
+      ansible.builtin.copy: &record_wheel
+        content: "{{ wheel.checksum }}"
+        dest: /opt/qlease/installed-wheel.sha1
+        mode: "0644"
+      check_mode: true
+      register: installed_wheel
+
     - name: Reinstall a changed wheel that has the same version
       ansible.builtin.pip:
         name: "/opt/qlease/wheels/{{ qlease_wheel | basename }}"
         virtualenv: /opt/qlease
         extra_args: --force-reinstall --no-deps
-      when: wheel.changed
+      when: installed_wheel.changed
+
+    - name: Record the installed wheel
+      ansible.builtin.copy: *record_wheel
 
     - name: Create the configuration directories
       ansible.builtin.file:
