@@ -1,7 +1,12 @@
-# `force-recovery` skipped a replica that was still starting
+# `force-recovery` overlooked replicas that were starting or waiting
 
-Suspected by an independent model, testing the operator's tools. The command asked each replica once, for 1 s, and reported success while the outage lasted.
+Found by two independent models, testing the operator's tools.
 
-It now waits up to 10 s for this machine's running replicas, and names those that stay silent. It does not refuse then, because a hung replica may be the reason for the recovery.
+The command saw only replicas that gave their status within 1 s. It skipped one that was still starting, and reported success while the outage lasted. It also skipped a restored replica that
+waited for a dead host, and three of that replica's empty peers then started an empty group.
 
-The test is `test_forced_recovery_waits_for_a_replica_that_is_slow_to_start` in `tests/cluster/test_storage_outages.py`.
+It now probes the leaderless groups before it changes anything. It waits up to 10 s for this machine's running replicas, and refuses if one stays silent, if a restored replica still waits,
+or if all data is on waiting replicas of other hosts. Only naming a silent replica was not enough, because its log may be the most recent. A hung one must now be stopped first.
+
+The tests are `test_forced_recovery_waits_for_a_replica_that_is_slow_to_start` in `tests/cluster/test_storage_outages.py` and
+`test_forced_recovery_does_not_abandon_a_replica_that_waits_for_a_dead_host` in `tests/cluster/test_deployment.py`.

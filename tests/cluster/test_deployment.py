@@ -23,6 +23,7 @@ from qlease.cluster.group_markers import MARKER_DIRECTORY
 from qlease.cluster.host_epochs import EPOCHS_FILE, MEMORY_COPY_SUFFIX
 from qlease.cluster.identity import IDENTITY_FILE
 from qlease.cluster.launcher import open_cluster
+from qlease.cluster.maintenance import force_recovery
 from qlease.cluster.partial_restore import PENDING_FILE
 from qlease.cluster.voter_records import get_record_path
 from qlease.model.errors import QleaseError
@@ -393,6 +394,26 @@ def test_replica_from_before_a_restore_stays_out_until_it_is_emptied(tmp_path):
         wait_until(lambda: any(status.is_leader for status in cluster.query_replicas([directory.name]).values()))
         assert [read_counts(cluster, program_id) for program_id in program_ids] == [{"11": 10}] * 2
         read_error_message(cluster, f"/v1/programs/{abandoned_id}", 404)
+
+
+@pytest.mark.parametrize(("origin", "message"), [("restore", "was restored"), ("upgrade", "on its host first")])
+def test_forced_recovery_does_not_abandon_a_replica_that_waits_for_a_dead_host(tmp_path, origin, message):
+    hosts = list(write_plan(tmp_path, "--no-tls")["hosts"])[:3]
+    with contextlib.ExitStack() as stack:
+        for host in hosts:
+            stack.enter_context(run_host(tmp_path, host))
+        (cluster := open_cluster(tmp_path / "plan")).wait_until_ready(list_replicas(cluster.layout))
+        create_backup(open_cluster(tmp_path / hosts[0]), tmp_path / "backup")
+    for host in hosts:
+        shutil.rmtree(tmp_path / host)
+    restore_backup(tmp_path / "backup", tmp_path / hosts[0])
+    for name in (PENDING_FILE, IDENTITY_FILE) if origin == "upgrade" else ():
+        for path in (tmp_path / hosts[0]).glob(f"nodes/*/{name}"):
+            path.unlink()
+    with run_host(tmp_path, hosts[0]), run_host(tmp_path, hosts[1]):
+        wait_until(lambda: len(cluster.query_replicas(["catalog-c1", "ledger-0-c1"])) == 2)
+        with pytest.raises(QleaseError, match=message):
+            force_recovery(open_cluster(tmp_path / hosts[1]))
 
 
 def test_backup_refuses_the_copies_that_were_collected_in_a_plan(tmp_path):

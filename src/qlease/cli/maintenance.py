@@ -74,16 +74,14 @@ def force_cluster_recovery(
     accepts_data_loss: Annotated[bool, typer.Option("--accept-data-loss", help="Required.")] = False,
 ) -> None:
     """Let restarted replicas elect a leader although another replica is missing. MAY LOSE ACKNOWLEDGED DATA."""
-    from qlease.cluster.maintenance import force_recovery, restart_workers, wait_for_local_replicas
+    from qlease.cluster.maintenance import force_recovery, restart_workers
 
     if not accepts_data_loss:
         raise InvalidInputError(
             "forced recovery may lose acknowledged data. Starting the missing replicas, even with empty disks, "
             "needs no override; if that is impossible, pass --accept-data-loss"
         )
-    if starting_names := wait_for_local_replicas(cluster := open_handle(data_directory)):
-        print(f"Skipped {', '.join(starting_names)}, which do not answer. Repeat this command once they have started.")
-    if names := force_recovery(cluster):
+    if names := force_recovery(cluster := open_handle(data_directory)):
         print(f"Forced {', '.join(names)} to vote. Acknowledged data may be lost.")
         print("Empty the directories of the missing replicas before they start again.")
         if silent_names := restart_workers(cluster):

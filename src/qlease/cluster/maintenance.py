@@ -13,7 +13,7 @@ from qlease.cluster.log_comparison import GetLogSummary, LogSummary
 from qlease.cluster.partial_restore import GetDataOrigin, OriginReport
 from qlease.cluster.probe import RestartProcess
 from qlease.cluster.queries import query_leader, query_nodes
-from qlease.cluster.recovery_order import select_most_recent_replica, wait_until_salvaged
+from qlease.cluster.recovery_order import check_logs_are_compared, select_most_recent_replica, wait_until_salvaged
 from qlease.consensus.service import GetCommittedPosition, TransferLeadership
 from qlease.model.errors import ConflictError, QleaseError
 from qlease.model.layout import get_coordinator
@@ -47,6 +47,9 @@ def force_recovery(cluster: ClusterHandle) -> list[str]:
     """
     cluster.check_protocol_version()
     processes = cluster.get_processes()
+    for group in list_replica_groups(cluster.layout):
+        if not processes.keys().isdisjoint(group):
+            check_logs_are_compared(cluster, group)
     names: list[str] = []
     first_names: list[str] = []
     for group in list_replica_groups(cluster.layout):
@@ -58,18 +61,6 @@ def force_recovery(cluster: ClusterHandle) -> list[str]:
     _restart_nodes(cluster, first_names, is_forced=True)
     wait_until_salvaged(cluster, first_names)
     _restart_nodes(cluster, [name for name in dict.fromkeys(names) if name not in first_names], is_forced=True)
-    return names
-
-
-def wait_for_local_replicas(cluster: ClusterHandle) -> list[str]:
-    """Wait for this machine's replicas that are starting, and return those that run but still do not answer."""
-    cluster.check_protocol_version()
-    deadline, names = time.monotonic() + PRECONDITION_TIMEOUT_S, list_replicas(cluster.layout)
-    while names and time.monotonic() < deadline:
-        processes = cluster.get_processes()
-        names = [name for name in names if name in processes and processes[name].pid]
-        statistics = cluster.query_statistics(names)
-        names = [name for name in names if name not in statistics]
     return names
 
 
