@@ -344,7 +344,6 @@ def test_deadline_counts_the_users_own_sampling_backlog_and_only_a_fair_share_of
     assert scheduler.admit_program("light", demand).is_running
 
 
-@pytest.mark.xfail(reason="only programs that already sample are a backlog", raises=AssertionError, strict=True)
 def test_deadline_counts_the_sampling_of_admitted_programs_that_still_run():
     scheduler, demand, admitted_count = Scheduler(SMALL), build_demand(sampling_cost_s=3.0, deadline_s=8.0), 0
     for index in range(4):

@@ -95,12 +95,19 @@ class Conditions:
             raise build_refusal("disk", detail, MIN_RETRY_AFTER_S if self.reserved_disk_bytes else MAX_RETRY_AFTER_S)
 
     def estimate_sampling_wait_s(self, table: ProgramTable, user: str, cost_s: float) -> float:
-        """Return the samplers' work that is done before a new program of `user` with `cost_s` is."""
-        return _sum_fair_shares(table, self.sampler_backlogs_s, user, cost_s)
+        """Return the samplers' work that is done before a new program of `user` with `cost_s` is.
+
+        That includes the sampling of the admitted programs with deadlines, which may end at the same time.
+        """
+        backlogs_s = dict(self.sampler_backlogs_s)
+        for program in table.list_with_deadline():
+            share_s = program.demand.sampling_cost_s / self.sampler_count
+            backlogs_s[program.user] = backlogs_s.get(program.user, 0.0) + share_s
+        return _sum_fair_shares(table, backlogs_s, user, cost_s)
 
     def check_sampler_backlog(self, table: ProgramTable, user: str, max_backlog_s: float, max_count: int) -> None:
         """The count is limited too, because each such program stays in the memory of its shard."""
-        if (wait_s := self.estimate_sampling_wait_s(table, user, 0.0)) > max_backlog_s:
+        if (wait_s := _sum_fair_shares(table, self.sampler_backlogs_s, user, 0.0)) > max_backlog_s:
             detail = f"the programs of user {user} wait for {wait_s:.0f} s of sampling (limit {max_backlog_s:g} s)"
             raise build_refusal("sampler backlog", detail, wait_s - max_backlog_s)
         if (count := _sum_fair_shares(table, self.sampling_counts, user, 0.0)) > max_count:
