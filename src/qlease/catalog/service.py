@@ -97,13 +97,15 @@ class CatalogService(ReplicatedService):
         storage: Storage,
         admin_token_hash: bytes,
         initial_running_limit: int | None = None,
+        has_real_hosts: bool = False,
     ) -> None:
         self.state = CatalogState()
         self._layout = layout
         self._admin_token_hash = admin_token_hash
         self._initial_running_limit = initial_running_limit
         testbed = Testbed(layout.testbed)
-        self._model = RouteModel(testbed, layout.settings, layout.worker_count, compute_failover_ns(testbed, layout))
+        failover_ns = compute_failover_ns(testbed, layout)
+        self._model = RouteModel(testbed, layout.settings, layout.worker_count, failover_ns, has_real_hosts)
         self._policy = load_policy(layout.settings.placement)
         self._leader: CatalogLeader | None = None
         self._upgrade: UpgradeCoordinator | None = None

@@ -150,7 +150,7 @@ def _build_replica(runner: SocketRunner, config: ClusterConfig, directory: Clust
     from qlease.catalog.service import CatalogService
 
     arguments = (layout, storage, config.admin_token_hash, estimate_running_limit(config))
-    return CatalogNode(runner, layout, lambda environment: CatalogService(environment, *arguments))
+    return CatalogNode(runner, layout, lambda environment: CatalogService(environment, *arguments, has_real_hosts=True))
 
 
 def estimate_running_limit(config: ClusterConfig) -> int | None:

@@ -16,6 +16,7 @@ from qlease.scheduler.deadline_schedule import TOLERANCE_S
 from qlease.scheduler.dispatch import Dispatcher
 from qlease.scheduler.estimate import (
     compute_delay_factors,
+    estimate_host_time_s,
     estimate_lease_time_s,
     estimate_reserve_s,
     estimate_run_time_s,
@@ -59,6 +60,7 @@ class DeadlineChecker:
                 f"with a safety margin (dependency chain {footprint.chain_s:.3g} s, busiest link "
                 f"{(footprint.work_s * compute_delay_factors(network, footprint)).max(initial=0):.3g} s, "
                 f"lease window {estimate_lease_time_s(network, demand):.3g} s, "
+                f"workers {estimate_host_time_s(network, demand, footprint):.3g} s, "
                 f"sampling {demand.sampling_cost_s:.3g} s, failover {network.model.failover_ns / SECOND:.3g} s)"
             )
         if count == 1:

@@ -25,6 +25,11 @@ _NORM_EXPONENT = 1.7
 _ROUTE_CONTENTION_FACTOR = 0.4
 # Devices choose among an edge's routes by their calendars, so the busiest gets more than its planned share.
 _ROUTE_IMBALANCE_FACTOR = 1.1
+# The real time that workers need for a one-hop pair and for a booked one, and for each hop of a booking on the chain.
+# These are upper values from a current server's cores; see journal/bug-deadline-ignored-host-time.md.
+_HOST_PAIR_S = 70e-6
+_HOST_BOOKED_PAIR_S = 250e-6
+_HOST_BOOKED_HOP_S = 800e-6
 # The probability with which the random generation times of a program may exceed what its deadline allows for them.
 _GENERATION_OVERRUN_PROBABILITY = 1e-4
 
@@ -61,13 +66,24 @@ def estimate_lease_time_s(network: Network, demand: Demand) -> float:
     return max(demand.operation_count / compute_lease_window(network.model.settings, 1) - 1, 0) * cycle_s
 
 
+def estimate_host_time_s(network: Network, demand: Demand, footprint: Footprint) -> float:
+    """Return the real time that the workers need, however fast the declared devices are."""
+    if not network.model.has_real_hosts or not footprint.pair_count:
+        return 0.0
+    is_booked, link_count = footprint.mean_hop_count > 1, np.count_nonzero(footprint.resources < network.link_count)
+    # The program's links may be on as few workers as can host them. Two that exchange bookings are no faster than one.
+    worker_count = max(link_count * network.model.worker_count / network.link_count / (2 if is_booked else 1), 1)
+    cpu_s = footprint.pair_count * (_HOST_BOOKED_PAIR_S if is_booked else _HOST_PAIR_S) / worker_count
+    return float(max(cpu_s, is_booked * demand.remote_depth * footprint.mean_hop_count * _HOST_BOOKED_HOP_S))
+
+
 def estimate_run_time_s(network: Network, demand: Demand, footprint: Footprint, load: Load) -> float:
-    """Return `estimate_duration_s`, extended where the lease window also limits the program."""
+    """Return `estimate_duration_s`, extended where the lease window or the workers also limit the program."""
     bounds_s = [
         estimate_duration_s(network, footprint, load, demand.phase_factor),
         estimate_lease_time_s(network, demand),
     ]
-    return float(np.linalg.norm(bounds_s, _NORM_EXPONENT))
+    return max(float(np.linalg.norm(bounds_s, _NORM_EXPONENT)), estimate_host_time_s(network, demand, footprint))
 
 
 def estimate_reserve_s(network: Network, demand: Demand, footprint: Footprint, run_time_s: float) -> float:

@@ -48,10 +48,20 @@ class RouteProfile(NamedTuple):
 class RouteModel:
     """Computes and caches the `RouteProfile` of the routes of one testbed. `margin_ns` shortens every window.
 
-    `failover_ns` is the time for which the failure of a coordinator can stop a program.
+    `failover_ns` is the time for which the failure of a coordinator can stop a program. Without `has_real_hosts`, as in
+    the simulator, computation takes no time.
     """
 
-    def __init__(self, testbed: Testbed, settings: Settings, worker_count: int = 1, failover_ns: int = 0) -> None:
+    def __init__(
+        self,
+        testbed: Testbed,
+        settings: Settings,
+        worker_count: int = 1,
+        failover_ns: int = 0,
+        has_real_hosts: bool = False,
+    ) -> None:
+        self.worker_count = worker_count
+        self.has_real_hosts = has_real_hosts
         self.failover_ns = failover_ns
         self.testbed = testbed
         self.settings = settings
