@@ -15,6 +15,10 @@ not stall, so one sick host delays no failover. A shard limits the extension to 
 
 Counting elections instead was rejected: real failures in succession would then slow each later failover.
 
+## What remains
+
+With 24 saturated workers of real-time priority on four cores, the catalog had 21 leaders and the shard 17 within about three minutes. All 200 programs of [that run](bug-route-livelock.md#the-original-case) gave the right answer.
+
 ## Test
 
 `tests/cluster/test_oversubscription.py`.

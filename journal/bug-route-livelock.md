@@ -52,4 +52,15 @@ It is not refused, because the estimate is an upper bound, and would refuse prog
 
 ## The original case
 
-200 crossing programs on real processes, with 12 to 24 workers, 2 to 4 ms of round trip and pauses of 10 to 200 ms, all gave the right answer in three runs with new seeds. There was no control on 0.5.0.
+`qlease bench pinned --burst 200 --duration 0 --min-operations 2000 --max-operations 2000` on `reference`, with three coordinators and one shard. All processes shared four cores, which they saturated.
+A proxy in a network namespace delayed every connection. About twice a second one worker was stopped for 10 to 200 ms, in 70% of the cases one of the same three.
+
+| Seed | Workers | Round trip, ms | Pauses | Most running | Right answers | Last finished, s | Pairs consumed | Rollbacks |
+|---|---|---|---|---|---|---|---|---|
+| 7101 | 24 | 3.0 | 811 | 200 | 200 | 380 | 50% | 3,873 |
+| 7505 | 12 | 3.0 | 546 | 193 | 200 | 253 | 65% | 1,485 |
+| 7303 | 16 | 3.6 | 567 | 200 | 200 | 270 | 68% | 1,763 |
+| 7404 | 12 | 2.3 | 423 | 184 | 200 | 189 | 67% | 1,793 |
+
+The first run had default settings, and preceded the fixes for routes that also fail by chance. The others raised `max_backlog_s` and `max_queued_programs`, and the last `max_late_share`.
+With default settings, 12 workers refused 100 programs for `worker CPU` and completed the other 100. There was no control on 0.5.0.
