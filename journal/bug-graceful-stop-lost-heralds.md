@@ -10,7 +10,10 @@ while it still had its log to replay, and finalized nothing meanwhile.
 **Fix.** On SIGTERM a worker stops its runs, and waits until the shards have revoked them and listed each of its heralds. The supervisor stops workers first.
 A ledger replica replays its committed log before it listens.
 
-**Cost.** A worker's stop takes a commit longer, or 2 s if its shard does not answer. A replica's start includes its replay.
+An independent model then stopped the cluster just after a worker had moved, whose last heralds no running worker waited for. The audit only counted them, because the log ended within their limit.
+After the workers, the supervisor now has each shard fetch the unreported heralds of any age. In a cluster that a command has stopped, every unlisted herald is a violation.
+
+**Cost.** A worker's stop takes a commit longer, or 2 s if its shard does not answer. A stop under load takes 0.3 s more. A replica's start includes its replay.
 
 **What remains.** Nothing orders the stops of different hosts. The documented command stops the workers' hosts first.
 

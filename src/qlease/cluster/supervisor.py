@@ -36,6 +36,7 @@ from qlease.cluster.control import (
 from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.node import REBUILD_EXIT_STATUS, RESTART_EXIT_STATUS, run_node
 from qlease.cluster.priorities import request_cluster_share
+from qlease.cluster.shard_drain import drain_shards
 from qlease.cluster.voter_records import scope_local_records
 from qlease.consensus.encoding import StorageError
 from qlease.model.errors import InvalidInputError, QleaseError
@@ -95,6 +96,7 @@ class Supervisor:
         finally:
             # Workers need the shards to list their last pairs.
             self._stop_nodes(node for node in self._nodes.values() if get_role(node.name) in DEVICE_ROLES)
+            drain_shards(self._directory, self._list_running_shards())
             self._stop_nodes(self._nodes.values())
             self._listener.close()
             (self._directory.path / SOCKET_NAME).unlink(missing_ok=True)
@@ -103,6 +105,12 @@ class Supervisor:
                 os.wait()
         if self._options.is_temporary and self._has_owner_exited():
             shutil.rmtree(self._directory.path, ignore_errors=True)
+
+    def _list_running_shards(self) -> list[list[str]]:
+        """Return the running replicas of each shard of which this machine runs a majority."""
+        layout, names = self._config.layout, {name for name, node in self._nodes.items() if node.pid is not None}
+        groups = ([*names.intersection(layout.list_ledger_replicas(shard))] for shard in range(layout.shard_count))
+        return [sorted(group) for group in groups if 2 * len(group) > layout.coordinator_count]
 
     def _start_all_nodes(self) -> None:
         """Fork every node. What several nodes import is imported here first, so that they share its time and memory."""

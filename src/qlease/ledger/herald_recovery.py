@@ -50,16 +50,20 @@ class HeraldRecovery:
         self._known_numbers: defaultdict[int, list[int]] = defaultdict(list)
 
     def send_queries(self, now_us: int, silent_workers: Set[int]) -> None:
-        """Ask the late workers' relays and the shard's replicas, if a query is due at log time `now_us`.
+        """Ask for the overdue heralds, if a query is due at log time `now_us`."""
+        if now_us >= self._query_due_us:
+            self._query_due_us = now_us + QUERY_INTERVAL_NS // 1000
+            self.query_holders(now_us, self._min_age_us, silent_workers)
+
+    def query_holders(self, now_us: int, min_age_us: int, silent_workers: Set[int]) -> bool:
+        """Ask the late workers' relays and the shard's replicas. Return whether any worker is late.
 
         The followers take turns to forward a second query, in case this leader does not reach a relay.
         Those of `silent_workers` that have generated or received the heralds are asked too.
         """
-        if now_us < self._query_due_us:
-            return
-        self._query_due_us, state, name = now_us + QUERY_INTERVAL_NS // 1000, self._state, self._environment.name
+        state, name, before_us = self._state, self._environment.name, now_us - min_age_us
         numbers_by_holder: defaultdict[str, dict[int, list[int]]] = defaultdict(dict)
-        for worker in sorted(self._find_late_workers(now_us)):
+        for worker in sorted(self._find_late_workers(now_us, before_us)):
             numbers = {item: self._merge_numbers(worker, item) for item in state.record.workers[worker].sequences}
             # The remote end of an offer sends the copy of its pair.
             senders = {worker, *list_neighbors(state.layout, worker)}
@@ -69,10 +73,11 @@ class HeraldRecovery:
                 numbers_by_holder[holder] |= numbers
         self._followers.rotate()
         for holder, numbers in sorted(numbers_by_holder.items()):
-            query = HeraldQuery(self._shard, now_us - self._min_age_us, numbers, name)
+            query = HeraldQuery(self._shard, before_us, numbers, name)
             self._environment.send(holder, payload := encode_payload(Kind.HERALD_QUERY, query))
             if self._followers and holder not in (name, self._followers[0]):
                 self._environment.send(self._followers[0], encode_detour(holder, payload))
+        return bool(numbers_by_holder)
 
     def handle_response(self, payload: bytes) -> None:
         """Propose the unknown heralds of one incarnation's copies. They overtake a backlog of reports."""
@@ -96,9 +101,9 @@ class HeraldRecovery:
             command.rows = rows.tobytes()
             self._propose(encode_command(command))
 
-    def _find_late_workers(self, now_us: int) -> set[int]:
+    def _find_late_workers(self, now_us: int, before_us: int) -> set[int]:
         """Return the workers that may have old unreported heralds. A restarted one never closes its revoked runs."""
-        workers, before_us, late_workers = self._state.record.workers, now_us - self._min_age_us, set[int]()
+        workers, late_workers = self._state.record.workers, set[int]()
         lagging_workers = {index for index, worker in workers.items() if worker.complete_us < before_us}
         for program in self._state.record.programs.values():
             for run in reversed(program.runs.values()):

@@ -76,6 +76,7 @@ Request = (
     | api.CommitCounts
     | api.GetShardStatus
     | api.GetDemand
+    | api.FetchHeralds
 )
 
 
@@ -249,6 +250,13 @@ class LedgerService(ReplicatedService):
             case api.GetDemand(program_id):
                 # A demand never changes, so it needs no read barrier.
                 reply.send(queries.get_demand(program_id))
+            case api.FetchHeralds():
+                assert self._leases is not None
+                has_queried = self._leases.recovery.query_holders(self.replica.read_log_time() // 1000, 0, set())
+                if has_queried:
+                    self._after_barrier(reply, lambda: reply.send(True))
+                else:
+                    reply.send(False)
             case api.GetShardStatus(revision, wait_ms, omitted_workers):
                 build_status = partial(self._build_status, omitted_workers)
                 self._read_when_ready(

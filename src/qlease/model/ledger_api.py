@@ -260,6 +260,10 @@ class GetDemand(LedgerRequest, frozen=True):
     program_id: str
 
 
+class FetchHeralds(LedgerRequest, frozen=True):
+    """Fetch the unreported heralds of any age -> bool: whether a worker may have some."""
+
+
 class ProgramDemand(msgspec.Struct, frozen=True):
     user: str
     demand: Demand

@@ -130,6 +130,7 @@ class _Auditor:
         self._trace_sources: defaultdict[str, list[_TraceSource]] = defaultdict(list)
         self._trace_extents: list[TraceExtent] = []
         self._intact_catalog_count = 0
+        self._has_stopped = cluster.config.is_local and not running_nodes
         # By program and pair.
         self._isolations: defaultdict[str, dict[str, list[Outage]]] = defaultdict(dict)
 
@@ -194,6 +195,7 @@ class _Auditor:
         sources: list[_TraceSource] = []
         for worker in self._layout.list_workers():
             paths = list_trace_files(self._cluster.directory.get_node_directory(worker))
+            self._has_stopped &= all(map(is_trace_closed, paths[-1:]))
             for path in paths:
                 is_running = path == paths[-1] and worker in self._running_nodes and self._cluster.config.is_local
                 unreported_from_ns = started_ns - self._testbed.scale(REPORT_DELAY_NS) if is_running else 0
@@ -261,6 +263,7 @@ class _Auditor:
             self._layout.settings.correction_mode != "wait",
             [name for name, export in exports.items() if export.position == newest.position],
             list(list_untraced_periods(self._trace_extents, shard, self._layout, self._testbed)),
+            self._has_stopped,
         )
         tasks = [
             _ProgramTask(

@@ -168,6 +168,7 @@ class ShardContext(NamedTuple):
 
     Unless `has_shared_clock`, `DeviceEvent.time_ns` is comparable only within one process. The logs of
     `current_replicas` equal the newest. In `untraced_periods`, a worker may have run without tracing.
+    With `has_stopped`, the whole cluster was stopped by a command, so that no record of an unlisted herald is left.
     `list_isolations` returns, if the injected faults are known, the periods in which they kept every record of one
     pair's herald from the shard.
     """
@@ -182,4 +183,5 @@ class ShardContext(NamedTuple):
     defers_corrections: bool = False
     current_replicas: Collection[str] = ()
     untraced_periods: Sequence[TraceGap] = ()
+    has_stopped: bool = False
     list_isolations: Callable[[str], Sequence[Outage] | None] | None = None

@@ -162,7 +162,7 @@ class TraceChecker:
         """An unlisted herald breaks P5, unless the log ends within its limit and its report may be missing."""
         context, pair_id, heralded_at = self._context, event.record.pair_id, event.record.time_ns / SECOND
         is_due = context.now > extend_deadline(heralded_at, get_finalization_limit_s(self._testbed), context.outages)
-        if event.may_be_unreported and not is_due:
+        if event.may_be_unreported and not (is_due or context.has_stopped):
             self.unreported_count += 1
             return
         cause = find_listing_fault(self._program, pair_id, heralded_at, math.inf, context)
