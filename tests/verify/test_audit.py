@@ -304,3 +304,17 @@ def test_epoch_without_traces_is_excused_only_before_a_restart(has_restarted):
     periods = list(list_untraced_periods(extents, 0, cluster.layout, cluster.testbed))
     case.context = case.context._replace(untraced_periods=periods)
     assert {violation.promise for violation in case.list_violations()} == (set() if has_restarted else {"P1", "P5"})
+
+
+@pytest.mark.parametrize("has_stopped", [False, True])
+def test_recent_unlisted_herald_is_a_violation_once_its_cluster_has_stopped(tmp_path, has_stopped):
+    cluster = create_cluster()
+    wait_for_results(cluster, submit_mirror_program(cluster, gate_count=600), 5 * SECOND)
+    directory = write_data_directory(cluster, tmp_path)
+    for name in cluster.layout.list_workers() if has_stopped else ():
+        directory.get_log_file(name).parent.mkdir(exist_ok=True)
+        directory.get_log_file(name).write_text('{"time": 1, "message": "stopped"}\n')
+    report = audit_cluster(tmp_path, process_count=1)
+    assert (list(report.violation_counts), bool(report.counts["unreported_heralds"])) == (
+        (["P5"], False) if has_stopped else ([], True)
+    )

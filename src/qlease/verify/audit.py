@@ -33,7 +33,13 @@ from qlease.model.errors import InvalidInputError
 from qlease.model.layout import get_node_index
 from qlease.model.node import SECOND
 from qlease.model.testbed import Testbed
-from qlease.verify.audit_records import read_client_records, read_consensus_events, read_isolations, read_outages
+from qlease.verify.audit_records import (
+    has_node_stopped,
+    read_client_records,
+    read_consensus_events,
+    read_isolations,
+    read_outages,
+)
 from qlease.verify.declared_time import ProcessorChecker
 from qlease.verify.evidence import AuditReport, DeviceEvent, Outage, ShardContext, StoredProgram, Violation
 from qlease.verify.history import ClientRecord
@@ -130,7 +136,9 @@ class _Auditor:
         self._trace_sources: defaultdict[str, list[_TraceSource]] = defaultdict(list)
         self._trace_extents: list[TraceExtent] = []
         self._intact_catalog_count = 0
-        self._has_stopped = cluster.config.is_local and not running_nodes
+        self._has_stopped = not running_nodes and all(
+            has_node_stopped(cluster.directory, name) for name in self._layout.list_workers()
+        )
         # By program and pair.
         self._isolations: defaultdict[str, dict[str, list[Outage]]] = defaultdict(dict)
 
@@ -195,7 +203,6 @@ class _Auditor:
         sources: list[_TraceSource] = []
         for worker in self._layout.list_workers():
             paths = list_trace_files(self._cluster.directory.get_node_directory(worker))
-            self._has_stopped &= all(map(is_trace_closed, paths[-1:]))
             for path in paths:
                 is_running = path == paths[-1] and worker in self._running_nodes and self._cluster.config.is_local
                 unreported_from_ns = started_ns - self._testbed.scale(REPORT_DELAY_NS) if is_running else 0

@@ -94,6 +94,12 @@ def read_start_time(directory: ClusterDirectory, name: str) -> float:
     return max(line.time for line in _read_log(directory.get_log_file(name)) if line.message == "started")
 
 
+def has_node_stopped(directory: ClusterDirectory, name: str) -> bool:
+    """Return whether the node's log shows that its last process ended on request."""
+    messages = [line.message for line in _read_log(directory.get_log_file(name))]
+    return [message for message in messages if message in ("started", "stopped")][-1:] == ["stopped"]
+
+
 def read_consensus_events(directory: ClusterDirectory, replicas: list[str]) -> list[tuple[float, str]]:
     """Return the time and the text of what `replicas` logged about elections, stalls and their disks."""
     lines = (line for name in replicas for line in _read_log(directory.get_log_file(name)))
