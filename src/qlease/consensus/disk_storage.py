@@ -19,6 +19,7 @@ from qlease.consensus.encoding import CorruptionError, StorageError
 from qlease.consensus.file_system import DiskFileSystem, sync_path
 from qlease.consensus.job_queue import JobQueue
 from qlease.consensus.record_table import RecordTable
+from qlease.consensus.recovery import read_replaceable_content
 from qlease.consensus.rows import Row
 from qlease.consensus.salvage import salvage_replica
 from qlease.consensus.scrubber import Scrubber
@@ -106,7 +107,9 @@ class DiskStorage(Storage):
             self._open_tables()
             scrubbed_table, reader, writer = self._tables
             if force_recovery := force_recovery or (self._directory / _FORCE_RECOVERY_FILE).exists():
-                salvage_replica(self._file_systems[0], self._directory / (DAMAGED_PREFIX + RECORDS_FILE), writer)
+                content = read_replaceable_content(self._file_systems[0], _FORCE_RECOVERY_FILE)
+                damaged_database = self._directory / (DAMAGED_PREFIX + RECORDS_FILE)
+                salvage_replica(self._file_systems[0], damaged_database, writer, int(content) if content.isdigit() else 0)
                 self._file_systems[0].remove_file(_FORCE_RECOVERY_FILE)
             log_channel, bulk_channel = map(
                 StorageChannel, self._file_systems, (thread.submit for thread in self._threads)
@@ -201,11 +204,11 @@ class DiskStorage(Storage):
             (self._directory / CORRUPTION_MARKER_FILE).touch()
 
 
-def request_force_recovery(directory: str | Path) -> None:
+def request_force_recovery(directory: str | Path, intact_peer_index: int = 0) -> None:
     """Set `force_recovery` for the next start, only, of the stopped replica in `directory`. This may lose data."""
     descriptor = _lock_directory(Path(directory))
     try:
-        (Path(directory) / _FORCE_RECOVERY_FILE).touch()
+        (Path(directory) / _FORCE_RECOVERY_FILE).write_text(str(intact_peer_index or ""))
         os.fsync(descriptor)
     finally:
         os.close(descriptor)

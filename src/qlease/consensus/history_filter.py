@@ -9,6 +9,8 @@ from qlease.consensus.messages import Append, HistoryConflict, Message, VoteRequ
 from qlease.model.node import SECOND
 
 _LOG_INTERVAL_NS: Final = 30 * SECOND
+# In election timeouts. A peer campaigns more often than this until it is emptied, and then only answers.
+_CONFLICT_EXPIRY_FACTOR: Final = 10
 
 _logger = logging.getLogger(__name__)
 
@@ -16,7 +18,8 @@ _logger = logging.getLogger(__name__)
 class HistoryFilter:
     def __init__(self, member: Member) -> None:
         self._member = member
-        self._foreign_peers: set[str] = set()
+        # By peer: the time of its last conflict.
+        self._foreign_peers: dict[str, int] = {}
         # The leader and term of the last append that had no conflict.
         self._checked_leader: tuple[str, int] | None = None
         self._log_ns = 0
@@ -24,11 +27,14 @@ class HistoryFilter:
     def accept_message(self, sender: str, message: Message) -> bool:
         """Return whether `sender` has this history, as far as is known. Raise if a majority has another."""
         member, is_append = self._member, isinstance(message, Append)
+        if self._foreign_peers:
+            oldest_ns = member.environment.read_clock() - _CONFLICT_EXPIRY_FACTOR * member.election_timeout_ns
+            self._foreign_peers = {peer: time_ns for peer, time_ns in self._foreign_peers.items() if time_ns > oldest_ns}
         if is_append and (sender, message.term) == self._checked_leader and sender not in self._foreign_peers:
             return True
         if isinstance(message, Append | VoteRequest | HistoryConflict):
             if not member.history.has_conflict(message.history):
-                self._foreign_peers.discard(sender)
+                self._foreign_peers.pop(sender, None)
                 self._checked_leader = (sender, message.term) if is_append else self._checked_leader
                 return not isinstance(message, HistoryConflict)
             self._record_conflict(sender)
@@ -38,7 +44,7 @@ class HistoryFilter:
 
     def _record_conflict(self, sender: str) -> None:
         member, now_ns = self._member, self._member.environment.read_clock()
-        self._foreign_peers.add(sender)
+        self._foreign_peers[sender] = now_ns
         if member.has_quorum(self._foreign_peers):
             raise ForeignHistoryError(
                 f"{member.name} has committed other entries than {', '.join(sorted(self._foreign_peers))}. After a "

@@ -15,28 +15,44 @@ from qlease.consensus.memory_storage import MemoryDisk
 from qlease.consensus.record_table import RecordTable
 from qlease.consensus.recovery import SEGMENT_PREFIX, SNAPSHOT_FILE, list_segments, read_log, read_replaceable_content
 from qlease.consensus.rows import Row
-from qlease.consensus.table_format import ROW_COLUMNS, convert_row, is_corruption
+from qlease.consensus.table_format import ROW_COLUMNS, connect_database, convert_row, is_corruption
 
 _ROWS_PER_BATCH: Final = 200
 
 _logger = logging.getLogger(__name__)
 
 
-def salvage_replica(files: FileSystem, damaged_database: Path, table: RecordTable) -> None:
-    """Restore the most recent log, and copy each intact row of the database that was set aside to `table`."""
+def salvage_replica(files: FileSystem, damaged_database: Path, table: RecordTable, intact_peer_index: int) -> None:
+    """Restore the most recent log, and copy each intact row of the database that was set aside to `table`.
+
+    If rows are lost that an intact peer has, whose log reaches `intact_peer_index`, that peer fills the replica instead.
+    """
     restore_unread_log(files)
-    snapshot = _restore_most_recent_log(files)
-    if snapshot is None or snapshot.position.index <= table.get_covered_index():
+    snapshot, segments = _select_most_recent_log(files)
+    index = snapshot.position.index if snapshot else 0
+    needs_rows = index > table.get_covered_index()
+    if needs_rows and index <= intact_peer_index and not _has_every_row(damaged_database, index):
+        _logger.warning("%s has lost records, so this replica is filled from an intact peer", damaged_database)
         return
-    is_complete = not damaged_database.exists() or _copy_intact_rows(damaged_database, table)
-    if not (is_complete or table.get_max_version()):
+    # Files are copied and not renamed, so that a crash loses none.
+    if segments is not None:
+        for name in reversed(list_segments(files)):
+            files.remove_file(name)
+        for name, content in segments.files.items():
+            replace_file(files, name, [memoryview(content)])
+    if snapshot is not None and snapshot != _read_snapshot(files, ""):
+        replace_file(files, SNAPSHOT_FILE, encode_snapshot(snapshot))
+    if not needs_rows:
+        return
+    is_readable = not damaged_database.exists() or _copy_intact_rows(damaged_database, table)
+    if not (is_readable or table.get_max_version()):
         raise CorruptionError(f"{damaged_database} has no readable record; restore a backup, or remove it to go on")
-    table.write_rows([], snapshot.position.index)
+    table.write_rows([], index)
     _logger.warning("salvaged the readable records of %s; any others are lost", damaged_database)
 
 
-def _restore_most_recent_log(files: FileSystem) -> Snapshot | None:
-    """An unfinished rebuild may have received less than it replaces. Files are copied, so that a crash loses none."""
+def _select_most_recent_log(files: FileSystem) -> tuple[Snapshot | None, MemoryDisk | None]:
+    """Return the snapshot, and the segments unless they are the current ones. A rebuild may have received less."""
 
     def read_end(choice: tuple[str, str]) -> EntryId:
         snapshot = snapshots[choice[0]]
@@ -44,19 +60,22 @@ def _restore_most_recent_log(files: FileSystem) -> Snapshot | None:
         return log.entries[-1].term if log.entries else log.base.term, log.base.index + len(log.entries)
 
     prefixes = ("", DAMAGED_PREFIX)
-    snapshots = {
-        prefix: decode_snapshot(read_replaceable_content(files, prefix + SNAPSHOT_FILE)) for prefix in prefixes
-    }
+    snapshots = {prefix: _read_snapshot(files, prefix) for prefix in prefixes}
     segments = {prefix: _read_segments(files, prefix) for prefix in prefixes}
     snapshot_prefix, segment_prefix = max(product(prefixes, prefixes), key=read_end)
-    if segment_prefix:
-        for name in reversed(list_segments(files)):
-            files.remove_file(name)
-        for name, content in segments[segment_prefix].files.items():
-            replace_file(files, name, [memoryview(content)])
-    if snapshot_prefix and (snapshot := snapshots[snapshot_prefix]):
-        replace_file(files, SNAPSHOT_FILE, encode_snapshot(snapshot))
-    return snapshots[snapshot_prefix]
+    return snapshots[snapshot_prefix], segments[segment_prefix] if segment_prefix else None
+
+
+def _read_snapshot(files: FileSystem, prefix: str) -> Snapshot | None:
+    return decode_snapshot(read_replaceable_content(files, prefix + SNAPSHOT_FILE))
+
+
+def _has_every_row(path: Path, index: int) -> bool:
+    if path.exists():
+        with contextlib.suppress(CorruptionError), contextlib.closing(connect_database(path)) as connection:
+            table = RecordTable(connection)
+            return table.get_covered_index() >= index and all(map(Row.is_intact, table.iterate_rows()))
+    return False
 
 
 def _read_segments(files: FileSystem, prefix: str) -> MemoryDisk:
