@@ -8,17 +8,18 @@ import signal
 import threading
 from pathlib import Path
 from types import SimpleNamespace
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import httpx
 import pytest
 
 from qlease.cli.maintenance import force_cluster_recovery
+from qlease.cluster import maintenance
 from qlease.cluster.admin_recovery import reset_admin_token
 from qlease.cluster.doctor import examine_cluster
 from qlease.cluster.launcher import open_cluster, start_cluster
 from qlease.cluster.maintenance import restart_cluster
-from qlease.cluster.recovery_order import select_most_recent_replica
+from qlease.cluster.recovery_order import RecoveryOrder, order_group_recovery
 from qlease.cluster.voter_records import get_record_path
 from qlease.consensus.damage import write_lost_index
 from qlease.consensus.file_system import DiskFileSystem
@@ -43,11 +44,29 @@ def test_forced_recovery_begins_with_the_most_recent_log():
         name: SimpleNamespace(is_voter=False, storage=StorageStatus(0, 0, False, False, best_end=end))
         for name, end in {"a": (1, 90), "b": (2, 50), "c": (2, 50)}.items()
     }
-    assert select_most_recent_replica(statuses, "ac") == "c"
-    with pytest.raises(ConflictError, match="b has a more recent log"):
-        select_most_recent_replica(statuses, "a")
+    assert order_group_recovery(statuses, [], "ac") == RecoveryOrder(["c"], ["a"])
+    assert order_group_recovery(statuses, [], "a") == RecoveryOrder([], [], preceding_name="b")
     statuses["b"].is_voter = statuses["c"].is_voter = True
-    assert select_most_recent_replica(statuses, "a") == "a"
+    assert order_group_recovery(statuses, [], "a") == RecoveryOrder(["a"], [])
+    assert order_group_recovery(statuses, ["d"], "a") == RecoveryOrder([], [], preceding_name="d")
+    assert order_group_recovery(statuses, ["d"], "ad") == RecoveryOrder(["d"], ["a"])
+
+
+def test_forced_recovery_forces_the_groups_that_this_host_may_begin(monkeypatch):
+    ends = {"catalog-c0": (1, 9), "catalog-c1": (1, 5), "ledger-0-c0": (1, 5), "ledger-0-c1": (1, 9)}
+    statuses = {
+        name: SimpleNamespace(is_leader=False, is_voter=False, storage=StorageStatus(end[1], 0, False, False, 0, end))
+        for name, end in ends.items()
+    }
+    cluster, preceding_names = Mock(), []
+    cluster.get_processes.return_value = dict.fromkeys(["catalog-c0", "ledger-0-c0"])
+    cluster.query_replicas = lambda names: {name: statuses[name] for name in names}
+    monkeypatch.setattr(maintenance, "list_replica_groups", lambda _: [list(ends)[:2], list(ends)[2:]])
+    monkeypatch.setattr(maintenance, "wait_for_local_replicas", lambda *_: None)
+    monkeypatch.setattr(maintenance, "query_nodes", lambda *_: {})
+    assert maintenance.force_recovery(cluster, preceding_names.append) == ["catalog-c0"]
+    assert preceding_names == ["ledger-0-c1"]
+    cluster.restart_node.assert_called_once_with("catalog-c0", True, 9)
 
 
 @pytest.mark.cluster

@@ -8,7 +8,7 @@ from random import Random
 
 import pytest
 
-from qlease.consensus.disk_storage import CORRUPTION_MARKER_FILE, RECORDS_FILE, DiskStorage
+from qlease.consensus.disk_storage import CORRUPTION_MARKER_FILE, RECORDS_FILE, DiskStorage, request_force_recovery
 from qlease.consensus.encoding import FILE_HEADER, CorruptionError, Entry, LogFrame, NewerFormatError, encode_frame
 from qlease.consensus.inspection import copy_replica, verify_replica
 from qlease.consensus.memory_storage import MemoryDisk, MemoryStorage
@@ -148,6 +148,19 @@ def test_forced_recovery_prefers_the_files_that_were_set_aside_to_an_unfinished_
     assert group["c"].replica.log.last_index == last_index
     group.drop_filter = None
     group.start("a", "b").check_final_state()
+
+
+def test_forced_replica_that_has_lost_rows_is_filled_from_an_intact_peer(group):
+    last_index = group["b"].replica.log.last_index
+    group.reboot()
+    corrupt_key(group.root / "a", "records")
+    (group.root / "a" / CORRUPTION_MARKER_FILE).touch()
+    assert not group.start("a", "b").run_until(group.find_leader, 1000)
+    group.crash()
+    for name in "ab":
+        request_force_recovery(group.root / name, last_index)
+    assert group.start("a", "b").wait_for_convergence()
+    group.start("c").check_final_state()
 
 
 def test_forced_recovery_accepts_a_database_that_never_had_a_row(tmp_path, monkeypatch):

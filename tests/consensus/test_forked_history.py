@@ -5,6 +5,7 @@ from unittest.mock import patch
 import pytest
 
 from qlease.consensus.encoding import StorageError
+from qlease.consensus.messages import VoteRequest
 from tests.consensus.harness import Group
 
 
@@ -53,6 +54,19 @@ def test_replica_from_before_a_restore_stops_and_changes_nothing(
     del group.disks["a"]
     group.start("a").check_final_state()
     assert command in group["a"].machine.commands
+
+
+def test_replica_of_an_abandoned_history_rejoins_a_running_leader_once_it_is_emptied():
+    group, command, abandoned_disk = fork_history(3, 3, 3, 0)
+    group.crash("a")
+    group.commit()
+    with patch.object(group, "check_entry"), pytest.raises(StorageError):
+        group.start("a", disk=abandoned_disk).run_for(3000)
+    group.crash("a")
+    del group.disks["a"]
+    # A replica that hears the leader does not campaign.
+    group.drop_filter = lambda sender, _, message: sender == "a" and isinstance(message, VoteRequest)
+    assert group.start("a").run_until(lambda: command in group["a"].machine.commands, 3000)
 
 
 def test_replica_from_before_the_backup_catches_up():

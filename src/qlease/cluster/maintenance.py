@@ -3,6 +3,7 @@
 import math
 import time
 from collections.abc import Callable, Sequence
+from operator import attrgetter
 from types import NoneType
 from typing import Final
 
@@ -10,10 +11,10 @@ from qlease.cluster.config import list_replica_groups, list_replicas
 from qlease.cluster.handle import POLL_INTERVAL_S, QUERY_TIMEOUT_S, ClusterHandle
 from qlease.cluster.identity import IdentityChecker
 from qlease.cluster.log_comparison import GetLogSummary, LogSummary
-from qlease.cluster.partial_restore import GetDataOrigin, OriginReport
+from qlease.cluster.partial_restore import PENDING_FILE, GetDataOrigin, OriginReport
 from qlease.cluster.probe import RestartProcess
 from qlease.cluster.queries import query_leader, query_nodes
-from qlease.cluster.recovery_order import check_logs_are_compared, select_most_recent_replica, wait_until_salvaged
+from qlease.cluster.recovery_order import order_group_recovery, wait_for_local_replicas, wait_until_salvaged
 from qlease.consensus.service import GetCommittedPosition, TransferLeadership
 from qlease.model.errors import ConflictError, QleaseError
 from qlease.model.layout import get_coordinator
@@ -40,28 +41,38 @@ def restart_cluster(
         cluster.wait_until_ready(batch, timeout_s, skips_unwritable=True)
 
 
-def force_recovery(cluster: ClusterHandle) -> list[str]:
+def force_recovery(cluster: ClusterHandle, report_preceding: Callable[[str], None] = lambda _: None) -> list[str]:
     """Make this machine's running replicas of leaderless groups vote without catching up. Return their names.
 
-    This MAY LOSE ACKNOWLEDGED DATA: an entry is lost if only absent replicas have it.
+    This MAY LOSE ACKNOWLEDGED DATA: an entry is lost if only absent replicas have it. A group is left unchanged if
+    a replica of another host must be forced first, whose name `report_preceding` gets.
     """
     cluster.check_protocol_version()
     processes = cluster.get_processes()
     for group in list_replica_groups(cluster.layout):
         if not processes.keys().isdisjoint(group):
-            check_logs_are_compared(cluster, group)
-    names: list[str] = []
-    first_names: list[str] = []
+            wait_for_local_replicas(cluster, group)
+    orders = []
     for group in list_replica_groups(cluster.layout):
         statuses = cluster.query_replicas(group)
-        if not any(status.is_leader for status in statuses.values()):
-            first_names += filter(None, [select_most_recent_replica(statuses, processes)])
-            names += [name for name, status in statuses.items() if name in processes and not status.is_voter]
-            names += _claim_undecided_replicas(cluster, [name for name in group if name in processes])
-    _restart_nodes(cluster, first_names, is_forced=True)
-    wait_until_salvaged(cluster, first_names)
-    _restart_nodes(cluster, [name for name in dict.fromkeys(names) if name not in first_names], is_forced=True)
-    return names
+        if any(status.is_leader for status in statuses.values()):
+            continue
+        data_names, erased_names = _list_waiting_replicas(cluster, [name for name in group if name not in statuses])
+        order = order_group_recovery(statuses, data_names, processes)
+        if order.preceding_name is not None:
+            report_preceding(order.preceding_name)
+            continue
+        for name in filter(processes.__contains__, [*data_names, *erased_names]):
+            IdentityChecker(cluster.directory, cluster.config).claim_replica(name)
+            (cluster.directory.get_node_directory(name) / PENDING_FILE).unlink(missing_ok=True)
+        order.later_names.extend(filter(processes.__contains__, erased_names))
+        orders.append(order)
+    for get_names in (attrgetter("first_names"), attrgetter("later_names")):
+        for order in orders:
+            for name in get_names(order):
+                cluster.restart_node(name, True, order.intact_index)
+        wait_until_salvaged(cluster, [name for order in orders for name in order.first_names])
+    return [name for order in orders for name in (*order.first_names, *order.later_names)]
 
 
 def restart_workers(cluster: ClusterHandle) -> list[str]:
@@ -75,18 +86,15 @@ def restart_workers(cluster: ClusterHandle) -> list[str]:
     return [name for name in names if name not in restarted]
 
 
-def _claim_undecided_replicas(cluster: ClusterHandle, names: list[str]) -> list[str]:
-    """Give an identity to those of `names` that wait for a missing peer or for lost data, and return them."""
-    checker = IdentityChecker(cluster.directory, cluster.config)
-    requests = {name: GetLogSummary(()) for name in names if not checker.has_identity(name)}
+def _list_waiting_replicas(cluster: ClusterHandle, names: list[str]) -> tuple[list[str], list[str]]:
+    """Return those of `names` that have data and wait for a missing peer, and those that wait for lost data."""
+    requests = dict.fromkeys(names, GetLogSummary(()))
     summaries = query_nodes(cluster.directory, requests, LogSummary, QUERY_TIMEOUT_S, PROBE_PREFIX)
-    origin_requests = dict.fromkeys(requests, GetDataOrigin())
+    origin_requests = dict.fromkeys(names, GetDataOrigin())
     reports = query_nodes(cluster.directory, origin_requests, OriginReport, QUERY_TIMEOUT_S, PROBE_PREFIX)
-    names = [name for name, summary in summaries.items() if summary.state in ("undecided", "verified")]
-    names += [name for name, report in reports.items() if report.origin == "erased"]
-    for name in names:
-        checker.claim_replica(name)
-    return names
+    data_names = {name for name, summary in summaries.items() if summary.state in ("undecided", "verified")}
+    data_names |= {name for name, item in reports.items() if item.origin == "backup" and item.confirmed_ids is None}
+    return sorted(data_names), [name for name, report in reports.items() if report.origin == "erased"]
 
 
 def _split_into_batches(names: list[str]) -> list[list[str]]:
@@ -137,8 +145,8 @@ def _transfer_leadership(cluster: ClusterHandle, name: str) -> None:
             time.sleep(0.01)
 
 
-def _restart_nodes(cluster: ClusterHandle, names: list[str], is_forced: bool = False) -> None:
+def _restart_nodes(cluster: ClusterHandle, names: list[str]) -> None:
     for name in names:
         if name in list_replicas(cluster.layout):
             _transfer_leadership(cluster, name)
-        cluster.restart_node(name, is_forced)
+        cluster.restart_node(name)

@@ -2,57 +2,54 @@
 
 import time
 from collections.abc import Collection, Mapping
-from typing import Final
+from typing import Final, NamedTuple
 
-from qlease.cluster.handle import POLL_INTERVAL_S, QUERY_TIMEOUT_S, ClusterHandle
-from qlease.cluster.partial_restore import PENDING_FILE, GetDataOrigin, OriginReport
-from qlease.cluster.queries import query_nodes
+from qlease.cluster.handle import POLL_INTERVAL_S, ClusterHandle
 from qlease.consensus.service import ReplicaStatus
 from qlease.model.errors import ConflictError, QleaseError
-from qlease.transport.runner import PROBE_PREFIX
 
 START_TIMEOUT_S: Final = 10.0
 
 
-def check_logs_are_compared(cluster: ClusterHandle, group: Collection[str]) -> None:
-    """Raise if forcing this machine's members of a leaderless `group` would abandon a running replica's data."""
+class RecoveryOrder(NamedTuple):
+    """The local replicas of one group to force first and then, or the replica of another host that must precede them.
+
+    The log of a running replica without damage reaches `intact_index`.
+    """
+
+    first_names: list[str]
+    later_names: list[str]
+    intact_index: int = 0
+    preceding_name: str | None = None
+
+
+def wait_for_local_replicas(cluster: ClusterHandle, group: Collection[str]) -> None:
+    """Return when `group` has a leader, or each of its members that runs on this machine answers."""
     deadline = time.monotonic() + START_TIMEOUT_S
-    while True:
-        requests = dict.fromkeys(group, GetDataOrigin())
-        reports = query_nodes(cluster.directory, requests, OriginReport, QUERY_TIMEOUT_S, PROBE_PREFIX)
-        statuses, processes = cluster.query_replicas(group), cluster.get_processes()
-        if any(status.is_leader for status in statuses.values()):
+    while not any(status.is_leader for status in cluster.query_replicas(group).values()):
+        processes = cluster.get_processes()
+        names = [name for name in group if name in processes and processes[name].pid]
+        if not (silent_names := sorted(set(names).difference(cluster.query_statistics(names)))):
             return
-        silent_names = [name for name in group if name in processes and processes[name].pid and name not in reports]
-        if not silent_names:
-            break
         if time.monotonic() > deadline:
             raise ConflictError(
                 f"{silent_names[0]} runs but does not answer, and may have the most recent log. Repeat this once it "
                 "has started, or after `cluster stop-node`"
             )
-    data_names = [name for name, report in reports.items() if report.origin in ("backup", "other")]
-    for name in data_names:
-        if reports[name].origin == "backup" and reports[name].confirmed_ids is None:
-            raise ConflictError(
-                f"{name} was restored and still waits, so its peers would start without its data. Start the missing "
-                f"hosts, even on empty disks, or delete its file {PENDING_FILE} and repeat this"
-            )
-    if data_names and all(name not in statuses and name not in processes for name in data_names):
-        raise ConflictError(f"only {data_names[0]} has data, and it waits; run this on its host first")
 
 
-def select_most_recent_replica(statuses: Mapping[str, ReplicaStatus], local_names: Collection[str]) -> str | None:
-    """Return the one of `local_names` to force first. Raise if a non-voter of another host has a more recent log."""
-    ends = {
-        name: status.storage.best_end for name, status in statuses.items() if status.storage and not status.is_voter
-    }
-    if ends.keys().isdisjoint(local_names):
-        return None
-    name = max(ends, key=lambda name: (ends[name], name in local_names))
-    if name not in local_names:
-        raise ConflictError(f"{name} has a more recent log than the replicas of this host; run this on its host first")
-    return name
+def order_group_recovery(
+    statuses: Mapping[str, ReplicaStatus], waiting_names: Collection[str], local_names: Collection[str]
+) -> RecoveryOrder:
+    """`waiting_names` have data, but report no log while they wait for a peer. Theirs may be the most recent."""
+    ends = {name: item.storage.best_end for name, item in statuses.items() if item.storage and not item.is_voter}
+    names = [name for name, item in statuses.items() if not item.is_voter and name in local_names]
+    candidates = [*waiting_names] or [name for name in ends if ends[name] == max(ends.values())]
+    first_names = [name for name in candidates if name in local_names]
+    if candidates and names and not first_names:
+        return RecoveryOrder([], [], preceding_name=candidates[0])
+    intact_index = max(map(_get_intact_index, statuses.values()), default=0)
+    return RecoveryOrder(first_names, [name for name in names if name not in first_names], intact_index)
 
 
 def wait_until_salvaged(cluster: ClusterHandle, names: Collection[str]) -> None:
@@ -66,3 +63,9 @@ def wait_until_salvaged(cluster: ClusterHandle, names: Collection[str]) -> None:
                     f"{name} has the most recent log, but exited: see {cluster.directory.get_log_file(name)}"
                 )
         time.sleep(POLL_INTERVAL_S)
+
+
+def _get_intact_index(status: ReplicaStatus) -> int:
+    if (storage := status.storage) is None:
+        return status.applied_index
+    return storage.last_index if storage.last_index >= storage.known_commit_index else 0

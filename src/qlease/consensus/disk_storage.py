@@ -109,7 +109,9 @@ class DiskStorage(Storage):
             if force_recovery := force_recovery or (self._directory / _FORCE_RECOVERY_FILE).exists():
                 content = read_replaceable_content(self._file_systems[0], _FORCE_RECOVERY_FILE)
                 damaged_database = self._directory / (DAMAGED_PREFIX + RECORDS_FILE)
-                salvage_replica(self._file_systems[0], damaged_database, writer, int(content) if content.isdigit() else 0)
+                salvage_replica(
+                    self._file_systems[0], damaged_database, writer, int(content) if content.isdigit() else 0
+                )
                 self._file_systems[0].remove_file(_FORCE_RECOVERY_FILE)
             log_channel, bulk_channel = map(
                 StorageChannel, self._file_systems, (thread.submit for thread in self._threads)

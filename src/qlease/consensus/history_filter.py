@@ -29,7 +29,9 @@ class HistoryFilter:
         member, is_append = self._member, isinstance(message, Append)
         if self._foreign_peers:
             oldest_ns = member.environment.read_clock() - _CONFLICT_EXPIRY_FACTOR * member.election_timeout_ns
-            self._foreign_peers = {peer: time_ns for peer, time_ns in self._foreign_peers.items() if time_ns > oldest_ns}
+            self._foreign_peers = {
+                peer: time_ns for peer, time_ns in self._foreign_peers.items() if time_ns > oldest_ns
+            }
         if is_append and (sender, message.term) == self._checked_leader and sender not in self._foreign_peers:
             return True
         if isinstance(message, Append | VoteRequest | HistoryConflict):
