@@ -17,10 +17,17 @@ In a second case the catalog's replicas crashed at every start after the command
 
 The salvage tries each snapshot with each set of segments, and copies the pair that ends last. It fails only if reading the database gave an error and no row.
 
-The command first restarts the replica with the most recent log and waits until it answers. If that one is on another host, it refuses and names it.
+The command first restarts the replica with the most recent log and waits until it answers. If that one is on another host, it leaves that group unchanged and names it.
 A forced replica waits five election timeouts for the pre-votes of other voters before it campaigns, and supports no log that is less recent than theirs.
 
 Forcing only a bare majority was rejected: the others would follow the new leader and remove the files that they had set aside.
+
+## What further testers found
+
+- The first version refused as a whole, so two groups whose best logs were on different hosts blocked both hosts. Each group now proceeds by itself.
+- A restored replica that waited for a dead host reported no log, so its empty peers were forced and served nothing. A replica that waits with data now comes first.
+- A replica with a corrupt page was salvaged and led, beside a peer that had the five lost programs, and the two never converged. If the database fails its check and an intact peer reaches its snapshot, it is now filled from that peer.
+  That gives up any later entries of its log, which stay in `salvaged-*`.
 
 ## Cost
 
@@ -28,5 +35,5 @@ A forced recovery takes one more restart and 0.75 s. The copy needs the disk spa
 
 ## Tests
 
-The three tests that begin with `test_forced_recovery` in `tests/consensus/test_damage.py` and `tests/cluster/test_storage_outages.py`, and `test_forced_majority_does_not_outvote_a_running_voter_with_a_longer_log`.
-Both cases pass on real processes.
+The tests that begin with `test_forced_` in `tests/consensus/test_damage.py` and `tests/cluster/test_storage_outages.py`, and `test_forced_majority_does_not_outvote_a_running_voter_with_a_longer_log`.
+The first two cases pass on real processes.

@@ -30,6 +30,8 @@ A replica drops every message of a peer whose points contradict its own, and exi
 
 For 10 s before each exit, it answers status requests with the reason.
 
+A second tester found that a leader kept ignoring that replica after it was emptied, because it then never campaigned. A conflict now expires after ten election timeouts without another.
+
 ## Cost
 
 An append grows by about 20 bytes, and 13 for each of up to 32 earlier terms. A follower checks once per term. The index is an optional last field in a snapshot's header, which readers of either version accept.

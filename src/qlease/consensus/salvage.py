@@ -32,7 +32,7 @@ def salvage_replica(files: FileSystem, damaged_database: Path, table: RecordTabl
     index = snapshot.position.index if snapshot else 0
     needs_rows = index > table.get_covered_index()
     if needs_rows and index <= intact_peer_index and not _has_every_row(damaged_database, index):
-        _logger.warning("%s has lost records, so this replica is filled from an intact peer", damaged_database)
+        _logger.warning("%s is damaged, so this replica is filled from an intact peer", damaged_database)
         return
     # Files are copied and not renamed, so that a crash loses none.
     if segments is not None:
@@ -73,8 +73,8 @@ def _read_snapshot(files: FileSystem, prefix: str) -> Snapshot | None:
 def _has_every_row(path: Path, index: int) -> bool:
     if path.exists():
         with contextlib.suppress(CorruptionError), contextlib.closing(connect_database(path)) as connection:
-            table = RecordTable(connection)
-            return table.get_covered_index() >= index and all(map(Row.is_intact, table.iterate_rows()))
+            (table := RecordTable(connection)).check_database()
+            return table.get_covered_index() >= index
     return False
 
 
