@@ -8,7 +8,7 @@ import typer
 from qlease.cli.cluster_options import DataDirectoryOption, open_handle
 from qlease.cli.options import JsonOption
 from qlease.cli.output import print_json, print_table
-from qlease.model.errors import InvalidInputError, QleaseError
+from qlease.model.errors import ConflictError, InvalidInputError, QleaseError
 
 if TYPE_CHECKING:
     from qlease.cluster.doctor import DoctorReport
@@ -81,13 +81,19 @@ def force_cluster_recovery(
             "forced recovery may lose acknowledged data. Starting the missing replicas, even with empty disks, "
             "needs no override; if that is impossible, pass --accept-data-loss"
         )
-    if names := force_recovery(cluster := open_handle(data_directory)):
+    preceding_names: list[str] = []
+    if names := force_recovery(cluster := open_handle(data_directory), preceding_names.append):
         print(f"Forced {', '.join(names)} to vote. Acknowledged data may be lost.")
         print("Empty the directories of the missing replicas before they start again.")
         if silent_names := restart_workers(cluster):
             print(f"Restart {', '.join(silent_names)}: the other workers were restarted, but these did not answer.")
-    else:
+    elif not preceding_names:
         print("Nothing changed: this machine has no running non-voter in a group without a leader.")
+    if preceding_names:
+        raise ConflictError(
+            f"the groups of {', '.join(preceding_names)} were skipped, because those replicas may have more recent "
+            "logs; run this command on their hosts or stop them, and then repeat it here"
+        )
 
 
 def reset_cluster_admin_token(data_directory: DataDirectoryOption) -> None:
