@@ -25,7 +25,7 @@ _logger = logging.getLogger(__name__)
 def salvage_replica(files: FileSystem, damaged_database: Path, table: RecordTable, intact_peer_index: int) -> None:
     """Restore the most recent log, and copy each intact row of the database that was set aside to `table`.
 
-    If rows are lost that an intact peer has, whose log reaches `intact_peer_index`, that peer fills the replica instead.
+    If rows are lost that an intact peer has, whose log reaches `intact_peer_index`, it fills the replica instead.
     """
     restore_unread_log(files)
     snapshot, segments = _select_most_recent_log(files)
