@@ -20,6 +20,8 @@ The first idea was to refuse such a candidate. One damaged former leader with an
 
 None while a majority is intact. In the case above, the group now has no leader and keeps the files, and the 503 names the forced recovery that restores them.
 
+A second tester found that message missing while the third replica was still a voter, which reported no disk. Every replica without a leader now does.
+
 ## Tests
 
 `test_replica_that_is_behind_does_not_replace_the_logs_that_a_majority_has_set_aside` and, for the opposite, `test_group_recovers_if_no_acknowledged_entry_is_only_in_logs_that_were_set_aside`, in `tests/consensus/test_read_errors.py`.

@@ -396,8 +396,8 @@ def test_replica_from_before_a_restore_stays_out_until_it_is_emptied(tmp_path):
         read_error_message(cluster, f"/v1/programs/{abandoned_id}", 404)
 
 
-@pytest.mark.parametrize(("origin", "message"), [("restore", "was restored"), ("upgrade", "on its host first")])
-def test_forced_recovery_does_not_abandon_a_replica_that_waits_for_a_dead_host(tmp_path, origin, message):
+@pytest.mark.parametrize("origin", ["restore", "upgrade"])
+def test_forced_recovery_does_not_abandon_a_replica_that_waits_for_a_dead_host(tmp_path, origin):
     hosts = list(write_plan(tmp_path, "--no-tls")["hosts"])[:3]
     with contextlib.ExitStack() as stack:
         for host in hosts:
@@ -412,8 +412,13 @@ def test_forced_recovery_does_not_abandon_a_replica_that_waits_for_a_dead_host(t
             path.unlink()
     with run_host(tmp_path, hosts[0]), run_host(tmp_path, hosts[1]):
         wait_until(lambda: len(cluster.query_replicas(["catalog-c1", "ledger-0-c1"])) == 2)
-        with pytest.raises(QleaseError, match=message):
-            force_recovery(open_cluster(tmp_path / hosts[1]))
+        wait_until(lambda: len(cluster.query_statistics(["catalog-c0", "ledger-0-c0"])) == 2)
+        preceding_names = []
+        assert force_recovery(open_cluster(tmp_path / hosts[1]), preceding_names.append) == []
+        assert sorted(preceding_names) == ["catalog-c0", "ledger-0-c0"]
+        for host in hosts[:2]:
+            assert len(force_recovery(open_cluster(tmp_path / host))) == 2
+        wait_until(lambda: any(status.is_leader for status in cluster.query_replicas(["catalog-c0"]).values()))
 
 
 def test_backup_refuses_the_copies_that_were_collected_in_a_plan(tmp_path):

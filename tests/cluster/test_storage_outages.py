@@ -26,7 +26,7 @@ from qlease.consensus.file_system import DiskFileSystem
 from qlease.gateway.backend import Backend
 from qlease.model.errors import ConflictError, UnavailableError
 from qlease.model.outage import StorageStatus, describe_group_outage, describe_storage_outage
-from tests.cluster.harness import OPTIONS, read_counts, read_error_message, run_circuit, run_qlease
+from tests.cluster.harness import OPTIONS, read_counts, read_error_message, run_circuit, run_qlease, wait_until
 
 
 @pytest.mark.parametrize(
@@ -99,6 +99,21 @@ def test_forced_recovery_waits_for_a_replica_that_is_slow_to_start(tmp_path):
         force_cluster_recovery(tmp_path, accepts_data_loss=True)
         cluster.wait_until_ready(group[:2], timeout_s=30)
         run_circuit(cluster)
+
+
+@pytest.mark.cluster
+def test_outage_names_the_forced_recovery_beside_a_voter_that_is_behind(tmp_path):
+    with start_cluster(tmp_path, OPTIONS) as cluster:
+        run_circuit(cluster)
+        *names, _ = cluster.layout.list_catalog_replicas()
+        for name in names:
+            cluster.stop_node(name)
+            get_record_path(cluster.directory, cluster.config, name).unlink()
+            write_lost_index(DiskFileSystem(cluster.directory.get_node_directory(name)), 1000)
+        for name in names:
+            cluster.start_node(name)
+        wait_until(lambda: len(cluster.query_replicas(names)) == len(names))
+        wait_until(lambda: "force-recovery" in run_qlease("cluster", "status", "--data-dir", tmp_path).stdout)
 
 
 @pytest.mark.cluster

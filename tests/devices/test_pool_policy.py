@@ -7,7 +7,6 @@ from qlease.model.errors import OverloadedError, ProgramRefusedError
 from qlease.model.node import MILLISECOND, SECOND, Kind
 from qlease.model.program import Submission
 from qlease.model.testbed import ProcessorOverride, TestbedSpec, build_grid_links
-from qlease.scheduler.conditions import LATENCY_HISTORY_NS
 from qlease.verify.scenario import run_seed
 from qlease.verify.simulated_audit import SimulatedAuditor
 from qlease.verify.simulated_cluster import SimulatedCluster
@@ -126,12 +125,12 @@ def test_program_is_refused_while_commits_take_longer_than_its_routes_allow():
 
 def test_program_is_refused_for_good_if_the_network_leaves_no_time_for_a_reservation():
     cluster = SimulatedCluster(create_pool_cluster().layout, latency_ns=5 * MILLISECOND)
-    for refusal_type in (OverloadedError, ProgramRefusedError):
+    for wait_s, refusal_type in ((0, OverloadedError), (15, OverloadedError), (6, ProgramRefusedError)):
+        cluster.simulator.run_for(wait_s * SECOND)
         job = submit_mirror_program(cluster)
         assert cluster.run_until_done()
         assert type(job.refusal) is refusal_type
         assert "ms to commit and arrive" in str(job.refusal)
-        cluster.simulator.run_for(LATENCY_HISTORY_NS + SECOND)
 
 
 def test_links_stop_generating_while_the_shard_is_down():

@@ -110,6 +110,25 @@ def test_replica_waits_for_the_listing_of_the_only_complete_peer(history, is_run
     assert (nodes / names[0] / CORRUPTION_MARKER_FILE).exists()
 
 
+def test_replica_does_not_wait_for_a_peer_that_cannot_verify_its_own_log(history):
+    class Client:
+        async def call(self, replicas, request, response_type, timeout_s):
+            if response_type is LogSummary:
+                state = "undecided" if replicas == [names[2]] else "verified"
+                return summarize_log(StoredPositions(nodes / replicas[0]), state, request.indices)
+            if (chunk := row_exchange.read_listing_chunk(nodes / replicas[0], request.offset)) is None:
+                raise UnavailableError("timed out")
+            return chunk
+
+    nodes, names = history.directory / "nodes", history.layout.list_ledger_replicas(0)
+    row_exchange.write_row_listing(nodes / names[1], read_row_listing(nodes / names[1]))
+    cluster = open_cluster(history.directory)
+    checker, log = IdentityChecker(cluster.directory, cluster.config), StoredPositions(nodes / names[0])
+    verifier = LogVerifier(checker, names[0], nodes / names[0], names[1:], log, print)
+    asyncio.run(asyncio.wait_for(verifier.wait_for_verdict(Client()), 20))
+    assert checker.has_identity(names[0])
+
+
 def test_backup_before_the_upgrade_copies_no_replica_that_lacks_a_program(history, tmp_path):
     cluster = open_cluster(history.directory)
     assert "ledger-0-c0" in create_backup(cluster, tmp_path / "intact")

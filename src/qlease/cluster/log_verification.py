@@ -73,14 +73,14 @@ class LogVerifier:
         """Compare with every peer that runs. Unless that is all, a majority needs listings, since one is complete."""
 
         async def query_peer(peer: str) -> bool:
-            """Return whether `peer` runs, and has yet to write its listing."""
+            """Return whether `peer` has a verified log, and has yet to write its listing."""
             with contextlib.suppress(QleaseError):
                 if peer_listing := await fetch_row_listing(client, peer):
                     listings[peer] = peer_listing
                 silent_names.remove(peer)
                 return False
             with contextlib.suppress(QleaseError):
-                return (await client.call([peer], GetLogSummary(()), LogSummary, QUERY_TIMEOUT_S)).state != "refused"
+                return (await client.call([peer], GetLogSummary(()), LogSummary, QUERY_TIMEOUT_S)).state == "verified"
             return False
 
         if (listing := await asyncio.to_thread(read_row_listing, self._directory)) is None:

@@ -229,7 +229,7 @@ class ReplicatedService:
         rejects_writes = log.jobs.is_blocked or (
             (is_catching_up or replica.is_bulk_stalled()) and storage.bulk_jobs.is_blocked
         )
-        if not rejects_writes and (replica.is_voter or replica.leader):
+        if not rejects_writes and replica.leader:
             return None
         last_index = max(log.last_index, log.detached.end[1])
         best_end = max(log.get_entry_id(log.last_index), log.detached.end, storage.lost_end)

@@ -6,7 +6,7 @@ import msgspec
 
 
 class StorageStatus(msgspec.Struct, frozen=True):
-    """The disk of a replica that rejects writes, or that neither votes nor knows a leader."""
+    """The disk of a replica that rejects writes, or that knows no leader."""
 
     last_index: int
     known_commit_index: int
