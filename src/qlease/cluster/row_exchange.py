@@ -20,6 +20,9 @@ LISTING_FILE: Final = "unconverted-rows"
 FORMAT_VERSION: Final = 1
 CHUNK_BYTES: Final = 64 << 10
 
+# The listings that this process could not store, by the replica's directory. Its peers wait for them.
+_unstored_listings: dict[Path, bytes] = {}
+
 
 class GetRowListing(msgspec.Struct, frozen=True, tag=True):
     """A probe of a replica -> bytes: its listing's file from `offset`, which ends with the first short chunk."""
@@ -31,10 +34,14 @@ def write_row_listing(directory: Path, listing: RowListing) -> None:
     content = encode_frame(("qlease", FORMAT_VERSION)) + encode_frame(listing)
     with tolerate_full_disk(directory / LISTING_FILE):
         write_file_atomically(directory / LISTING_FILE, content, 0o600)
+        return
+    _unstored_listings[directory] = content
 
 
 def read_listing_chunk(directory: Path, offset: int) -> bytes | None:
     """Return None if the replica in `directory` has yet to write its listing."""
+    if directory in _unstored_listings:
+        return _unstored_listings[directory][offset : offset + CHUNK_BYTES]
     with contextlib.suppress(OSError), (directory / LISTING_FILE).open("rb") as file:
         file.seek(offset)
         return file.read(CHUNK_BYTES)
