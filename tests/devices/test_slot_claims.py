@@ -62,3 +62,15 @@ def test_fast_links_do_not_fill_a_hub_with_waiting_halves(slot_count, fields):
     job = cluster.submit(Submission(source, (6,) * 32 + (1,) * 32 + (7,) * 32, pinned=True, optimize=False, shots=0))
     assert cluster.run_until_done(3 * SECOND)
     assert job.status.consumed_pair_count > 0.99 * job.status.heralded_pair_count
+
+
+@pytest.mark.xfail(reason="admission judges a sequential route in one direction", raises=AssertionError, strict=True)
+def test_sequential_route_that_is_usable_in_one_direction_is_refused_or_finishes():
+    # Processors 0 and 1 have no dedicated slot, so their hops take longer. That matters unless they come first.
+    links = ((0, 1), (1, 2), (2, 3), *((hub, 4 + 3 * hub + index) for hub in (0, 1) for index in range(3)))
+    fields = {"pair_lifetime_ms": 60, "link_delay_us": 3200, "coordinator_round_trip_ms": (18, 18)}
+    testbed = TestbedSpec(10, links, communication_qubits=3, success_probability=1, **fields)
+    cluster = start_cluster(testbed, 1, swapping="sequential")
+    source = 'include "qelib1.inc"; qreg q[2]; cx q[0], q[1]; cx q[1], q[0];'
+    cluster.submit(Submission(source, (0, 3), pinned=True, optimize=False, shots=0))
+    assert cluster.run_until_done(5 * SECOND)
