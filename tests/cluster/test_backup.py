@@ -14,12 +14,14 @@ import pytest
 
 from qlease.cluster import replica_copy
 from qlease.cluster.backup import create_backup, restore_backup
+from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.handle import ClusterHandle
 from qlease.cluster.launcher import open_cluster, start_cluster
 from qlease.consensus.detached_log import DetachedSegment, EntryRun
 from qlease.consensus.encoding import FILE_HEADER, Position, encode_frame
 from qlease.consensus.file_system import DiskFileSystem
 from qlease.consensus.recovery import read_log
+from qlease.consensus.service import ReplicaStatus
 from qlease.model.errors import InvalidInputError, QleaseError
 from qlease.verify.audit import audit_cluster
 from tests.cluster.harness import OPTIONS, QLEASE_COMMAND, read_counts, read_files, run_circuit, run_qlease, wait_until
@@ -90,6 +92,18 @@ def test_read_only_directory_is_backed_up(tmp_path, program_id, missing_files):
     restore_backup(tmp_path / "second", tmp_path / "restored")
     with start_cluster(tmp_path / "restored", OPTIONS) as cluster:
         assert read_counts(cluster, program_id) == {"11": 10}
+
+
+def test_replica_of_an_abandoned_history_is_not_copied(tmp_path, program_id, monkeypatch):
+    """After each restart, it gives its status until it has heard from a majority."""
+    cluster = open_cluster(tmp_path / "data")
+    group = cluster.layout.list_ledger_replicas(0)
+    status = ReplicaStatus(None, term=9, is_leader=False, is_voter=False, applied_index=100, free_disk_bytes=0)
+    monkeypatch.setattr(cluster, "query_replicas", lambda _: {group[0]: status})
+    monkeypatch.setattr(replica_copy, "query_leader", lambda *_: (1, 1))
+    monkeypatch.setattr(replica_copy, "CATCH_UP_TIMEOUT_S", 0.2)
+    with pytest.raises(QleaseError, match="follows no leader"):
+        replica_copy.copy_running_group(cluster, group, group[:1], ClusterDirectory(tmp_path / "second"))
 
 
 def test_stopped_backup_does_not_count_a_replica_of_another_group(tmp_path, program_id):

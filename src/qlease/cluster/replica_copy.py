@@ -46,10 +46,11 @@ def copy_running_group(
     except QleaseError as error:
         raise QleaseError(f"no majority of {get_group_name(group[0])} confirmed its log: {error.message}") from None
     deadline = time.monotonic() + CATCH_UP_TIMEOUT_S
-    failures = dict.fromkeys(local_names, "it is down or has not caught up")
+    failures = dict.fromkeys(local_names, "it is down, follows no leader or has not caught up")
     while time.monotonic() < deadline:
         for name, status in sorted(cluster.query_replicas(local_names).items(), key=lambda item: item[1].is_leader):
-            if status.applied_index >= index:
+            # The log of an abandoned history can have a higher term and index, but its replica accepts no leader.
+            if status.leader is not None and status.applied_index >= index:
                 if (failure := _try_copy(cluster, name, backup, term, index)) is None:
                     return name
                 failures[name] = failure
