@@ -50,6 +50,17 @@ def test_load_that_slows_every_leader_causes_two_elections():
     assert cluster.simulator.get_node(LEADER).replica.term == 3
 
 
+@pytest.mark.xfail(reason="a term's first report commits after many steps", raises=AssertionError, strict=True)
+def test_pairs_are_final_in_time_although_each_step_of_a_new_leader_is_slow():
+    cluster, auditor = start_long_program()
+    cluster.simulator.get_node(LEADER).replica.transfer_leadership()
+    cluster.simulator.wait_until(lambda: find_leader(cluster, FOLLOWERS), SECOND, MILLISECOND // 10)
+    for _ in range(10):
+        cluster.simulator.pause_node(find_leader(cluster, [*FOLLOWERS, LEADER]) or LEADER, 130 * MILLISECOND)
+        cluster.simulator.run_for(130 * MILLISECOND)
+    assert auditor.audit_after_recovery().violations == []
+
+
 @pytest.mark.xfail(reason="the limit holds a worker's timeout and one election", raises=AssertionError, strict=True)
 def test_pairs_of_a_silent_worker_are_final_in_time_through_two_silent_leader_failures():
     for delay_ms in range(440, 500, 10):
