@@ -71,6 +71,13 @@ def test_row_without_a_value_is_refused_with_its_point(tmp_path, text):
         build_batch_submission(SOURCE, tmp_path / "points")
 
 
+def test_unnamed_index_of_several_levels_is_ignored(tmp_path):
+    points = pd.DataFrame({"a": [1.0, 3.0], "b": [2.0, 4.0]}, pd.MultiIndex.from_tuples([(7, 8), (7, 9)]))
+    points.to_csv(tmp_path / "indexed")
+    points.to_csv(tmp_path / "plain", index=False)
+    assert build_batch_submission(SOURCE, tmp_path / "indexed") == build_batch_submission(SOURCE, tmp_path / "plain")
+
+
 @pytest.mark.parametrize("text", ["a,b,\n1,2,\n3,4,5\n", "a,,b\n1,,2\n3,5,4\n", ",a,b,,\n0,1,2,,\n1,3,5,4,5\n"])
 def test_value_without_a_name_is_refused_with_its_point(tmp_path, text):
     (tmp_path / "points").write_text(text)

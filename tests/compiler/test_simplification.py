@@ -4,6 +4,7 @@ from random import Random
 
 import pytest
 
+from qlease.compiler.frame import is_parity
 from qlease.compiler.qasm import simplification
 from qlease.compiler.qasm.predicates import combine_truths, compare_clbits, negate_truth
 from qlease.compiler.source import parse_source
@@ -44,6 +45,26 @@ def test_random_functions_keep_their_truth_tables():
         assert compute_truth_table(simplified) == compute_truth_table(truth)
         changed_count += simplified is not truth
     assert changed_count > 100
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_parity_stays_a_parity(seed):
+    random = Random(seed)
+    frame = [compare_clbits("equals", (clbit,), random.randrange(2)) for clbit in range(BIT_COUNT)]
+    while (truth := max(frame, key=lambda item: item.size)).size < 200:
+        target, source = random.sample(range(BIT_COUNT), 2)
+        frame[target] = combine_truths("xor", [frame[target], frame[source], random.random() < 0.3])
+    simplified = simplification.Simplifier(dict(enumerate(range(BIT_COUNT)))).simplify_truth(truth)
+    assert compute_truth_table(simplified) == compute_truth_table(truth)
+    assert is_parity(simplified.condition) and simplified.size <= BIT_COUNT + 2
+
+
+def test_flat_condition_is_not_deepened_to_the_nesting_limit():
+    loop = "for int i in [1:34] { b = b || (r[2 * i] && r[0:2 * i - 1] == 0); }"
+    body = f"qubit[70] q; bit[70] r; x q[68]; r = measure q; bool b = bool(r[0]); {loop}"
+    source = f"{HEADER}{body} if (r[68]) c = b; if (!c) x a; c = measure a;"
+    (key,) = sample_counts(SamplingJob("ab", parse_source(source), 1, 10, True, 1, b"", b"", b""))
+    assert key[-1] == "0"
 
 
 def test_function_is_kept_once_the_steps_are_spent(monkeypatch):

@@ -158,7 +158,7 @@ def _read_bindings_file(path: Path) -> dict[str, Any]:
         raise InvalidInputError(f"{path}: {error}") from None
     names = [name.strip() for name in header]
     column_count = max((index + 1 for index, name in enumerate(names) if name), default=0)
-    if len(set(names[:column_count])) < column_count:
+    if len(set(names) - {""}) < len(names) - names.count(""):
         raise InvalidInputError(f"{path}: a name appears twice in the header")
     # pandas writes its index as leading columns without a name. Any other such value may be part of its neighbor's.
     first_index = next((index for index, name in enumerate(names) if name), 0)

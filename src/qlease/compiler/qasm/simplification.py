@@ -7,6 +7,8 @@ so the tree of a repeat-until-success loop would grow exponentially, although it
 from collections.abc import Mapping
 from typing import NamedTuple
 
+from qlease.compiler.frame import is_parity
+from qlease.compiler.limits import MAX_NESTING
 from qlease.compiler.qasm.predicates import Truth, combine_truths, compare_clbits, select_truth
 from qlease.model.circuit import Condition
 from qlease.model.errors import LimitExceededError
@@ -33,6 +35,9 @@ class Simplifier:
         """Return an equal function with fewer terms, or `truth` if the remaining steps find none."""
         if isinstance(truth, bool) or truth.size <= _MIN_SIZE or self._remaining_steps <= 0:
             return truth
+        if is_parity(truth.condition):
+            # Only a parity joins the Pauli frame. Any other form would make its gates wait for a coordinator.
+            return _flatten_parity(truth.condition)
         clbits = sorted(truth.condition.list_clbits(), key=self._levels.__getitem__)
         if len(clbits) > _MAX_BIT_COUNT or truth.size <= _MIN_TERMS_PER_BIT * len(clbits):
             return truth
@@ -42,7 +47,22 @@ class Simplifier:
         except LimitExceededError:
             result = truth
         self._remaining_steps -= diagram.step_count
-        return result if isinstance(result, bool) or result.size < truth.size else truth
+        if isinstance(result, bool):
+            return result
+        # Later operators need the other half of the nesting limit.
+        return result if result.size < truth.size and result.depth <= max(truth.depth, MAX_NESTING // 2) else truth
+
+
+def _flatten_parity(condition: Condition) -> Truth:
+    """Return the parity as one `xor`, in which no bit occurs twice."""
+    clbits: set[int] = set()
+    is_inverted, pending = False, [condition]
+    while pending:
+        term = pending.pop()
+        is_inverted ^= term.operator == "not" or (term.operator == "equals" and not term.value_bits[0])
+        clbits.symmetric_difference_update(term.clbits)
+        pending += term.operands
+    return combine_truths("xor", [is_inverted, *(compare_clbits("equals", (clbit,), 1) for clbit in sorted(clbits))])
 
 
 class _Node(NamedTuple):
