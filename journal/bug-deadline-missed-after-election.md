@@ -12,6 +12,6 @@ Crashes at 12 times between admission and the end cost a program up to 0.70 s be
 the figures are 0.55 s and 0.30 s. An allowance alone would have had to be 0.75 s.
 
 Cost: a cluster with several coordinators refuses every deadline under about 0.6 s with 422, and the message lists the failover.
-[The mixes](bug-missed-deadlines.md#admitted-share) have the admitted share. A second election during one program is not covered.
+[The mixes](bug-missed-deadlines.md#admitted-share) have the admitted share. Successive elections during one program are not covered; `test_tightest_deadline_is_met_after_successive_elections` is expected to fail.
 
 Tests: `test_tightest_deadline_is_met_after_the_leaders_crash` and `test_tightest_deadline_is_met_whenever_the_leaders_crash` in `tests/verify/test_deadlines.py`.

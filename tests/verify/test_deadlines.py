@@ -201,3 +201,23 @@ def test_tightest_deadline_is_met_on_fast_links():
     cluster = SimulatedCluster(build_layout(build_line_testbed(3, success_probability=1.0), coordinator_count=1))
     cluster.wait_until_ready()
     assert measure_lateness_s(cluster, submit_with_tightest_deadline(cluster, build_submission(1, 32, 100))) <= 0
+
+
+@pytest.mark.xfail(reason="the reserve covers one election", raises=AssertionError, strict=True)
+def test_tightest_deadline_is_met_after_successive_elections():
+    cluster = SimulatedCluster(build_layout(build_line_testbed(2), coordinator_count=7))
+    cluster.wait_until_ready()
+    job = submit_with_tightest_deadline(cluster, build_submission(1, 20, 1, 500))
+    for _ in range(3):
+        cluster.crash_node(cluster.find_leader(cluster.groups[1]))
+        cluster.wait_until_ready()
+        cluster.simulator.run_for(10 * MILLISECOND)
+    assert measure_lateness_s(cluster, job) <= 0
+
+
+@pytest.mark.xfail(reason="the estimate omits the latency between workers", raises=AssertionError, strict=True)
+def test_tightest_deadline_is_met_with_a_slow_network_between_workers():
+    layout = build_layout(build_line_testbed(4, success_probability=1.0), 4, coordinator_count=1)
+    cluster = SimulatedCluster(layout, latency_ns=3 * MILLISECOND)
+    cluster.run_until(2 * SECOND)
+    assert measure_lateness_s(cluster, submit_with_tightest_deadline(cluster, build_submission(3, 1, 200))) <= 0

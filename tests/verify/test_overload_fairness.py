@@ -3,23 +3,36 @@
 from collections import Counter
 from statistics import median
 
+import pytest
+
 from qlease.benchmark.bounds import TestbedCapacity
 from qlease.benchmark.generation import Phase
 from qlease.experiments.loaded_cluster import generate_load
 from qlease.experiments.overload import BURST_LOAD, FLOOD_SHARE, MAX_SLOWDOWN, NORMAL_LOAD
 from qlease.experiments.results import ExperimentOptions
 from qlease.model.node import SECOND
+from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec, build_grid_links
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 
 PHASE_S = 8
 
 
-def test_burst_slows_light_users_at_most_twofold():
+# The slowdown is about 2.2, so a small change of timing can bring it under the limit.
+QUEUED_LIGHT_USERS = pytest.mark.xfail(
+    reason="light users wait for the running limit", raises=AssertionError, strict=False
+)
+
+
+# Slow hosts lower the running limit, as the second value does.
+@pytest.mark.parametrize("running_limit", [Settings().max_running_programs, pytest.param(12, marks=QUEUED_LIGHT_USERS)])
+def test_burst_slows_light_users_at_most_twofold(running_limit):
     spec = TestbedSpec(processor_count=16, links=build_grid_links(4, 4))
     phases = (Phase("before", 0.5, NORMAL_LOAD, 0.0), Phase("burst", 0.5, BURST_LOAD, FLOOD_SHARE))
     workload = generate_load("overload", ExperimentOptions(testbed=spec), 2 * PHASE_S, phases=phases)
-    cluster = SimulatedCluster(build_layout(spec, coordinator_count=1))
+    cluster = SimulatedCluster(
+        build_layout(spec, coordinator_count=1, settings=Settings(max_running_programs=running_limit))
+    )
     cluster.wait_until_ready()
     start_ns, capacity = cluster.time_ns, TestbedCapacity(cluster.testbed)
     runs = [
