@@ -30,6 +30,12 @@ A share of lost pings would have counted one outage many times. Relays that beco
 With 10 to 27% of loss the worker now moves after 4 to 8 s, and that program takes 7 to 10 s (18 runs). On real processes with TLS, and nftables dropping 10 or 25% of one worker's packets,
 it moved after 5.7 and 5.4 s. While two relays have a recent loss, a worker pings all of its relays ten times a second.
 
+## Moves that did not help
+
+An independent model cut one shard from every node. Idle workers counted as healthy, so the busy one moved every 5 s, and rolled back the other shard's programs.
+A worker that has moved because it was disconnected now makes no second move for that reason within a minute. If its new node is cut off too, it waits that long.
+The rerun had one move in 40 s instead of seven. The healthy shard's programs on that worker still had 15 rollbacks each, so the moves were not their only cause. I have not found the other.
+
 ## What remains
 
 With 2 to 5% of loss the worker may stay, and the simulated program takes up to 15 s. Loss only between a worker and its neighbors or its shard is not measured.

@@ -6,6 +6,7 @@ import pytest
 
 from qlease.model.node import SECOND
 from tests.cluster.test_worker_failover import check_outcome, list_owners, start_program
+from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program, wait_for_results
 
 
 def list_nodes(cluster, role):
@@ -51,6 +52,16 @@ def test_no_worker_moves_if_all_are_cut_off(role):
     assert cluster.simulator.get_node(cluster.find_leader(cluster.groups[0])).state.worker_owners == {}
 
 
+def test_worker_moves_at_most_once_a_minute_if_its_shard_reaches_no_node():
+    """The other workers are idle, so they look healthy."""
+    cluster = create_cluster(build_line_testbed(8), worker_count=4)
+    wait_for_results(cluster, submit_mirror_program(cluster, (0, 1) * 2, gate_count=1500), 5 * SECOND)
+    cluster.simulator.partition_network(list_nodes(cluster, "ledger"), cluster.layout.list_workers(), is_one_way=True)
+    cluster.simulator.run_for(30 * SECOND)
+    owners = cluster.simulator.get_node(cluster.find_leader(cluster.groups[0])).state.worker_owners
+    assert all(owner.epoch <= 1 for owner in owners.values())
+
+
 def drop_messages(cluster, names, loss_probability):
     random = Random(0)
 
@@ -80,3 +91,14 @@ def test_no_worker_moves_if_relays_lose_messages(names):
     drop_messages(cluster, names, 0.15)
     cluster.simulator.run_for(15 * SECOND)
     assert cluster.simulator.get_node(cluster.find_leader(cluster.groups[0])).state.worker_owners == {}
+
+
+@pytest.mark.xfail(reason="too few of its pings are lost to tell", raises=AssertionError, strict=True)
+def test_worker_that_loses_few_messages_moves_or_keeps_its_speed():
+    durations_ns = []
+    for loss_probability in (0, 0.02):
+        cluster, _, _ = start_program(spare_count=1, gate_count=600)
+        drop_messages(cluster, ["worker-1"], loss_probability)
+        cluster.run_until_done(60 * SECOND)
+        durations_ns.append(cluster.time_ns)
+    assert list_owners(cluster, "worker-1") != ["worker-1"] or durations_ns[1] < 1.5 * durations_ns[0]

@@ -101,6 +101,8 @@ class _WorkerMover:
         self._disconnected_ticks: collections.Counter[str] = collections.Counter()
         # By node that a disconnected worker has left, the tick until which it is the last choice.
         self._avoided_until_ticks: dict[str, int] = {}
+        # By worker that has moved because it was disconnected, the tick until which that moves it no further.
+        self._settled_until_ticks: dict[str, int] = {}
 
     def record_answer(self, node: str, table: OwnerTable) -> None:
         if node in self._heard_ticks:
@@ -117,7 +119,8 @@ class _WorkerMover:
     ) -> None:
         router = self._router
         self._tick += 1
-        disconnected = set(map(get_worker_name, disconnected_workers))
+        names = map(get_worker_name, disconnected_workers)
+        disconnected = {name for name in names if self._tick >= self._settled_until_ticks.get(name, 0)}
         self._disconnected_ticks -= collections.Counter(self._disconnected_ticks.keys() - disconnected)
         self._disconnected_ticks.update(disconnected)
         away = {worker: owner for worker, owner in router.owners.items() if owner.node != worker}
@@ -184,7 +187,8 @@ class _WorkerMover:
             self._proposed_workers[worker] = node
             previous = get_owner(self._router.owners, worker)
             if self._is_disconnected(worker):
-                self._avoided_until_ticks[previous.node] = self._tick + _RELAPSE_TICKS
+                until_tick = self._tick + _RELAPSE_TICKS
+                self._avoided_until_ticks[previous.node] = self._settled_until_ticks[worker] = until_tick
             self._disconnected_ticks.pop(worker, None)
             owner = Owner(node, previous.epoch + 1)
             _logger.warning("moving %s to %s in epoch %d", worker, node, owner.epoch)
