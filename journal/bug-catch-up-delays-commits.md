@@ -25,7 +25,7 @@ Each run starts after a committed entry, which some member of any majority holds
 - **The snapshot first, the records afterwards.** Installing a snapshot discards the follower's log, which may be one of the three copies of an entry whose rows it does not have yet. A minority's disks could then lose data.
 - **Runs that start after an uncommitted entry of the follower's own log.** A later leader may replace that entry. Nobody could then attach the run, and its holder would refuse every candidate.
 - The first version started a sender under one condition and stopped it under another. When both held, each step sent the same entries again, and the random fault test did not end.
-- A tester, an independent model, broke the second version with two failovers during one catch-up. A candidate adopted the entries but not their commit index, so as leader it detached them all again, into
+- An independent model broke the second version with two failovers during one catch-up. A candidate adopted the entries but not their commit index, so as leader it detached them all again, into
   one file that exceeded the largest message. No leader could then be elected. Runs now carry the commit index. They are also read outside the job queue, which a full disk blocks, and the audit counts them.
 
 ## Cost

@@ -22,7 +22,7 @@ A forced replica waits five election timeouts for the pre-votes of other voters 
 
 Forcing only a bare majority was rejected: the others would follow the new leader and remove the files that they had set aside.
 
-## What further testers found
+## What further testing found
 
 - The first version refused as a whole, so two groups whose best logs were on different hosts blocked both hosts. Each group now proceeds by itself.
 - A restored replica that waited for a dead host reported no log, so its empty peers were forced and served nothing. A replica that waits with data now comes first.

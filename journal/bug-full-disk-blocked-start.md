@@ -7,7 +7,7 @@ After `cluster down` or a power failure no replica is a voter, so the election m
 A non-voter whose disk rejects writes now grants its vote from memory, and says so. The candidate still needs every log compared, and the vote stored on a majority. After a further minority's
 damage, at least one replica thus remembers the vote, which suffices to stop a second unanimous election in that term.
 
-A second tester put the longest log on that disk. Its replica refused every candidate and could not lead, so it now sends them the entries that they lack.
+A second model put the longest log on that disk. Its replica refused every candidate and could not lead, so it now sends them the entries that they lack.
 
 **Still open:** `cluster up` waits until every replica votes, which that one never does. And if SQLite cannot even create its shared-memory file, the replica exits, and a cold start needs every replica running. `cluster up` names the replica and the error.
 Keeping the voter records of a local cluster would avoid that, but each start has a new cluster secret, to which they are bound.

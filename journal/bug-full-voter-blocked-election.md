@@ -16,4 +16,4 @@ Every replica whose disk rejects writes grants from memory and says so, and such
 
 ## Tests
 
-`test_voter_with_a_full_disk_takes_part_in_a_unanimous_election` and, for the opposite, `test_vote_that_a_voter_cannot_store_counts_toward_no_majority`, in `tests/consensus/test_restart_rule.py`. The tester's case on real processes now gets 200 at once.
+`test_voter_with_a_full_disk_takes_part_in_a_unanimous_election` and, for the opposite, `test_vote_that_a_voter_cannot_store_counts_toward_no_majority`, in `tests/consensus/test_restart_rule.py`. The reported case on real processes now gets 200 at once.

@@ -30,7 +30,7 @@ A replica drops every message of a peer whose points contradict its own, and exi
 
 For 10 s before each exit, it answers status requests with the reason.
 
-A second tester found that a leader kept ignoring that replica after it was emptied, because it then never campaigned. A conflict now expires after ten election timeouts without another.
+A second model found that a leader kept ignoring that replica after it was emptied, because it then never campaigned. A conflict now expires after ten election timeouts without another.
 
 ## Cost
 
@@ -42,5 +42,5 @@ The fork is not recognized if the wall clocks at the restore were behind the aba
 
 ## Tests
 
-`tests/consensus/test_forked_history.py`. Without the fix, the returning replica is accepted in 25 of its 40 cases, and makes a healthy one crash in 8. The tester's case on real processes keeps all ten programs.
+`tests/consensus/test_forked_history.py`. Without the fix, the returning replica is accepted in 25 of its 40 cases, and makes a healthy one crash in 8. The reported case on real processes keeps all ten programs.
 `test_replica_from_before_a_restore_stays_out_until_it_is_emptied` in `tests/cluster/test_deployment.py` runs such a case.

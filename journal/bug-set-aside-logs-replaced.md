@@ -20,7 +20,7 @@ The first idea was to refuse such a candidate. One damaged former leader with an
 
 None while a majority is intact. In the case above, the group now has no leader and keeps the files, and the 503 names the forced recovery that restores them.
 
-A second tester found that message missing while the third replica was still a voter, which reported no disk. Every replica without a leader now does.
+A second model found that message missing while the third replica was still a voter, which reported no disk. Every replica without a leader now does.
 
 ## Tests
 

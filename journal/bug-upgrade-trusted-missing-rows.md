@@ -19,7 +19,7 @@ The stored histories showed that intact replicas differ in `deleted/` rows, whic
 
 `cluster up` compares the directories of one machine. In a deployment, a replica whose log is verified stores its listing, fetches those of a majority and of every other peer that answers, and only then gets its identity.
 
-A second tester found two gaps. An emptied peer counted toward that majority while the complete one was still listing its rows, so a replica now counts only listings, and waits for every peer whose log is verified. Waiting for every peer that answered let one without outgoing connections block the group.
+A second model found two gaps. An emptied peer counted toward that majority while the complete one was still listing its rows, so a replica now counts only listings, and waits for every peer whose log is verified. Waiting for every peer that answered let one without outgoing connections block the group.
 And a backup of the stopped, unconverted cluster could copy the incomplete replica, so it compares the listings too.
 
 ## Rejected

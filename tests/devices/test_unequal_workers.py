@@ -150,6 +150,11 @@ def test_path_that_is_slower_than_the_longest_lookahead_is_usable():
     run_on_slow_path((2, 4), 120)
 
 
+@pytest.mark.xfail(reason="`lookahead_ms` counts as at most 200", raises=AssertionError, strict=True)
+def test_longer_lookahead_allows_for_a_slower_path():
+    run_on_slow_path((2, 4), 120, lookahead_ms=500.0)
+
+
 @pytest.mark.parametrize("ends", [(2, 3), (0, 5)])
 @pytest.mark.parametrize("worker", ["worker-0", "worker-1"])
 def test_slow_path_to_the_relay_causes_no_rollback(ends, worker):
@@ -225,9 +230,7 @@ def test_contended_routes_with_one_slow_hop_cause_no_rollback():
     assert [count_rollbacks_of_contended_routes(testbed, ends, 18, seed) for seed in range(4)] == [0] * 4
 
 
-@pytest.mark.xfail(
-    reason="a swap does not know of other hops' heralds on their way", raises=AssertionError, strict=False
-)
+@pytest.mark.xfail(reason="a swap does not know of other hops' heralds in transit", raises=AssertionError, strict=True)
 def test_contended_routes_with_several_slow_hops_cause_no_rollback():
     testbed, ends = TestbedSpec(9, build_grid_links(3, 3)), [(0, 8), (5, 0), (6, 2), (8, 3)]
     assert not any(count_rollbacks_of_contended_routes(testbed, ends, 24, seed) for seed in range(1, 7))

@@ -17,7 +17,6 @@ from qlease.cluster.log_comparison import StoredPositions, judge_log, list_end_i
 from qlease.cluster.maintenance import force_recovery
 from qlease.cluster.options import ClusterOptions
 from qlease.cluster.replica_content import read_replica_content
-from qlease.model.errors import InvalidInputError
 from tests.cluster.harness import OPTIONS, read_counts, read_files, run_circuit, wait_until
 from tests.cluster.test_identity import check_refusal, replace_directory, simulate_start
 from tests.upgrade.test_histories import ARCHIVES, History
@@ -77,14 +76,13 @@ def test_one_directory_of_another_cluster_never_joins(history, tmp_path, name):
     """It is refused, unless it looks like a replica that has fallen behind."""
     replace_directory(tmp_path / "other/nodes" / name, directory := history.directory / "nodes" / name)
     files, all_files = read_named_files(directory), read_files(history.directory)
-    try:
+    if ("-".join(history.releases), name) == ("0.2.0-0.5.0", "ledger-0-c0"):
         simulate_start(history.directory, read_config(history.directory / "cluster.json"))
-    except InvalidInputError as error:
-        assert re.search(f"{name} (and .* have different committed entries|has no log entry in common)", error.message)
-        assert read_files(history.directory) == all_files
-    else:
         check_files_were_set_aside(directory, files)
         assert sum(path.is_file() for path in directory.iterdir()) == 1
+    else:
+        check_start_is_refused(history, f"{name} (and .* have different committed entries|has no log entry in common)")
+        assert read_files(history.directory) == all_files
 
 
 def test_unreadable_log_does_not_stop_the_start(history, monkeypatch):

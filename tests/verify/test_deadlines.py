@@ -33,14 +33,15 @@ def submit_with_tightest_deadline(cluster, submission):
     pytest.fail(f"every deadline was refused, last with: {job.refusal}")
 
 
+@pytest.mark.parametrize(("coordinator_count", "reserve_s"), [(1, 0), (3, FAILOVER_S)])
 @pytest.mark.parametrize("other_count", [0, 6])
 @pytest.mark.parametrize(
     "shape",
     [(1, 20, 1, 500), (1, 1, 10), (1, 20, 8), (3, 10, 6), (5, 1, 3)],
     ids=["mostly local", "chain", "wide", "wide over 3 hops", "chain over 5 hops"],
 )
-def test_tightest_admitted_deadline_is_met(shape, other_count):
-    cluster = SimulatedCluster(build_layout(build_line_testbed(7), 2, coordinator_count=3))
+def test_tightest_admitted_deadline_is_met(shape, other_count, coordinator_count, reserve_s):
+    cluster = SimulatedCluster(build_layout(build_line_testbed(7), 2, coordinator_count=coordinator_count))
     for index in range(other_count):
         cluster.submit(build_submission(1 + index % 3, 4, 300, first_processor=index % 3), "other", at_ns=SECOND)
     cluster.run_until(3 * SECOND // 2)
@@ -48,11 +49,8 @@ def test_tightest_admitted_deadline_is_met(shape, other_count):
     assert cluster.simulator.wait_until(lambda: job.is_done, 60 * SECOND)
     status = job.status
     assert status.state == "completed"
-    assert (
-        (status.deadline_s - FAILOVER_S) / 3
-        < status.finished_at - status.submitted_at
-        <= status.deadline_s - FAILOVER_S
-    )
+    available_s = status.deadline_s - reserve_s
+    assert available_s / 3 < status.finished_at - status.submitted_at <= available_s
 
 
 @pytest.mark.parametrize("shape", [(1, 1, 300), (1, 20, 20), (1, 10, 270)], ids=["chain", "wide", "long"])

@@ -68,8 +68,7 @@ def test_every_herald_that_reached_an_end_is_final_in_time(inject_fault, worker_
     assert [pair_id for pair_id in expected_ids if pair_id not in pairs or pairs[pair_id].state == "live"] == []
 
     end_fault()
-    report = auditor.audit_after_recovery()
-    assert (report.list_unexplained_violations() if inject_fault is isolate_worker else report.violations) == []
+    assert auditor.audit_after_recovery().violations == []
     final_pairs = {pair.id: pair for pair in cluster.read_pairs(job)}
     assert all(final_pairs[pair_id] == pairs[pair_id] for pair_id in expected_ids)
 
