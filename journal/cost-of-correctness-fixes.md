@@ -25,4 +25,22 @@ Goodput is unchanged, because the links limit it on this machine. CPU time grew 
 The relays account for 30 to 47% of that, since they now keep [copies of heralds](bug-final-state-listed-late.md). Their time per operation grew from 5 to 13 us for `adjacent`, from 38 to 71 us for `mixed`
 and from 60 to 315 us for `pinned`, and their resident memory from 38 MiB to between 85 and 146 MiB. The planner's cost model was fitted to 0.5.0 on one-core hosts, and has not been measured again.
 
+## After the fairness, deadline and storage fixes
+
+0.5.0 and c13ddd5 ran in the same way, with `--window 20` and `--trials 1`. Again no answer was wrong, and no program failed.
+
+| | 0.5.0 | c13ddd5 |
+|---|---|---|
+| `adjacent`, remote operations/s | 81,542; 81,557; 81,567 | 74,112; 74,111; 74,072 |
+| CPU time per operation, us | 205; 195; 186 | 246; 244; 248 |
+| `mixed`, remote operations/s | 53,572; 52,264; 53,005 | 49,062; 49,942; 49,246 |
+| CPU time per operation, us | 428; 451; 429 | 544; 522; 535 |
+| Admitted deadlines, all of them met | 82; 81; 82 | 75; 77; 79 |
+| `pinned`, remote operations/s | 6,715; 6,785; 6,694 | 6,360; 6,365; 6,651 |
+| CPU time per operation, us | 2,644; 2,557; 2,586 | 3,324; 3,338; 3,180 |
+| Consumed pairs, % | 96.3; 96.5; 96.4 | 97.4; 97.6; 97.6 |
+| Recovery from a kill at peak goodput, ms | 143; 133; 165 | 199; 184; 157 |
+
+`adjacent` lost 9%, which is what the simulator had shown for letting light users go first. `adjacent` and `mixed` therefore miss the targets that 0.5.0 met in these runs.
+
 [The record database's journal](bug-damaged-record-store.md#cost) has the disk space and the restart times with 100,000 programs.
