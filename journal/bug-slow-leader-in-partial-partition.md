@@ -21,6 +21,9 @@ of its terms ended the campaign of the only replica that reached three fast ones
 only when its disk is idle. That alone would make an election that needs a slow disk repeat at that disk's pace, so a candidate also counts the votes that arrive after its timer.
 A pre-vote can now wait for one write of a follower.
 
+Seed 5004597 showed that the limit could feed itself. It was twice the age of the first uncommitted entry, meant as the follower's latency. Once both disks had been slow or full together, every such entry had
+already waited for the leader's disk, so the leader never resigned. The latency is now the age of the newest entry that a follower stores.
+
 ## Not covered
 
 After a power loss of a majority, a partial partition prevents the unanimous election even if one replica reaches all the others and has an equally good log, because the
@@ -28,5 +31,5 @@ preferred leader refuses it. The restart rule asks for connected replicas, so th
 
 ## Tests
 
-`test_slow_leader_that_reaches_one_follower_resigns` and the next, `test_leader_whose_only_majority_has_a_slow_follower_is_replaced_in_time`, and the seeds in `test_seeds.py`.
+`test_slow_leader_that_reaches_one_follower_resigns` and the next two, `test_leader_whose_only_majority_has_a_slow_follower_is_replaced_in_time`, and the seeds in `test_seeds.py`.
 `test_only_replica_that_reaches_a_majority_of_fast_disks_is_elected` and `test_election_that_needs_a_slow_disk_takes_one_term` failed in all 11 cases before the last change.

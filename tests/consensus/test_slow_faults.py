@@ -53,6 +53,18 @@ def test_slow_leader_that_reaches_one_follower_resigns(write_ms):
     assert measure_commits(group, 10_000) <= 800 * MILLISECOND
 
 
+@pytest.mark.parametrize("write_ms", [600, 900, 1500])
+def test_slow_leader_resigns_once_the_disk_of_its_only_follower_recovers(write_ms):
+    group = Group(3, preferred_leader="a").start()
+    group.wait_for_convergence()
+    group.cut_links |= {("a", "c"), ("c", "a")}
+    group.disk_delays_ns |= dict.fromkeys("ab", write_ms * MILLISECOND)
+    measure_commits(group, 4000)
+    del group.disk_delays_ns["b"]
+    measure_commits(group, write_ms + 800)
+    assert measure_commits(group, 5000) <= 100 * MILLISECOND
+
+
 def test_slow_leader_that_hears_one_follower_resigns():
     group = Group(3, preferred_leader="a").start()
     group.wait_for_convergence()

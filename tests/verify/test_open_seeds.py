@@ -6,6 +6,5 @@ from qlease.verify.scenario import run_seed
 
 
 @pytest.mark.xfail(reason="pairs are final about 1 s late", raises=AssertionError, strict=False)
-@pytest.mark.parametrize("seed", [5_004_160, 5_004_597])
-def test_one_way_partitions_among_replicas_beside_a_slow_disk_make_no_pair_late(seed):
-    assert run_seed(seed).report.violations == []
+def test_no_pair_is_late_while_a_majority_of_replicas_can_send_only_to_each_other():
+    assert run_seed(5_004_160).report.violations == []

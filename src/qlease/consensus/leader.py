@@ -62,8 +62,10 @@ class Leader:
         self._snapshot_ns: int | None = None
         # Since when the followers have committed more than this disk holds, and how long that may last.
         self._disk_lag_start_ns = self._disk_handover_ns = self._disk_failure_ns = NEVER
-        # The first uncommitted index, once a follower stores it, and until when it may stay uncommitted.
-        self._blocked_index, self._blocked_deadline_ns = 0, NEVER
+        # The first uncommitted index, and since when a follower stores it.
+        self._blocked_index, self._blocked_since_ns = 0, NEVER
+        # The last index that a follower stores, and how long that took.
+        self._stored_index = self._storage_latency_ns = 0
         self._was_elected_slow = False
         self._preferred_current_ns = now_ns
         if now_ns - member.preferred_handover_ns > _MIN_TENURE_FACTOR * member.election_timeout_ns:
@@ -259,10 +261,13 @@ class Leader:
         holders = [item for item in self._progress.values() if item.is_counted and item.match_index >= index]
         if not holders:
             return False
+        if (stored_index := max(item.match_index for item in holders)) != self._stored_index:
+            # Only a newly stored entry shows a follower's latency. Older ones have also waited for the slow disk.
+            self._stored_index, self._storage_latency_ns = stored_index, self._measure_wait_ns(stored_index - 1)
         if index != self._blocked_index:
-            wait_ns = max(self._measure_wait_ns(log.commit_index), member.election_timeout_ns)
-            self._blocked_index, self._blocked_deadline_ns = index, now_ns + _DISK_LAG_FACTOR * wait_ns
-        if now_ns < self._blocked_deadline_ns:
+            self._blocked_index, self._blocked_since_ns = index, now_ns
+        max_wait_ns = _DISK_LAG_FACTOR * max(self._storage_latency_ns, member.election_timeout_ns)
+        if now_ns - self._blocked_since_ns < max_wait_ns:
             return False
         self._was_elected_slow |= index <= self.first_index
         names = {item.peer for item in holders}
