@@ -34,7 +34,9 @@ it moved after 5.7 and 5.4 s. While two relays have a recent loss, a worker ping
 
 An independent model cut one shard from every node. Idle workers counted as healthy, so the busy one moved every 5 s, and rolled back the other shard's programs.
 A worker that has moved because it was disconnected now makes no second move for that reason within a minute. If its new node is cut off too, it waits that long.
-The rerun had one move in 40 s instead of seven. The healthy shard's programs on that worker still had 15 rollbacks each, so the moves were not their only cause. I have not found the other.
+The rerun had one move in 40 s instead of seven. The healthy shard's programs on that worker still had 15 rollbacks each, so the moves were not their only cause.
+The other cause is open: the catalog takes a worker's processors out of service for every shard when one reports it silent, and returns them once that shard has no program there, about every 2.5 s.
+Ignoring a shard that hears none of its workers would end that. But if it is cut from only those, its programs would then fail instead of being placed again, which is worse than the rollbacks.
 
 ## What remains
 

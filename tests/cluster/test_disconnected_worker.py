@@ -5,6 +5,7 @@ from random import Random
 import pytest
 
 from qlease.model.node import SECOND
+from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.cluster.test_worker_failover import check_outcome, list_owners, start_program
 from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program, wait_for_results
 
@@ -60,6 +61,17 @@ def test_worker_moves_at_most_once_a_minute_if_its_shard_reaches_no_node():
     cluster.simulator.run_for(30 * SECOND)
     owners = cluster.simulator.get_node(cluster.find_leader(cluster.groups[0])).state.worker_owners
     assert all(owner.epoch <= 1 for owner in owners.values())
+
+
+@pytest.mark.xfail(reason="one shard's report takes a worker down for all", raises=AssertionError, strict=True)
+def test_shard_that_reaches_no_worker_causes_no_rollback_in_another_shard():
+    cluster = SimulatedCluster(build_layout(build_line_testbed(8), 4, coordinator_count=3, shard_count=2))
+    jobs = [submit_mirror_program(cluster, (0, 1) * 2, gate_count=600, executions=6) for _ in range(2)]
+    (job,) = (job for job in jobs if cluster.layout.get_shard(job.id) == 1)
+    cluster.simulator.run_for(SECOND)
+    cluster.simulator.partition_network(cluster.layout.list_ledger_replicas(0), cluster.layout.list_workers())
+    cluster.simulator.wait_until(lambda: job.is_done, 60 * SECOND)
+    assert (job.status.state, job.status.rollback_count) == ("completed", 0)
 
 
 def drop_messages(cluster, names, loss_probability):

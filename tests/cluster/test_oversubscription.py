@@ -2,15 +2,20 @@
 
 from random import Random
 
+import pytest
+
 from qlease.model.node import MILLISECOND, SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.verify.harness import build_line_testbed
 
+LIMITED_GRACE = pytest.mark.xfail(reason="P5 limits the election timeout", raises=AssertionError, strict=True)
 
-def test_elections_stop_when_every_replica_stalls_alike():
+
+@pytest.mark.parametrize("group_index", [0, pytest.param(1, marks=LIMITED_GRACE)], ids=["catalog", "shard"])
+def test_elections_stop_when_every_replica_stalls_alike(group_index):
     cluster = SimulatedCluster(build_layout(build_line_testbed(2), coordinator_count=3), 0)
     cluster.wait_until_ready()
-    replicas, random = cluster.groups[0], Random(0)
+    replicas, random = cluster.groups[group_index], Random(0)
 
     def run_with_stalls(duration_ns):
         end_ns = cluster.time_ns + duration_ns
