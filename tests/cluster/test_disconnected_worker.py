@@ -6,7 +6,7 @@ import pytest
 
 from qlease.model.node import SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
-from tests.cluster.test_worker_failover import check_outcome, list_owners, start_program
+from tests.cluster.test_worker_failover import MOVE_LIMIT_NS, check_outcome, list_owners, start_program
 from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program, wait_for_results
 
 
@@ -42,6 +42,16 @@ def test_worker_returns_after_the_partition():
     assert cluster.simulator.wait_until(lambda: list_owners(cluster, "worker-1") == ["worker-0"], 10 * SECOND)
     heal_partition()
     assert cluster.simulator.wait_until(lambda: list_owners(cluster, "worker-1") == ["worker-1"], 65 * SECOND, SECOND)
+
+
+def test_worker_whose_spare_fails_avoids_its_disconnected_home():
+    cluster, _, _ = start_program(spare_count=2, gate_count=900)
+    cluster.simulator.partition_network(["worker-1"], list_nodes(cluster, "relay"))
+    assert cluster.simulator.wait_until(lambda: list_owners(cluster, "worker-1") == ["spare-0"], 10 * SECOND)
+    cluster.crash_node("spare-0")
+    assert cluster.simulator.wait_until(lambda: list_owners(cluster, "worker-1") == ["spare-1"], MOVE_LIMIT_NS)
+    cluster.simulator.partition_network(["spare-1"], list_nodes(cluster, "relay"))
+    assert cluster.run_until_done(20 * SECOND)
 
 
 @pytest.mark.parametrize("role", ["relay", "ledger"])

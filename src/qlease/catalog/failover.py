@@ -141,6 +141,14 @@ class _WorkerMover:
             self._broadcast_tick = self._tick + (_BROADCAST_TICKS if away else _RELAPSE_TICKS)
             for node in (*shard_leaders, *self._layout.list_relays()):
                 router.send_table(node)
+        avoided = {worker for worker in away if self._tick < self._avoided_until_ticks.get(worker, 0)}
+        self._return_workers({worker: owner for worker, owner in away.items() if worker not in avoided})
+        if any(map(self._is_dead, self._probe_ticks)) or any(map(self._is_disconnected, disconnected)):
+            self._move_dead_workers(busy_fractions)
+            # A worker without an adopter returns even to an avoided home.
+            self._return_workers({worker: away[worker] for worker in sorted(avoided - self._proposed_workers.keys())})
+
+    def _return_workers(self, away: Mapping[str, Owner]) -> None:
         for worker, owner in away.items():
             is_home_ready = self._is_alive(worker) and self._home_epochs.get(worker) == owner.epoch
             return_tick = max(self._earliest_return_ticks.get(worker, 0), self._avoided_until_ticks.get(worker, 0))
@@ -149,8 +157,6 @@ class _WorkerMover:
             ):
                 self._return_ticks[worker] = self._tick
                 self._propose_move(worker, worker)
-        if any(map(self._is_dead, self._probe_ticks)) or any(map(self._is_disconnected, disconnected)):
-            self._move_dead_workers(busy_fractions)
 
     def _move_dead_workers(self, busy_fractions: Mapping[str, float]) -> None:
         nodes = {worker: get_owner(self._router.owners, worker).node for worker in self._workers}
@@ -189,6 +195,8 @@ class _WorkerMover:
             if self._is_disconnected(worker):
                 until_tick = self._tick + _RELAPSE_TICKS
                 self._avoided_until_ticks[previous.node] = self._settled_until_ticks[worker] = until_tick
+            else:
+                self._settled_until_ticks.pop(worker, None)
             self._disconnected_ticks.pop(worker, None)
             owner = Owner(node, previous.epoch + 1)
             _logger.warning("moving %s to %s in epoch %d", worker, node, owner.epoch)
