@@ -32,6 +32,9 @@ For 10 s before each exit, it answers status requests with the reason.
 
 A second model found that a leader kept ignoring that replica after it was emptied, because it then never campaigned. A conflict now expires after ten election timeouts without another.
 
+A third model found that the backup of a stopped cluster copied such a replica, whose term is higher. It now compares the committed positions of the stopped logs, omits one that
+contradicts a majority, and trusts neither side of any other conflict (`test_stopped_backup_omits_a_replica_of_an_abandoned_history`).
+
 ## Cost
 
 An append grows by about 20 bytes, and 13 for each of up to 32 earlier terms. A follower checks once per term. The index is an optional last field in a snapshot's header, which readers of either version accept.

@@ -24,6 +24,7 @@ from qlease.consensus.recovery import read_log
 from qlease.consensus.service import ReplicaStatus
 from qlease.model.errors import InvalidInputError, QleaseError
 from qlease.verify.audit import audit_cluster
+from qlease.verify.audit_records import read_outages
 from tests.cluster.harness import OPTIONS, QLEASE_COMMAND, read_counts, read_files, run_circuit, run_qlease, wait_until
 
 pytestmark = pytest.mark.cluster
@@ -104,6 +105,39 @@ def test_replica_of_an_abandoned_history_is_not_copied(tmp_path, program_id, mon
     monkeypatch.setattr(replica_copy, "CATCH_UP_TIMEOUT_S", 0.2)
     with pytest.raises(QleaseError, match="follows no leader"):
         replica_copy.copy_running_group(cluster, group, group[:1], ClusterDirectory(tmp_path / "second"))
+
+
+def test_stopped_backup_omits_a_replica_of_an_abandoned_history(tmp_path, program_id):
+    shutil.copytree(data := tmp_path / "data", tmp_path / "earlier")
+    # Each start raises the term.
+    for _ in range(3):
+        start_cluster(data, OPTIONS).stop()
+    data.rename(tmp_path / "abandoned")
+    (tmp_path / "earlier").rename(data)
+    # As after a forced recovery, the directory knows the starts of both histories.
+    shutil.copy(tmp_path / "abandoned/start-history", data)
+    with start_cluster(data, OPTIONS) as cluster:
+        later_id = run_circuit(cluster)
+    shutil.rmtree(data / "nodes/ledger-0-c2")
+    (tmp_path / "abandoned/nodes/ledger-0-c2").rename(data / "nodes/ledger-0-c2")
+    assert "ledger-0-c2" not in create_backup(cluster, tmp_path / "second")
+    restore_backup(tmp_path / "second", tmp_path / "third")
+    with start_cluster(tmp_path / "third", OPTIONS) as third:
+        assert read_counts(third, later_id) == {"11": 10}
+    shutil.rmtree(data / "nodes/ledger-0-c1")
+    with pytest.raises(QleaseError, match="committed entries differ"):
+        create_backup(cluster, tmp_path / "ambiguous")
+
+
+def test_backup_keeps_the_outages_that_the_audit_excuses(tmp_path, program_id):
+    (cluster := start_cluster(tmp_path / "data", OPTIONS)).stop()
+    create_backup(cluster, tmp_path / "second")
+    restore_backup(tmp_path / "second", tmp_path / "restored")
+    replicas = cluster.layout.list_ledger_replicas(0)
+    expected, *copies = (
+        read_outages(ClusterDirectory(tmp_path / name), 0, replicas, list) for name in ("data", "second", "restored")
+    )
+    assert len(expected) > 1 and copies == [expected] * 2
 
 
 def test_stopped_backup_does_not_count_a_replica_of_another_group(tmp_path, program_id):

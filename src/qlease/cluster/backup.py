@@ -66,6 +66,7 @@ def create_backup(cluster: ClusterHandle, output_path: Path) -> list[str]:
         if not names:
             raise InvalidInputError(f"{cluster.data_directory} holds no replica; back up a coordinator's hosts")
         _copy_cluster_files(cluster.directory, backup)
+        _copy_node_logs(cluster, backup)
         files = (path for path in sorted(backup.path.rglob("*")) if path.is_file())
         checksums = {str(path.relative_to(backup.path)): _compute_checksum(path) for path in files}
         backup.manifest_file.write_bytes(msgspec.json.encode(Manifest(BACKUP_VERSION, time.time(), checksums)))
@@ -149,6 +150,14 @@ def _copy_cluster_files(source: ClusterDirectory, destination: ClusterDirectory)
             if path.exists():
                 destination.credentials.mkdir(mode=0o700, exist_ok=True)
                 shutil.copy(path, destination.path / path.relative_to(source.path))
+
+
+def _copy_node_logs(cluster: ClusterHandle, backup: ClusterDirectory) -> None:
+    """The audit infers outages from these logs, and would report pairs that an outage delayed without them."""
+    for name in ("supervisor", *list_replicas(cluster.layout)):
+        if (path := cluster.directory.get_log_file(name)).is_file():
+            backup.logs.mkdir(mode=0o700, exist_ok=True)
+            shutil.copy(path, backup.get_log_file(name))
 
 
 def _read_manifest(backup: ClusterDirectory) -> Manifest:

@@ -137,6 +137,18 @@ def judge_stopped_group(logs: Mapping[str, LogReader], verified_names: Collectio
     return verdicts
 
 
+def find_conflicting_logs(logs: Mapping[str, LogReader], member_count: int) -> dict[str, list[str]]:
+    """Return each log that may be of a history that a restore or forced recovery abandoned, with those it contradicts.
+
+    One that contradicts a majority is abandoned, so it is no evidence against another.
+    """
+    indices = [index for log in logs.values() for index in list_end_indices(log)]
+    summaries = {name: summarize_log(log, "undecided", indices) for name, log in logs.items()}
+    conflicts = {name: [peer for peer in logs if _have_conflict(summaries[name], summaries[peer])] for name in logs}
+    abandoned = {name for name, peers in conflicts.items() if 2 * len(peers) > member_count}
+    return {name: peers for name, peers in conflicts.items() if name in abandoned or not abandoned.issuperset(peers)}
+
+
 def _have_conflict(first: LogSummary, second: LogSummary) -> bool:
     """In one log, a committed index has one term and log time, and neither decreases with the index."""
     committed = ([item for item in log.positions if item.index <= log.commit_index] for log in (first, second))

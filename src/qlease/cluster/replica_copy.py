@@ -11,6 +11,7 @@ from qlease.cluster.config import get_group_name
 from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.handle import ClusterHandle
 from qlease.cluster.identity import IdentityChecker
+from qlease.cluster.log_comparison import StoredPositions, find_conflicting_logs
 from qlease.cluster.queries import query_leader
 from qlease.cluster.row_comparison import read_row_listing
 from qlease.consensus.detached_log import EntryId, read_detached_segments
@@ -81,6 +82,10 @@ def copy_stopped_group(cluster: ClusterHandle, group: list[str], backup: Cluster
         if verdict.state == "obsolete":
             failures[name] = verdict.reason
             del ends[name]
+    logs = {name: StoredPositions(cluster.directory.get_node_directory(name)) for name in ends}
+    for name, peers in find_conflicting_logs(logs, len(group)).items():
+        failures[name] = f"its committed entries differ from those of {', '.join(peers)}"
+        del ends[name]
     listings = {
         name: listing for name in ends if (listing := read_row_listing(cluster.directory.get_node_directory(name)))
     }
