@@ -52,7 +52,7 @@ def test_paused_leaders_leave_a_clean_audit():
     assert len(trials) == 3
 
 
-@pytest.mark.parametrize("run_name", ["default", "stalls"])
+@pytest.mark.parametrize("run_name", ["default", "bursts"])
 def test_saturating_requests_reach_every_role(run_name):
     figures, _ = perform_run("queueing-delay", run_name)
     assert min(figures[f"{role}_cpu_share"] for role in ("leader", "gateway", "compiler")) > 0

@@ -4,7 +4,7 @@ import contextlib
 import copy
 import time
 from collections import Counter
-from statistics import fmean
+from statistics import fmean, median
 from typing import Final, Literal
 
 import psutil
@@ -18,7 +18,8 @@ from qlease.experiments.loaded_cluster import (
     list_program_figures,
     open_loaded_cluster,
 )
-from qlease.experiments.probe import ShardSeries, Timeliness, read_workers, sample_shards, sum_timeliness
+from qlease.experiments.probe import Timeliness, read_workers, sample_shards, sum_timeliness
+from qlease.experiments.request_bursts import send_request_bursts
 from qlease.experiments.results import ExperimentOptions, Figure, Measurement
 from qlease.experiments.saturation import saturate_gateways, saturate_ledgers
 from qlease.experiments.simulation import start_simulated_batch
@@ -35,9 +36,11 @@ FeedForward = Literal["ledger", "relay"]
 LOAD_SHARE: Final = 0.4
 RAMP_S: Final = 4.0
 MEASURED_S: Final = 15.0
-# Longer than `Settings.lookahead_ms`, and shorter than an election timeout.
-STALL_S: Final = 0.08
-STALL_INTERVAL_S: Final = 0.15
+# The longest lookahead, 140 ms, and the pair lifetime together absorb a shorter wait.
+BURST_S: Final = 0.25
+BURST_INTERVAL_S: Final = 0.15
+# A burst delays heartbeats too, and would otherwise start an election.
+BURST_ELECTION_TIMEOUT_MS: Final = 1000
 SIMULATED_PROGRAM_COUNT: Final = 4
 SIMULATED_OPERATION_COUNT: Final = 2000
 # A shorter turn than `Settings.lookahead_ms` delays nothing, because devices send their bits that early.
@@ -66,36 +69,45 @@ def simulate_busy_ledger(options: ExperimentOptions, feed_forward: FeedForward) 
 
 
 def saturate_coordinators(
-    options: ExperimentOptions, feed_forward: FeedForward, has_stalls: bool = False
+    options: ExperimentOptions, feed_forward: FeedForward, has_bursts: bool = False
 ) -> Measurement:
     """Run programs while other requests saturate the shard leaders, the gateways and the compilers.
 
-    A saturated leader's turns are too short to delay a correction. With `has_stalls`, pauses stand for long ones.
+    A leader lets corrections pass those requests. `has_bursts` adds requests that every replica serves in order.
     """
     duration_s = (WARM_UP_S + RAMP_S + MEASURED_S + 1) * options.duration_scale
     workload = generate_load("adjacent", options, duration_s, load=LOAD_SHARE * options.load)
     largest = max((job.submission for job in workload.jobs), key=lambda submission: len(submission.source))
-    with open_loaded_cluster(options, {"feed_forward": feed_forward}) as cluster, open_executor(2) as executor:
+    settings: dict[str, object] = {"feed_forward": feed_forward}
+    if has_bursts:
+        settings["election_timeout_ms"] = BURST_ELECTION_TIMEOUT_MS
+    with open_loaded_cluster(options, settings) as cluster, contextlib.ExitStack() as cleanup:
         handle = cluster.handle
+        burst_shards = range(handle.layout.shard_count if has_bursts else 0)
+        executor = cleanup.enter_context(open_executor(2 + len(burst_shards)))
         with Client(handle.urls, handle.admin_token, ca_file=handle.ca_file) as client:
             # A gateway gives no user all of its compilers.
             tokens = [client.create_user(f"estimates-{index}") for index in range(2)]
         with sample_shards(handle) as series:
             cluster.start_load(workload, drains=False)
             cluster.sleep(WARM_UP_S)
+            load_end, time_scale = cluster.started_at + duration_s, max(options.testbed.time_scale, 1)
             floods = [
-                executor.submit(saturate_ledgers, handle.data_directory, cluster.started_at + duration_s),
-                executor.submit(saturate_gateways, cluster.endpoint, tokens, largest, cluster.started_at + duration_s),
+                executor.submit(saturate_ledgers, handle.data_directory, load_end),
+                executor.submit(saturate_gateways, cluster.endpoint, tokens, largest, load_end),
+            ]
+            burst_times = (BURST_S * time_scale, BURST_INTERVAL_S * time_scale, load_end)
+            bursts = [
+                executor.submit(send_request_bursts, handle.data_directory, shard, *burst_times)
+                for shard in burst_shards
             ]
             cluster.sleep(RAMP_S)
             first_cpu_ms, first_statuses, start = _read_cpu_times(cluster), read_workers(handle), time.monotonic()
-            if has_stalls:
-                _stall_leaders(cluster, series, start + MEASURED_S * options.duration_scale)
-            else:
-                cluster.sleep(MEASURED_S)
+            cluster.sleep(MEASURED_S)
             end, last_statuses, cpu_ms = time.monotonic(), read_workers(handle), _read_cpu_times(cluster) - first_cpu_ms
         for flood in floods:
             flood.result()
+        burst_durations_s = [burst_s for future in bursts for burst_s in future.result()]
         _, checks = cluster.finish_load()
     gateways = handle.layout.list_gateways()
     role_times_ms: dict[str, list[float]] = {
@@ -116,15 +128,9 @@ def saturate_coordinators(
         ),
         *list_program_figures(checks),
     ]
+    if has_bursts:
+        figures.append(Figure("burst_p50_ms", 1e3 * median(burst_durations_s) if burst_durations_s else None))
     return Measurement(figures, messages=checks.messages)
-
-
-def _stall_leaders(cluster: LoadedCluster, series: ShardSeries, end: float) -> None:
-    layout = cluster.handle.layout
-    while (now := time.monotonic()) < end:
-        with cluster.inject_fault("pause", [series.find_leader(shard, now) for shard in range(layout.shard_count)]):
-            time.sleep(STALL_S * layout.testbed.time_scale)
-        time.sleep(STALL_INTERVAL_S * layout.testbed.time_scale)
 
 
 def _read_cpu_times(cluster: LoadedCluster) -> Counter[str]:

@@ -26,8 +26,8 @@ EXPERIMENTS: Final[dict[str, dict[str, Callable[[ExperimentOptions], Measurement
     "queueing-delay": {
         "simulated-control": partial(queueing_delay.simulate_busy_ledger, feed_forward="ledger"),
         "simulated": partial(queueing_delay.simulate_busy_ledger, feed_forward="relay"),
-        "control": partial(queueing_delay.saturate_coordinators, feed_forward="ledger", has_stalls=True),
-        "stalls": partial(queueing_delay.saturate_coordinators, feed_forward="relay", has_stalls=True),
+        "control": partial(queueing_delay.saturate_coordinators, feed_forward="ledger", has_bursts=True),
+        "bursts": partial(queueing_delay.saturate_coordinators, feed_forward="relay", has_bursts=True),
         "default": partial(queueing_delay.saturate_coordinators, feed_forward="relay"),
     },
     "failover": {
