@@ -13,4 +13,4 @@ pause took 1,305 ms to recover; I did not examine why.
 
 I first tried `lookahead_ms=0` for the second control. Every correction stayed on time.
 
-Test: `tests/experiments/test_real_processes.py` checks the procedure of `stalls`. No test requires a control on real processes to fail.
+[Request bursts](bug-queueing-control-met-its-target.md) have since replaced `stalls`.

@@ -11,7 +11,7 @@ Precedence for every job with a deadline would have let distant deadlines starve
 
 Admission also counts the sampling of the admitted deadlines that still run; see `test_deadline_counts_the_sampling_of_admitted_programs_that_still_run`.
 
-**Still open.** A later, looser deadline is not checked against the sampling of an earlier one. Many users' short jobs can also delay one.
+[A later fix](bug-deadline-lost-its-sampler.md) replaced this rule of urgency and that part of admission.
 
-**Tests.** `tests/sampler/test_urgent_jobs.py`, and an expected failure in `tests/scheduler/test_admission.py`. With one sampler, the program
+**Tests.** `tests/sampler/test_urgent_jobs.py`. With one sampler, the program
 took 12.7 s before and 4.0 and 4.9 s after, for a deadline of 6.2 s. With three samplers on two cores it was still late, at 10.6 s, because each assumes a core of its own.

@@ -6,6 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from qlease.ledger.queries import LedgerQueries
+from qlease.model.ledger_api import ClaimSamplingJob, GetDemand, ProgramDemand, SamplingClaim
+from qlease.model.node import SECOND
 from qlease.sampler.time_sharing import SharedJob, TimeSharingPool
 from qlease.verify.simulated_cluster import build_layout
 from tests.verify.harness import build_line_testbed
@@ -48,3 +50,23 @@ def test_claim_has_the_time_until_the_deadline():
     status = cluster.get_status(job)
     claim = LedgerQueries(state).build_sampling_claim(state.programs[job.id], waited_s=2)
     assert claim.remaining_s == pytest.approx(28 - (status.operations_finished_at - status.submitted_at), abs=1e-3)
+
+
+def test_new_shard_leader_counts_the_time_that_a_program_has_waited_for_a_sampler():
+    cluster = ClusterWithoutSampler(build_layout(build_line_testbed(2), coordinator_count=3))
+    cluster.wait_until_ready()
+    submission, replicas, responses = build_submission(1, 1, 20), cluster.groups[1], []
+    source = submission.source + "creg c[1]; measure a -> c;"
+    job = cluster.submit(replace(submission, source=source, shots=8, deadline_s=30))
+    cluster.simulator.run_for(10 * SECOND)
+    cluster.simulator.crash_node(cluster.find_leader(replicas))
+
+    async def call_shard():
+        responses.append(await cluster.client.call(replicas, ClaimSamplingJob(2000), SamplingClaim))
+        responses.append(await cluster.client.call(replicas, GetDemand(job.id), ProgramDemand))
+
+    cluster.client.start_task(call_shard())
+    cluster.simulator.run_for(2 * SECOND)
+    claim, demand = responses
+    assert 19 < claim.remaining_s < 20.1
+    assert 9.9 < demand.age_s < 11

@@ -134,10 +134,12 @@ class CatalogLeader:
     def is_awaiting_measurement(self, programs: Sequence[ScheduledProgram]) -> bool:
         """Return whether an admission lacks an input that this leader has yet to get from the shards.
 
-        Those are the sampling programs for a quota, the memory, and under `reserve-after-herald` the commit latency.
+        Those are the sampling programs for a quota or a deadline, the memory, and under `reserve-after-herald` the
+        commit latency.
         """
         has_quota = self.keeper.table.get_user(programs[0].user).max_active_programs is not None
-        if has_quota and (self.is_awaiting_shards or self.keeper.is_fetching_sampling_programs):
+        has_deadline = programs[0].demand.deadline_s is not None and programs[0].demand.sampling_cost_s > 0
+        if (has_quota or has_deadline) and (self.is_awaiting_shards or self.keeper.is_fetching_sampling_programs):
             return True
         shards = {self._layout.get_shard(program.id) for program in programs}
         is_large = sum(program.memory_bytes for program in programs) > _MAX_UNMEASURED_BYTES
@@ -232,7 +234,7 @@ class CatalogLeader:
         conditions.disk_copy_count = self._replica.count_copies_per_disk()
         conditions.reserved_disk_bytes = estimate_disk_bytes(keeper.list_unfinished_demands())
         conditions.reserved_disk_bytes += estimate_circuit_bytes(keeper.table.programs.values())
-        sampler_count = conditions.sampler_count = max(len(self._layout.list_samplers()), 1)
+        sampler_count = max(len(self._layout.list_samplers()), 1)
         conditions.sampler_backlogs_s = {
             user: cost_s / sampler_count for user, cost_s in keeper.sampling.sum_costs_s().items()
         }

@@ -19,6 +19,7 @@ from qlease.scheduler.memory import MemoryBudget
 from qlease.scheduler.network import IntArray, Network
 from qlease.scheduler.planner import Plan, Steps, measure_placement
 from qlease.scheduler.policy import PlacementPolicy
+from qlease.scheduler.sampling_deadlines import DeadlineJob
 from qlease.scheduler.table import ProgramTable, ScheduledProgram
 from qlease.transport.client import RequestClient
 
@@ -139,15 +140,17 @@ class ProgramKeeper:
                 if has_lapsed or program_id in shard.departed_ids:
                     released.append(program)
             elif progress.is_sampling:
-                self.sampling.add_program(program_id, ProgramDemand(program.user, program.demand))
+                age_s = self.read_time_s() - program.admitted_at_s
+                self._add_sampling_program(program_id, ProgramDemand(program.user, program.demand, age_s))
                 released.append(program)
             else:
                 self._update_progress(program, progress, step)
         for program_id in shard.departed_ids:
             self.sampling.remove_program(program_id)
+            self.dispatcher.deadlines.sampling.remove_ready_job(program_id)
         for program_id, progress in shard.programs.items():
             if progress.is_sampling and program_id not in self.sampling:
-                shard.fetch_sampling_demand(program_id, self.sampling.add_program)
+                shard.fetch_sampling_demand(program_id, self._add_sampling_program)
         if released:
             self._release_programs(released)
         assert shard.status is not None
@@ -167,6 +170,13 @@ class ProgramKeeper:
         self.dispatcher.add_program(program)
         self._commit_program(program, self._choose_version(version) if version else 0)
         self.needs_dispatch = True
+
+    def _add_sampling_program(self, program_id: str, program: ProgramDemand) -> None:
+        self.sampling.add_program(program_id, program)
+        if (deadline_s := program.demand.deadline_s) is not None:
+            now_s = self.read_time_s()
+            job = DeadlineJob(program_id, program.demand, now_s - program.age_s + deadline_s)
+            self.dispatcher.deadlines.sampling.add_ready_job(job, now_s)
 
     def _update_progress(self, program: ScheduledProgram, progress: ProgramProgress, step: float) -> None:
         demand = program.demand

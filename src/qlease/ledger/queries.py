@@ -10,6 +10,7 @@ from qlease.ledger.blob_store import PROGRAM_BLOB, UNSTORED_NUMBER, StoredBlob, 
 from qlease.ledger.memory import PROCESS_MEMORY, estimate_program_bytes
 from qlease.ledger.pages import EpochLease, PairPage, ResultPage, repair_executed_times
 from qlease.ledger.program import Program
+from qlease.ledger.sampling_claims import compute_sampling_time_s
 from qlease.ledger.state import LedgerState
 from qlease.model.blobs import PackedBlob, take_batch
 from qlease.model.errors import ConflictError, NotFoundError
@@ -51,11 +52,12 @@ class LedgerQueries:
         status = program.build_status() if isinstance(program, Program) else self._archive.get_status(program)
         return _extrapolate_fidelity(status)
 
-    def get_demand(self, program_id: str) -> ProgramDemand:
+    def get_demand(self, program_id: str, log_time_ns: int) -> ProgramDemand:
         program = self._state.programs.get(program_id)
         if program is None:
             raise NotFoundError(f"program {program_id} is not active")
-        return ProgramDemand(program.record.user, program.compiled.demand)
+        age_s = (log_time_ns / 1e3 - program.record.submitted_us) / 1e6
+        return ProgramDemand(program.record.user, program.compiled.demand, age_s)
 
     def list_progress(self) -> list[ProgramProgress]:
         """Return the progress of every unfinished program."""
@@ -157,7 +159,6 @@ class LedgerQueries:
 
     def build_sampling_claim(self, program: Program, waited_s: float = 0.0) -> SamplingClaim:
         record, demand = program.record, program.compiled.demand
-        elapsed_s = ((record.operations_finished_us or record.submitted_us) - record.submitted_us) / 1e6 + waited_s
         return SamplingClaim(
             record.program_id,
             record.user,
@@ -168,7 +169,8 @@ class LedgerQueries:
             record.progress.committed_count,
             self.read_blob(record.program_id, None, PROGRAM_BLOB, 0),
             msgspec.Raw(msgspec.msgpack.encode(self.read_results(record.program_id, None, 0))),
-            None if demand.deadline_s is None else demand.deadline_s - elapsed_s,
+            None if demand.deadline_s is None else compute_sampling_time_s(program) - waited_s,
+            demand.deadline_s or 0.0,
         )
 
     def load_circuit(self, program_id: str) -> StoredCircuit:

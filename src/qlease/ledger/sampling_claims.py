@@ -1,5 +1,6 @@
 """Which finished program a sampler gets next. Only a shard's leader keeps this, since a claim is only a hint."""
 
+import math
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from typing import get_args
@@ -9,19 +10,34 @@ from qlease.ledger.program import Program
 from qlease.model.fair_share import FairQueue
 from qlease.model.node import SECOND
 from qlease.model.sampling_filter import SamplingClass, SamplingFilter, classify_sampling
+from qlease.model.sampling_urgency import compute_urgency_s
 
 CLAIM_DURATION_NS = 3 * SECOND
 
 
+def compute_sampling_time_s(program: Program) -> float:
+    """Return the time from the program's last operation to its deadline, or infinity if it has none."""
+    record = program.record
+    elapsed_s = ((record.operations_finished_us or record.submitted_us) - record.submitted_us) / 1e6
+    return (program.compiled.demand.deadline_s or math.inf) - elapsed_s
+
+
 @dataclass(eq=False)
 class SamplingEntry:
+    """The program is due `sampling_time_s` after `ready_ns`, and `deadline_s` after its submission."""
+
     program_id: str
     user: str
     weight: float
     cost_s: float
     sampling_class: SamplingClass
     ready_ns: int
+    sampling_time_s: float = math.inf
+    deadline_s: float = 0.0
     lapsed_ns: int | None = None
+
+    def compute_urgency_s(self, now_ns: int) -> float:
+        return compute_urgency_s(self.cost_s, self.deadline_s, self.sampling_time_s - (now_ns - self.ready_ns) / SECOND)
 
 
 class SamplingClaims:
@@ -37,8 +53,11 @@ class SamplingClaims:
         self._expiries_ns: dict[str, int] = {}
         self._applied_index = -1
 
-    def update_entries(self, programs: Mapping[str, Program], applied_index: int, now_ns: int) -> None:
-        """Keep one entry for each of `programs` that waits for sampling. They change only with `applied_index`."""
+    def update_entries(self, programs: Mapping[str, Program], applied_index: int, clock_offset_ns: int) -> None:
+        """Keep one entry for each of `programs` that waits for sampling. They change only with `applied_index`.
+
+        `clock_offset_ns` is the leader's monotonic clock minus log time.
+        """
         if applied_index == self._applied_index:
             return
         self._applied_index = applied_index
@@ -52,7 +71,9 @@ class SamplingClaims:
                 record, demand = program.record, program.compiled.demand
                 cost_s = demand.sampling_cost_s
                 sampling_class = classify_sampling(cost_s, demand.deadline_s is not None)
-                self.add_entry(SamplingEntry(program_id, record.user, record.weight, cost_s, sampling_class, now_ns))
+                ready_ns = 1000 * (record.operations_finished_us or record.submitted_us) + clock_offset_ns
+                times = (ready_ns, compute_sampling_time_s(program), demand.deadline_s or 0.0)
+                self.add_entry(SamplingEntry(program_id, record.user, record.weight, cost_s, sampling_class, *times))
 
     def add_entry(self, entry: SamplingEntry) -> None:
         self._entries[entry.program_id] = entry
@@ -63,8 +84,9 @@ class SamplingClaims:
         for program_id in [key for key, expiry_ns in self._expiries_ns.items() if expiry_ns <= now_ns]:
             self._entries[program_id].lapsed_ns = now_ns
             self.release_claim(program_id)
-        for entry in self._iterate_unclaimed():
-            if accepted.accepts(entry.user, entry.sampling_class, (now_ns - entry.ready_ns) / SECOND):
+        for entry in self._iterate_unclaimed(now_ns):
+            waited_s = max(now_ns - entry.ready_ns, 0) / SECOND
+            if accepted.accepts(entry.user, entry.sampling_class, waited_s, entry.compute_urgency_s(now_ns)):
                 return entry
         return None
 
@@ -84,6 +106,7 @@ class SamplingClaims:
             self._queues[entry.sampling_class].charge_user(entry.user, -entry.cost_s)
             self.add_entry(entry)
 
-    def _iterate_unclaimed(self) -> Iterator[SamplingEntry]:
-        for queue in self._queues.values():
-            yield from queue
+    def _iterate_unclaimed(self, now_ns: int) -> Iterator[SamplingEntry]:
+        """Urgent entries come first, by deadline."""
+        for name, queue in self._queues.items():
+            yield from sorted(queue, key=lambda entry: entry.compute_urgency_s(now_ns)) if name == "deadline" else queue

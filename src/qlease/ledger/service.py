@@ -249,7 +249,7 @@ class LedgerService(ReplicatedService):
                 self._read_in_turn(reply, user, lambda: self.state.archive.is_deleted(program_id))
             case api.GetDemand(program_id):
                 # A demand never changes, so it needs no read barrier.
-                reply.send(queries.get_demand(program_id))
+                reply.send(queries.get_demand(program_id, self.replica.read_log_time()))
             case api.FetchHeralds():
                 assert self._leases is not None
                 has_queried = self._leases.recovery.query_holders(self.replica.read_log_time() // 1000, 0, set())
@@ -394,9 +394,13 @@ class LedgerService(ReplicatedService):
             else api.StoredRefusal(time_us, (self.replica.read_log_time() / 1e3 - time_us) / 1e6)
         )
 
+    def _update_claims(self, now_ns: int) -> None:
+        clock_offset_ns = now_ns - self.replica.read_log_time()
+        self._claims.update_entries(self.state.programs, self.replica.applied_index, clock_offset_ns)
+
     def _find_unclaimed(self, accepted: SamplingFilter) -> SamplingEntry | None:
         now_ns = self.environment.read_clock()
-        self._claims.update_entries(self.state.programs, self.replica.applied_index, now_ns)
+        self._update_claims(now_ns)
         return self._claims.find_entry(accepted, now_ns)
 
     def _claim_sampling_job(self, accepted: SamplingFilter, requested_ns: int) -> api.SamplingClaim | None:
@@ -412,7 +416,7 @@ class LedgerService(ReplicatedService):
 
     def _renew_claim(self, program_id: str, is_released: bool) -> bool:
         now_ns = self.environment.read_clock()
-        self._claims.update_entries(self.state.programs, self.replica.applied_index, now_ns)
+        self._update_claims(now_ns)
         is_needed = self._claims.renew_claim(program_id, now_ns)
         if is_released:
             self._claims.release_claim(program_id)

@@ -209,7 +209,7 @@ class ClaimSamplingJob(LedgerRequest, frozen=True):
 class SamplingClaim(msgspec.Struct, frozen=True):
     """`source` and `first_page` answer the first `ReadBlob` of the program and its first `ReadResults`.
 
-    `remaining_s` is the time until the program's deadline.
+    `remaining_s` is the time until the program's deadline, which was `deadline_s` at its submission.
     """
 
     program_id: str
@@ -222,6 +222,7 @@ class SamplingClaim(msgspec.Struct, frozen=True):
     source: PackedBlob
     first_page: msgspec.Raw
     remaining_s: float | None = None
+    deadline_s: float = 0.0
 
 
 class RenewSamplingClaim(LedgerRequest, frozen=True):
@@ -265,8 +266,11 @@ class FetchHeralds(LedgerRequest, frozen=True):
 
 
 class ProgramDemand(msgspec.Struct, frozen=True):
+    """`age_s` is the time since the submission."""
+
     user: str
     demand: Demand
+    age_s: float = 0.0
 
 
 class ProgramProgress(msgspec.Struct, frozen=True, array_like=True):

@@ -22,7 +22,7 @@ from qlease.model.ledger_api import (
     SamplingClaim,
 )
 from qlease.model.sampling_filter import SamplingClass, SamplingFilter
-from qlease.sampler.claim_limits import ClaimLimits
+from qlease.sampler.claim_limits import ClaimLimits, HeldClaim, build_held_claim
 from qlease.sampler.job_source import commit_outputs, fetch_job
 from qlease.sampler.time_sharing import SharedJob, TimeSharingPool
 from qlease.transport.client import AsyncRequestClient
@@ -80,10 +80,11 @@ class _SamplerNode:
     ) -> None:
         self._client, self._pool, self._limits, self._tasks = client, pool, limits, tasks
         self._claim_ended = asyncio.Event()
+        self._loop = asyncio.get_running_loop()
 
     async def poll_shard(self, replicas: list[str]) -> None:
         while True:
-            accepted, claim_ended = self._limits.build_filter(), self._claim_ended
+            accepted, claim_ended = self._limits.build_filter(self._loop.time()), self._claim_ended
             is_filtered = accepted != SamplingFilter()
             request = ClaimSamplingJob(0 if is_filtered else CLAIM_WAIT_MS, accepted)
             try:
@@ -103,15 +104,17 @@ class _SamplerNode:
 
     async def _start_claim(self, replicas: list[str], claim: SamplingClaim) -> None:
         """Another shard may have used up a limit since the request. A program that is not short is then released."""
-        accepted = self._limits.build_filter()
-        if claim.sampling_class != "short" and not accepted.accepts(claim.user, claim.sampling_class, claim.waited_s):
+        held = build_held_claim(claim, now_s := self._loop.time())
+        fields = (claim.user, claim.sampling_class, max(claim.waited_s, 0.0), held.compute_urgency_s(now_s))
+        if claim.sampling_class != "short" and not self._limits.build_filter(now_s).accepts(*fields):
             await self._client.call(replicas, RenewSamplingClaim(claim.program_id, is_released=True), bool)
             return
-        self._limits.add_claim(claim.user, claim.sampling_class)
-        self._tasks.create_task(_Claim(self._client, replicas, claim).run(self._pool, partial(self._end_claim, claim)))
+        self._limits.add_claim(held)
+        work = _Claim(self._client, replicas, claim, held.due_s)
+        self._tasks.create_task(work.run(self._pool, partial(self._end_claim, held)))
 
-    def _end_claim(self, claim: SamplingClaim) -> None:
-        self._limits.remove_claim(claim.user, claim.sampling_class)
+    def _end_claim(self, held: HeldClaim) -> None:
+        self._limits.remove_claim(held)
         self._claim_ended.set()
         self._claim_ended = asyncio.Event()
 
@@ -119,12 +122,12 @@ class _SamplerNode:
 class _Claim:
     """One claimed program. A claim that is abandoned lapses, and the shard gives the program to another sampler."""
 
-    def __init__(self, client: AsyncRequestClient, replicas: list[str], claim: SamplingClaim) -> None:
+    def __init__(self, client: AsyncRequestClient, replicas: list[str], claim: SamplingClaim, due_s: float) -> None:
         self._client = client
         self._replicas = replicas
         self._claim = claim
         self._program_id = claim.program_id
-        self._due_s = math.inf if claim.remaining_s is None else asyncio.get_running_loop().time() + claim.remaining_s
+        self._due_s = due_s
 
     async def run(self, pool: TimeSharingPool, end_claim: Callable[[], None]) -> None:
         """Return when the outcome is committed or no longer needed. Call `end_claim` once, when it holds few bytes."""
@@ -177,7 +180,7 @@ class _Claim:
         """Return the encoded outputs. Only a crash is retried; any other error would recur."""
         claim = self._claim
         priority = get_args(SamplingClass).index(claim.sampling_class)
-        create_job = partial(SharedJob, claim.user, claim.weight, claim.cost_s, priority, self._due_s)
+        create_job = partial(SharedJob, claim.user, claim.weight, claim.cost_s, priority, self._due_s, claim.deadline_s)
         for _ in range(MAX_SAMPLING_ATTEMPTS - 1):
             try:
                 return await pool.run(create_job(), payload)

@@ -3,6 +3,7 @@
 One simulation can take a minute and cannot be divided, so each started job keeps a process of its own. At most
 `core_count` of them run; the others are stopped with SIGSTOP. After each time slice the fair queue picks the next user.
 A job that finds no idle process at its first turn forks one, so it waits for a slice and never for another job's end.
+The earliest urgent job goes before the fair queue, for `URGENT_SHARE` of the time.
 """
 
 import asyncio
@@ -13,6 +14,7 @@ from dataclasses import dataclass, field
 
 from qlease.model.fair_share import FairQueue
 from qlease.model.sampling_filter import MAX_SHORT_COST_S
+from qlease.model.sampling_urgency import URGENT_SHARE, compute_urgency_s
 from qlease.transport.pool import JobTimeoutError, PoolProcess, start_process
 from qlease.transport.running_time import MAX_STEP_S
 
@@ -20,16 +22,16 @@ SLICE_S = 0.05
 # Far above the largest budget, because the processes have a low priority. Stops and pauses are excluded.
 JOB_TIMEOUT_S = 900.0
 SPARE_IDLE_TIMEOUT_S = 10.0
-# A job is urgent from this multiple of its estimated cost, and this margin, before its deadline.
-URGENCY_FACTOR = 3
-URGENCY_MARGIN_S = 0.5
+# The time that other jobs may take from waiting urgent jobs, for each second that an urgent job has run.
+_YIELD_RATIO = (1 - URGENT_SHARE) / URGENT_SHARE
 
 
 @dataclass(eq=False)
 class SharedJob:
     """Among the jobs of one user, the lowest `priority` runs first. `cost_s` is an estimate.
 
-    `due_s` is the job's deadline on the event loop's clock.
+    `due_s` is the job's deadline on the event loop's clock, and `deadline_s` counts from the submission.
+    `credit_rate` is what each second of its present slice adds to the pool's credit for fair turns.
     """
 
     user: str
@@ -37,18 +39,19 @@ class SharedJob:
     cost_s: float
     priority: int
     due_s: float = math.inf
+    deadline_s: float = 0.0
     first_turn: asyncio.Event = field(default_factory=asyncio.Event)
     process: PoolProcess | None = None
     timeout: asyncio.Timeout = field(default_factory=lambda: asyncio.timeout(None))
     served_s: float = 0.0
+    credit_rate: float = 0.0
 
     @property
     def slice_cost_s(self) -> float:
         return SLICE_S if self.served_s else min(self.cost_s, SLICE_S)
 
     def is_urgent(self, now_s: float) -> bool:
-        """Return whether the deadline is near. A job that has missed it gets only its fair share."""
-        return 0 <= self.due_s - now_s <= URGENCY_FACTOR * self.cost_s + URGENCY_MARGIN_S
+        return compute_urgency_s(self.cost_s, self.deadline_s, self.due_s - now_s) < math.inf
 
 
 class TimeSharingPool:
@@ -63,6 +66,8 @@ class TimeSharingPool:
         self._queue = FairQueue[SharedJob]()
         # Each job that has a core, with the start and the timer of its slice once it also has a process.
         self._slices: dict[SharedJob, tuple[float, asyncio.TimerHandle] | None] = {}
+        # For how long the fair queue may still go before a waiting urgent job.
+        self._credit_s = 0.0
         self._loop = asyncio.get_running_loop()
         self._tasks: set[asyncio.Task[None]] = set()
 
@@ -143,15 +148,23 @@ class TimeSharingPool:
     def _choose_job(self) -> SharedJob | None:
         """Return the next user's job of the lowest priority, and among those the one that has run longest.
 
-        Unless that job is short, the urgent job with the earliest deadline takes its turn. Its user is charged.
+        The urgent job with the earliest deadline takes that turn, and its user is charged, unless the credit covers a
+        slice. A short job may overdraw the credit.
         """
         jobs = list(self._queue)
         own_jobs = (job for job in jobs if job.user == jobs[0].user)
         next_job = min(own_jobs, key=lambda job: (job.priority, -job.served_s), default=None)
-        if next_job is None or next_job.cost_s <= MAX_SHORT_COST_S:
-            return next_job
+        if next_job is None:
+            return None
         now_s = self._loop.time()
-        return min((job for job in jobs if job.is_urgent(now_s)), key=lambda job: job.due_s, default=next_job)
+        urgent_job = min((job for job in jobs if job.is_urgent(now_s)), key=lambda job: job.due_s, default=None)
+        if urgent_job is None:
+            next_job.credit_rate = self._credit_s = 0.0
+        elif next_job is not urgent_job and self._credit_s >= (0 if next_job.cost_s <= MAX_SHORT_COST_S else SLICE_S):
+            next_job.credit_rate = -1.0
+        else:
+            next_job, urgent_job.credit_rate = urgent_job, _YIELD_RATIO
+        return next_job
 
     def _preempt_job(self, job: SharedJob) -> None:
         self._end_slice(job)
@@ -170,6 +183,7 @@ class TimeSharingPool:
             duration_s = min(self._loop.time() - start_s, MAX_STEP_S)
             self._queue.charge_user(job.user, duration_s - job.slice_cost_s)
             job.served_s += duration_s
+            self._credit_s = min(self._credit_s + job.credit_rate * duration_s, SLICE_S)
 
     def _start_task(self, coroutine: Coroutine[None, None, None]) -> None:
         task = asyncio.create_task(coroutine)

@@ -58,7 +58,6 @@ class Conditions:
     disk_copy_count: int = 1
     sampler_backlogs_s: dict[str, float] = field(default_factory=dict)
     sampling_counts: Counter[str] = field(default_factory=Counter)
-    sampler_count: int = 1
     capacity: float | None = None
     commit_latency_ns: int = 0
     # Between a worker and a coordinator.
@@ -95,15 +94,8 @@ class Conditions:
             raise build_refusal("disk", detail, MIN_RETRY_AFTER_S if self.reserved_disk_bytes else MAX_RETRY_AFTER_S)
 
     def estimate_sampling_wait_s(self, table: ProgramTable, user: str, cost_s: float) -> float:
-        """Return the samplers' work that is done before a new program of `user` with `cost_s` is.
-
-        That includes the sampling of the admitted programs with deadlines, which may end at the same time.
-        """
-        backlogs_s = dict(self.sampler_backlogs_s)
-        for program in table.list_with_deadline():
-            share_s = program.demand.sampling_cost_s / self.sampler_count
-            backlogs_s[program.user] = backlogs_s.get(program.user, 0.0) + share_s
-        return _sum_fair_shares(table, backlogs_s, user, cost_s)
+        """Return the samplers' work that a fair queue does before a new program of `user` with `cost_s` is done."""
+        return _sum_fair_shares(table, self.sampler_backlogs_s, user, cost_s)
 
     def check_sampler_backlog(self, table: ProgramTable, user: str, max_backlog_s: float, max_count: int) -> None:
         """The count is limited too, because each such program stays in the memory of its shard."""

@@ -1,10 +1,11 @@
 """Keeps the admitted deadlines attainable: which programs may start beside them, and which must be suspended."""
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 
+from qlease.model.node import SECOND
 from qlease.scheduler.capacity import check_data_qubits
 from qlease.scheduler.deadline_schedule import TOLERANCE_S, Conflict, DeadlineSchedule, Reservation
 from qlease.scheduler.estimate import (
@@ -16,6 +17,7 @@ from qlease.scheduler.estimate import (
 from qlease.scheduler.footprint import Footprint
 from qlease.scheduler.load import Load
 from qlease.scheduler.network import IntArray, Network
+from qlease.scheduler.sampling_deadlines import SamplingDeadlines
 from qlease.scheduler.table import Blocker, ProgramTable, ScheduledProgram
 
 # A program starts beside a deadline only if it can finish, or run for this long, before it has to be suspended.
@@ -34,25 +36,28 @@ class DeadlineGuard:
 
     def __init__(self, network: Network, table: ProgramTable) -> None:
         self.now_s = 0.0
+        self.sampling = SamplingDeadlines(table, network.model.failover_ns / SECOND)
         self._network = network
         self._table = table
         self._idle_load = Load(network)
         self._run_times_s: dict[Footprint, float] = {}
         self._schedule = DeadlineSchedule(network, [])
         self._batch_indexes: dict[BatchKey, int] = {}
-        self._revision = table.deadline_revision
+        self._revision = (table.deadline_revision, self.sampling.revision)
         self._expires_at_s = np.inf
 
     def advance_time(self, now_s: float) -> None:
         self.now_s = max(self.now_s, now_s)
+        self.sampling.advance_time(now_s)
 
     def get_schedule(self) -> DeadlineSchedule:
-        if self._revision != self._table.deadline_revision or self.now_s > self._expires_at_s:
+        revision = (self._table.deadline_revision, self.sampling.revision)
+        if self._revision != revision or self.now_s > self._expires_at_s:
             reservations = list(self._iterate_reservations())
             self._run_times_s = {item.footprint: self._run_times_s[item.footprint] for item in reservations}
-            self._schedule = DeadlineSchedule(self._network, reservations)
+            self._schedule = self._build_schedule(reservations)
             self._batch_indexes = {get_batch_key(item.program): index for index, item in enumerate(reservations)}
-            self._revision = self._table.deadline_revision
+            self._revision = revision
             self._expires_at_s = min((item.program.due_at_s for item in reservations), default=np.inf)
         return self._schedule
 
@@ -73,14 +78,17 @@ class DeadlineGuard:
         delay_factors = compute_delay_factors(self._network, footprint)
         return Reservation(program, footprint, delay_factors, alone_s, reserve_s, wave_count, parallel_count)
 
-    def extend_schedule(self, reservation: Reservation) -> tuple[DeadlineSchedule, ScheduledProgram | None]:
+    def extend_schedule(
+        self, reservation: Reservation, added: Sequence[ScheduledProgram] = ()
+    ) -> tuple[DeadlineSchedule, ScheduledProgram | None]:
         """Return the schedule with `reservation` as its last, and a program that would then be late.
 
-        That is one of another batch, or the program itself if `reservation` replaces its earlier one.
+        That is one of another batch, or the program itself if `reservation` replaces its earlier one. `added` are the
+        programs that `reservation` stands for and that the table lacks.
         """
         old, program = self.get_schedule(), reservation.program
         order = [index for index, item in enumerate(old.reservations) if item.program is not program]
-        new = DeadlineSchedule(self._network, [*(old.reservations[index] for index in order), reservation])
+        new = self._build_schedule([*(old.reservations[index] for index in order), reservation], added)
         if program in old.indexes:
             order.append(old.indexes[program])
         is_late = new.latest_starts_s[: len(order)] < np.minimum(old.latest_starts_s[order], self.now_s) - TOLERANCE_S
@@ -165,6 +173,13 @@ class DeadlineGuard:
         """Return the data qubits that the deadlines other than that of `program` leave, whether they run or wait."""
         others = [item for item in self.get_schedule().reservations if item.program is not program]
         return (self._network.data_qubits - self.sum_data_qubits(others)).clip(min=0)
+
+    def _build_schedule(
+        self, reservations: list[Reservation], added: Sequence[ScheduledProgram] = ()
+    ) -> DeadlineSchedule:
+        if waits_s := self.sampling.compute_waits_s(added):
+            reservations = [item._replace(sampling_wait_s=waits_s.get(item.program.id, 0.0)) for item in reservations]
+        return DeadlineSchedule(self._network, reservations)
 
     def _has_deadline(self, program: ScheduledProgram) -> bool:
         return self.now_s < program.due_at_s < np.inf

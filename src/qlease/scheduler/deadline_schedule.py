@@ -32,7 +32,8 @@ class Reservation(NamedTuple):
     """A program with a deadline, which still needs `alone_s` on an idle testbed, and must end `reserve_s` early.
 
     It stands for `wave_count` programs of its batch in succession, each with `parallel_count` copies of `footprint`.
-    `delay_factors` are those of `compute_delay_factors`.
+    `delay_factors` are those of `compute_delay_factors`. The sampling of other deadlines adds `sampling_wait_s` to
+    its reserve.
     """
 
     program: ScheduledProgram
@@ -42,6 +43,7 @@ class Reservation(NamedTuple):
     reserve_s: float
     wave_count: float = 1.0
     parallel_count: int = 1
+    sampling_wait_s: float = 0.0
 
 
 class Conflict(NamedTuple):
@@ -72,7 +74,7 @@ class DeadlineSchedule:
         self._factors = np.concatenate([np.zeros(0), *(item.delay_factors for item in reservations)])
         self._is_one_hop = np.array([footprint.mean_hop_count <= 1 for footprint in footprints], np.bool_)[rows]
         self._own_queues_s = work_s * np.array([footprint.queue_share for footprint in footprints])[rows]
-        self._due_s = np.array([item.program.due_at_s - item.reserve_s for item in reservations])
+        self._due_s = np.array([item.program.due_at_s - item.reserve_s - item.sampling_wait_s for item in reservations])
 
         fractions = np.array([program.remaining_fraction for program in programs])[rows]
         waves = np.array([item.wave_count for item in reservations])[rows]

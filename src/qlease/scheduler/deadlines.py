@@ -65,12 +65,17 @@ class DeadlineChecker:
             )
         if count == 1:
             return
-        if (
-            needed_s := needed_s + self._estimate_batch_delay_s(demand, footprint, run_time_s, count, True)
-        ) > deadline_s:
+        wait_s = self._guard.sampling.compute_batch_wait_s(demand, count)
+        needed_s += wait_s + self._estimate_batch_delay_s(demand, footprint, run_time_s, count, True)
+        if needed_s > deadline_s:
             raise ProgramRefusedError(
                 f"deadline_s = {deadline_s:g} cannot be met: on an idle testbed the {count} programs of the batch "
                 f"need {needed_s:.3g} s with a safety margin"
+            )
+        if wait_s > (max_wait_s := self._guard.sampling.compute_max_wait_s(demand)):
+            raise ProgramRefusedError(
+                f"deadline_s = {deadline_s:g} cannot be met: the {count} programs of the batch would wait up to "
+                f"{wait_s:.3g} s for a sampler (limit {max_wait_s:.3g} s); a later deadline_s allows more"
             )
         if (window := count * self._compute_reserved_window(demand)) > self._max_user_window:
             raise ProgramRefusedError(
@@ -96,12 +101,7 @@ class DeadlineChecker:
             detail = f"under the present load the program needs {needed_s:.3g} s, but deadline_s = {deadline_s:g}"
             raise build_refusal("link", detail, needed_s - deadline_s)
         if demand.sampling_cost_s > 0:
-            needed_s += self._conditions.estimate_sampling_wait_s(table, program.user, demand.sampling_cost_s)
-            if needed_s > deadline_s:
-                detail = (
-                    f"with its wait for a sampler the program needs {needed_s:.3g} s, but deadline_s = {deadline_s:g}"
-                )
-                raise build_refusal("sampler backlog", detail, needed_s - deadline_s)
+            needed_s += self._check_sampling(program, count, deadline_s - needed_s)
         self._check_lease_windows(program, count)
         if blocker is not None:
             self._check_wait(program, blocker, deadline_s - needed_s)
@@ -153,13 +153,37 @@ class DeadlineChecker:
         share = max(self._queue.compute_qubit_share(program), link_share, 1 / self._capacity.max_running_count)
         return share * time_s / program.demand.deadline_s
 
+    def _check_sampling(self, program: ScheduledProgram, count: int, slack_s: float) -> float:
+        """Return the program's wait for a sampler. It must fit `slack_s`, and its sampling make no deadline late."""
+        guard, demand, added = self._guard, program.demand, [program] * count
+        wait_s = guard.sampling.compute_waits_s(added).get(program.id, 0.0)
+        max_wait_s = min(slack_s, guard.sampling.compute_max_wait_s(demand))
+        # A deadline is no way to pass the user's own backlog.
+        fair_wait_s = self._conditions.estimate_sampling_wait_s(self._table, program.user, demand.sampling_cost_s)
+        for time_s, limit_s in ((wait_s, max_wait_s), (fair_wait_s, slack_s)):
+            if time_s > limit_s + TOLERANCE_S:
+                detail = (
+                    f"the program could wait {time_s:.3g} s for a sampler, but deadline_s = {demand.deadline_s:g} "
+                    f"allows {limit_s:.3g} s"
+                )
+                raise build_refusal("sampler backlog", detail, time_s - limit_s)
+        schedule = guard.get_schedule()
+        slacks_s = {
+            other.id: schedule.latest_starts_s[index] - guard.now_s for other, index in schedule.indexes.items()
+        }
+        if late := guard.sampling.find_late_job(added, slacks_s):
+            left_s = late.due_at_s - guard.now_s
+            detail = f"a program that needs a sampler has {left_s:.3g} s to its deadline, which would not suffice"
+            raise build_refusal("sampler backlog", detail, late.due_at_s - program.due_at_s)
+        return wait_s
+
     def _check_schedule(self, program: ScheduledProgram, footprint: Footprint, count: int) -> None:
         """Every deadline must be attainable even if the programs that do not yield to it go first."""
         guard, is_pinned = self._guard, program.demand.pinned_processors is not None
         parallel_count = min(max(self._capacity.count_startable_copies(footprint, is_pinned), 1), count)
         wave_count = math.ceil(count / parallel_count)
         reservation = guard.build_reservation(program, footprint, wave_count, parallel_count if is_pinned else 1)
-        schedule, late = guard.extend_schedule(reservation)
+        schedule, late = guard.extend_schedule(reservation, [program] * count)
         if late is not None:
             left_s = late.due_at_s - guard.now_s
             detail = f"a program on the same links has {left_s:.3g} s to its deadline, which would not suffice"
@@ -173,7 +197,7 @@ class DeadlineChecker:
     def _estimate_batch_delay_s(
         self, demand: Demand, footprint: Footprint, run_time_s: float, count: int, is_idle: bool
     ) -> float:
-        """Return how much later the last of `count` programs ends than one alone, which takes `run_time_s`."""
+        """Return how much later the last of `count` programs leaves the testbed than one that takes `run_time_s`."""
         is_pinned = demand.pinned_processors is not None
         parallel_count = max(self._capacity.count_startable_copies(footprint, is_pinned, is_idle=is_idle), 1)
         if is_pinned:
@@ -181,8 +205,7 @@ class DeadlineChecker:
         else:
             link_time_s = footprint.link_work_s / max(_BATCH_LINK_SHARE * self._network.link_count, 1)
         delay_s = max((math.ceil(count / parallel_count) - 1) * run_time_s, (count - 1) * link_time_s)
-        sampling_s = (math.ceil(count / self._conditions.sampler_count) - 1) * demand.sampling_cost_s
-        return DEADLINE_SAFETY_FACTOR * delay_s + sampling_s
+        return DEADLINE_SAFETY_FACTOR * delay_s
 
     def _compute_reserved_window(self, demand: Demand) -> int:
         """Return the lease window that the deadline needs, or 0 if every program gets that much."""

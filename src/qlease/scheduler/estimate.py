@@ -13,6 +13,7 @@ from qlease.scheduler.footprint import Footprint
 from qlease.scheduler.load import Load
 from qlease.scheduler.network import FloatArray, Network
 from qlease.scheduler.planner import Plan
+from qlease.scheduler.sampling_deadlines import compute_sampling_reserve_s
 
 # The first lease and the last report: commits, batching and one coordinator round trip. A `time_scale` below 1
 # does not speed up the hosts.
@@ -97,9 +98,7 @@ def estimate_reserve_s(network: Network, demand: Demand, footprint: Footprint, r
         count = max(min(run_time_s / pair_s, demand.remote_operation_count), 1)
         tail_s = pair_s * (float(gammainccinv(count, _GENERATION_OVERRUN_PROBABILITY)) - count)
     uncovered_s = max(tail_s - (DEADLINE_SAFETY_FACTOR - 1) * run_time_s, 0)
-    # A sampler that fails just before its end has its work repeated.
-    sampling_s = demand.sampling_cost_s * (2 if network.model.failover_ns else 1)
-    return sampling_s + network.model.failover_ns / SECOND + uncovered_s
+    return compute_sampling_reserve_s(demand.sampling_cost_s, network.model.failover_ns / SECOND) + uncovered_s
 
 
 def build_estimate(network: Network, demand: Demand, plan: Plan, load: Load, queue_wait_s: float) -> Estimate:
