@@ -22,6 +22,7 @@ from qlease.cluster.maintenance import restart_cluster
 from qlease.cluster.recovery_order import RecoveryOrder, order_group_recovery
 from qlease.cluster.voter_records import get_record_path
 from qlease.consensus.damage import write_lost_index
+from qlease.consensus.disk_storage import request_force_recovery
 from qlease.consensus.file_system import DiskFileSystem
 from qlease.gateway.backend import Backend
 from qlease.model.errors import ConflictError, UnavailableError
@@ -39,11 +40,13 @@ def test_only_a_majority_of_failed_disks_is_an_outage(failed, remedy):
     assert remedy in describe_storage_outage("abc", {"a": failed, "b": failed, "c": intact})
 
 
+def build_status(end, last_index=0, rejects_writes=False, free_disk_bytes=1 << 30):
+    storage = StorageStatus(last_index, 0, False, rejects_writes, best_end=end)
+    return SimpleNamespace(is_leader=False, is_voter=False, storage=storage, free_disk_bytes=free_disk_bytes)
+
+
 def test_forced_recovery_begins_with_the_most_recent_log():
-    statuses = {
-        name: SimpleNamespace(is_voter=False, storage=StorageStatus(0, 0, False, False, best_end=end))
-        for name, end in {"a": (1, 90), "b": (2, 50), "c": (2, 50)}.items()
-    }
+    statuses = {name: build_status(end) for name, end in {"a": (1, 90), "b": (2, 50), "c": (2, 50)}.items()}
     assert order_group_recovery(statuses, [], "ac") == RecoveryOrder(["c"], ["a"])
     assert order_group_recovery(statuses, [], "a") == RecoveryOrder([], [], preceding_name="b")
     statuses["b"].is_voter = statuses["c"].is_voter = True
@@ -52,12 +55,29 @@ def test_forced_recovery_begins_with_the_most_recent_log():
     assert order_group_recovery(statuses, ["d"], "ad") == RecoveryOrder(["d"], ["a"])
 
 
+@pytest.mark.parametrize("disk", [{"rejects_writes": True}, {"free_disk_bytes": 0}])
+def test_forced_recovery_skips_a_full_disk_unless_only_that_has_the_most_recent_log(disk):
+    statuses = {"a": build_status((1, 9), **disk), "b": build_status((1, 9)), "c": build_status((1, 5))}
+    assert order_group_recovery(statuses, [], "abc") == RecoveryOrder(["b"], ["c"])
+    del statuses["b"]
+    with pytest.raises(ConflictError, match="disks of a reject writes"):
+        order_group_recovery(statuses, [], "abc")
+
+
+def test_failed_request_of_a_forced_recovery_leaves_no_marker(tmp_path, monkeypatch):
+    def create_empty_file(path, _text):
+        path.touch()
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), path)
+
+    monkeypatch.setattr(Path, "write_text", create_empty_file)
+    with pytest.raises(OSError, match="No space") as error:
+        request_force_recovery(tmp_path, 7)
+    assert not error.value.filename.exists()
+
+
 def test_forced_recovery_forces_the_groups_that_this_host_may_begin(monkeypatch):
     ends = {"catalog-c0": (1, 9), "catalog-c1": (1, 5), "ledger-0-c0": (1, 5), "ledger-0-c1": (1, 9)}
-    statuses = {
-        name: SimpleNamespace(is_leader=False, is_voter=False, storage=StorageStatus(end[1], 0, False, False, 0, end))
-        for name, end in ends.items()
-    }
+    statuses = {name: build_status(end, end[1]) for name, end in ends.items()}
     cluster, preceding_names = Mock(), []
     cluster.get_processes.return_value = dict.fromkeys(["catalog-c0", "ledger-0-c0"])
     cluster.query_replicas = lambda names: {name: statuses[name] for name in names}

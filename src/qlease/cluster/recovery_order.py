@@ -7,6 +7,7 @@ from typing import Final, NamedTuple
 from qlease.cluster.handle import POLL_INTERVAL_S, ClusterHandle
 from qlease.consensus.service import ReplicaStatus
 from qlease.model.errors import ConflictError, QleaseError
+from qlease.model.outage import describe_unwritable_disks, is_unwritable
 
 START_TIMEOUT_S: Final = 10.0
 
@@ -45,6 +46,16 @@ def order_group_recovery(
     ends = {name: item.storage.best_end for name, item in statuses.items() if item.storage and not item.is_voter}
     names = [name for name, item in statuses.items() if not item.is_voter and name in local_names]
     candidates = [*waiting_names] or [name for name in ends if ends[name] == max(ends.values())]
+    # A replica that cannot store a vote would not help, and might not start again. An idle one has tried no write.
+    unwritable_names = {
+        name for name, item in statuses.items() if is_unwritable(item.storage) or not item.free_disk_bytes
+    }
+    if candidates and unwritable_names.issuperset(candidates):
+        raise ConflictError(
+            f"{describe_unwritable_disks(candidates)}. They have the most recent log; to give that up, use "
+            "`cluster stop-node` first"
+        )
+    names, candidates = ([name for name in items if name not in unwritable_names] for items in (names, candidates))
     first_names = [name for name in candidates if name in local_names]
     if candidates and names and not first_names:
         return RecoveryOrder([], [], preceding_name=candidates[0])

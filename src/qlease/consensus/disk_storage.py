@@ -212,6 +212,10 @@ def request_force_recovery(directory: str | Path, intact_peer_index: int = 0) ->
     try:
         (Path(directory) / _FORCE_RECOVERY_FILE).write_text(str(intact_peer_index or ""))
         os.fsync(descriptor)
+    except OSError:
+        # An empty file would force the replica without `intact_peer_index`.
+        (Path(directory) / _FORCE_RECOVERY_FILE).unlink(missing_ok=True)
+        raise
     finally:
         os.close(descriptor)
 
