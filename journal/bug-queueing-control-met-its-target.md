@@ -10,10 +10,12 @@ so the delay does not depend on the cores. The run `bursts`, which replaces `sta
 | Single runs on four cores | Control: on time, remote operations/s | `bursts` |
 |---|---|---|
 | `--testbed small` | 99.57%, 1,253 | 100%, 2,162 |
+| The same again | 99.48%, 1,157 | 100%, 1,418 |
+| `--load 0.4 --coordinators 3 --shards 1 --workers 2` | 99.69%, 3,585 | 100%, 3,958 |
 | `--load 0.1 --shards 3 --workers 3` | 99.75%, 1,340 | 100%, 2,793 |
 | `small` with three replicas, and the listings and estimates removed to give each about a core | 99.01%, 1,337 | Not run |
 
-Bursts had about 5,500 requests in the first control and 23,000 in the last.
+Bursts had about 5,500 requests in the first control and 23,000 in the last. `bursts` had 2 to 99 rollbacks, whose cause I did not examine, and the controls 106 to 454.
 
 **Cost.** Both runs set `election_timeout_ms=1000`, and use one more process for each shard.
 
