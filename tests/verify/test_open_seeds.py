@@ -4,7 +4,19 @@ import pytest
 
 from qlease.verify.scenario import run_seed
 
+SEEDS = {
+    "a majority sends only to itself": 5_004_160,
+    "an election on links that delay messages": 6_000_000,
+    "a partly cut leader after a restart of all": 6_000_034,
+    "a slow leader and two partitions": 6_002_069,
+    "two leaders in turn": 6_002_950,
+    "a wall-clock jump before a restart of all": 6_003_236,
+    "an outage that outlasts the copies": 6_003_473,
+    "a unanimous election with a slow disk": 6_004_485,
+}
 
-@pytest.mark.xfail(reason="pairs are final about 1 s late", raises=AssertionError, strict=False)
-def test_no_pair_is_late_while_a_majority_of_replicas_can_send_only_to_each_other():
-    assert run_seed(5_004_160).report.violations == []
+
+@pytest.mark.xfail(reason="pairs are final late, or never listed", raises=AssertionError, strict=False)
+@pytest.mark.parametrize("seed", SEEDS.values(), ids=SEEDS)
+def test_pairs_are_final_in_time_under_combined_faults(seed):
+    assert run_seed(seed).report.violations == []
