@@ -190,6 +190,9 @@ def test_jump_in_a_loop_with_parameters_and_a_custom_gate(jump, expected):
     (submission,) = _build_submissions(CircuitSweep(circuit, np.array([[math.pi]]), None))
     assert list_outcomes(submission.source) == [expected]
     circuit.unitary(np.eye(2), 0)
+    (submission,) = _build_submissions(CircuitSweep(circuit, np.array([[math.pi]]), None))
+    assert list_outcomes(submission.source) == [expected]
+    circuit.pauli("Z", [0])
     with pytest.raises(InvalidInputError, match="needs synthesis"):
         _build_submissions(CircuitSweep(circuit, np.array([[math.pi]]), None))
 

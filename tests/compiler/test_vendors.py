@@ -119,6 +119,15 @@ def test_unitary_pragma(size):
     assert_matrix("OPENQASM 3.0;", f"#pragma braket unitary({text.replace(chr(39), '')})", matrix, ending="")
 
 
+@pytest.mark.parametrize("size", [4, 8])
+def test_repeated_unitary_pragma_keeps_a_small_angle(size):
+    matrix = np.cos(2e-5) * np.eye(size) + 1j * np.sin(2e-5) * np.eye(size)[::-1]
+    text = str([[f"{entry.real:.17f}{entry.imag:+.17f}im" for entry in row] for row in matrix]).replace("'", "")
+    qubit_count = size.bit_length() - 1
+    call, operands = f"#pragma braket unitary({text})", ", ".join(f"q[{index}]" for index in range(qubit_count))
+    assert_matrix("OPENQASM 3.0;", f"{call} {operands}\n" * 49 + call, np.linalg.matrix_power(matrix, 50), ending="")
+
+
 @pytest.mark.parametrize(
     ("noise", "in_z_basis", "in_x_basis"),
     [

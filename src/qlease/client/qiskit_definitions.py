@@ -8,19 +8,27 @@ from typing import Any
 
 import scipy.sparse
 from qiskit import QuantumCircuit
-from qiskit.circuit import AnnotatedOperation, CircuitInstruction, ControlledGate, Gate, Instruction
-from qiskit.circuit.library import PauliEvolutionGate, get_standard_gate_name_mapping
-from qiskit.quantum_info import SparseObservable, SparsePauliOp
-from qiskit.synthesis import LieTrotter
+from qiskit.circuit import AnnotatedOperation, CircuitInstruction, ControlledGate, Gate, Instruction, PowerModifier
+from qiskit.circuit.library import (
+    Initialize,
+    MCMTGate,
+    PauliEvolutionGate,
+    StatePreparation,
+    UnitaryGate,
+    get_standard_gate_name_mapping,
+)
+from qiskit.quantum_info import Operator, SparseObservable, SparsePauliOp
+from qiskit.synthesis import LieTrotter, MatrixExponential
 
 from qlease.client.qiskit_blocks import append_circuit
+from qlease.client.qiskit_matrices import match_matrix_operation
 from qlease.model.errors import InvalidInputError
 
 _STANDARD_NAMES = tuple(get_standard_gate_name_mapping())
 
 
 def inline_definitions(circuit: QuantumCircuit) -> QuantumCircuit:
-    """Return a copy with only Qiskit's own operations and those that have no definition."""
+    """Return a copy with only Qiskit's own operations and those that have no definition, and without matrices."""
     result = circuit.copy_empty_like()
     for instruction in circuit.data:
         if not instruction.is_standard_gate():
@@ -28,15 +36,63 @@ def inline_definitions(circuit: QuantumCircuit) -> QuantumCircuit:
             if instruction.is_control_flow():
                 operation = operation.replace_blocks(list(map(inline_definitions, operation.blocks)))
             elif isinstance(operation, AnnotatedOperation):
-                operation = AnnotatedOperation(_inline_base_operation(operation.base_op), operation.modifiers)
+                operation = _inline_annotated_operation(operation)
+            elif (definition := _build_definition(operation)) is not None:
+                append_circuit(result, definition, instruction.qubits, instruction.clbits)
+                continue
             elif isinstance(operation, PauliEvolutionGate):
                 _check_evolution(operation)
-            elif _is_user_defined(operation):
-                append_circuit(result, inline_definitions(operation.definition), instruction.qubits, instruction.clbits)
-                continue
             instruction = instruction.replace(operation=operation)
         result.append(instruction, copy=False)
     return result
+
+
+def _build_definition(operation: Any) -> QuantumCircuit | None:
+    """Return the inlined circuit that replaces `operation`, or None to keep it."""
+    if matrix_operation := match_matrix_operation(operation):
+        return matrix_operation.synthesize_circuit()
+    if isinstance(operation, ControlledGate) and _has_inexact_definition(operation.base_gate):
+        return _rebuild_controlled_gate(operation)
+    if _needs_inlining(operation):
+        return inline_definitions(operation.definition)
+    return None
+
+
+def _needs_inlining(operation: Any) -> bool:
+    if isinstance(operation, PauliEvolutionGate):
+        return isinstance(operation.synthesis, MatrixExponential)
+    return isinstance(operation, Initialize | StatePreparation) or _is_user_defined(operation)
+
+
+def _has_inexact_definition(operation: Any) -> bool:
+    """Return whether Qiskit's recursive expansion of `operation` has an inexact synthesis of a matrix."""
+    if matrix_operation := match_matrix_operation(operation):
+        return not matrix_operation.has_exact_definition()
+    if isinstance(operation, ControlledGate):
+        return _has_inexact_definition(operation.base_gate)
+    if isinstance(operation, AnnotatedOperation):
+        return _has_inexact_definition(operation.base_op)
+    return _needs_inlining(operation) and any(
+        not item.is_standard_gate() and _has_inexact_definition(item.operation) for item in operation.definition.data
+    )
+
+
+def _rebuild_controlled_gate(gate: ControlledGate) -> QuantumCircuit:
+    """Return a replacement for the definition that `Gate.control` has derived from that of `gate.base_gate`."""
+    base_circuit = _inline_operation(gate.base_gate)
+    control_count, target_count = gate.num_ctrl_qubits, base_circuit.num_qubits
+    # `assign_parameters` does not update the definition of `base_gate`.
+    has_stale_parameters = base_circuit.parameters and list(base_circuit.parameters) != gate.params
+    if has_stale_parameters or not (isinstance(gate, MCMTGate) or control_count + target_count == gate.num_qubits):
+        raise InvalidInputError(
+            f"controlled gate {gate.name[:80]!r} contains a matrix or state whose synthesis by Qiskit is inexact, and "
+            "its base_gate does not determine it; build it with control(annotated=True)"
+        )
+    controlled = base_circuit.to_gate().control(control_count, ctrl_state=gate.ctrl_state, annotated=False)
+    circuit = QuantumCircuit(gate.num_qubits)
+    for start in range(control_count, gate.num_qubits, target_count):
+        circuit.append(controlled, [*range(control_count), *range(start, start + target_count)])
+    return inline_definitions(circuit)
 
 
 def _is_user_defined(operation: Any) -> bool:
@@ -50,10 +106,29 @@ def _is_user_defined(operation: Any) -> bool:
     return (not is_library_class or operation.name in _STANDARD_NAMES) and operation.definition is not None
 
 
-def _inline_base_operation(operation: Any) -> Any:
+def _inline_operation(operation: Any) -> QuantumCircuit:
     circuit = QuantumCircuit(operation.num_qubits)
     circuit.append(operation, circuit.qubits)
-    inlined = inline_definitions(circuit)
+    return inline_definitions(circuit)
+
+
+def _inline_annotated_operation(operation: AnnotatedOperation) -> AnnotatedOperation:
+    base_operation, modifiers = _inline_base_operation(operation.base_op), []
+    for modifier in operation.modifiers:
+        modifiers.append(modifier)
+        # Only the matrix defines a fractional power.
+        if (
+            isinstance(modifier, PowerModifier)
+            and modifier.power % 1
+            and not _inline_operation(base_operation).parameters
+        ):
+            matrix = Operator(AnnotatedOperation(base_operation, modifiers))
+            base_operation, modifiers = _inline_base_operation(UnitaryGate(matrix)), []
+    return AnnotatedOperation(base_operation, modifiers)
+
+
+def _inline_base_operation(operation: Any) -> Any:
+    inlined = _inline_operation(operation)
     if len(inlined) == 1 and inlined.data[0].qubits == tuple(inlined.qubits) and inlined.global_phase == 0:
         return inlined.data[0].operation
     gate = Gate("inlined_definition", operation.num_qubits, list(inlined.parameters))

@@ -24,14 +24,14 @@ from qiskit.circuit import (
     WhileLoopOp,
 )
 from qiskit.circuit.classical import expr, types
-from qiskit.circuit.library import UnitaryGate, get_standard_gate_name_mapping
+from qiskit.circuit.library import get_standard_gate_name_mapping
 from qiskit.exceptions import QiskitError
-from qiskit.transpiler import Target, generate_preset_pass_manager
-from qiskit.transpiler.passes import UnitarySynthesis
+from qiskit.transpiler import PassManager, Target, TranspilerError, generate_preset_pass_manager
 
 from qlease.client.qiskit_blocks import append_circuit
 from qlease.client.qiskit_definitions import inline_definitions
 from qlease.client.qiskit_expressions import map_expressions
+from qlease.client.qiskit_matrices import MATRIX_OPERATION_TYPES
 from qlease.client.qiskit_parameters import bind_loop_parameters
 from qlease.client.qiskit_scopes import rename_local_variables
 from qlease.compiler.limits import MAX_LOOP_ITERATIONS
@@ -106,27 +106,46 @@ def build_target(**other_types: type) -> Target:
         if name != "global_phase":
             target.add_instruction(instruction, name=name)
     control_flow_types = {"if_else": IfElseOp, "for_loop": ForLoopOp, "switch_case": SwitchCaseOp}
-    for name, operation_type in (control_flow_types | other_types).items():
+    for name, operation_type in (control_flow_types | MATRIX_OPERATION_TYPES | other_types).items():
         target.add_instruction(operation_type, name=name)
     return target
 
 
 def _synthesize_gates(circuit: QuantumCircuit) -> QuantumCircuit:
-    """Return `circuit` in standard gates. Given several entangling gates, Qiskit would pick any for each unitary."""
+    """Return `circuit` in standard gates."""
     inlined = inline_definitions(bind_loop_parameters(circuit))
     # The transpiler does not order a jump relative to the stores of variables.
     if _has_instruction(inlined, lambda item: isinstance(item.operation, _JUMP_TYPES)):
         if _has_instruction(inlined, _needs_synthesis):
             raise InvalidInputError(
                 f"circuit {circuit.name!r} has break_loop or continue_loop, and an operation that needs synthesis, "
-                "such as a unitary; replace one of them"
+                "such as mcx; replace one of them"
             )
         return inlined
-    target = build_target(while_loop=WhileLoopOp, box=BoxOp, unitary=UnitaryGate)
+    target = build_target(while_loop=WhileLoopOp, box=BoxOp)
     pass_manager = generate_preset_pass_manager(optimization_level=0, target=target, qubits_initially_zero=False)
     # This stage converts delays to one unit, which fails without the testbed's `dt`.
     pass_manager.scheduling = None
-    return UnitarySynthesis(basis_gates=["u", "cx"])(pass_manager.run(inlined))
+    # The synthesis of a library gate can contain matrices.
+    return inline_definitions(pass_manager.run(_synthesize_on_operands(inlined, pass_manager.translation)))
+
+
+def _synthesize_on_operands(circuit: QuantumCircuit, synthesis: PassManager) -> QuantumCircuit:
+    """Run `synthesis` on each operation separately. In `circuit`, it would use any other qubit as an ancilla."""
+    result = circuit.copy_empty_like()
+    for instruction in circuit.data:
+        if instruction.is_control_flow():
+            blocks = [_synthesize_on_operands(block, synthesis) for block in instruction.operation.blocks]
+            instruction = instruction.replace(operation=instruction.operation.replace_blocks(blocks))
+        elif _needs_synthesis(instruction):
+            isolated = QuantumCircuit([*instruction.qubits, *instruction.clbits])
+            isolated.append(instruction, copy=False)
+            # An operation such as `WeightedSumGate` has no synthesis without ancillas.
+            with contextlib.suppress(TranspilerError):
+                append_circuit(result, synthesis.run(isolated), instruction.qubits, instruction.clbits)
+                continue
+        result.append(instruction, copy=False)
+    return result
 
 
 def _replace_unusable_names(source: str, parameter_names: set[str]) -> str:

@@ -20,11 +20,12 @@ def _build_translator() -> Any:
 
 def synthesize_matrix(matrix: Matrix) -> Template:
     """Return U and CX operations for a unitary in whose indices operand 0 is the most significant bit."""
-    from qiskit.synthesis import qs_decomposition
     from scipy.linalg import polar
 
+    from qlease.compiler.gates.checked_synthesis import synthesize_unitary
+
     # The text of a matrix is rounded, and the decomposition needs it to be unitary to full precision.
-    circuit = _build_translator().run(qs_decomposition(polar(matrix)[0]).reverse_bits())
+    circuit = _build_translator().run(synthesize_unitary(polar(matrix)[0]).reverse_bits())
     template = Template([], [])
     for instruction in circuit.data:
         qubits = [circuit.find_bit(qubit).index for qubit in instruction.qubits]

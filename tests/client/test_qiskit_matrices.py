@@ -1,0 +1,233 @@
+"""Gates that a matrix or a vector defines are exported exactly, and every gate on its own operands."""
+
+import numpy as np
+import pytest
+import scipy.linalg
+from qiskit import QuantumCircuit, qasm3, transpile
+from qiskit.circuit import Parameter
+from qiskit.circuit.library import (
+    HalfAdderGate,
+    HamiltonianGate,
+    Isometry,
+    MCMTGate,
+    MCXGate,
+    PauliEvolutionGate,
+    RXXGate,
+    RYGate,
+    StatePreparation,
+    UCGate,
+    UnitaryGate,
+    WeightedSumGate,
+    XGate,
+)
+from qiskit.quantum_info import (
+    Clifford,
+    Operator,
+    SparsePauliOp,
+    Statevector,
+    random_clifford,
+    random_statevector,
+    random_unitary,
+)
+from qiskit.synthesis import MatrixExponential
+
+from qlease import QleaseBackend
+from qlease.client.qiskit_source import export_circuit
+from qlease.model.errors import InvalidInputError
+
+WEAK_RXX = RXXGate(5e-5).to_matrix()
+ROTATIONS = [RYGate(angle).to_matrix() for angle in (1e-7, 1e-9, np.pi / 2, 1e-7)]
+ISING = SparsePauliOp(["ZZII", "IZZI", "IIZZ", "XIII", "IXII", "IIXI", "IIIX"])
+HEISENBERG = SparsePauliOp(["XX", "YY", "ZZ"], [1, 2, -3]).to_matrix()
+
+
+def build_gaussian(qubit_count, exponent, center=0.0, wave_number=0.0):
+    positions = np.linspace(-1, 1, 2**qubit_count)
+    amplitudes = np.exp(-exponent * (positions - center) ** 2 + 1j * wave_number * positions)
+    return amplitudes / np.linalg.norm(amplitudes)
+
+
+def build_circuit(operation):
+    circuit = QuantumCircuit(operation.num_qubits)
+    circuit.append(operation, circuit.qubits)
+    return circuit
+
+
+def export_and_load(circuit, optimization_level=None):
+    if optimization_level is not None:
+        circuit = transpile(circuit, QleaseBackend(testbed="small"), optimization_level=optimization_level)
+    return qasm3.loads(export_circuit(circuit))
+
+
+def add_control(matrix, control_count=1, state=1):
+    projector = np.diag(np.arange(2**control_count) == state)
+    return np.kron(matrix, projector) + np.kron(np.eye(len(matrix)), np.eye(len(projector)) - projector)
+
+
+def assert_equal_up_to_phase(actual, expected):
+    phase = np.exp(1j * np.angle(np.vdot(actual, expected)))
+    assert abs(actual * phase - expected).max() < 2e-9
+
+
+@pytest.mark.parametrize("optimization_level", [None, 0, 2, 3])
+@pytest.mark.parametrize("arguments", [(3, 100), (5, 200, 0.3, 10), (6, 200, 0.5, 1), (8, 10, 0.5, 5), (8, 37.3)])
+def test_initialize_prepares_the_phases(arguments, optimization_level):
+    amplitudes = build_gaussian(*arguments)
+    circuit = QuantumCircuit(arguments[0])
+    circuit.x(0)
+    circuit.initialize(amplitudes)
+    assert_equal_up_to_phase(Statevector(export_and_load(circuit, optimization_level)).data, amplitudes)
+
+
+@pytest.mark.parametrize("optimization_level", [None, 2])
+def test_inverse_and_controlled_state_preparation_use_one_unitary(optimization_level):
+    amplitudes = build_gaussian(3, 100)
+    gate = StatePreparation(amplitudes)
+    forward, inverse, controlled = (
+        Operator(export_and_load(build_circuit(item), optimization_level)).data
+        for item in (gate, gate.inverse(), gate.control(annotated=False))
+    )
+    assert_equal_up_to_phase(forward[:, 0], amplitudes)
+    assert_equal_up_to_phase(inverse, forward.conj().T)
+    assert_equal_up_to_phase(controlled, add_control(forward * np.vdot(forward[:, 0], amplitudes)))
+
+
+MATRIX_CASES = {
+    "unitary": (lambda: UnitaryGate(WEAK_RXX), WEAK_RXX),
+    "three_interactions": (lambda: HamiltonianGate(HEISENBERG, 3e-6), scipy.linalg.expm(-3e-6j * HEISENBERG)),
+    "hamiltonian": (lambda: HamiltonianGate(ISING, 0.01), scipy.linalg.expm(-0.01j * ISING.to_matrix())),
+    "evolution": (
+        lambda: PauliEvolutionGate(ISING, 0.01, synthesis=MatrixExponential()),
+        scipy.linalg.expm(-0.01j * ISING.to_matrix()),
+    ),
+    "multiplexer": (lambda: UCGate(ROTATIONS), scipy.linalg.block_diag(*ROTATIONS)),
+    "multiplexer_with_unused_control": (
+        lambda: UCGate(ROTATIONS[:2] * 2 + ROTATIONS[2:] * 2),
+        scipy.linalg.block_diag(*ROTATIONS[:2] * 2, *ROTATIONS[2:] * 2),
+    ),
+    "controlled": (lambda: UnitaryGate(WEAK_RXX).control(), add_control(WEAK_RXX)),
+}
+MODIFIER_CASES = {
+    "open_controls": (lambda: UnitaryGate(WEAK_RXX).control(2, ctrl_state=1), add_control(WEAK_RXX, 2, 1)),
+    "annotated": (lambda: UnitaryGate(1j * WEAK_RXX).control(annotated=True), add_control(1j * WEAK_RXX)),
+    "controlled_circuit": (
+        lambda: build_circuit(UnitaryGate(1j * WEAK_RXX)).to_gate().control(2, ctrl_state=2, annotated=False),
+        add_control(1j * WEAK_RXX, 2, 2),
+    ),
+    "power": (lambda: UnitaryGate(WEAK_RXX @ WEAK_RXX).power(0.5, annotated=True), WEAK_RXX),
+    "controlled_power": (
+        lambda: UnitaryGate(WEAK_RXX @ WEAK_RXX).power(0.5, annotated=True).control(),
+        add_control(WEAK_RXX),
+    ),
+}
+
+
+@pytest.mark.parametrize(
+    ("name", "optimization_level"),
+    [(name, level) for name in MATRIX_CASES for level in (None, 1, 2)] + [(name, None) for name in MODIFIER_CASES],
+)
+def test_gate_has_its_matrix(name, optimization_level):
+    build_gate, expected = (MATRIX_CASES | MODIFIER_CASES)[name]
+    assert_equal_up_to_phase(Operator(export_and_load(build_circuit(build_gate()), optimization_level)).data, expected)
+
+
+@pytest.mark.parametrize("optimization_level", [None, 2])
+@pytest.mark.parametrize("column_count", [1, 2, 8])
+def test_isometry_has_its_columns(column_count, optimization_level):
+    amplitudes = build_gaussian(3, 100)[:, None]
+    columns = np.hstack([amplitudes, scipy.linalg.null_space(amplitudes.T)])[:, :column_count]
+    exported = export_and_load(build_circuit(Isometry(columns, 1, 1)), optimization_level)
+    assert_equal_up_to_phase(Operator(exported).data[:8, :column_count], columns)
+
+
+@pytest.mark.parametrize(
+    ("gate", "cx_count"),
+    [
+        (UnitaryGate(WEAK_RXX), 2),
+        (HamiltonianGate(HEISENBERG, 3e-6), 3),
+        (UnitaryGate(random_unitary(4, seed=1)), 3),
+        (StatePreparation(random_statevector(16, seed=1)), 11),
+    ],
+)
+def test_cx_count(gate, cx_count):
+    assert export_and_load(build_circuit(gate)).count_ops()["cx"] == cx_count
+
+
+@pytest.mark.parametrize("optimization_level", [None, 2])
+@pytest.mark.parametrize("method_name", ["initialize", "prepare_state"])
+@pytest.mark.parametrize(("argument", "label"), [("r-1", "r-1"), (6, "110")])
+def test_state_from_a_label_or_an_integer(argument, label, method_name, optimization_level):
+    circuit = QuantumCircuit(3)
+    getattr(circuit, method_name)(argument)
+    actual = Statevector(export_and_load(circuit, optimization_level))
+    assert_equal_up_to_phase(actual.data, Statevector.from_label(label).data)
+
+
+def test_clifford_matrix_is_exported_as_clifford_gates():
+    for seed in range(20):
+        clifford = random_clifford(2, seed=seed)
+        assert Clifford(export_and_load(build_circuit(UnitaryGate(clifford)))) == clifford
+
+
+@pytest.mark.parametrize(("entry", "message"), [(0.5, "not unitary"), (np.nan, "not finite")])
+def test_invalid_matrix_is_refused(entry, message):
+    with pytest.raises(InvalidInputError, match=message):
+        export_circuit(build_circuit(UnitaryGate(np.diag([1, entry]), check_input=False)))
+
+
+def test_inexact_controlled_gate_with_assigned_parameter_needs_annotation():
+    body = build_circuit(UnitaryGate(WEAK_RXX))
+    body.rxx(Parameter("angle"), 0, 1)
+    eager, annotated = (
+        build_circuit(body.to_gate().control(annotated=value)).assign_parameters([0.3]) for value in (False, True)
+    )
+    with pytest.raises(InvalidInputError, match="annotated=True"):
+        export_circuit(eager)
+    assert_equal_up_to_phase(Operator(export_and_load(annotated)).data, add_control(RXXGate(0.30005).to_matrix()))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Qiskit discards the matrix before the export")
+def test_inverse_of_a_multiplexer():
+    exported = export_and_load(build_circuit(UCGate(ROTATIONS).inverse()))
+    assert_equal_up_to_phase(Operator(exported).data, scipy.linalg.block_diag(*ROTATIONS).conj().T)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="transpile expands the matrix before the export")
+def test_transpiled_controlled_circuit():
+    amplitudes = build_gaussian(3, 100)
+    circuit = QuantumCircuit(4)
+    circuit.x(0)
+    circuit.append(build_circuit(StatePreparation(amplitudes)).to_gate().control(annotated=False), circuit.qubits)
+    assert_equal_up_to_phase(Statevector(export_and_load(circuit, 0)).data[1::2], amplitudes)
+
+
+@pytest.mark.parametrize("is_in_block", [False, True])
+@pytest.mark.parametrize(
+    "gate",
+    [
+        MCXGate(4),
+        MCXGate(4, ctrl_state=5),
+        XGate().power(1, annotated=True).control(4),
+        MCMTGate(XGate(), 4, 2),
+        HalfAdderGate(3),
+    ],
+)
+def test_gate_acts_only_on_its_operands(gate, is_in_block):
+    circuit = QuantumCircuit(gate.num_qubits + 3)
+    circuit.append(gate, range(gate.num_qubits))
+    if is_in_block:
+        body, circuit = circuit, circuit.copy_empty_like()
+        circuit.box(body, circuit.qubits, [])
+    source = export_circuit(circuit)
+    assert [index for index in range(circuit.num_qubits) if f"q[{index}]" in source] == list(range(gate.num_qubits))
+    assert_equal_up_to_phase(Operator(export_and_load(build_circuit(gate))).data, Operator(gate).data)
+
+
+def test_gate_that_needs_ancillas_uses_qubits_that_were_reset():
+    gate = WeightedSumGate(2, [1, 2])
+    circuit = QuantumCircuit(gate.num_qubits + 6)
+    circuit.reset(circuit.qubits)
+    circuit.barrier()
+    circuit.x([0, 1])
+    circuit.append(gate, range(gate.num_qubits))
+    assert Statevector(export_and_load(circuit)).probabilities()[0b1111] == pytest.approx(1)
