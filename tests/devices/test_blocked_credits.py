@@ -1,18 +1,29 @@
-"""A slot that is lent for one-hop requests must not block a swap until its cutoff. All times are virtual."""
+"""No cycle of slot waits lasts until a pair's cutoff. All times are virtual."""
+
+from itertools import combinations
+from random import Random
 
 import pytest
 
-from qlease.model.node import SECOND
-from qlease.model.testbed import TestbedSpec
+from qlease.model.node import MILLISECOND, SECOND
+from qlease.model.testbed import LinkOverride, ProcessorOverride, TestbedSpec, build_grid_links
 from qlease.verify.simulated_audit import SimulatedAuditor
+from tests.devices.test_random_mixes import set_path_delays
 from tests.verify.test_lone_programs import build_chains, start_cluster
 
 # Processor 0 shares both of its slots. Processor 1 dedicates one to each link, or shares both too.
 DEDICATED_NEIGHBOR_LINKS = ((0, 1), (0, 2), (0, 3), (1, 4))
 SHARING_NEIGHBOR_LINKS = (*DEDICATED_NEIGHBOR_LINKS, (1, 5))
+# The programs of a random mix need a fraction of this, unless they wait for a cutoff.
+LONG_LIFETIME_S = 30
+SETTINGS = {
+    "default": {},
+    "wound-wait": {"claim_protocol": "wound-wait"},
+    "sequential": {"swapping": "sequential"},
+    "pool": {"policy": "reserve-after-herald"},
+}
 
 
-@pytest.mark.xfail(reason="a credit waits for the slot of a half that waits for it", raises=AssertionError, strict=True)
 @pytest.mark.parametrize("worker_count", [1, 3])
 @pytest.mark.parametrize("links", [DEDICATED_NEIGHBOR_LINKS, SHARING_NEIGHBOR_LINKS], ids=["dedicated", "sharing"])
 def test_swaps_beside_one_hop_requests_finish_within_one_pair_lifetime(links, worker_count):
@@ -25,3 +36,58 @@ def test_swaps_beside_one_hop_requests_finish_within_one_pair_lifetime(links, wo
     assert cluster.run_until_done(2 * SECOND)
     assert {(job.status.state, job.status.rollback_count) for job in cluster.jobs} == {("completed", 0)}
     assert auditor.audit_after_recovery().violations == []
+
+
+def draw_testbed(random):
+    """Return a tree, star, ring or grid with 1 to 4 communication qubits for each processor."""
+    count = random.randint(4, 9)
+    tree = tuple((random.randrange(index), index) for index in range(1, count))
+    star = tuple((0, leaf) for leaf in range(1, count))
+    ring = (*((index, index + 1) for index in range(count - 1)), (0, count - 1))
+    links = random.choice((tree, star, ring, build_grid_links(2, count // 2), build_grid_links(3, 3)))
+    count = 1 + max(map(max, links))
+    processors = random.sample(range(count), random.choice((0, 0, 1, 3)))
+    unequal_links = random.sample(links, random.choice((0, 0, 2)))
+    return TestbedSpec(
+        count,
+        links,
+        communication_qubits=random.choice((2, 2, 3, 4, 4)),
+        pair_lifetime_ms=1000 * LONG_LIFETIME_S,
+        success_probability=random.choice((0.05, 0.05, 0.02, 0.5)),
+        link_delay_us=random.choice((250, 250, 25, 1000)),
+        processor_overrides=tuple(
+            ProcessorOverride(index, communication_qubits=random.randint(1, 4)) for index in processors
+        ),
+        link_overrides=tuple(LinkOverride(ends, attempt_period_us=random.choice((20, 400))) for ends in unequal_links),
+    )
+
+
+def check_random_mix(settings_name, seed):
+    random = Random(seed)
+    testbed = draw_testbed(random)
+    cluster = start_cluster(testbed, random.randint(1, 4), seed, **SETTINGS[settings_name])
+    auditor = SimulatedAuditor(cluster)
+    if random.random() < 0.3 and not cluster.layout.settings.is_pooling:
+        paths = combinations(cluster.layout.list_workers(), 2)
+        set_path_delays(cluster.simulator, {frozenset(path): random.uniform(1, 8) for path in paths})
+    for index in range(random.randint(3, 12)):
+        is_one_hop = random.random() < 0.35
+        ends = random.choice(testbed.links) if is_one_hop else random.sample(range(testbed.processor_count), 2)
+        submission = build_chains(ends, random.choice((3, 8, 15)), random.choice((1, 2, 6)), shots=1)
+        cluster.submit(submission, f"user-{index}", at_ns=cluster.time_ns + random.randrange(100 * MILLISECOND))
+    assert cluster.run_until_done((LONG_LIFETIME_S - 1) * SECOND), "a program waits for a cutoff"
+    # A route through a processor with one communication qubit is refused.
+    outcomes = {(job.status.state, job.status.rollback_count) for job in cluster.jobs if job.refusal is None}
+    assert outcomes <= {("completed", 0)}, outcomes
+    assert auditor.audit_after_recovery().violations == []
+
+
+@pytest.mark.parametrize("seed", [8, 87, 95, 141, 223, 225])
+@pytest.mark.parametrize("settings_name", ["default", "wound-wait", "sequential"])
+def test_bookings_of_a_random_mix_finish_within_one_pair_lifetime(settings_name, seed):
+    check_random_mix(settings_name, seed)
+
+
+@pytest.mark.parametrize("seed", [25, 27, 33, 40, 41])
+def test_spare_pairs_do_not_block_a_claim_until_they_expire(seed):
+    check_random_mix("pool", seed)

@@ -8,15 +8,17 @@ generated.
 from abc import abstractmethod
 from collections import deque
 from functools import partial
+from typing import ClassVar
 
 from qlease.devices.attempt import BOOKED, GENERATING, HOLDING, REQUESTED, Attempt, EndAttempt, SwapAttempt
 from qlease.devices.channel import Handlers
 from qlease.devices.claiming import ClaimingSource
 from qlease.devices.host import KEY_BITS, DeviceHost
 from qlease.devices.joining import Joiner
-from qlease.devices.messages import Booking, Cancel, Herald, Offer, Probe, Request
+from qlease.devices.messages import AbortRequest, Booking, Cancel, Herald, Offer, Probe, Request
 from qlease.devices.offers import OfferMatcher
 from qlease.devices.open_attempts import OpenAttempts
+from qlease.devices.slot_preemption import SlotPreemptor
 from qlease.devices.slots import BOOKED_PRIORITY_OFFSET, Port
 from qlease.devices.teleportation import Teleporter
 from qlease.model.node import CLOCK_DRIFT_DIVISOR
@@ -30,6 +32,8 @@ EXTRA_LEAD_DECAY_COUNT = 32
 
 
 class BookingAgent(ClaimingSource):
+    preempts_slots: ClassVar[bool] = True
+
     def __init__(self, host: DeviceHost, table: OpenAttempts, teleporter: Teleporter, joiner: Joiner) -> None:
         super().__init__(host, table, teleporter, joiner)
         self._is_sequential = host.layout.settings.swapping == "sequential"
@@ -39,9 +43,18 @@ class BookingAgent(ClaimingSource):
                 port.matcher = OfferMatcher(slot_count, partial(self._accept_offer, port))
         # A sequential hop is requested by one end alone, so its herald can overtake the booking to the other.
         self._dropped_attempt_ids: deque[int] = deque(maxlen=DROPPED_HALF_COUNT * self._is_sequential)
+        self._preemptor = SlotPreemptor(host, table) if self.preempts_slots else None
 
     def list_handlers(self) -> Handlers:
-        return super().list_handlers() | {Booking: self.handle_booking}
+        handlers = super().list_handlers() | {Booking: self.handle_booking}
+        if self._preemptor is not None:
+            handlers[AbortRequest] = self._preemptor.handle_abort_request
+        return handlers
+
+    def check_timeouts(self) -> None:
+        super().check_timeouts()
+        if self._preemptor is not None:
+            self._preemptor.check_timeouts()
 
     def request_pairs(self, attempt: EndAttempt, time_ns: int, last_outcome: int) -> None:
         stop = attempt.stop

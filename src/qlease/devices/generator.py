@@ -14,6 +14,7 @@ from qlease.devices.events import NEVER_NS
 from qlease.devices.host import KEY_BITS, DeviceHost, Run, Sender
 from qlease.devices.messages import (
     Credit,
+    CreditRevocation,
     CutoffNotice,
     CutoffQuery,
     RecallReceipt,
@@ -108,6 +109,13 @@ class LinkGenerator(ABC):
         if self._start_ns > credit.time_ns or self._sharing_sides:
             self._plan_birth(credit.time_ns)
 
+    def handle_revocation(self, revocation: CreditRevocation) -> None:
+        if self._slots[revocation.side]:
+            time_ns = max(revocation.time_ns, self._free_ns)
+            self._return_credit(revocation.side, time_ns)
+            self._cancel_generation_without_credit(revocation.side, time_ns)
+            self._plan_birth(time_ns)
+
     def handle_recall(self, recall: SlotRecall) -> None:
         # The receipt precedes the demands and offers that follow from the reset.
         self.senders[recall.side](RecallReceipt(self._link, recall.side, recall.time_ns))
@@ -159,10 +167,19 @@ class LinkGenerator(ABC):
 
     def _return_surplus_credits(self, side: int, time_ns: int, needed_count: int = CREDIT_TARGET) -> None:
         """Give back what an end has lent for requests that are gone. Another link may have no slot otherwise."""
+        while len(self._slots[side]) > max(self._dedicated_counts[side], needed_count):
+            self._return_credit(side, time_ns)
+
+    def _return_credit(self, side: int, time_ns: int) -> None:
+        """Give back the latest credit of `side`."""
         slots = self._slots[side]
         slots.sort()
-        while len(slots) > max(self._dedicated_counts[side], needed_count):
-            self.senders[side](SlotReturn(self._link, side, max(time_ns + self._spec.delay_ns, slots.pop())))
+        self.senders[side](SlotReturn(self._link, side, max(time_ns + self._spec.delay_ns, slots.pop())))
+
+    def _cancel_generation_without_credit(self, side: int, time_ns: int) -> None:
+        if not self._slots[side] and self._start_ns != -NEVER_NS:
+            # The next generation draws its own duration, or a long one would outlast every later loan too.
+            self._start_ns, self._free_ns = NEVER_NS, time_ns
 
     def _plan_birth(self, input_ns: int) -> None:
         """Start the next generation as early as the inputs allow. The last of them took effect at `input_ns`."""
@@ -198,9 +215,7 @@ class LinkGenerator(ABC):
             slots, needed_count = self._slots[side], self._count_needed_credits(side, len(priorities))
             if len(slots) > max(self._dedicated_counts[side], needed_count):
                 self._return_surplus_credits(side, time_ns, needed_count)
-                if not slots and self._start_ns != -NEVER_NS:
-                    # The next generation draws its own duration, or a long one would outlast every later loan too.
-                    self._start_ns, self._free_ns = NEVER_NS, time_ns
+                self._cancel_generation_without_credit(side, time_ns)
             elif len(slots) < needed_count:
                 priority = priorities[len(slots)]
                 if priority < self._demand_priorities[side] - self._demand_update_ns:

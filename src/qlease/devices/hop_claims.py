@@ -14,6 +14,9 @@ MAX_BACKOFF_FACTOR = 16
 class GreedyAgent(BookingAgent):
     """Claims nothing. Each link serves requests in order of arrival, and its pairs wait for the other links."""
 
+    # This policy is the control that shows hold-and-wait.
+    preempts_slots = False
+
     def _release_link(self, attempt: Attempt, port: Port, time_ns: int) -> None:
         """An attempt has no claim to free."""
 

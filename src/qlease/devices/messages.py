@@ -109,6 +109,10 @@ class SlotReturn(LinkMessage, tag=5):
     """To a processor: the generator gives back an unused credit."""
 
 
+class CreditRevocation(LinkMessage, tag=18):
+    """To the generator: answer with a `SlotReturn` if this end has an unused credit, even a dedicated one."""
+
+
 class SlotRecall(LinkMessage, tag=15):
     """To the generator: every earlier credit of this end is void."""
 
@@ -181,6 +185,10 @@ class Abort(RouteMessage, tag=9):
     outcome: int
 
 
+class AbortRequest(RouteMessage, tag=19):
+    """An older attempt needs the slot of a half. An end that holds one cannot abort, so a swapping processor does."""
+
+
 class Claim(Probe, tag=10):
     """The attempt has claimed its slots at the sender and behind it. Claims are granted in ascending `priority`."""
 
@@ -214,11 +222,18 @@ class Withdrawal(Cancel, tag=22):
     sequence: int
 
 
+class Eviction(LinkMessage, tag=24):
+    """To a processor: drop the half of the spare pair `sequence`, because another run needs its slot."""
+
+    run: int
+    sequence: int
+
+
 _SlotMessage = Request | Cancel | Credit | Herald | Offer | OfferReceipt | SlotDemand | SlotReturn
-_RecallMessage = SlotRecall | RecallReceipt
+_RecallMessage = SlotRecall | RecallReceipt | CreditRevocation
 _CutoffMessage = CutoffQuery | CutoffNotice
-_RouteMessage = Probe | Booking | Joined | Abort | Claim
-_PoolMessage = PairDemand | RoundRequest | Assignment | Withdrawal
+_RouteMessage = Probe | Booking | Joined | Abort | AbortRequest | Claim
+_PoolMessage = PairDemand | RoundRequest | Assignment | Withdrawal | Eviction
 
 
 class Frame(msgspec.Struct, array_like=True, gc=False):

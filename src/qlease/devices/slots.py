@@ -11,6 +11,7 @@ Every slot carries the declared time from which it is empty, so slots are never 
 """
 
 from bisect import bisect_right, insort
+from collections.abc import Callable
 from itertools import islice
 
 from qlease.devices.channel import Channel
@@ -96,6 +97,12 @@ class Port:
             return credit_count < self.backlog or not credit_count
         return self.matcher is not None and len(self.matcher.offers) > 0
 
+    def is_blocked(self) -> bool:
+        """Return whether the link has a booking or an open offer, and no credit of this end."""
+        if self.lent_count > self.held_count or self.is_recalled:
+            return False
+        return bool(self.bookings or (self.matcher is not None and self.matcher.offers))
+
     def count_one_hop_backlog(self) -> int:
         """Return an estimate of the one-hop requests that wait at the generator. It can be negative."""
         return self.backlog - len(self.bookings) if self.one_hop_count else 0
@@ -115,6 +122,9 @@ class SlotPool:
 
     While a slot is free, no port needs a credit and no generator demands one. Without `lends_ahead`, a link gets more
     than its dedicated slots only on demand, and never fewer.
+
+    A `SlotPreemptor` sets the other attributes. `handle_starvation` gets the time at which a port starves, and while
+    `has_starved_port`, that of each freed slot. `preempting_port` gets the next slot of any of its donors.
     """
 
     def __init__(self, testbed: Testbed, processor: int, ports: dict[int, Port], lends_ahead: bool = True) -> None:
@@ -122,6 +132,10 @@ class SlotPool:
         slot_count = testbed.processors[processor].communication_qubits
         self.max_lent_count = slot_count if len(ports) == 1 else max(slot_count - 1, 1)
         self._lends_ahead = lends_ahead
+        self._lends_on_demand = lends_on_demand(testbed, processor)
+        self.handle_starvation: Callable[[int], None] = lambda _: None
+        self.has_starved_port = False
+        self.preempting_port: Port | None = None
         self.free_times_ns = [0] * count_shared_slots(testbed, processor)
         self._demands: dict[int, SlotDemand] = {}
         # By link, the ports that needed a credit when no slot was free, with the time of that need.
@@ -137,6 +151,24 @@ class SlotPool:
 
     def count_occupied(self) -> int:
         return sum(port.held_count for port in self._ports.values())
+
+    def is_starved(self, port: Port) -> bool:
+        """Return whether a booking waits for a credit of `port`. A link that must demand one waits only once it has."""
+        if not port.bookings or not port.is_blocked():
+            return False
+        return port.credit_target > 0 or not self._lends_on_demand or port.link in self._demands
+
+    def list_donors(self, port: Port) -> list[Port]:
+        """Return the ports whose slots may go to `port`, including itself."""
+        return [donor for donor in self._ports.values() if self._is_donor(donor, port)]
+
+    def lend_next_slot(self, port: Port, time_ns: int) -> bool:
+        """Lend `port` a free slot and return True, or else have it get the next slot that one of its donors frees."""
+        if not self.free_times_ns:
+            self.preempting_port = port
+            return False
+        self._lend_preempted_slot(port, max(time_ns, self.free_times_ns.pop(0)))
+        return True
 
     def reset_links(self, used_times_ns: dict[int, int]) -> None:
         """Restart the accounts of the links whose credits are void, and whose slots are empty by the given times.
@@ -169,6 +201,8 @@ class SlotPool:
             self._waiting_times_ns[port.link] = time_ns
         if self.free_times_ns and self._waiting_times_ns:
             self._lend_free_slots()
+        if port.lent_count == port.held_count and self.is_starved(port):
+            self.handle_starvation(time_ns)
 
     def release(self, port: Port, time_ns: int, is_booked: bool) -> None:
         """Free a slot that holds a half until `time_ns`."""
@@ -183,6 +217,8 @@ class SlotPool:
         if known is None or demand.priority < known.priority:
             self._demands[demand.link] = demand
         self._lend_free_slots()
+        if self.is_starved(self._ports[demand.link]):
+            self.handle_starvation(demand.time_ns)
 
     def handle_offer(self, offer: Offer) -> None:
         """An offer gets a credit even if its attempt is over, because it holds a slot of the other end."""
@@ -195,7 +231,26 @@ class SlotPool:
         port = self._ports[message.link]
         self._reclaim(port, message.time_ns, port.dedicated_count)
 
+    def _is_donor(self, donor: Port, port: Port) -> bool:
+        return self._lends_ahead or donor is port or donor.lent_count > donor.dedicated_count
+
+    def _lend_preempted_slot(self, port: Port, time_ns: int) -> None:
+        self.preempting_port = None
+        self._demands.pop(port.link, None)
+        port.lent_count += 1
+        port.send_credit(max(time_ns, port.herald_ns))
+        # The attempt's other link may be starved too.
+        self.handle_starvation(time_ns)
+
     def _reclaim(self, port: Port, time_ns: int, kept_count: int) -> None:
+        if self.has_starved_port:
+            recipient = self.preempting_port
+            if recipient is not None and recipient.is_blocked() and self._is_donor(port, recipient):
+                port.lent_count -= 1
+                self._lend_preempted_slot(recipient, time_ns)
+                self.top_up(port, time_ns)
+                return
+            self.handle_starvation(time_ns)
         if port.lent_count <= kept_count:
             if self._demands:
                 self._demands.pop(port.link, None)

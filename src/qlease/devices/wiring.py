@@ -19,7 +19,7 @@ from qlease.devices.slots import Port
 from qlease.model.layout import get_worker_name
 from qlease.model.node import Environment
 
-_GENERATOR_INPUTS = (messages.Request, messages.Cancel, messages.Credit)
+_GENERATOR_INPUTS = (messages.Request, messages.Cancel, messages.Credit, messages.CreditRevocation)
 
 
 class Wiring:
@@ -101,6 +101,7 @@ class Wiring:
             immediate |= {messages.Request: generator.handle_request, messages.Credit: generator.handle_credit}
             immediate[messages.CutoffQuery] = generator.handle_cutoff_query
             immediate[messages.SlotRecall] = generator.handle_recall
+            deferred[messages.CreditRevocation] = generator.handle_revocation
             deferred |= generator.list_handlers()
         if (processor := self.processors.get(self._host.testbed.links[link].ends[side])) is not None:
             immediate[messages.Herald] = processor.source.handle_herald

@@ -7,7 +7,7 @@ from qlease.devices.channel import Handlers
 from qlease.devices.events import NEVER_NS
 from qlease.devices.generator import LinkGenerator
 from qlease.devices.host import KEY_BITS, DeviceHost, Run
-from qlease.devices.messages import Herald, Request, RoundRequest, Withdrawal
+from qlease.devices.messages import Eviction, Herald, Request, RoundRequest, Withdrawal
 from qlease.devices.pooling.session import get_pool_session
 from qlease.devices.slots import CREDIT_TARGET
 from qlease.devices.trace import HeraldTrace
@@ -20,6 +20,8 @@ from qlease.model.reports import HeraldReport, RunPlan, compute_pool_sequence
 SPARE_PRIORITY = 1 << 61
 # Acknowledgements come with lease renewals, so they may be this late although the shard keeps up.
 ACKNOWLEDGEMENT_TIMEOUT_NS = 150 * MILLISECOND
+# The shard does not learn of an eviction, so it can cost the pair's run an attempt. A link first idles for this long.
+EVICTION_DELAY_NS = 25 * MILLISECOND
 
 
 @dataclass(slots=True)
@@ -72,6 +74,27 @@ class PoolGenerator(LinkGenerator):
 
     def resume_unleased(self) -> None:
         self._handle_change(0)
+
+    def check_timeouts(self) -> None:
+        """Evict a spare pair from a slot that a claim may need, because the pair's run may wait for that claim."""
+        super().check_timeouts()
+        real_ns = self._events.real_ns
+        if real_ns < self._free_ns + EVICTION_DELAY_NS:
+            return
+        pools = [pool for pool in self._pools.values() if len(pool.sequences) > len(pool.priorities)]
+        if pools and self._needs_eviction():
+            pool = max(pools, key=_count_spare_pairs)
+            # The shard gives a retry the newest pairs.
+            sequence = min(pool.sequences)
+            self._remove_pair((pool, sequence, real_ns))
+            for side, send in enumerate(self.senders):
+                send(Eviction(self._link, side, real_ns + self._spec.delay_ns, pool.run.number, sequence))
+
+    def _needs_eviction(self) -> bool:
+        """Return whether the link's pairs occupy a shared slot, or one of its requests lacks a credit."""
+        if sum(len(pool.sequences) for pool in self._pools.values()) > min(self._dedicated_counts):
+            return True
+        return not all(self._slots) and bool(self._list_shortages())
 
     def _handle_change(self, time_ns: int) -> None:
         self._changed_ns = max(self._changed_ns, time_ns, self._events.real_ns)

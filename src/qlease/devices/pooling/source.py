@@ -16,6 +16,7 @@ from qlease.devices.joining import Joiner
 from qlease.devices.messages import (
     Abort,
     Assignment,
+    Eviction,
     Herald,
     PairDemand,
     Probe,
@@ -63,7 +64,11 @@ class PoolSource(ClaimingSource):
         self._early_assignments: dict[Attempt, Assignment] = {}
 
     def list_handlers(self) -> Handlers:
-        return super().list_handlers() | {PairDemand: self._handle_demand, Assignment: self._handle_assignment}
+        return super().list_handlers() | {
+            PairDemand: self._handle_demand,
+            Assignment: self._handle_assignment,
+            Eviction: self._handle_eviction,
+        }
 
     def request_pairs(self, attempt: EndAttempt, time_ns: int, last_outcome: int) -> None:
         if attempt.stop.is_one_hop:
@@ -109,6 +114,9 @@ class PoolSource(ClaimingSource):
         """Take a reservation as it leaves the shard. It takes effect after the declared delay."""
         time_ns = self._events.real_ns + self._teleporter.delay_ns
         self._events.schedule(time_ns, self._start_assignment, (reservation, time_ns))
+
+    def _handle_eviction(self, eviction: Eviction) -> None:
+        self._drop_half((eviction.run, eviction.sequence, eviction.time_ns))
 
     def _drop_half(self, item: tuple[int, int, int]) -> None:
         run, sequence, time_ns = item
