@@ -6,9 +6,10 @@ import pytest
 
 from qlease.model.node import SECOND
 from qlease.model.program import Submission
-from qlease.model.testbed import TestbedSpec, build_grid_links
+from qlease.model.testbed import LinkOverride, TestbedSpec, build_grid_links
 from qlease.verify.simulated_audit import SimulatedAuditor
 from tests.devices.test_booking import PROTOCOLS, compute_consumed_share, list_processors
+from tests.verify.harness import build_line_testbed
 from tests.verify.test_lone_programs import build_chains, draw_case, run_lone_program, run_random_case, start_cluster
 
 
@@ -64,7 +65,6 @@ def test_fast_links_do_not_fill_a_hub_with_waiting_halves(slot_count, fields):
     assert job.status.consumed_pair_count > 0.99 * job.status.heralded_pair_count
 
 
-@pytest.mark.xfail(reason="admission judges a sequential route in one direction", raises=AssertionError, strict=True)
 def test_sequential_route_that_is_usable_in_one_direction_is_refused_or_finishes():
     # Processors 0 and 1 have no dedicated slot, so their hops take longer. That matters unless they come first.
     links = ((0, 1), (1, 2), (2, 3), *((hub, 4 + 3 * hub + index) for hub in (0, 1) for index in range(3)))
@@ -74,3 +74,16 @@ def test_sequential_route_that_is_usable_in_one_direction_is_refused_or_finishes
     source = 'include "qelib1.inc"; qreg q[2]; cx q[0], q[1]; cx q[1], q[0];'
     cluster.submit(Submission(source, (0, 3), pinned=True, optimize=False, shots=0))
     assert cluster.run_until_done(5 * SECOND)
+    assert [job.status.state for job in cluster.jobs] == ["completed"]
+
+
+@pytest.mark.parametrize("worker_count", [1, 3])
+@pytest.mark.parametrize("ends", [(0, 3), (3, 0)])
+@pytest.mark.parametrize("slow_link", [(0, 1), (2, 3)])
+def test_sequential_route_starts_at_its_slow_end_for_gates_in_both_directions(slow_link, ends, worker_count):
+    # One attempt of the slow link takes longer than the pair lifetime.
+    override = LinkOverride(slow_link, attempt_period_us=50_000, success_probability=1)
+    cluster = start_cluster(build_line_testbed(4, link_overrides=(override,)), worker_count, swapping="sequential")
+    source = 'include "qelib1.inc"; qreg q[2];' + "cx q[0], q[1]; cx q[1], q[0];" * 3
+    submission = Submission(source, ends, pinned=True, optimize=False, shots=0)
+    assert 0.5 < run_lone_program(cluster, submission)[1] < 1.5

@@ -151,7 +151,7 @@ class BookingAgent(ClaimingSource):
             return
         self._release_link(attempt, port, herald.time_ns)
         if self._is_sequential and len(attempt.stop.ports) == 2 and not attempt.halves:
-            self._expect_pair(attempt, attempt.stop.ports[1], True, herald.time_ns)
+            self._expect_pair(attempt, attempt.stop.ports[attempt.stop.generation_step > 0], True, herald.time_ns)
         self._joiner.add_half(attempt, herald, herald.time_ns)
 
     def _raise_extra_lead(self, attempt: EndAttempt, outcome: int) -> None:
@@ -226,16 +226,15 @@ class BookingAgent(ClaimingSource):
         elif attempt.state != HOLDING:
             return
         stop = attempt.stop
-        for port in stop.ports[:1] if self._is_sequential else stop.ports:
+        for port in stop.ports[:: stop.generation_step][:1] if self._is_sequential else stop.ports:
             # The neighbor may have had the pair generated already.
             if port.link not in attempt.halves:
                 is_after_hop = stop.position > 0 and port is stop.ports[0]
+                is_requester = is_after_hop == (attempt.booking_step > 0)
                 if self._is_sequential:
-                    is_requester = stop.position == (attempt.booking_step > 0)
+                    is_requester = is_requester and not stop.count_earlier_hops(port)
                 elif attempt.is_refusable and port.neighbor_channel and port.hosts_generator is not None:
                     is_requester = port.hosts_generator
-                else:
-                    is_requester = is_after_hop == (attempt.booking_step > 0)
                 self._expect_pair(attempt, port, is_requester, attempt.start_ns - port.delay_ns)
 
     def _expect_pair(self, attempt: Attempt, port: Port, should_request: bool, time_ns: int) -> None:

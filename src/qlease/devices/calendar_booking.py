@@ -95,7 +95,7 @@ class CalendarAgent(BookingAgent):
         self._stretch = (1 + SLOW_STRETCH * slowness) * (1 + max(LATENESS_GAIN * slowness, 1) * self._late_share)
 
     def _get_period(self, stop: RouteStop, port: Port, first_period: int) -> int:
-        return first_period + (self._stride and self._stride * stop.get_hop(port))
+        return first_period + (self._stride and self._stride * stop.count_earlier_hops(port))
 
     def _compute_width(self, port: Port) -> int:
         stretch = max(self._stretch, self._host.throttle.stretch)

@@ -5,6 +5,7 @@ from itertools import pairwise
 
 from qlease.devices.slots import Port
 from qlease.model.layout import Layout
+from qlease.model.sequential_swapping import is_generated_in_reverse
 from qlease.model.slots import needs_slot_claim
 from qlease.model.testbed import Testbed
 from qlease.model.timing import compute_route_timing
@@ -25,11 +26,13 @@ class RouteStop:
     must arrive within `hop_cutoffs_ns[link]` of the oldest birth. Bits from here go to `recipient_workers`.
 
     At an end, `peer_measurement_ns` and `peer_delay_ns` are the other end's measurement and coordinator delay.
+    Sequential hops are generated in the direction `generation_step`, which is 1 or -1.
     """
 
     __slots__ = (
         "extra_lead_ns",
         "first",
+        "generation_step",
         "hop_count",
         "hop_cutoffs_ns",
         "improbable_failure_count",
@@ -61,6 +64,7 @@ class RouteStop:
         self.position = position
         self.ports = ports
         self.is_one_hop = len(route) == 2
+        self.generation_step = -1 if is_generated_in_reverse(testbed, layout.settings, route) else 1
         self.needs_claim = needs_slot_claim(testbed, layout.settings, route)
         # The attempts for which every processor has slots at once, and one that waits for them.
         self.max_claim_count = 1 + min(
@@ -96,6 +100,10 @@ class RouteStop:
 
     def get_hop(self, port: Port) -> int:
         return self.position - 1 if self.position and port is self.ports[0] else self.position
+
+    def count_earlier_hops(self, port: Port) -> int:
+        """Return how many sequential hops are generated before that of `port`."""
+        return self.get_hop(port) if self.generation_step > 0 else self.hop_count - 1 - self.get_hop(port)
 
 
 def _count_improbable_failures(failure_probability: float) -> float:

@@ -1,6 +1,7 @@
 """How a processor divides its communication qubits among its links."""
 
 from collections.abc import Sequence
+from itertools import pairwise
 
 from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed
@@ -23,6 +24,13 @@ def count_dedicated_slots(testbed: Testbed, processor: int) -> int:
 def count_shared_slots(testbed: Testbed, processor: int) -> int:
     dedicated_count = count_dedicated_slots(testbed, processor) * len(testbed.neighbors[processor])
     return testbed.processors[processor].communication_qubits - dedicated_count
+
+
+def list_demand_times_ns(testbed: Testbed, route: Sequence[int]) -> list[int]:
+    """Return, by hop, the time in which its generator asks each end that dedicates no slot to it, one after another."""
+    is_shared = [not count_dedicated_slots(testbed, processor) for processor in route]
+    hops = zip(testbed.list_route_links(route), pairwise(is_shared), strict=True)
+    return [2 * testbed.links[link].delay_ns * sum(ends) for link, ends in hops]
 
 
 def needs_slot_claim(testbed: Testbed, settings: Settings, route: Sequence[int]) -> bool:

@@ -11,8 +11,9 @@ from scipy.special import gammainc
 from qlease.model.fidelity import compute_pair_fidelity
 from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.pooling import compute_margin_ns, compute_pool_round, compute_pool_timing
+from qlease.model.sequential_swapping import compute_sequential_window_ns, has_sequential_hops, is_generated_in_reverse
 from qlease.model.settings import Settings
-from qlease.model.slots import count_dedicated_slots, needs_slot_claim
+from qlease.model.slots import list_demand_times_ns, needs_slot_claim
 from qlease.model.testbed import LinkSpec, Testbed
 from qlease.model.timing import RouteTiming, compute_route_timing
 
@@ -107,17 +108,16 @@ class RouteModel:
         links = tuple(testbed.list_route_links(route))
         specs = [testbed.links[link] for link in links]
         timing = compute_route_timing(testbed, route)
-        # A generator must ask for a slot at a processor that dedicates none to it, one end after the other.
-        is_shared = [not count_dedicated_slots(testbed, processor) for processor in route]
-        demands_ns = [2 * spec.delay_ns * sum(ends) for spec, ends in zip(specs, pairwise(is_shared), strict=True)]
-        windows_ns, trip_ns = self._compute_windows_ns(route, timing, specs, demands_ns)
-        window_ns, window_probability = min(windows_ns), self._compute_window_probability(specs, windows_ns)
+        demands_ns = list_demand_times_ns(testbed, route)
+        step = -1 if is_generated_in_reverse(testbed, self.settings, route) else 1
+        windows_ns, trip_ns = self._compute_windows_ns(route, timing, demands_ns, step)
+        window_ns, window_probability = min(windows_ns), self._compute_window_probability(specs[::step], windows_ns)
         swap_probability = math.prod(testbed.processors[index].swap_success_probability for index in route[1:-1])
         success_probability = window_probability * swap_probability
         # An unusable route's cost must not swamp the sums of the load.
         attempt_count = 1 / max(success_probability, MIN_SUCCESS_PROBABILITY / 10)
         generation_ns = [self._generation_ns[link] for link in links]
-        completion_ns = self._compute_completion_ns(generation_ns, specs, max(*windows_ns, 0))
+        completion_ns = self._compute_completion_ns(generation_ns[::step], specs[::step], max(*windows_ns, 0))
         measurement_ns = max(
             testbed.processors[index].gate_duration_ns + testbed.processors[index].measurement_duration_ns
             for index in route
@@ -160,25 +160,25 @@ class RouteModel:
         )
 
     def _compute_windows_ns(
-        self, route: Route, timing: RouteTiming, specs: Sequence[LinkSpec], demands_ns: Sequence[int]
+        self, route: Route, timing: RouteTiming, demands_ns: Sequence[int], generation_step: int
     ) -> tuple[list[int], int]:
         """Return the time that each hop has for generating, and that from a herald to its reservation."""
+        hop_count = len(route) - 1
         if self.settings.is_pooling:
             pool_timing = compute_pool_timing(self.testbed, route, self.margin_ns)
-            return [pool_timing.window_ns] * len(specs), pool_timing.trip_ns
-        if len(specs) == 1:
+            return [pool_timing.window_ns] * hop_count, pool_timing.trip_ns
+        if hop_count == 1:
             return [timing.generation_window_ns - self.margin_ns], 0
-        if self.settings.swapping == "sequential":
-            # Each hop is requested when the herald of the one before has arrived.
-            messages_ns = sum(spec.delay_ns for pair in pairwise(specs) for spec in pair) + sum(demands_ns[1:])
-            return [timing.generation_window_ns - self.margin_ns - messages_ns] * len(specs), 0
+        if has_sequential_hops(self.settings):
+            window_ns = compute_sequential_window_ns(self.testbed, route[::generation_step])
+            return [window_ns - self.margin_ns] * hop_count, 0
         windows_ns = zip(timing.hop_windows_ns, demands_ns, strict=True)
         return [window_ns - self.margin_ns - demand_ns for window_ns, demand_ns in windows_ns], 0
 
     def _compute_window_probability(self, specs: Sequence[LinkSpec], windows_ns: Sequence[int]) -> float:
         if min(windows_ns) < 0 or len(specs) == 1:
             return float(min(windows_ns) >= 0)
-        if self.settings.swapping == "sequential":
+        if has_sequential_hops(self.settings):
             # Beyond one attempt each, the sum of the later hops' generation times is fitted by a gamma distribution.
             spare_ns = windows_ns[0] - sum(spec.attempt_period_ns for spec in specs[1:])
             mean = sum(spec.mean_generation_ns - spec.attempt_period_ns for spec in specs[1:])
@@ -207,7 +207,7 @@ class RouteModel:
         self, generation_ns: Sequence[float], specs: Sequence[LinkSpec], window_ns: int
     ) -> float:
         """Return the mean time to the last herald or the cutoff. Equal hops in parallel follow the harmonic formula."""
-        if self.settings.swapping == "sequential":
+        if has_sequential_hops(self.settings):
             first_ns = generation_ns[0]
             rest_ns = sum(generation_ns[1:]) + 2 * sum(spec.delay_ns for spec in specs[1:])
         else:
