@@ -38,6 +38,21 @@ def test_swaps_beside_one_hop_requests_finish_within_one_pair_lifetime(links, wo
     assert auditor.audit_after_recovery().violations == []
 
 
+@pytest.mark.parametrize("busy_routes", [[(2, 3)], [(2, 3), (4, 5)]], ids=["one-end", "both-ends"])
+@pytest.mark.parametrize("fields", [{"attempt_period_us": 50_000, "success_probability": 1}, {"link_delay_us": 5000}])
+def test_revocations_do_not_starve_a_slow_one_hop_link(fields, busy_routes):
+    overrides = (LinkOverride((0, 1), **fields),)
+    testbed = TestbedSpec(
+        6, SHARING_NEIGHBOR_LINKS, communication_qubits=2, pair_lifetime_ms=2000, link_overrides=overrides
+    )
+    cluster = start_cluster(testbed, 1)
+    busy_jobs = [cluster.submit(build_chains(ends, 100, 8, shots=0), f"two-hop-{ends[0]}") for ends in busy_routes]
+    job = cluster.submit(build_chains((0, 1), 10, shots=0), "one-hop", at_ns=cluster.time_ns + SECOND // 5)
+    assert cluster.simulator.wait_until(lambda: job.is_done, 3 * SECOND // 2)
+    assert job.status.state == "completed"
+    assert {cluster.get_status(busy_job).state for busy_job in busy_jobs} == {"running"}
+
+
 def draw_testbed(random):
     """Return a tree, star, ring or grid with 1 to 4 communication qubits for each processor."""
     count = random.randint(4, 9)
@@ -88,6 +103,6 @@ def test_bookings_of_a_random_mix_finish_within_one_pair_lifetime(settings_name,
     check_random_mix(settings_name, seed)
 
 
-@pytest.mark.parametrize("seed", [25, 27, 33, 40, 41])
+@pytest.mark.parametrize("seed", [25, 27, 33, 40, 41, 397])
 def test_spare_pairs_do_not_block_a_claim_until_they_expire(seed):
     check_random_mix("pool", seed)

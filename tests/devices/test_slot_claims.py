@@ -6,7 +6,9 @@ import pytest
 
 from qlease.model.node import SECOND
 from qlease.model.program import Submission
-from qlease.model.testbed import LinkOverride, TestbedSpec, build_grid_links
+from qlease.model.settings import Settings
+from qlease.model.testbed import LinkOverride, Testbed, TestbedSpec, build_grid_links
+from qlease.scheduler.route_model import RouteModel
 from qlease.verify.simulated_audit import SimulatedAuditor
 from tests.devices.test_booking import PROTOCOLS, compute_consumed_share, list_processors
 from tests.verify.harness import build_line_testbed
@@ -87,3 +89,12 @@ def test_sequential_route_starts_at_its_slow_end_for_gates_in_both_directions(sl
     source = 'include "qelib1.inc"; qreg q[2];' + "cx q[0], q[1]; cx q[1], q[0];" * 3
     submission = Submission(source, ends, pinned=True, optimize=False, shots=0)
     assert 0.5 < run_lone_program(cluster, submission)[1] < 1.5
+
+
+def test_admission_judges_the_hops_of_a_pool_as_parallel_under_either_swapping_setting():
+    testbed = Testbed(build_line_testbed(4, pair_lifetime_ms=100))
+    parallel, sequential = (
+        RouteModel(testbed, Settings(policy="reserve-after-herald", swapping=swapping)).get_profile((0, 1, 2, 3))
+        for swapping in ("parallel", "sequential")
+    )
+    assert parallel.is_usable and sequential == parallel

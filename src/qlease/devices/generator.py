@@ -30,6 +30,8 @@ from qlease.model.slots import count_dedicated_slots
 
 # A generator repeats its demand for a slot when its most urgent request becomes this much more urgent.
 DEMAND_UPDATE_NS = 10 * MILLISECOND
+# A revoked credit that a request needs may wait for the other end's credit for this many round trips to that end.
+REVOCATION_ROUND_TRIP_COUNT = 2
 
 
 class LinkGenerator(ABC):
@@ -59,6 +61,8 @@ class LinkGenerator(ABC):
         self._demand_update_ns = host.testbed.scale(DEMAND_UPDATE_NS)
         self._slots: tuple[list[int], list[int]] = ([], [])
         self._demand_priorities = [NEVER_NS, NEVER_NS]
+        # By side, whether the link must not keep the slot of its next pair.
+        self._is_revoked = [False, False]
         # The previous birth, and the start and the duration of the generation in progress, if any.
         self._free_ns, self._start_ns, self._duration_ns = 0, NEVER_NS, 0
         self._offer_side: int | None = None
@@ -110,11 +114,23 @@ class LinkGenerator(ABC):
             self._plan_birth(credit.time_ns)
 
     def handle_revocation(self, revocation: CreditRevocation) -> None:
-        if self._slots[revocation.side]:
-            time_ns = max(revocation.time_ns, self._free_ns)
-            self._return_credit(revocation.side, time_ns)
-            self._cancel_generation_without_credit(revocation.side, time_ns)
-            self._plan_birth(time_ns)
+        """Return a credit unless the next pair needs it and starts in time. A slow link could starve otherwise."""
+        side = revocation.side
+        if not (slots := self._slots[side]):
+            return
+        if len(slots) == 1 and self._get_request_time_ns() < NEVER_NS:
+            # The other end's credit arrives by then, unless that end is short of slots too.
+            due_ns = max(slots[0], self._free_ns) + REVOCATION_ROUND_TRIP_COUNT * self._reuse_ns[1 - side]
+            if self._start_ns <= max(revocation.time_ns, due_ns):
+                self._is_revoked[side] = True
+                return
+            if revocation.time_ns < due_ns:
+                self._events.schedule(due_ns, self.handle_revocation, CreditRevocation(self._link, side, due_ns))
+                return
+        time_ns = max(revocation.time_ns, self._free_ns)
+        self._return_credit(side, time_ns)
+        self._cancel_generation_without_credit(side, time_ns)
+        self._plan_birth(time_ns)
 
     def handle_recall(self, recall: SlotRecall) -> None:
         # The receipt precedes the demands and offers that follow from the reset.
@@ -253,7 +269,9 @@ class LinkGenerator(ABC):
         """Fill the slot that has been empty for longest, and return whether the link keeps it."""
         slots = self._slots[side]
         heappop(slots)
-        if is_one_hop and len(slots) < self._dedicated_counts[side]:
+        if self._is_revoked[side]:
+            self._is_revoked[side] = False
+        elif is_one_hop and len(slots) < self._dedicated_counts[side]:
             heappush(slots, birth_ns + self._reuse_ns[side])
             return True
         return False

@@ -110,7 +110,7 @@ class SlotReturn(LinkMessage, tag=5):
 
 
 class CreditRevocation(LinkMessage, tag=18):
-    """To the generator: answer with a `SlotReturn` if this end has an unused credit, even a dedicated one."""
+    """To the generator: give back one slot of this end, even a dedicated one, by a `SlotReturn` or the next herald."""
 
 
 class SlotRecall(LinkMessage, tag=15):

@@ -2,8 +2,8 @@
 
 A link is *starved* at a processor if it has a booking and no credit there. All processors and generators order booked
 attempts alike, by start and ID. A starved attempt waits while an older one uses a slot that it could get. Otherwise the
-processor revokes an unused credit of another link, which loses nothing because generation has no memory. If there is
-none, it aborts the youngest attempt that holds a half. The oldest attempt therefore gets every slot of its route.
+processor revokes a credit of another link, which may first finish a generation that is in progress. If there is no
+credit, it aborts the youngest attempt that holds a half. The oldest attempt therefore gets every slot of its route.
 
 An offer holds a slot of the other end and cannot be revoked, so one that is overdue counts as the oldest attempt.
 """

@@ -83,10 +83,13 @@ class PoolSource(ClaimingSource):
         port.held_count += 1
         port.herald_ns = herald.time_ns
         self._halves[herald.run, herald.sequence] = herald
-        expiry_ns = herald.time_ns - port.delay_ns + self._holding_ns[herald.link]
-        self._events.schedule(expiry_ns, self._drop_half, (herald.run, herald.sequence, expiry_ns))
-        if not self._host.is_run_over(herald.run):
+        if self._host.is_run_over(herald.run):
+            # The generator forgets the run's pool, so it would never evict this half.
+            drop_ns = herald.time_ns
+        else:
+            drop_ns = herald.time_ns - port.delay_ns + self._holding_ns[herald.link]
             self._last_sequences[herald.run, herald.link] = herald.sequence
+        self._events.schedule(drop_ns, self._drop_half, (herald.run, herald.sequence, drop_ns))
         for attempt in list(self._early_assignments):
             # Using one attempt's halves can fault the run of another.
             if (assignment := self._early_assignments.pop(attempt, None)) is not None:
