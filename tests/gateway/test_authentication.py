@@ -60,6 +60,19 @@ def test_recent_token_is_served_while_the_catalog_is_silent():
     asyncio.run(run_scenario(TokenCache(token_refresh_timeout_s=0.01)))
 
 
+def test_gateway_that_is_cut_off_from_the_catalog_learns_of_a_revocation_from_the_shards():
+    async def run_scenario(cache):
+        version = (await cache.authenticator.authenticate("Bearer alice-token")).credential_version
+        cache.cluster.fail_requests(GetCredentials, UnavailableError("no leader"))
+        assert await cache.authenticate_alice(2) == "alice"
+        cache.cluster.min_credential_versions["alice"] = version + 1
+        with pytest.raises(UnavailableError, match="token or role has changed"):
+            await cache.authenticate_alice(cache.limits.token_refresh_s)
+        assert (await cache.authenticator.authenticate("Bearer bob-token")).user.name == "bob"
+
+    asyncio.run(run_scenario(TokenCache()))
+
+
 def test_grace_period_ends():
     async def run_scenario(cache):
         await cache.authenticate_alice()

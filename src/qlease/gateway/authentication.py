@@ -47,6 +47,9 @@ class Authenticator:
         self._credentials = Credentials(b"", {})
         self._verified_at = float("-inf")
         self._refresh: _Refresh | None = None
+        self._min_versions: dict[str, int] = {}
+        self._shard_query: asyncio.Task[None] | None = None
+        self._shards_queried_at = float("-inf")
 
     async def authenticate(self, authorization: str | None) -> Identity:
         """Return the identity of an `Authorization` header, or raise `AuthenticationError`."""
@@ -66,6 +69,7 @@ class Authenticator:
             await asyncio.wait([refresh.task], timeout=remaining_s)
         if refresh.task.done() and not isinstance(refresh.task.exception(), UnavailableError):
             return _get_identity(refresh.task.result(), token_hash)
+        await self._check_shard_revocations(identity)
         return identity
 
     async def authenticate_request(self, request: web.Request) -> Identity:
@@ -96,6 +100,20 @@ class Authenticator:
         """Apply a change of `name`'s token or role on this gateway at once."""
         users = {token_hash: user for token_hash, user in self._credentials.users.items() if user.name != name}
         self._credentials, self._refresh = Credentials(b"", users, self._credentials.version), None
+
+    async def _check_shard_revocations(self, identity: Identity) -> None:
+        """The catalog may still answer other gateways. Every shard stores a revocation before it is acknowledged."""
+        if self._shard_query is None or self._read_clock() - self._shards_queried_at >= self._limits.token_refresh_s:
+            self._shard_query = asyncio.create_task(self._update_min_versions())
+            self._shards_queried_at = self._read_clock()
+        await asyncio.shield(self._shard_query)
+        if identity.credential_version < self._min_versions.get(identity.user.name, 0):
+            raise UnavailableError("the user's token or role has changed, and this gateway cannot reach the catalog")
+
+    async def _update_min_versions(self) -> None:
+        for versions in await self._backend.fetch_min_credential_versions(self._limits.token_refresh_timeout_s):
+            for user, version in versions.items():
+                self._min_versions[user] = max(version, self._min_versions.get(user, 0))
 
     async def _look_up_token(self, token_hash: bytes) -> Identity:
         if self._refresh is not None:

@@ -12,12 +12,13 @@ from weakref import WeakValueDictionary
 import msgspec
 
 from qlease.model.catalog_api import CatalogRequest, ChangeRequest
-from qlease.model.errors import ConflictError, NotFoundError, SupersededError
+from qlease.model.errors import ConflictError, NotFoundError, QleaseError, SupersededError
 from qlease.model.layout import Layout
 from qlease.model.ledger_api import (
     MAX_LISTED_PROGRAMS,
     CancelProgram,
     DeleteProgram,
+    GetMinCredentialVersions,
     GetProgram,
     HasTombstone,
     LedgerRequest,
@@ -120,6 +121,16 @@ class Backend:
     async def revoke_credentials(self, request: RevokeCredentials) -> None:
         """Return once every shard has committed `request`. After one shard's error, the other calls continue."""
         await asyncio.gather(*(self.call(group, request, NoneType) for group in self.shard_replicas))
+
+    async def fetch_min_credential_versions(self, timeout_s: float) -> list[dict[str, int]]:
+        """Return the versions of each shard, or no version for one that does not answer within `timeout_s`."""
+
+        async def fetch_versions(replicas: list[str]) -> Any:
+            with contextlib.suppress(QleaseError):
+                return await self.client.call(replicas, GetMinCredentialVersions(), dict[str, int], timeout_s=timeout_s)
+            return {}
+
+        return list(await asyncio.gather(*map(fetch_versions, self.shard_replicas)))
 
     async def _commit_change(self, request: ChangeRequest, response_type: Any) -> Any:
         deadline = time.monotonic() + self._timeout_s

@@ -71,6 +71,7 @@ Request = (
     | api.RevokeCredentials
     | api.RefuseProgram
     | api.GetRefusal
+    | api.GetMinCredentialVersions
     | api.ClaimSamplingJob
     | api.RenewSamplingClaim
     | api.CommitCounts
@@ -232,6 +233,8 @@ class LedgerService(ReplicatedService):
                 self._commit_then_answer(request, reply, lambda: queries.find_status(program_id, digest))
             case api.GetRefusal(program_id):
                 reply.send(self._get_refusal(program_id))
+            case api.GetMinCredentialVersions():
+                reply.send(self.state.record.min_credential_versions)
             case api.ReadPairs(program_id, user, start):
                 assert self._leases is not None
                 self._leases.batcher.propose_confirmations()

@@ -35,6 +35,10 @@ class RevokeCredentials(LedgerRequest, frozen=True):
     version: int
 
 
+class GetMinCredentialVersions(LedgerRequest, frozen=True):
+    """-> dict[str, int]: by user, the highest `RevokeCredentials.version`."""
+
+
 class RefuseProgram(LedgerRequest, frozen=True):
     """Reject every `CreateProgram` of this ID that has not seen this refusal, for `REFUSAL_LIFETIME_S` -> None.
 
