@@ -54,6 +54,15 @@ def test_worker_whose_spare_fails_avoids_its_disconnected_home():
     assert cluster.run_until_done(20 * SECOND)
 
 
+@pytest.mark.xfail(reason="a partition moves a worker only once a minute", raises=AssertionError, strict=True)
+def test_worker_moves_again_if_its_spare_is_cut_off_later():
+    cluster, _, _ = start_program(spare_count=2, gate_count=300)
+    for node, expected in (("worker-1", "spare-0"), ("spare-0", "spare-1")):
+        cluster.simulator.partition_network([node], list_nodes(cluster, "relay"))
+        cluster.simulator.run_for(15 * SECOND)
+        assert list_owners(cluster, "worker-1") == [expected]
+
+
 @pytest.mark.parametrize("role", ["relay", "ledger"])
 def test_no_worker_moves_if_all_are_cut_off(role):
     cluster, _, _ = start_program(gate_count=300)

@@ -40,9 +40,9 @@ def test_only_a_majority_of_failed_disks_is_an_outage(failed, remedy):
     assert remedy in describe_storage_outage("abc", {"a": failed, "b": failed, "c": intact})
 
 
-def build_status(end, last_index=0, rejects_writes=False, free_disk_bytes=1 << 30):
-    storage = StorageStatus(last_index, 0, False, rejects_writes, best_end=end)
-    return SimpleNamespace(is_leader=False, is_voter=False, storage=storage, free_disk_bytes=free_disk_bytes)
+def build_status(end, last_index=0):
+    storage = StorageStatus(last_index, 0, False, False, best_end=end)
+    return SimpleNamespace(is_leader=False, is_voter=False, storage=storage, free_disk_bytes=1 << 30)
 
 
 def test_forced_recovery_begins_with_the_most_recent_log():
@@ -55,13 +55,30 @@ def test_forced_recovery_begins_with_the_most_recent_log():
     assert order_group_recovery(statuses, ["d"], "ad") == RecoveryOrder(["d"], ["a"])
 
 
-@pytest.mark.parametrize("disk", [{"rejects_writes": True}, {"free_disk_bytes": 0}])
-def test_forced_recovery_skips_a_full_disk_unless_only_that_has_the_most_recent_log(disk):
-    statuses = {"a": build_status((1, 9), **disk), "b": build_status((1, 9)), "c": build_status((1, 5))}
-    assert order_group_recovery(statuses, [], "abc") == RecoveryOrder(["b"], ["c"])
-    del statuses["b"]
-    with pytest.raises(ConflictError, match="disks of a reject writes"):
-        order_group_recovery(statuses, [], "abc")
+def build_cluster(monkeypatch, directory, groups, statuses, local_names):
+    cluster = Mock()
+    cluster.directory.get_node_directory = lambda name: directory / name
+    for name in local_names:
+        (directory / name).mkdir()
+    cluster.get_processes.return_value = dict.fromkeys(local_names)
+    cluster.query_replicas = lambda names: {name: statuses[name] for name in names if name in statuses}
+    monkeypatch.setattr(maintenance, "list_replica_groups", lambda _: groups)
+    monkeypatch.setattr(maintenance, "wait_for_local_replicas", lambda *_: None)
+    monkeypatch.setattr(maintenance, "query_nodes", lambda *_: {})
+    return cluster
+
+
+@pytest.mark.parametrize(
+    ("last_indices", "expected"), [((9, 9, 5), (["b", "c"], [])), ((9, 5, 5), ([], ["a"])), ((5, 9), ([], ["a"]))]
+)
+def test_forced_recovery_skips_an_unwritable_replica_unless_its_group_needs_it(
+    monkeypatch, tmp_path, last_indices, expected
+):
+    statuses = {name: build_status((1, index)) for name, index in zip("abc", last_indices, strict=False)}
+    cluster, unwritable_names = build_cluster(monkeypatch, tmp_path, [list("abc")], statuses, "abc"), []
+    (tmp_path / "a").rmdir()
+    forced_names = maintenance.force_recovery(cluster, report_unwritable=unwritable_names.extend)
+    assert (forced_names, unwritable_names) == expected
 
 
 def test_failed_request_of_a_forced_recovery_leaves_no_marker(tmp_path, monkeypatch):
@@ -75,15 +92,11 @@ def test_failed_request_of_a_forced_recovery_leaves_no_marker(tmp_path, monkeypa
     assert not error.value.filename.exists()
 
 
-def test_forced_recovery_forces_the_groups_that_this_host_may_begin(monkeypatch):
+def test_forced_recovery_forces_the_groups_that_this_host_may_begin(monkeypatch, tmp_path):
     ends = {"catalog-c0": (1, 9), "catalog-c1": (1, 5), "ledger-0-c0": (1, 5), "ledger-0-c1": (1, 9)}
     statuses = {name: build_status(end, end[1]) for name, end in ends.items()}
-    cluster, preceding_names = Mock(), []
-    cluster.get_processes.return_value = dict.fromkeys(["catalog-c0", "ledger-0-c0"])
-    cluster.query_replicas = lambda names: {name: statuses[name] for name in names}
-    monkeypatch.setattr(maintenance, "list_replica_groups", lambda _: [list(ends)[:2], list(ends)[2:]])
-    monkeypatch.setattr(maintenance, "wait_for_local_replicas", lambda *_: None)
-    monkeypatch.setattr(maintenance, "query_nodes", lambda *_: {})
+    groups, preceding_names = [list(ends)[:2], list(ends)[2:]], []
+    cluster = build_cluster(monkeypatch, tmp_path, groups, statuses, ["catalog-c0", "ledger-0-c0"])
     assert maintenance.force_recovery(cluster, preceding_names.append) == ["catalog-c0"]
     assert preceding_names == ["ledger-0-c1"]
     cluster.restart_node.assert_called_once_with("catalog-c0", True, 9)

@@ -170,3 +170,23 @@ def test_admitted_deadlines_of_a_random_mix_are_met(seed):
     end_times_s = run_programs(programs)
     assert len(end_times_s) >= 5
     assert list_late_programs(programs, end_times_s) == []
+
+
+def test_distant_deadlines_do_not_starve_a_short_job_of_their_user():
+    async def measure_wait_s():
+        shards = TimedShards()
+        create_process = functools.partial(TimedProcess, shards, 1.0)
+        async with asyncio.timeout(100), asyncio.TaskGroup() as tasks:
+            task = tasks.create_task(service.run_sampler(create_layout(shard_count=1), shards, 1, create_process))
+            for _ in range(12):
+                shards.add_program(Program("alice", 0.8, 86_400))
+            await asyncio.sleep(1)
+            program_id = shards.add_program(Program("alice", 0.01))
+            while program_id not in shards.outcomes:
+                await asyncio.sleep(STEP_S)
+            task.cancel()
+        return read_time_s() - 1
+
+    build_claim()
+    with asyncio.Runner(loop_factory=VirtualTimeLoop) as runner:
+        assert runner.run(measure_wait_s()) < 0.5

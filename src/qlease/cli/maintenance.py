@@ -82,13 +82,19 @@ def force_cluster_recovery(
             "needs no override; if that is impossible, pass --accept-data-loss"
         )
     preceding_names: list[str] = []
-    if names := force_recovery(cluster := open_handle(data_directory), preceding_names.append):
+    unwritable_names: list[str] = []
+    if names := force_recovery(cluster := open_handle(data_directory), preceding_names.append, unwritable_names.extend):
         print(f"Forced {', '.join(names)} to vote. Acknowledged data may be lost.")
         print("Empty the directories of the missing replicas before they start again.")
         if silent_names := restart_workers(cluster):
             print(f"Restart {', '.join(silent_names)}: the other workers were restarted, but these did not answer.")
-    elif not preceding_names:
+    elif not (preceding_names or unwritable_names):
         print("Nothing changed: this machine has no running non-voter in a group without a leader.")
+    if unwritable_names:
+        raise ConflictError(
+            f"the groups of {', '.join(unwritable_names)} were skipped, because they need the votes or the logs of "
+            "those replicas, whose disks reject writes; free disk space or repair them, and then repeat this command"
+        )
     if preceding_names:
         raise ConflictError(
             f"the groups of {', '.join(preceding_names)} were skipped, because those replicas may have more recent "

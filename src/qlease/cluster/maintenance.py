@@ -14,7 +14,13 @@ from qlease.cluster.log_comparison import GetLogSummary, LogSummary
 from qlease.cluster.partial_restore import PENDING_FILE, GetDataOrigin, OriginReport
 from qlease.cluster.probe import RestartProcess
 from qlease.cluster.queries import query_leader, query_nodes
-from qlease.cluster.recovery_order import order_group_recovery, wait_for_local_replicas, wait_until_salvaged
+from qlease.cluster.recovery_order import (
+    can_recover_without,
+    list_unwritable_replicas,
+    order_group_recovery,
+    wait_for_local_replicas,
+    wait_until_salvaged,
+)
 from qlease.consensus.service import GetCommittedPosition, TransferLeadership
 from qlease.model.errors import ConflictError, QleaseError
 from qlease.model.layout import get_coordinator
@@ -41,11 +47,16 @@ def restart_cluster(
         cluster.wait_until_ready(batch, timeout_s, skips_unwritable=True)
 
 
-def force_recovery(cluster: ClusterHandle, report_preceding: Callable[[str], None] = lambda _: None) -> list[str]:
+def force_recovery(
+    cluster: ClusterHandle,
+    report_preceding: Callable[[str], None] = lambda _: None,
+    report_unwritable: Callable[[list[str]], None] = lambda _: None,
+) -> list[str]:
     """Make this machine's running replicas of leaderless groups vote without catching up. Return their names.
 
     This MAY LOSE ACKNOWLEDGED DATA: an entry is lost if only absent replicas have it. A group is left unchanged if
-    a replica of another host must be forced first, whose name `report_preceding` gets.
+    a replica of another host must be forced first, whose name `report_preceding` gets, or if it needs replicas whose
+    disks reject writes, which `report_unwritable` gets.
     """
     cluster.check_protocol_version()
     processes = cluster.get_processes()
@@ -58,6 +69,12 @@ def force_recovery(cluster: ClusterHandle, report_preceding: Callable[[str], Non
         if any(status.is_leader for status in statuses.values()):
             continue
         data_names, erased_names = _list_waiting_replicas(cluster, [name for name in group if name not in statuses])
+        if unwritable_names := list_unwritable_replicas(cluster, statuses):
+            spare_count = len({*statuses, *data_names, *erased_names}) - (len(group) // 2 + 1)
+            if not can_recover_without(statuses, unwritable_names, spare_count):
+                report_unwritable(unwritable_names)
+                continue
+            statuses = {name: status for name, status in statuses.items() if name not in unwritable_names}
         order = order_group_recovery(statuses, data_names, processes)
         if order.preceding_name is not None:
             report_preceding(order.preceding_name)

@@ -1,13 +1,16 @@
 """Starts a forced recovery with the most recent log, because the first majority that votes abandons every other."""
 
+import os
+import tempfile
 import time
 from collections.abc import Collection, Mapping
+from pathlib import Path
 from typing import Final, NamedTuple
 
 from qlease.cluster.handle import POLL_INTERVAL_S, ClusterHandle
 from qlease.consensus.service import ReplicaStatus
 from qlease.model.errors import ConflictError, QleaseError
-from qlease.model.outage import describe_unwritable_disks, is_unwritable
+from qlease.model.outage import is_unwritable
 
 START_TIMEOUT_S: Final = 10.0
 
@@ -39,6 +42,24 @@ def wait_for_local_replicas(cluster: ClusterHandle, group: Collection[str]) -> N
             )
 
 
+def list_unwritable_replicas(cluster: ClusterHandle, statuses: Mapping[str, ReplicaStatus]) -> list[str]:
+    """These cannot store a vote, and might not start again. An idle replica has tried no write, so it does not know."""
+    local_names = cluster.get_processes()
+    return [
+        name
+        for name, item in statuses.items()
+        if is_unwritable(item.storage)
+        or not (_try_write(cluster.directory.get_node_directory(name)) if name in local_names else item.free_disk_bytes)
+    ]
+
+
+def can_recover_without(statuses: Mapping[str, ReplicaStatus], names: Collection[str], spare_count: int) -> bool:
+    """Return whether the others have the most recent log. A majority can do without `spare_count` running replicas."""
+    ends = {name: item.storage.best_end for name, item in statuses.items() if item.storage}
+    best_end = max((end for name, end in ends.items() if name not in names), default=(0, 0))
+    return len(names) <= spare_count and all(end <= best_end for end in ends.values())
+
+
 def order_group_recovery(
     statuses: Mapping[str, ReplicaStatus], waiting_names: Collection[str], local_names: Collection[str]
 ) -> RecoveryOrder:
@@ -46,16 +67,6 @@ def order_group_recovery(
     ends = {name: item.storage.best_end for name, item in statuses.items() if item.storage and not item.is_voter}
     names = [name for name, item in statuses.items() if not item.is_voter and name in local_names]
     candidates = [*waiting_names] or [name for name in ends if ends[name] == max(ends.values())]
-    # A replica that cannot store a vote would not help, and might not start again. An idle one has tried no write.
-    unwritable_names = {
-        name for name, item in statuses.items() if is_unwritable(item.storage) or not item.free_disk_bytes
-    }
-    if candidates and unwritable_names.issuperset(candidates):
-        raise ConflictError(
-            f"{describe_unwritable_disks(candidates)}. They have the most recent log; to give that up, use "
-            "`cluster stop-node` first"
-        )
-    names, candidates = ([name for name in items if name not in unwritable_names] for items in (names, candidates))
     first_names = [name for name in candidates if name in local_names]
     if candidates and names and not first_names:
         return RecoveryOrder([], [], preceding_name=candidates[0])
@@ -74,6 +85,16 @@ def wait_until_salvaged(cluster: ClusterHandle, names: Collection[str]) -> None:
                     f"{name} has the most recent log, but exited: see {cluster.directory.get_log_file(name)}"
                 )
         time.sleep(POLL_INTERVAL_S)
+
+
+def _try_write(directory: Path) -> bool:
+    try:
+        with tempfile.TemporaryFile(dir=directory, buffering=0) as file:
+            file.write(b"\0")
+            os.fsync(file)
+    except OSError:
+        return False
+    return True
 
 
 def _get_intact_index(status: ReplicaStatus) -> int:

@@ -21,7 +21,7 @@ from qlease.model.ledger_api import (
     RenewSamplingClaim,
     SamplingClaim,
 )
-from qlease.model.sampling_filter import SamplingClass, SamplingFilter
+from qlease.model.sampling_filter import SamplingClass, SamplingFilter, classify_sampling
 from qlease.sampler.claim_limits import ClaimLimits, HeldClaim, build_held_claim
 from qlease.sampler.job_source import commit_outputs, fetch_job
 from qlease.sampler.time_sharing import SharedJob, TimeSharingPool
@@ -179,7 +179,8 @@ class _Claim:
     async def _sample_job(self, pool: TimeSharingPool, payload: bytes) -> bytes:
         """Return the encoded outputs. Only a crash is retried; any other error would recur."""
         claim = self._claim
-        priority = get_args(SamplingClass).index(claim.sampling_class)
+        # A deadline goes first only while it is urgent. Distant ones would starve the user's other programs.
+        priority = get_args(SamplingClass).index(classify_sampling(claim.cost_s, has_deadline=False))
         create_job = partial(SharedJob, claim.user, claim.weight, claim.cost_s, priority, self._due_s, claim.deadline_s)
         for _ in range(MAX_SAMPLING_ATTEMPTS - 1):
             try:
