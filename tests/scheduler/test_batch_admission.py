@@ -5,6 +5,7 @@ import pytest
 from qlease.model.catalog_api import User
 from qlease.model.errors import OverloadedError, ProgramRefusedError
 from qlease.model.ledger_api import MemoryStatus
+from qlease.scheduler.network import Network
 from qlease.scheduler.table import ScheduledProgram
 from tests.scheduler.demands import build_demand
 from tests.scheduler.steps import run_steps
@@ -43,6 +44,46 @@ def test_deadline_that_only_the_first_programs_of_a_batch_would_meet_is_refused_
         admit_batch(scheduler, "ada", 96, demand)
     assert caught.value.http_status == 422 and not scheduler.table.programs
     admit_batch(scheduler, "ada", 2, demand)
+
+
+def test_deadline_of_a_batch_allows_for_the_cpu_time_of_all_its_pairs():
+    scheduler, demand = Scheduler(), build_demand(remote_count=600, deadline_s=4.0)
+    scheduler.network.model.has_real_hosts = True
+    with pytest.raises(ProgramRefusedError, match=r"the 100 programs of the batch need 5\."):
+        admit_batch(scheduler, "ada", 100, demand)
+
+
+def test_successor_takes_over_the_reserved_plan():
+    scheduler = Scheduler(SMALL, max_running_programs=2)
+    first = admit_batch(scheduler, "ada", 8, build_demand(deadline_s=10.0))[0]
+    _, cancelled, successor, last = first.sequence
+    scheduler.finish_programs(cancelled, first)
+    assert successor.is_running and successor.plan is first.plan and successor.sequence == [successor, last]
+
+
+def test_batch_is_divided_again_after_a_processor_fails():
+    scheduler = Scheduler(SMALL, max_running_programs=4)
+    programs = admit_batch(scheduler, "ada", 16, build_demand(deadline_s=12.0))
+    failed_processor = programs[0].plan.placement.processors[0]
+    scheduler.dispatcher.set_network(Network(scheduler.network.model, {failed_processor}), scheduler.time_s)
+    for _ in range(2):
+        scheduler.finish_programs(elapsed_s=0.25)
+    assert all(program.sequence for program in programs)
+    for _ in range(5):
+        running = scheduler.table.list_running()
+        assert not any(failed_processor in program.plan.placement.processors for program in running)
+        scheduler.finish_programs(*running)
+    assert not scheduler.table.programs
+
+
+def test_programs_of_one_instant_with_different_parts_share_no_plan():
+    scheduler = Scheduler(SMALL, max_running_programs=1)
+    first = scheduler.admit_program("ada", build_demand(deadline_s=100.0))
+    second = ScheduledProgram("second", "ada", build_demand([(0, 1), (1, 2)], deadline_s=100.0), first.admitted_at_s)
+    scheduler.dispatcher.add_program(second)
+    scheduler.finish_programs()
+    scheduler.finish_programs(first)
+    assert second.is_running and len(second.plan.placement.processors) == 3
 
 
 @pytest.mark.parametrize(

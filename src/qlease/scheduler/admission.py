@@ -2,6 +2,7 @@
 
 from qlease.model.errors import ProgramRefusedError
 from qlease.model.program import Demand
+from qlease.scheduler.batch_planner import ProgramSequence
 from qlease.scheduler.conditions import (
     MAX_RETRY_AFTER_S,
     Conditions,
@@ -12,6 +13,7 @@ from qlease.scheduler.conditions import (
 from qlease.scheduler.deadlines import DeadlineChecker
 from qlease.scheduler.dispatch import MAX_INTERACTIVE_COUNT, Dispatcher
 from qlease.scheduler.footprint import Footprint
+from qlease.scheduler.load import Load
 from qlease.scheduler.memory import MemoryBudget
 from qlease.scheduler.network import Network
 from qlease.scheduler.planner import Plan, Steps, plan_on_idle_network
@@ -65,7 +67,8 @@ class Admission:
     def admit_program(self, *members: ScheduledProgram) -> Steps[None]:
         """Add a program, or all programs of a batch, to the table, or raise and add none. Known IDs stay as they are.
 
-        Only the first, which is the largest, is planned, and starts if possible. The dispatcher starts the others.
+        The first, which is the largest, starts if possible. The dispatcher starts the others, and unless they have a
+        deadline, also plans them.
         """
         table = self._table
         if not (programs := [member for member in members if member.id not in table.programs]):
@@ -74,11 +77,12 @@ class Admission:
         self._dispatcher.deadlines.advance_time(program.admitted_at_s)
         self.memory.check_programs(programs)
         self.check_user(program.user, may_be_short=self._dispatcher.is_interactive(program))
+        network, batches, copies = self._dispatcher.network, self._dispatcher.batches, list[Plan]()
         if demand.deadline_s is not None:
-            idle_plan = yield from self._plan_on_idle_testbed(demand)
-            self._deadlines.check_idle_testbed(demand, demand.deadline_s, idle_plan.footprint, len(programs))
+            copies = yield from self._plan_deadline(programs, demand.deadline_s)
         plan, blocker = yield from self.plan_admission(program)
-        if any(member.id in table.programs for member in programs):
+        is_outdated = bool(copies) and network is not self._dispatcher.network
+        if is_outdated or any(member.id in table.programs for member in programs):
             yield from self.admit_program(*programs)
             return
         # Other programs may have been admitted between the steps above.
@@ -88,9 +92,12 @@ class Admission:
         self.conditions.check_disk_reservation(self._settings, disk_bytes, self._shard_count)
         self._check_conditions(program, plan)
         program.plan, program.blocker = plan, blocker
+        sequences: list[ProgramSequence] = []
         if demand.deadline_s is not None:
+            plans = batches.select_fitting_plans([plan, *copies], 1)
+            sequences = batches.build_sequences(programs, plans, table.running_load)
             self._deadlines.check_user_share(program, plan.footprint, len(programs))
-            self._deadlines.check_present_load(program, demand.deadline_s, plan.footprint, blocker, len(programs))
+            self._deadlines.check_present_load(sequences, demand.deadline_s, blocker)
         elif blocker is not None:
             self._deadlines.check_reserved_resources(program)
         self._check_waiting_programs(program, plan.footprint, len(programs))
@@ -98,6 +105,9 @@ class Admission:
         for member in programs:
             self._dispatcher.add_program(member)
             self.memory.add_program(member)
+        if len(programs) > 1:
+            for sequence in sequences:
+                table.set_sequence(*sequence)
         if blocker is None:
             self._dispatcher.start_program(program, plan, program.admitted_at_s)
 
@@ -107,6 +117,19 @@ class Admission:
         return min((program.remaining_s for program in running), default=0.0) + self._dispatcher.queue.estimate_wait_s(
             user
         )
+
+    def _plan_deadline(self, programs: list[ScheduledProgram], deadline_s: float) -> Steps[list[Plan]]:
+        """Raise if an idle testbed would miss `deadline_s`. Return the plans that may run beside the first program."""
+        dispatcher, batches, network = self._dispatcher, self._dispatcher.batches, self._complete_network
+        plan = yield from self._plan_on_idle_testbed(programs[0].demand)
+        self._deadlines.check_idle_testbed([ProgramSequence(programs[:1], plan)], deadline_s)
+        if len(programs) == 1:
+            return []
+        plans = (yield from batches.plan_copies(network, programs, network.data_qubits, is_idle=True)) or [plan]
+        self._deadlines.check_idle_testbed(batches.build_sequences(programs, plans, Load(network)), deadline_s)
+        if self._table.programs or not dispatcher.network.is_complete or dispatcher.avoided_processors:
+            plans = yield from dispatcher.plan_batch(programs)
+        return plans[1:]
 
     def _plan_on_idle_testbed(self, demand: Demand) -> Steps[Plan]:
         """Plan with every device in service, so that a refusal is permanent."""

@@ -1,5 +1,6 @@
 """Keeps the admitted deadlines attainable: which programs may start beside them, and which must be suspended."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
@@ -66,7 +67,7 @@ class DeadlineGuard:
         return program.demand.deadline_s is not None and program in self.get_schedule().indexes
 
     def build_reservation(
-        self, program: ScheduledProgram, footprint: Footprint, wave_count: float = 1.0, parallel_count: int = 1
+        self, program: ScheduledProgram, footprint: Footprint, wave_count: float = 1.0
     ) -> Reservation:
         if footprint not in self._run_times_s:
             self._run_times_s[footprint] = estimate_run_time_s(
@@ -76,25 +77,25 @@ class DeadlineGuard:
         alone_s = (wave_count - 1 + fraction) * run_time_s + (1 - fraction) * estimate_start_and_finish_s(self._network)
         reserve_s = estimate_reserve_s(self._network, program.demand, footprint, alone_s)
         delay_factors = compute_delay_factors(self._network, footprint)
-        return Reservation(program, footprint, delay_factors, alone_s, reserve_s, wave_count, parallel_count)
+        return Reservation(program, footprint, delay_factors, alone_s, reserve_s, wave_count)
 
     def extend_schedule(
-        self, reservation: Reservation, added: Sequence[ScheduledProgram] = ()
+        self, reservations: Sequence[Reservation], added: Sequence[ScheduledProgram] = ()
     ) -> tuple[DeadlineSchedule, ScheduledProgram | None]:
-        """Return the schedule with `reservation` as its last, and a program that would then be late.
+        """Return the schedule with `reservations` as its last, and a reserved program that would then be late.
 
-        That is one of another batch, or the program itself if `reservation` replaces its earlier one. `added` are the
-        programs that `reservation` stands for and that the table lacks.
+        The first of `reservations` may replace an earlier one of its program. `added` are the programs that
+        `reservations` stand for and that the table lacks.
         """
-        old, program = self.get_schedule(), reservation.program
+        old, program = self.get_schedule(), reservations[0].program
         order = [index for index, item in enumerate(old.reservations) if item.program is not program]
-        new = self._build_schedule([*(old.reservations[index] for index in order), reservation], added)
-        if program in old.indexes:
-            order.append(old.indexes[program])
+        new = self._build_schedule([*(old.reservations[index] for index in order), *reservations], added)
+        # A program that another's reservation stands for must be no later than that.
+        index = self._find_index(program.sequence[0] if program.sequence else program)
+        if index is not None and not added:
+            order.append(index)
         is_late = new.latest_starts_s[: len(order)] < np.minimum(old.latest_starts_s[order], self.now_s) - TOLERANCE_S
-        late = (new.reservations[index].program for index in np.flatnonzero(is_late).tolist())
-        key = get_batch_key(program)
-        return new, next((other for other in late if other is program or get_batch_key(other) != key), None)
+        return new, next((new.reservations[index].program for index in np.flatnonzero(is_late).tolist()), None)
 
     def check_start(self, program: ScheduledProgram, footprint: Footprint) -> Blocker | None:
         """Return the blocker if starting `program` with `footprint` would put a deadline at risk."""
@@ -135,10 +136,10 @@ class DeadlineGuard:
         return bool(schedule.latest_starts_s[index] > self.now_s + schedule.reaction_s + duration_s)
 
     def list_urgent(self) -> list[ScheduledProgram]:
-        """Return the programs that can wait no longer, the earliest deadline first."""
+        """Return the programs that can wait no longer and their successors, the earliest deadline first."""
         schedule = self.get_schedule()
-        keys = {get_batch_key(schedule.reservations[index].program) for index in schedule.list_urgent(self.now_s)}
-        programs = [program for program in self._table.list_with_deadline() if get_batch_key(program) in keys]
+        urgent = [schedule.reservations[index].program for index in schedule.list_urgent(self.now_s)]
+        programs = [member for program in urgent for member in program.sequence or [program]]
         return sorted(programs, key=lambda program: program.due_at_s)
 
     def list_yielding(self, program: ScheduledProgram) -> list[ScheduledProgram]:
@@ -192,10 +193,10 @@ class DeadlineGuard:
             return None
         if blocker := check_data_qubits(footprint, self.compute_unreserved_qubits(program)):
             return blocker._replace(message=f"beside the programs with deadlines, {blocker.message}")
-        # Admission checks the placement of a new program, and that of every program of a pinned batch.
-        if own is None and (not self._table.is_waiting(program) or program.demand.pinned_processors is not None):
+        # Admission checks the placement of a new program.
+        if own is None and not self._table.is_waiting(program):
             return None
-        late = self.extend_schedule(self.build_reservation(program, footprint, own.wave_count if own else 1.0))[1]
+        late = self.extend_schedule([self.build_reservation(program, footprint, own.wave_count if own else 1.0)])[1]
         if late is None:
             return None
         if not len(footprint.resources):
@@ -207,13 +208,15 @@ class DeadlineGuard:
         return self.get_schedule().indexes.get(program, self._batch_indexes.get(get_batch_key(program)))
 
     def _iterate_reservations(self) -> Iterator[Reservation]:
-        """The programs of a batch that have started, or else its first, also stand for those that wait."""
+        """The first program of a sequence stands for all of it. Programs without a sequence are divided evenly."""
         batches: defaultdict[BatchKey, list[ScheduledProgram]] = defaultdict(list)
         for program in self._table.list_with_deadline():
             if program.due_at_s >= self.now_s:
                 batches[get_batch_key(program)].append(program)
         for members in batches.values():
             plans = [(member, member.plan) for member in members if member.plan is not None]
-            placed = [(member, plan) for member, plan in plans if member.has_started] or plans[:1]
-            for member, plan in placed:
-                yield self.build_reservation(member, plan.footprint, -(-len(members) // len(placed)))
+            placed = [(p, plan) for p, plan in plans if p.has_started or p in p.sequence[:1]] or plans[:1]
+            counts = [max(len(member.sequence), 1) for member, _ in placed]
+            unassigned_count = len(members) - sum(counts)
+            for (member, plan), count in zip(placed, counts, strict=True):
+                yield self.build_reservation(member, plan.footprint, count + math.ceil(unassigned_count / len(placed)))

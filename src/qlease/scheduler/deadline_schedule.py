@@ -31,7 +31,7 @@ TOLERANCE_S = 1e-3
 class Reservation(NamedTuple):
     """A program with a deadline, which still needs `alone_s` on an idle testbed, and must end `reserve_s` early.
 
-    It stands for `wave_count` programs of its batch in succession, each with `parallel_count` copies of `footprint`.
+    It stands for `wave_count` programs of its batch in succession, each with `footprint`.
     `delay_factors` are those of `compute_delay_factors`. The sampling of other deadlines adds `sampling_wait_s` to
     its reserve.
     """
@@ -42,7 +42,6 @@ class Reservation(NamedTuple):
     alone_s: float
     reserve_s: float
     wave_count: float = 1.0
-    parallel_count: int = 1
     sampling_wait_s: float = 0.0
 
 
@@ -72,24 +71,30 @@ class DeadlineSchedule:
         self._resources: IntArray = np.concatenate([np.zeros(0, np.intp), *(f.resources for f in footprints)])
         work_s = np.concatenate([np.zeros(0), *(footprint.work_s for footprint in footprints)])
         self._factors = np.concatenate([np.zeros(0), *(item.delay_factors for item in reservations)])
-        self._is_one_hop = np.array([footprint.mean_hop_count <= 1 for footprint in footprints], np.bool_)[rows]
+        self._factors *= network.slot_blocking.factors[self._resources]
+        is_one_hop = np.array([footprint.mean_hop_count <= 1 for footprint in footprints], np.bool_)[rows]
+        self._can_overtake = is_one_hop & ~network.slot_blocking.is_chained[self._resources]
         self._own_queues_s = work_s * np.array([footprint.queue_share for footprint in footprints])[rows]
         self._due_s = np.array([item.program.due_at_s - item.reserve_s - item.sampling_wait_s for item in reservations])
 
         fractions = np.array([program.remaining_fraction for program in programs])[rows]
         waves = np.array([item.wave_count for item in reservations])[rows]
-        copies = np.array([item.parallel_count for item in reservations])[rows]
         utilization = work_s / np.array([footprint.duration_s for footprint in footprints])[rows]
-        own = np.stack([work_s * copies * (fractions + waves - 1), utilization * copies])
+        own = np.stack([work_s * (fractions + waves - 1), utilization])
         self.utilization = np.bincount(self._resources, utilization, network.resource_count)
         alone_s = np.array([item.alone_s for item in reservations])
-        totals = np.stack([np.bincount(self._resources, values)[self._resources] for values in own])
-        everyone_s = self._bound_times_s(alone_s, totals - own)
+        # Merged links serve one pair at a time, so each contributes its work at its own factor.
+        merged = network.slot_blocking.merge_chained_links(self._resources)
+        weights = np.where(merged == self._resources, 1.0, self._factors)
+        own *= weights
+        totals = np.stack([np.bincount(merged, values)[merged] for values in own])
+        everyone_s = self._bound_times_s(alone_s, (totals - own) / weights)
         self._yields_until_s = self._due_s - DEADLINE_SAFETY_FACTOR * everyone_s - self.reaction_s
-        self.needed_s = self._bound_times_s(alone_s, self._sum_unyielding(own) - own)
+        self.needed_s = self._bound_times_s(alone_s, (self._sum_unyielding(merged, own) - own) / weights)
         self.latest_starts_s = self._due_s - DEADLINE_SAFETY_FACTOR * self.needed_s
         is_running = np.array([program.is_running for program in programs])[rows]
-        self._running_unyielding = self._sum_unyielding(np.stack([work_s * fractions, utilization]) * is_running)
+        running = np.stack([work_s * fractions, utilization]) * is_running
+        self._running_unyielding = self._sum_unyielding(self._resources, running)
 
     def is_yielding(self, program: ScheduledProgram, index: int) -> bool:
         """Return whether `program` may be suspended until the deadline of reservation `index`."""
@@ -117,7 +122,7 @@ class DeadlineSchedule:
         delays_s = self._bound_delays_s(self.needed_s, totals[:2] - self._running_unyielding)
         spare_s = ((self._due_s - now_s) / _CONFLICT_FACTOR - self.needed_s)[self._rows]
         max_queue_s = _MAX_OVERTAKEN_QUEUE_S * self._network.testbed.spec.time_scale
-        overtakes = self._is_one_hop & (spare_s > 0) & (totals[2] - self._own_queues_s <= max_queue_s)
+        overtakes = self._can_overtake & (spare_s > 0) & (totals[2] - self._own_queues_s <= max_queue_s)
         tolerated_s = np.maximum(spare_s, _NEGLIGIBLE_PAIR_COUNT * self._network.typical_generation_s)
         excess_s = (delays_s - tolerated_s) * (is_examined & ~overtakes)
         if excess_s.max(initial=0) <= 0:
@@ -125,10 +130,10 @@ class DeadlineSchedule:
         entry = excess_s.argmax()
         return Conflict(self.reservations[self._rows[entry]].program, int(self._resources[entry]))
 
-    def _sum_unyielding(self, loads: FloatArray) -> FloatArray:
+    def _sum_unyielding(self, resources: IntArray, loads: FloatArray) -> FloatArray:
         """Return, by entry, the sum of `loads` over its resource's entries that do not yield to it, itself too."""
         sorted_s = np.sort(self._yields_until_s)
-        first_keys = self._resources * len(sorted_s)
+        first_keys = resources * len(sorted_s)
         keys = first_keys + sorted_s.searchsorted(self._yields_until_s)[self._rows]
         end_keys = first_keys + sorted_s.searchsorted(self._due_s, side="right")[self._rows]
         order = keys.argsort()

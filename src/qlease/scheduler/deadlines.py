@@ -2,7 +2,8 @@
 
 import copy
 import heapq
-import math
+from collections.abc import Callable, Sequence
+from functools import partial
 
 import numpy as np
 
@@ -10,9 +11,10 @@ from qlease.model.errors import ProgramRefusedError
 from qlease.model.node import SECOND
 from qlease.model.pacing import DEADLINE_SAFETY_FACTOR, MIN_WINDOW_DIVISOR, USER_WINDOW_FACTOR, compute_deadline_window
 from qlease.model.program import Demand
+from qlease.scheduler.batch_planner import ProgramSequence
 from qlease.scheduler.conditions import Conditions, build_refusal
 from qlease.scheduler.deadline_guard import DeadlineGuard
-from qlease.scheduler.deadline_schedule import TOLERANCE_S
+from qlease.scheduler.deadline_schedule import TOLERANCE_S, DeadlineSchedule, Reservation
 from qlease.scheduler.dispatch import Dispatcher
 from qlease.scheduler.estimate import (
     compute_delay_factors,
@@ -20,6 +22,7 @@ from qlease.scheduler.estimate import (
     estimate_lease_time_s,
     estimate_reserve_s,
     estimate_run_time_s,
+    estimate_worker_cpu_s,
 )
 from qlease.scheduler.footprint import Footprint
 from qlease.scheduler.load import Load
@@ -30,14 +33,15 @@ from qlease.scheduler.table import Blocker, ScheduledProgram
 
 # With this many parallel operations on a link, a program keeps a backlog of requests there.
 _MIN_BACKLOG = 6
-# The programs of a batch that is not pinned are taken to keep this share of all links busy.
-_BATCH_LINK_SHARE = 0.5
 # Deadlines that reserve resources for more than this multiple of `max_backlog_s` must stay within their user's share.
 LONG_RESERVATION_FACTOR = 10
 
 
 class DeadlineChecker:
-    """`network` has every device in service. A `count` above 1 is a batch of that many like programs."""
+    """`network` has every device in service. A `count` above 1 is a batch of that many like programs.
+
+    `sequences` hold all programs of one submission, the largest first.
+    """
 
     def __init__(self, dispatcher: Dispatcher, network: Network, conditions: Conditions, shard_count: int) -> None:
         self._queue = dispatcher.queue
@@ -50,10 +54,11 @@ class DeadlineChecker:
         self._conditions = conditions
         self._max_user_window = network.model.settings.lease_window * USER_WINDOW_FACTOR * shard_count
 
-    def check_idle_testbed(self, demand: Demand, deadline_s: float, footprint: Footprint, count: int = 1) -> None:
-        network = self._network
-        run_time_s = estimate_run_time_s(network, demand, footprint, Load(network))
-        needed_s = DEADLINE_SAFETY_FACTOR * run_time_s + estimate_reserve_s(network, demand, footprint, run_time_s)
+    def check_idle_testbed(self, sequences: Sequence[ProgramSequence], deadline_s: float) -> None:
+        network, program, footprint = self._network, sequences[0].programs[0], sequences[0].plan.footprint
+        demand, count = program.demand, sum(len(sequence.programs) for sequence in sequences)
+        estimate_time_s = partial(estimate_run_time_s, network, demand, load=Load(network))
+        needed_s = self._estimate_needed_s([self._guard.build_reservation(program, footprint)], estimate_time_s)
         if needed_s > deadline_s:
             raise ProgramRefusedError(
                 f"deadline_s = {deadline_s:g} cannot be met: on an idle testbed the program needs {needed_s:.3g} s "
@@ -66,7 +71,7 @@ class DeadlineChecker:
         if count == 1:
             return
         wait_s = self._guard.sampling.compute_batch_wait_s(demand, count)
-        needed_s += wait_s + self._estimate_batch_delay_s(demand, footprint, run_time_s, count, True)
+        needed_s = wait_s + self._estimate_needed_s(self._build_reservations(sequences), estimate_time_s)
         if needed_s > deadline_s:
             raise ProgramRefusedError(
                 f"deadline_s = {deadline_s:g} cannot be met: on an idle testbed the {count} programs of the batch "
@@ -84,19 +89,12 @@ class DeadlineChecker:
             )
 
     def check_present_load(
-        self,
-        program: ScheduledProgram,
-        deadline_s: float,
-        footprint: Footprint,
-        blocker: Blocker | None,
-        count: int = 1,
+        self, sequences: Sequence[ProgramSequence], deadline_s: float, blocker: Blocker | None
     ) -> None:
-        demand, table = program.demand, self._table
-        run_time_s = self._estimate_run_time_s(demand, footprint)
-        reserve_s = estimate_reserve_s(self._network, demand, footprint, run_time_s)
-        needed_s = DEADLINE_SAFETY_FACTOR * run_time_s + reserve_s
-        if count > 1 and table.programs:
-            needed_s += self._estimate_batch_delay_s(demand, footprint, run_time_s, count, False)
+        programs = [program for sequence in sequences for program in sequence.programs]
+        program, demand, count = programs[0], programs[0].demand, len(programs)
+        reservations = self._build_reservations(sequences)
+        needed_s = self._estimate_needed_s(reservations, lambda item: self._estimate_run_time_s(demand, item))
         if needed_s > deadline_s:
             detail = f"under the present load the program needs {needed_s:.3g} s, but deadline_s = {deadline_s:g}"
             raise build_refusal("link", detail, needed_s - deadline_s)
@@ -105,7 +103,7 @@ class DeadlineChecker:
         self._check_lease_windows(program, count)
         if blocker is not None:
             self._check_wait(program, blocker, deadline_s - needed_s)
-        self._check_schedule(program, footprint, count)
+        self._check_schedule(reservations, programs)
 
     def check_user_share(self, program: ScheduledProgram, footprint: Footprint, count: int) -> None:
         """Deadlines override fair sharing, so a user's long ones get at most the share beside one other user."""
@@ -177,35 +175,38 @@ class DeadlineChecker:
             raise build_refusal("sampler backlog", detail, late.due_at_s - program.due_at_s)
         return wait_s
 
-    def _check_schedule(self, program: ScheduledProgram, footprint: Footprint, count: int) -> None:
+    def _check_schedule(self, reservations: list[Reservation], programs: list[ScheduledProgram]) -> None:
         """Every deadline must be attainable even if the programs that do not yield to it go first."""
-        guard, is_pinned = self._guard, program.demand.pinned_processors is not None
-        parallel_count = min(max(self._capacity.count_startable_copies(footprint, is_pinned), 1), count)
-        wave_count = math.ceil(count / parallel_count)
-        reservation = guard.build_reservation(program, footprint, wave_count, parallel_count if is_pinned else 1)
-        schedule, late = guard.extend_schedule(reservation, [program] * count)
+        guard = self._guard
+        schedule, late = guard.extend_schedule(reservations, programs)
         if late is not None:
             left_s = late.due_at_s - guard.now_s
             detail = f"a program on the same links has {left_s:.3g} s to its deadline, which would not suffice"
             raise build_refusal("link", detail, late.remaining_s)
-        needed_s = schedule.needed_s[-1]
-        if needed_s > reservation.alone_s + TOLERANCE_S and schedule.latest_starts_s[-1] < guard.now_s:
-            detail = f"beside the earlier deadlines the program needs {DEADLINE_SAFETY_FACTOR * needed_s:.3g} s"
-            raise build_refusal("link", detail, guard.now_s - schedule.latest_starts_s[-1])
-        self._link_hold.check_deadline(schedule)
+        for reservation in reservations:
+            index = schedule.indexes[reservation.program]
+            needed_s, lateness_s = schedule.needed_s[index], guard.now_s - schedule.latest_starts_s[index]
+            if needed_s > reservation.alone_s + TOLERANCE_S and lateness_s > 0:
+                total_s = reservation.program.due_at_s - schedule.latest_starts_s[index]
+                detail = f"beside the earlier deadlines the program needs {total_s:.3g} s"
+                raise build_refusal("link", detail, lateness_s)
+            self._link_hold.check_deadline(schedule, index)
 
-    def _estimate_batch_delay_s(
-        self, demand: Demand, footprint: Footprint, run_time_s: float, count: int, is_idle: bool
+    def _build_reservations(self, sequences: Sequence[ProgramSequence]) -> list[Reservation]:
+        return [self._guard.build_reservation(items[0], plan.footprint, len(items)) for items, plan in sequences]
+
+    def _estimate_needed_s(
+        self, reservations: list[Reservation], estimate_time_s: Callable[[Footprint], float]
     ) -> float:
-        """Return how much later the last of `count` programs leaves the testbed than one that takes `run_time_s`."""
-        is_pinned = demand.pinned_processors is not None
-        parallel_count = max(self._capacity.count_startable_copies(footprint, is_pinned, is_idle=is_idle), 1)
-        if is_pinned:
-            link_time_s = float(footprint.work_s.max(initial=0))
-        else:
-            link_time_s = footprint.link_work_s / max(_BATCH_LINK_SHARE * self._network.link_count, 1)
-        delay_s = max((math.ceil(count / parallel_count) - 1) * run_time_s, (count - 1) * link_time_s)
-        return DEADLINE_SAFETY_FACTOR * delay_s
+        """Return the time of the longest of one submission's `reservations` beside the others, with its margins."""
+        network, demand = self._network, reservations[0].program.demand
+        footprints = [item.footprint for item in reservations for _ in range(round(item.wave_count))]
+        cpu_s, needed_s = estimate_worker_cpu_s(network, footprints), 0.0
+        for item, shared_s in zip(reservations, DeadlineSchedule(network, reservations).needed_s.tolist(), strict=True):
+            time_s = max(item.wave_count * estimate_time_s(item.footprint) + shared_s - item.alone_s, cpu_s)
+            reserve_s = estimate_reserve_s(network, demand, item.footprint, time_s)
+            needed_s = max(needed_s, DEADLINE_SAFETY_FACTOR * time_s + reserve_s)
+        return needed_s
 
     def _compute_reserved_window(self, demand: Demand) -> int:
         """Return the lease window that the deadline needs, or 0 if every program gets that much."""

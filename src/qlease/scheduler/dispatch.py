@@ -13,6 +13,7 @@ import numpy as np
 
 from qlease.model.errors import ProgramRefusedError
 from qlease.scheduler.allowance import AllowanceReview
+from qlease.scheduler.batch_planner import BatchPlanner
 from qlease.scheduler.capacity import Capacity, check_data_qubits
 from qlease.scheduler.deadline_guard import BatchKey, DeadlineGuard, get_batch_key
 from qlease.scheduler.footprint import Footprint
@@ -58,6 +59,7 @@ class Dispatcher:
         self.table = table
         self.capacity = Capacity(network, table)
         self.deadlines = DeadlineGuard(network, table)
+        self.batches = BatchPlanner(network, policy, table, self.capacity, self.deadlines, get_home_hop_counts)
         self.link_hold = LinkHold(network, table, self.deadlines)
         self.queue = StartQueue(network, table, self.capacity)
         self._usages = UsageRanking(network, table, self.queue.compute_cost_s)
@@ -90,6 +92,12 @@ class Dispatcher:
         self._qubit_hold.release_hold(program)
         self.table.remove_program(program)
         self._usages.remove_program(program)
+        if program.demand.deadline_s is not None:
+            # An outdated tentative plan must not become the reservation of the remaining batch.
+            for other in self._list_unassigned():
+                if other.plan is not None and get_batch_key(other) == get_batch_key(program):
+                    self.table.set_plan(other, None, is_running=False)
+                    other.next_attempt_at_s = 0.0
 
     def start_program(self, program: ScheduledProgram, plan: Plan, now_s: float) -> None:
         self.queue.remove_program(program, is_starting=True)
@@ -137,9 +145,11 @@ class Dispatcher:
             self._next_review_at_s = now_s + _REVIEW_INTERVAL_S * self._time_scale
             self._qubit_hold.update(now_s)
             self._usages.decay_usages(now_s)
+        yield from self._restore_sequences()
+        yield from self._start_urgent_programs(now_s)
         yield from self._start_waiting_programs(now_s, is_review)
         if is_review:
-            yield from self._start_urgent_programs(now_s)
+            yield from self._start_urgent_successors(now_s)
             while competitor := self.deadlines.find_competitor():
                 self._preempt_program(competitor[0], self.deadlines.describe_conflict(competitor[1]), now_s, now_s)
                 yield
@@ -204,6 +214,10 @@ class Dispatcher:
                         return reserved, self._find_blocker(program, reserved.footprint)
                     return plan, blocker
 
+    def plan_batch(self, programs: list[ScheduledProgram]) -> Steps[list[Plan]]:
+        """Return plans for a new batch with a deadline that can run together."""
+        return self.batches.plan_copies(self.network, programs, self._get_preferred_qubits(programs[0]))
+
     def is_interactive(self, program: ScheduledProgram) -> bool:
         """Return whether `program` is short and one of few such that its user runs. Soft limits do not apply to it."""
         return self.table.short_running_counts[program.user] < MAX_INTERACTIVE_COUNT and self.table.is_short(program)
@@ -232,7 +246,7 @@ class Dispatcher:
         """Return the programs with a qubit hold, those with deadlines, the suspended ones, and the queue."""
         holds = self._qubit_hold.indexes
         first = [p for p in self.table.list_waiting() if p.has_started or p.demand.deadline_s is not None or p in holds]
-        first.sort(key=lambda program: (holds.get(program, math.inf), program.due_at_s))
+        first.sort(key=lambda p: (holds.get(p, math.inf), p.is_successor, p.due_at_s, not p.has_started))
         excluded = set(first)
         return itertools.chain(first, (program for program in self.queue if program not in excluded))
 
@@ -240,7 +254,9 @@ class Dispatcher:
         """Start `program` if it can run. Return False if no further program can be planned for now."""
         if now_s < program.next_attempt_at_s or self._lacks_data_qubits(program):
             return True
-        if self._await_proposal(program, now_s):
+        reserved = self._get_reserved_plan(program)
+        needs_plan = reserved is None or self._find_blocker(program, reserved.footprint) is not None
+        if needs_plan and self._await_proposal(program, now_s):
             return len(self._awaiting_proposal) < _MAX_AWAITING_COUNT
         plan, blocker = yield from self.plan_start(program)
         if self.table.is_waiting(program):
@@ -290,31 +306,62 @@ class Dispatcher:
         self._qubit_hold.update(claim.now_s)
         return True
 
+    def _list_unassigned(self) -> list[ScheduledProgram]:
+        """Return the programs with deadlines that have neither started nor a sequence."""
+        return [program for program in self.table.list_with_deadline() if not (program.has_started or program.sequence)]
+
+    def _restore_sequences(self) -> Steps[None]:
+        unassigned = {get_batch_key(p): p for p in self._list_unassigned() if not self.deadlines.is_reserved(p)}
+        for program in unassigned.values():
+            allowed_qubits = self._get_preferred_qubits(program)
+            yield from self.batches.restore_sequences(program, allowed_qubits, lambda: self.network)
+
     def _start_urgent_programs(self, now_s: float) -> Steps[None]:
-        """Start the waiting programs that would otherwise miss their deadlines, in place of any that yield to them."""
+        """Start the reserved plans that would otherwise miss their deadlines, in place of programs that yield."""
+        if all(program.is_running for program in self.table.list_with_deadline()):
+            return
+        for program, plan in [(p, self._get_reserved_plan(p)) for p in self.deadlines.list_urgent()]:
+            if plan is not None and plan is program.plan and self.table.is_waiting(program):
+                self._force_start(program, plan, now_s)
+                yield
+
+    def _start_urgent_successors(self, now_s: float) -> Steps[None]:
+        """Start the successors in sequences that can wait no longer, while that makes no deadline late."""
         blocked_batches: set[BatchKey] = set()
-        # Each start gives the rest of its batch more slack.
+        # Each start gives the rest of its sequence more slack.
         while program := next(
-            (p for p in self.deadlines.list_urgent() if not p.is_running and get_batch_key(p) not in blocked_batches),
+            (p for p in self.deadlines.list_urgent() if p.is_successor and get_batch_key(p) not in blocked_batches),
             None,
         ):
-            if not self._force_start(program, now_s):
+            plan = yield from self._plan_urgent_successor(program)
+            if plan is None or not self._force_start(program, plan, now_s):
                 blocked_batches.add(get_batch_key(program))
             yield
 
-    def _force_start(self, program: ScheduledProgram, now_s: float) -> bool:
-        if (plan := program.plan) is None:
-            return False
-        candidates = self.deadlines.list_yielding(program)
+    def _plan_urgent_successor(self, program: ScheduledProgram) -> Steps[Plan | None]:
+        """Plan again, because a tentative plan does not allow for the programs that have started since."""
+        network, available = self.network, self._get_preferred_qubits(program)
+        if describe_qubit_shortage(program.demand, available):
+            available = add_data_qubits(available, self.deadlines.list_yielding(program))
+        try:
+            plan = yield from self._plan_with_qubits(program, available)
+        except ProgramRefusedError:
+            return None
+        is_current = network is self.network and self.table.is_waiting(program) and program.is_successor
+        has_capacity = len(self.deadlines.get_schedule().reservations) < self.capacity.running_limit
+        return plan if is_current and has_capacity and not self.deadlines.check_start(program, plan.footprint) else None
+
+    def _force_start(self, program: ScheduledProgram, plan: Plan, now_s: float) -> bool:
         free = self.network.data_qubits - self.table.running_load.data_qubits
-        victims = select_qubit_holders(candidates, plan.footprint, free)
-        if check_data_qubits(plan.footprint, add_data_qubits(free, victims)):
-            return False
-        blocker = check_data_qubits(plan.footprint, free) or self.capacity.check_running_count()
-        if blocker is not None and not (victims := victims or candidates[:1]):
-            return False
-        for victim in victims:
-            self._preempt_program(victim, blocker, now_s, now_s)
+        if blocker := check_data_qubits(plan.footprint, free) or self.capacity.check_running_count():
+            # The saturation of the links only protects goodput, so it does not hold back a reserved plan.
+            needs_victim = blocker.resource != "link" or program.is_successor
+            candidates = self.deadlines.list_yielding(program) if needs_victim else []
+            victims = select_qubit_holders(candidates, plan.footprint, free) or candidates[:1]
+            if check_data_qubits(plan.footprint, add_data_qubits(free, victims)) or (needs_victim and not victims):
+                return False
+            for victim in victims:
+                self._preempt_program(victim, blocker, now_s, now_s)
         self.start_program(program, plan, now_s)
         return True
 
@@ -365,6 +412,9 @@ class Dispatcher:
     def _find_blocker(self, program: ScheduledProgram, footprint: Footprint) -> Blocker | None:
         # A new program must not take the turn of the queued ones that only wait for their proposals.
         starting_count = 0 if self.table.is_waiting(program) else len(self._awaiting_proposal)
+        if program.demand.deadline_s is not None and not self.deadlines.is_reserved(program):
+            # It may not yield to the reserved programs, so it must leave them their share of the running limit.
+            starting_count += len(self.batches.list_waiting_footprints())
         is_interactive = self.is_interactive(program)
         count_blocker = self.capacity.check_running_count(starting_count, ignores_soft_limits=is_interactive)
         if self._can_bypass_with(count_blocker, program, footprint):

@@ -1,6 +1,7 @@
 """How long a placed program takes beside the programs that already run."""
 
 import math
+from collections.abc import Sequence
 
 import numpy as np
 from scipy.special import gammainccinv
@@ -71,11 +72,19 @@ def estimate_host_time_s(network: Network, demand: Demand, footprint: Footprint)
     """Return the real time that the workers need, however fast the declared devices are."""
     if not network.model.has_real_hosts or not footprint.pair_count:
         return 0.0
-    is_booked, link_count = footprint.mean_hop_count > 1, np.count_nonzero(footprint.resources < network.link_count)
-    # The program's links may be on as few workers as can host them. Two that exchange bookings are no faster than one.
-    worker_count = max(link_count * network.model.worker_count / network.link_count / (2 if is_booked else 1), 1)
-    cpu_s = footprint.pair_count * (_HOST_BOOKED_PAIR_S if is_booked else _HOST_PAIR_S) / worker_count
-    return float(max(cpu_s, is_booked * demand.remote_depth * footprint.mean_hop_count * _HOST_BOOKED_HOP_S))
+    chain_s = (footprint.mean_hop_count > 1) * demand.remote_depth * footprint.mean_hop_count * _HOST_BOOKED_HOP_S
+    return float(max(estimate_worker_cpu_s(network, [footprint]), chain_s))
+
+
+def estimate_worker_cpu_s(network: Network, footprints: Sequence[Footprint]) -> float:
+    """Return the CPU time of each worker for the pairs of all `footprints`."""
+    if not network.model.has_real_hosts or not network.link_count:
+        return 0.0
+    resources = np.unique(np.concatenate([footprint.resources for footprint in footprints]))
+    # The links may be on as few workers as can host them. Two that exchange bookings are no faster than one.
+    worker_count = np.count_nonzero(resources < network.link_count) * network.model.worker_count / network.link_count
+    pair_s, booked_pair_s = _HOST_PAIR_S / max(worker_count, 1), _HOST_BOOKED_PAIR_S / max(worker_count / 2, 1)
+    return float(sum(item.pair_count * (booked_pair_s if item.mean_hop_count > 1 else pair_s) for item in footprints))
 
 
 def estimate_run_time_s(network: Network, demand: Demand, footprint: Footprint, load: Load) -> float:

@@ -33,16 +33,16 @@ class LinkHold:
         if self._is_overdue(program):
             program.deadline_blocked_at_s, program.link_hold_until_s = math.inf, self._guard.now_s + self._slice_s
 
-    def check_deadline(self, schedule: DeadlineSchedule) -> None:
-        """Raise if the last reservation of `schedule` could block or suspend a program during its hold.
+    def check_deadline(self, schedule: DeadlineSchedule, index: int) -> None:
+        """Raise if reservation `index` of `schedule` could block or suspend a program during its hold.
 
         A program that repeats a discarded step has a hold too, so that deadlines do not keep discarding that step.
         """
-        new, now_s = schedule.reservations[-1], self._guard.now_s
-        indexes = np.array([len(schedule.reservations) - 1])
+        new, now_s = schedule.reservations[index], self._guard.now_s
+        indexes = np.array([index])
         for other in self._table.programs.values():
             end_s = self._compute_hold_end_s(other)
-            if end_s <= max(now_s, schedule.latest_starts_s[-1] - schedule.reaction_s):
+            if end_s <= max(now_s, schedule.latest_starts_s[index] - schedule.reaction_s):
                 continue
             if other.plan is None or not new.footprint.shares_resource(footprint := other.plan.footprint):
                 continue

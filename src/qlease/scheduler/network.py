@@ -10,6 +10,7 @@ from qlease.model.node import MICROSECOND, SECOND
 from qlease.scheduler.link_rate import compute_link_factor, compute_processor_factor
 from qlease.scheduler.noise import PlacementNoise
 from qlease.scheduler.route_model import RouteModel
+from qlease.scheduler.slot_blocking import SlotBlocking
 
 FloatArray = NDArray[np.float64]
 IntArray = NDArray[np.intp]
@@ -71,6 +72,7 @@ class Network:
         self.typical_link_delay_s = float(np.median(self.link_delay_s)) if testbed.links else 0.0
         self.degrees: IntArray = np.bincount(self.link_ends.ravel(), minlength=self.processor_count)
         self.slot_counts: IntArray = np.array([spec.communication_qubits for spec in testbed.processors])
+        self.slot_blocking = SlotBlocking(testbed, self.link_ends)
         holding_s = self.generation_s + 2 * self.link_delay_s + self.max_measurement_ns / SECOND
         if model.settings.is_pooling:
             holding_s += self.one_way_delay_s[self.link_ends].sum(axis=1) + model.margin_ns / SECOND / 2

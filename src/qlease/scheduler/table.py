@@ -3,7 +3,7 @@
 import math
 from collections import Counter
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from qlease.model.catalog_api import User
@@ -43,6 +43,7 @@ class ScheduledProgram:
     A run that has committed nothing is not preempted within `commit_timeout_s`.
     `LinkHold` maintains `deadline_blocked_at_s` and `link_hold_until_s`.
     It `is_light` if its present run started on overloaded links, as that of a light user.
+    The programs of a `sequence` share that list, and take over the plan of its first in turn; see `batch_planner`.
     """
 
     id: str
@@ -69,6 +70,7 @@ class ScheduledProgram:
     deadline_blocked_at_s: float = math.inf
     link_hold_until_s: float = 0.0
     proposal: ProposedPlan | None = None
+    sequence: list["ScheduledProgram"] = field(default_factory=list, repr=False)
     # Both matter only until the program appears in its shard.
     memory_bytes: int = 0
     renewed_at_s: float = 0.0
@@ -76,6 +78,10 @@ class ScheduledProgram:
     @property
     def due_at_s(self) -> float:
         return self.admitted_at_s + (self.demand.deadline_s or math.inf)
+
+    @property
+    def is_successor(self) -> bool:
+        return bool(self.sequence) and self.sequence[0] is not self
 
     @property
     def has_committed(self) -> bool:
@@ -171,11 +177,28 @@ class ProgramTable:
         del self.programs[program.id]
         self._with_deadline.pop(program.id, None)
         self._count_program(program, -1)
+        self._leave_sequence(program)
 
     def set_plan(self, program: ScheduledProgram, plan: Plan | None, *, is_running: bool) -> None:
+        """A successor that starts leaves its sequence. A sequence ends when its first program loses its plan."""
+        if program.is_successor:
+            if is_running:
+                self._leave_sequence(program)
+        elif plan is None:
+            for member in program.sequence:
+                member.sequence = []
         self._count_program(program, -1)
         program.plan, program.is_running = plan, is_running
         self._count_program(program, 1)
+
+    def set_sequence(self, programs: list[ScheduledProgram], plan: Plan) -> None:
+        """Reserve `plan` for `programs`. If the first runs, `plan` must be its own."""
+        for program in programs:
+            program.sequence = programs
+        self.deadline_revision += 1
+        if not programs[0].is_running:
+            programs[0].next_attempt_at_s = 0.0
+            self.set_plan(programs[0], plan, is_running=False)
 
     def set_remaining_fraction(self, program: ScheduledProgram, fraction: float) -> None:
         if program.plan is not None and program.is_running:
@@ -183,6 +206,11 @@ class ProgramTable:
                 load.update_remaining_fraction(program.plan.footprint, program.remaining_fraction, fraction)
         program.remaining_fraction = fraction
         self.deadline_revision += program.demand.deadline_s is not None
+
+    def _leave_sequence(self, program: ScheduledProgram) -> None:
+        sequence, program.sequence = program.sequence, []
+        if len(sequence) > 1 and (plan := sequence[0].plan) is not None:
+            self.set_sequence([member for member in sequence if member is not program], plan)
 
     def _count_program(self, program: ScheduledProgram, sign: int) -> None:
         self.deadline_revision += program.demand.deadline_s is not None
