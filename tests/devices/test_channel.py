@@ -29,7 +29,7 @@ class Endpoint:
     def send(self, destination, payload):
         self.sent.append(payload)
 
-    def count_reset(self):
+    def count_reset(self, _lost_messages):
         self.reset_count += 1
 
     def receive(self, payload):

@@ -6,7 +6,13 @@ from qlease.devices.trace import HeraldTrace
 from qlease.model.node import MILLISECOND, SECOND
 from qlease.verify.lines import decode_trace
 from qlease.verify.simulated_audit import SimulatedAuditor
-from tests.verify.harness import WAITING_SETTINGS, create_cluster, submit_mirror_program, wait_for_results
+from tests.verify.harness import (
+    WAITING_SETTINGS,
+    build_line_testbed,
+    create_cluster,
+    submit_mirror_program,
+    wait_for_results,
+)
 
 LINK = 1
 NETWORK_LATENCY_NS = MILLISECOND
@@ -103,3 +109,16 @@ def test_end_dates_a_herald_correctly_after_log_time_stood_still(settings):
     revoked = [pair for pair in cluster.read_pairs(job) if pair.reason == "lease_revoked"]
     assert revoked
     assert [pair.heralded_at - traced_times[pair.id] for pair in revoked] == pytest.approx([0] * len(revoked), abs=0.01)
+
+
+@pytest.mark.parametrize("inject_fault", [crash_worker, restart_worker])
+@pytest.mark.parametrize("lifetime_ms", [4900, 8000])
+def test_copies_of_heralds_outlast_a_long_pair_lifetime(inject_fault, lifetime_ms):
+    cluster = create_cluster(build_line_testbed(4, pair_lifetime_ms=lifetime_ms), worker_count=1)
+    auditor = SimulatedAuditor(cluster)
+    wait_for_results(cluster, submit_mirror_program(cluster, (1, 2) * 4, gate_count=200), 5 * SECOND)
+    wait_for_herald(cluster)
+    end_fault = inject_fault(cluster, f"worker-{cluster.layout.link_workers[LINK]}")
+    cluster.simulator.run_for(lifetime_ms * MILLISECOND + 2 * SECOND)
+    end_fault()
+    assert auditor.audit_after_recovery().violations == []

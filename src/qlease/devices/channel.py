@@ -29,7 +29,7 @@ class Channel:
     """One end of the channel to worker `peer`. Devices append to `outbox`.
 
     `handlers[2 * link + side]` gets each message by its type. When the peer restarts, messages in flight are lost and
-    `handle_reset` is called, as it is on first contact. The `peer_` durations are from the peer's `Pacing`.
+    passed to `handle_reset`, which first contact calls too. The `peer_` durations are from the peer's `Pacing`.
     Frames have arrived in both directions since `contact_ns`.
     """
 
@@ -42,7 +42,7 @@ class Channel:
         incarnation: int,
         peer: str,
         handlers: Mapping[int, Handlers],
-        handle_reset: Callable[[], None],
+        handle_reset: Callable[[list[LinkMessage]], None],
         shard_count: int = 1,
     ) -> None:
         self._shard_count = shard_count
@@ -142,11 +142,13 @@ class Channel:
             self._send_frame(0, [])
 
     def _adopt_peer(self, incarnation: int) -> None:
+        lost_messages = [message for _, messages in self._unacknowledged for message in messages]
         if self._peer_incarnation:
+            lost_messages += self.outbox
             self.outbox.clear()
         self._peer_incarnation = incarnation
         self._reset_sequences()
-        self._handle_reset()
+        self._handle_reset(lost_messages)
 
     def _deliver_frame(self, frame: Frame) -> None:
         self._received_sequence = frame.sequence

@@ -80,7 +80,7 @@ class Wiring:
             handlers = self._handlers[2 * link + side]
             return handlers[only_type] if only_type else lambda message: handlers[type(message)](message)
         if worker not in self.channels:
-            host, name, reset = self._host, get_worker_name(worker), partial(self._reset_links, worker)
+            host, name, reset = self._host, get_worker_name(worker), partial(self._handle_peer_start, worker)
             self.channels[worker] = Channel(
                 self._environment,
                 host.timeline,
@@ -125,6 +125,13 @@ class Wiring:
         if isinstance(message, _GENERATOR_INPUTS):
             return self._get_end_worker(message.link, message.side)
         return self._host.layout.link_workers[message.link]
+
+    def _handle_peer_start(self, worker: int, lost_messages: list[LinkMessage]) -> None:
+        """A shard can start a run with the new process before this worker hears from it."""
+        self._reset_links(worker)
+        for message in lost_messages:
+            if run := self._host.runs.get(getattr(message, "run", -1)):
+                self._host.fault_run(run)
 
     def _reset_links(self, worker: int) -> None:
         """Restart the credit accounts with a worker that has just started."""

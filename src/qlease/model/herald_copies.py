@@ -10,7 +10,7 @@ from typing import Final
 
 import msgspec
 
-from qlease.model.node import SECOND, Environment, Kind, encode_payload
+from qlease.model.node import MILLISECOND, SECOND, Environment, Kind, encode_payload
 from qlease.model.ranges import add_range, list_missing_ranges
 from qlease.model.report_codec import ROW
 from qlease.model.reports import SeenHistory
@@ -71,7 +71,9 @@ def count_herald_relays(coordinator_count: int) -> int:
 
 
 def compute_retention_ns(testbed: TestbedSpec) -> int:
-    return round(_RETENTION_NS * max(testbed.time_scale, 1))
+    """A shard asks for a copy only after the pair's lifetime."""
+    lifetime_ns = testbed.pair_lifetime_ms * MILLISECOND * testbed.time_scale
+    return round(lifetime_ns + _RETENTION_NS * max(testbed.time_scale, 1))
 
 
 def count_leading_heralds(numbers: list[int]) -> int:
