@@ -3,10 +3,12 @@
 from types import NoneType
 
 import pytest
+from msgspec.structs import replace
 
 from qlease.model.catalog_api import SetDrained
 from qlease.model.node import SECOND
 from qlease.model.program import Submission
+from qlease.model.settings import Settings
 from qlease.model.testbed import LinkOverride, TestbedSpec, build_grid_links
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.verify.deadline_batches import compute_admitted_share, measure_duration_s, run_batches, submit_batch
@@ -81,3 +83,20 @@ def test_every_admitted_deadline_of_a_random_batch_is_met(seeds, coordinator_cou
     outcomes = [outcome for seed in seeds for outcome in run_batches(seed, coordinator_count)]
     assert [outcome for outcome in outcomes if outcome.is_late] == []
     assert compute_admitted_share(outcomes) > 0.5
+
+
+def test_pinned_batch_leaves_room_for_a_deadline_on_another_link():
+    layout = build_layout(TestbedSpec(**GRID), coordinator_count=1, settings=Settings(max_running_programs=24))
+    (cluster := SimulatedCluster(layout)).run_until(SECOND)
+    submission = replace(build_submission(1, 100), pinned=True)
+    jobs = submit_batch(cluster, submission, 32, "ada")
+    other = cluster.submit(replace(submission, partition=(6, 7), deadline_s=3), "bob")
+    assert_deadline_is_met_and_tight(cluster, jobs)
+    assert other.refusal is None and measure_duration_s([other]) <= 3
+
+
+def test_wide_program_on_single_slots_does_not_compete_with_itself():
+    cluster = start_cluster(processor_count=24, links=build_grid_links(1, 24), communication_qubits=1)
+    layer = "".join(f"cx q[{index}],q[{index + 1}];" for start in (0, 1) for index in range(start, 23, 2))
+    submission = Submission("qreg q[24];" + layer * 100, partition=tuple(range(24)), pinned=True, shots=0)
+    assert_deadline_is_met_and_tight(cluster, submit_batch(cluster, submission, 1, "ada"))

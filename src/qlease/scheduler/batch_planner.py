@@ -11,12 +11,12 @@ import numpy as np
 
 from qlease.model.errors import ProgramRefusedError
 from qlease.model.program import Demand
-from qlease.scheduler.capacity import Capacity, check_data_qubits
+from qlease.scheduler.capacity import Capacity, check_data_qubits, find_hot_resource
 from qlease.scheduler.deadline_guard import DeadlineGuard, get_batch_key
 from qlease.scheduler.estimate import compute_delay_factors, estimate_reserve_s, estimate_run_time_s
 from qlease.scheduler.footprint import Footprint
 from qlease.scheduler.load import Load
-from qlease.scheduler.network import IntArray, Network
+from qlease.scheduler.network import IntArray, Network, compute_mean
 from qlease.scheduler.planner import Plan, Steps, plan_program
 from qlease.scheduler.policy import PlacementPolicy
 from qlease.scheduler.table import ProgramTable, ScheduledProgram
@@ -75,13 +75,19 @@ class BatchPlanner:
                 load.add_footprint(footprint, 1.0)
         free = np.minimum(free, allowed_qubits)
         competing_load = Load(network) if is_idle else self._table.running_load
+        own_load = Load(network)
         for program in programs[: min(max_count, _MAX_PLANNED_EDGE_COUNT // max(len(demand.edges), 1))]:
             home = self._get_home_hop_counts(program.id)
             try:
                 plan = yield from plan_program(self._policy, network, demand, load, free, home)
             except ProgramRefusedError:
                 break
+            # A plan that the batch's own load keeps from starting would only reserve a part of the running limit.
+            mean_utilization = compute_mean(own_load.utilization[: network.link_count])
+            if find_hot_resource(plan.footprint, own_load.utilization, mean_utilization) is not None:
+                break
             plans.append(plan)
+            own_load.add_footprint(plan.footprint, 1.0)
             load.add_footprint(plan.footprint, 1.0)
             free[plan.footprint.processors] -= plan.footprint.qubit_counts
             if len(plans).bit_count() == 1 and self._is_sufficient(programs, held_plans, plans, competing_load):

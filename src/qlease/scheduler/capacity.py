@@ -3,7 +3,7 @@
 import numpy as np
 
 from qlease.scheduler.footprint import Footprint
-from qlease.scheduler.network import IntArray, Network
+from qlease.scheduler.network import FloatArray, IntArray, Network
 from qlease.scheduler.queueing import compute_usable_link_share
 from qlease.scheduler.table import Blocker, ProgramTable
 
@@ -70,11 +70,8 @@ class Capacity:
 
     def check_hot_resources(self, footprint: Footprint) -> Blocker | None:
         """More programs on a hot link gain no throughput, and would use up the running limit of the whole testbed."""
-        if not len(footprint.resources):
-            return None
         utilization = self._table.running_load.utilization
-        resource = int(footprint.resources[utilization[footprint.resources].argmax()])
-        if utilization[resource] <= HOT_UTILIZATION + HOT_FACTOR * self._table.get_mean_utilization():
+        if (resource := find_hot_resource(footprint, utilization, self._table.get_mean_utilization())) is None:
             return None
         name = self._network.describe_resource(resource)
         return Blocker("link", f"the load on {name} is {utilization[resource]:.1f} times capacity", resource)
@@ -87,6 +84,13 @@ class Capacity:
             return False
         is_full = self._table.running_load.data_qubits > FULL_OCCUPANCY * self._network.data_qubits
         return bool(np.count_nonzero(is_full) > FULL_PROCESSOR_SHARE * self._network.processor_count)
+
+
+def find_hot_resource(footprint: Footprint, utilization: FloatArray, mean_link_utilization: float) -> int | None:
+    if not len(footprint.resources):
+        return None
+    resource = int(footprint.resources[utilization[footprint.resources].argmax()])
+    return resource if utilization[resource] > HOT_UTILIZATION + HOT_FACTOR * mean_link_utilization else None
 
 
 def check_data_qubits(footprint: Footprint, free_data_qubits: IntArray) -> Blocker | None:

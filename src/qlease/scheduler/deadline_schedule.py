@@ -88,9 +88,12 @@ class DeadlineSchedule:
         weights = np.where(merged == self._resources, 1.0, self._factors)
         own *= weights
         totals = np.stack([np.bincount(merged, values)[merged] for values in own])
-        everyone_s = self._bound_times_s(alone_s, (totals - own) / weights)
+        # `alone_s` already has the waits of a program's links for each other.
+        groups = np.unique(rows * network.resource_count + merged, return_inverse=True)[1]
+        own_totals = np.stack([np.bincount(groups, values)[groups] for values in own])
+        everyone_s = self._bound_times_s(alone_s, (totals - own_totals) / weights)
         self._yields_until_s = self._due_s - DEADLINE_SAFETY_FACTOR * everyone_s - self.reaction_s
-        self.needed_s = self._bound_times_s(alone_s, (self._sum_unyielding(merged, own) - own) / weights)
+        self.needed_s = self._bound_times_s(alone_s, (self._sum_unyielding(merged, own) - own_totals) / weights)
         self.latest_starts_s = self._due_s - DEADLINE_SAFETY_FACTOR * self.needed_s
         is_running = np.array([program.is_running for program in programs])[rows]
         running = np.stack([work_s * fractions, utilization]) * is_running
