@@ -14,8 +14,8 @@ definition came from an inexact synthesis is rebuilt from its base gate. The bac
 **Failed attempts.** With `unitary` in the target, `transpile` leaves merged Clifford gates as matrices, whose synthesis had non-Clifford
 angles; they now get Clifford gates. A state from a label or an integer stayed unexpanded for the same reason, and is now inlined.
 
-**Cost.** A replaced state of 8 qubits has 508 `cx` instead of 247. Exporting a state of 14 qubits takes 7.3 s instead of 5.0 s. An inexact controlled
-circuit with assigned parameters is refused unless it is annotated, because Qiskit does not assign them in the base gate.
+**Cost.** A replaced state of 8 qubits has 508 `cx` instead of 247. Exporting a state of 14 qubits takes 7.3 s instead of 5.0 s. The fix caused
+[a wrong answer](bug-replaced-gate-did-not-cancel.md) and [refusals](bug-checked-synthesis-refused-circuits.md).
 
 **Open.** `UCGate.inverse()`, `Isometry.inverse()`, and `transpile` of some controlled forms expand the gate before the export sees its matrix.
 

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 import scipy.linalg
-from qiskit import QuantumCircuit, qasm3, transpile
-from qiskit.circuit import Parameter
+from qiskit import QiskitError, QuantumCircuit, qasm3, transpile
+from qiskit.circuit import AnnotatedOperation, Gate, InverseModifier, Parameter
 from qiskit.circuit.library import (
     HalfAdderGate,
     HamiltonianGate,
@@ -32,7 +32,10 @@ from qiskit.quantum_info import (
 from qiskit.synthesis import MatrixExponential
 
 from qlease import QleaseBackend
-from qlease.client.qiskit_source import export_circuit
+from qlease.client.qiskit_sizes import estimate_operation_count
+from qlease.client.qiskit_source import export_circuit, export_parameterized
+from qlease.client.submissions import build_submission
+from qlease.compiler.source import parse_source
 from qlease.model.errors import InvalidInputError
 
 WEAK_RXX = RXXGate(5e-5).to_matrix()
@@ -175,15 +178,14 @@ def test_invalid_matrix_is_refused(entry, message):
         export_circuit(build_circuit(UnitaryGate(np.diag([1, entry]), check_input=False)))
 
 
-def test_inexact_controlled_gate_with_assigned_parameter_needs_annotation():
+def test_inexact_controlled_gate_with_assigned_parameter():
     body = build_circuit(UnitaryGate(WEAK_RXX))
     body.rxx(Parameter("angle"), 0, 1)
     eager, annotated = (
         build_circuit(body.to_gate().control(annotated=value)).assign_parameters([0.3]) for value in (False, True)
     )
-    with pytest.raises(InvalidInputError, match="annotated=True"):
-        export_circuit(eager)
-    assert_equal_up_to_phase(Operator(export_and_load(annotated)).data, add_control(RXXGate(0.30005).to_matrix()))
+    for circuit in (eager, annotated):
+        assert_equal_up_to_phase(Operator(export_and_load(circuit)).data, add_control(RXXGate(0.30005).to_matrix()))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Qiskit discards the matrix before the export")
@@ -231,3 +233,134 @@ def test_gate_that_needs_ancillas_uses_qubits_that_were_reset():
     circuit.x([0, 1])
     circuit.append(gate, range(gate.num_qubits))
     assert Statevector(export_and_load(circuit)).probabilities()[0b1111] == pytest.approx(1)
+
+
+@pytest.mark.parametrize(("iteration_count", "executions"), [(150, 1), (1, 300)])
+def test_circuit_beyond_the_operation_limit_uses_ancillas(iteration_count, executions):
+    body = QuantumCircuit(33)
+    body.mcx(list(range(30)), 30)
+    circuit = body.copy_empty_like()
+    circuit.for_loop(range(iteration_count), None, body, circuit.qubits, [])
+    with pytest.warns(UserWarning, match="ancillas"):
+        submission = build_submission(circuit, executions=executions)
+    assert parse_source(submission.source).operation_count * executions < 400_000
+
+
+def test_operation_count_estimate_equals_that_of_the_compiler():
+    circuit = QuantumCircuit(3)
+    with circuit.for_loop(range(3)):
+        circuit.h(0)
+        circuit.swap(0, 1)
+    circuit.ccx(0, 1, 2)
+    circuit.crx(0.3, 0, 1)
+    circuit.measure_all()
+    assert estimate_operation_count(circuit) == parse_source(export_circuit(circuit)).operation_count
+
+
+@pytest.mark.parametrize("is_nested", [False, True])
+@pytest.mark.parametrize("names", ["xy", "yx"])
+def test_controlled_gate_gets_the_values_of_mapped_parameters(names, is_nested):
+    parameters = [Parameter("a"), Parameter("b")]
+    body = build_circuit(UnitaryGate(WEAK_RXX))
+    body.rxx(parameters[0] + 2 * parameters[1], 0, 1)
+    gate = body.to_gate(dict(zip(parameters, map(Parameter, names), strict=True)))
+    for control_count in (1, 1) if is_nested else (2,):
+        gate = gate.control(control_count, ctrl_state=0, annotated=False)
+    circuit = build_circuit(gate).assign_parameters({names[0]: 0.1, names[1]: 0.3})
+    assert_equal_up_to_phase(Operator(export_and_load(circuit)).data, add_control(RXXGate(0.70005).to_matrix(), 2, 0))
+
+
+def test_hamiltonian_with_unbound_time_is_refused():
+    with pytest.raises(InvalidInputError, match="unbound time"):
+        export_parameterized(build_circuit(HamiltonianGate(ISING, Parameter("time"))))
+
+
+# Qiskit's syntheses of these states have errors of 1.3e-9 and 1.4.
+ROUNDED_STATE = np.exp(-(np.arange(16) ** 2)) / np.linalg.norm(np.exp(-(np.arange(16) ** 2)))
+WRONG_SIGN_STATE = build_gaussian(3, 100)
+INVERSE_EXPANSIONS = {
+    "annotated": lambda gate: AnnotatedOperation(gate, InverseModifier()),
+    "multiplexers": lambda gate: build_circuit(gate.inverse()).decompose(reps=2),
+    "standard_gates": lambda gate: build_circuit(gate.inverse()).decompose(reps=9),
+    "controlled": lambda gate: build_circuit(gate.inverse()).to_gate().control(annotated=False),
+}
+
+
+def build_round_trip(gate, inverse):
+    """Any controls of `inverse` are in state 1 while it runs."""
+    circuit = QuantumCircuit(inverse.num_qubits)
+    controls = circuit.qubits[gate.num_qubits :]
+    circuit.append(gate, range(gate.num_qubits))
+    for control in controls:
+        circuit.x(control)
+    circuit.append(inverse, controls + circuit.qubits[: gate.num_qubits])
+    for control in controls:
+        circuit.x(control)
+    return circuit
+
+
+@pytest.mark.parametrize("name", INVERSE_EXPANSIONS)
+def test_corrected_state_preparation_cancels_with_its_expanded_inverse(name):
+    gate = StatePreparation(ROUNDED_STATE)
+    circuit = build_round_trip(gate, INVERSE_EXPANSIONS[name](gate))
+    prefix = circuit.copy_empty_like()
+    prefix.u(1, 2, 3, range(4))
+    actual = Statevector(export_and_load(prefix.compose(circuit), 1))
+    assert abs(actual.inner(Statevector(prefix))) == pytest.approx(1, abs=1e-9)
+
+
+@pytest.mark.parametrize(
+    ("gate", "optimization_level"),
+    [(Isometry(state, 0, 0), level) for state in (ROUNDED_STATE, WRONG_SIGN_STATE) for level in (None, 1)]
+    + [(Isometry(WRONG_SIGN_STATE, 1, 0), 2), (UCGate(ROTATIONS), None)],
+)
+def test_replaced_gate_cancels_with_its_inverse(gate, optimization_level):
+    exported = export_and_load(build_round_trip(gate.inverse(), gate), optimization_level)
+    assert_equal_up_to_phase(Operator(exported).data, np.eye(2**gate.num_qubits))
+
+
+@pytest.mark.parametrize("optimization_level", [0, 2])
+@pytest.mark.parametrize("name", INVERSE_EXPANSIONS)
+def test_gate_beside_its_wrong_expansion_is_refused(name, optimization_level):
+    gate = StatePreparation(WRONG_SIGN_STATE)
+    with pytest.raises(InvalidInputError, match="without transpile or decompose"):
+        export_and_load(build_round_trip(gate, INVERSE_EXPANSIONS[name](gate)), optimization_level)
+
+
+def test_gate_beside_the_expansion_of_another_state_is_accepted():
+    other = build_circuit(StatePreparation(random_statevector(8, seed=1)).inverse()).decompose(reps=9)
+    actual = Statevector(export_and_load(build_round_trip(StatePreparation(WRONG_SIGN_STATE), other)))
+    assert_equal_up_to_phase(actual.data, Statevector(WRONG_SIGN_STATE).evolve(other).data)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="transpile also expands each controlled cx")
+def test_gate_beside_its_wrong_expansion_under_two_controls_is_refused():
+    gate = StatePreparation(WRONG_SIGN_STATE)
+    with pytest.raises(InvalidInputError, match="without transpile or decompose"):
+        export_and_load(build_round_trip(gate, gate.inverse().control(2, annotated=False)), 1)
+
+
+def test_transpiled_multiplexer_beside_its_wrong_inverse_is_refused():
+    with pytest.raises(InvalidInputError, match="without transpile or decompose"):
+        export_and_load(build_round_trip(UCGate(ROTATIONS), UCGate(ROTATIONS).inverse()), 2)
+
+
+@pytest.mark.xfail(strict=True, raises=QiskitError, reason="transpile fails to factorize a multiplexer that it keeps")
+def test_transpiled_decomposition_of_an_inverse_state_preparation():
+    amplitudes = build_gaussian(4, 200, 0.3)
+    exported = export_and_load(build_circuit(StatePreparation(amplitudes).inverse()).decompose(), 2)
+    assert Statevector(amplitudes).evolve(exported).probabilities()[0] == pytest.approx(1)
+
+
+class WeakStepGate(Gate):
+    def __init__(self, angle):
+        super().__init__("weak_step", 2, [angle, 0.5])
+
+    def _define(self):
+        self.definition = build_circuit(UnitaryGate(WEAK_RXX))
+        self.definition.rxx(sum(self.params), 0, 1)
+
+
+def test_controlled_subclass_gets_the_value_of_an_expression():
+    circuit = build_circuit(WeakStepGate(2 * Parameter("angle")).control(annotated=False)).assign_parameters([0.1])
+    assert_equal_up_to_phase(Operator(export_and_load(circuit)).data, add_control(RXXGate(0.70005).to_matrix()))

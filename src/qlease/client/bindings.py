@@ -19,24 +19,24 @@ _EMPTY_ROW_CHARACTERS = " \t,;"
 _NUMBER = re.compile(r"[-+]?[\d.,]+([eE][-+]?\d+)?")
 
 
-def load_bindings(circuit: Any, bindings: Any) -> tuple[str, Columns]:
+def load_bindings(circuit: Any, bindings: Any, executions: int = 1) -> tuple[str, Columns]:
     """Return the source of `circuit`, and `bindings` by the names of its inputs."""
     if isinstance(bindings, str | os.PathLike):
         bindings = _read_bindings_file(Path(bindings))
     if hasattr(circuit, "assign_parameters"):
         from qlease.client.qiskit_source import order_registers
 
-        return export_with_bindings(order_registers(circuit), bindings)
+        return export_with_bindings(order_registers(circuit), bindings, executions)
     if not hasattr(bindings, "items"):
         raise InvalidInputError(f"bindings must map the name of each input to its values, not {bindings!r:.60}")
     return load_source(circuit), {str(name): _convert_column(str(name), values) for name, values in bindings.items()}
 
 
-def export_with_bindings(circuit: Any, bindings: Any) -> tuple[str, Columns]:
+def export_with_bindings(circuit: Any, bindings: Any, executions: int = 1) -> tuple[str, Columns]:
     """Return the source of a Qiskit circuit, and the values of its parameters by the names of the inputs."""
     from qlease.client.qiskit_source import export_parameterized
 
-    source, input_names = export_parameterized(circuit)
+    source, input_names = export_parameterized(circuit, executions)
     columns = order_parameter_values(circuit, bindings)
     if not input_names:
         raise InvalidInputError("no gate of the circuit has a parameter, so there is nothing to bind")

@@ -23,7 +23,7 @@ from qlease.client.qiskit_parameters import bind_parameters
 from qlease.client.qiskit_result import ResultFormat
 from qlease.client.qiskit_source import build_target, convert_qiskit_errors, export_circuit
 from qlease.client.submission_group import SubmissionGroup
-from qlease.client.submissions import build_submission
+from qlease.client.submissions import build_submission, get_executions
 from qlease.model.batch import MAX_POINTS, BatchStatus, combine_states
 from qlease.model.errors import InvalidInputError, QleaseError
 from qlease.model.program import FINAL_STATES, ProgramStatus, Submission
@@ -166,7 +166,7 @@ class QleaseBackend(BackendV2):  # type: ignore[misc]
                 "name": name,
                 "shots": sweep.shots,
             }
-            for submission in _build_submissions(sweep):
+            for submission in _build_submissions(sweep, get_executions(fields)):
                 requests.append(_Request(index, build_submission(submission, seed=seed, **fields)))
                 seed = None if seed is None else int(seed) + _count_points(submission)
         group, submissions = group or SubmissionGroup(), [item.submission for item in requests]
@@ -279,17 +279,22 @@ def _list_sweeps(
     return sweeps
 
 
-def _build_submissions(sweep: CircuitSweep) -> list[Submission]:
+def _build_submissions(sweep: CircuitSweep, executions: int = 1) -> list[Submission]:
     """Return batches if the circuit can be exported with its parameters, and otherwise one program for each point."""
     circuit, values = sweep.circuit, sweep.values
     if len(values) > 1 and values.size:
         with suppress(InvalidInputError):
             starts = range(0, len(values), MAX_POINTS)
-            exports = (export_with_bindings(circuit, values[start : start + MAX_POINTS]) for start in starts)
+            exports = (
+                export_with_bindings(circuit, values[start : start + MAX_POINTS], executions) for start in starts
+            )
             return [Submission(source, bindings=columns) for source, columns in exports]
     points = (dict(zip(circuit.parameters, row, strict=True)) for row in values.tolist())
     with convert_qiskit_errors(circuit):
-        return [Submission(export_circuit(bind_parameters(circuit, point) if point else circuit)) for point in points]
+        return [
+            Submission(export_circuit(bind_parameters(circuit, point) if point else circuit, executions))
+            for point in points
+        ]
 
 
 def _count_points(submission: Submission) -> int:

@@ -4,11 +4,21 @@
 """
 
 import itertools
+from collections.abc import Set
 from typing import Any
 
 import scipy.sparse
 from qiskit import QuantumCircuit
-from qiskit.circuit import AnnotatedOperation, CircuitInstruction, ControlledGate, Gate, Instruction, PowerModifier
+from qiskit.circuit import (
+    AnnotatedOperation,
+    Barrier,
+    CircuitInstruction,
+    ControlledGate,
+    Gate,
+    Instruction,
+    PowerModifier,
+    Reset,
+)
 from qiskit.circuit.library import (
     Initialize,
     MCMTGate,
@@ -20,24 +30,46 @@ from qiskit.circuit.library import (
 from qiskit.quantum_info import Operator, SparseObservable, SparsePauliOp
 from qiskit.synthesis import LieTrotter, MatrixExponential
 
+from qlease.client.qiskit_base_gates import find_base_bindings, redefine_base_gate
 from qlease.client.qiskit_blocks import append_circuit
-from qlease.client.qiskit_matrices import match_matrix_operation
+from qlease.client.qiskit_expansions import ExpansionTracker
 from qlease.model.errors import InvalidInputError
 
 _STANDARD_NAMES = tuple(get_standard_gate_name_mapping())
 
 
-def inline_definitions(circuit: QuantumCircuit) -> QuantumCircuit:
+def inline_definitions(circuit: QuantumCircuit, is_initially_zero: bool = False) -> QuantumCircuit:
     """Return a copy with only Qiskit's own operations and those that have no definition, and without matrices."""
-    result = circuit.copy_empty_like()
+    zero_indices = set(range(circuit.num_qubits if is_initially_zero else 0))
+    tracker = ExpansionTracker()
+    result = _inline_circuit(circuit, tracker, zero_indices)
+    if originals := tracker.find_originals():
+        tracker = ExpansionTracker(originals)
+        result = _inline_circuit(circuit, tracker, zero_indices)
+    tracker.check_standard_gates()
+    return result
+
+
+def _inline_circuit(
+    circuit: QuantumCircuit, tracker: ExpansionTracker, zero_indices: Set[int] = frozenset()
+) -> QuantumCircuit:
+    """The qubits at `zero_indices` are in state 0 at the start of `circuit`."""
+    tracker.record_circuit(circuit)
+    result, zero_qubits = circuit.copy_empty_like(), {circuit.qubits[index] for index in zero_indices}
     for instruction in circuit.data:
+        zero_operands = {index for index, qubit in enumerate(instruction.qubits) if qubit in zero_qubits}
+        zero_qubits.difference_update(instruction.qubits)
         if not instruction.is_standard_gate():
             operation = instruction.operation
-            if instruction.is_control_flow():
-                operation = operation.replace_blocks(list(map(inline_definitions, operation.blocks)))
+            if isinstance(operation, Reset):
+                zero_qubits.update(instruction.qubits)
+            elif isinstance(operation, Barrier):
+                zero_qubits.update(instruction.qubits[index] for index in zero_operands)
+            elif instruction.is_control_flow():
+                operation = operation.replace_blocks([_inline_circuit(block, tracker) for block in operation.blocks])
             elif isinstance(operation, AnnotatedOperation):
-                operation = _inline_annotated_operation(operation)
-            elif (definition := _build_definition(operation)) is not None:
+                operation = _inline_annotated_operation(operation, tracker)
+            elif (definition := _build_definition(operation, tracker, zero_operands)) is not None:
                 append_circuit(result, definition, instruction.qubits, instruction.clbits)
                 continue
             elif isinstance(operation, PauliEvolutionGate):
@@ -47,14 +79,14 @@ def inline_definitions(circuit: QuantumCircuit) -> QuantumCircuit:
     return result
 
 
-def _build_definition(operation: Any) -> QuantumCircuit | None:
+def _build_definition(operation: Any, tracker: ExpansionTracker, zero_indices: Set[int]) -> QuantumCircuit | None:
     """Return the inlined circuit that replaces `operation`, or None to keep it."""
-    if matrix_operation := match_matrix_operation(operation):
-        return matrix_operation.synthesize_circuit()
-    if isinstance(operation, ControlledGate) and _has_inexact_definition(operation.base_gate):
-        return _rebuild_controlled_gate(operation)
+    if matrix_operation := tracker.match_operation(operation):
+        return matrix_operation.synthesize_circuit(zero_indices)
+    if isinstance(operation, ControlledGate) and _has_inexact_definition(operation.base_gate, tracker):
+        return _rebuild_controlled_gate(operation, tracker)
     if _needs_inlining(operation):
-        return inline_definitions(operation.definition)
+        return _inline_circuit(operation.definition, tracker, zero_indices)
     return None
 
 
@@ -64,30 +96,32 @@ def _needs_inlining(operation: Any) -> bool:
     return isinstance(operation, Initialize | StatePreparation) or _is_user_defined(operation)
 
 
-def _has_inexact_definition(operation: Any) -> bool:
+def _has_inexact_definition(operation: Any, tracker: ExpansionTracker) -> bool:
     """Return whether Qiskit's recursive expansion of `operation` has an inexact synthesis of a matrix."""
-    if matrix_operation := match_matrix_operation(operation):
+    if matrix_operation := tracker.match_operation(operation):
         return not matrix_operation.has_exact_definition()
     if isinstance(operation, ControlledGate):
-        return _has_inexact_definition(operation.base_gate)
+        return _has_inexact_definition(operation.base_gate, tracker)
     if isinstance(operation, AnnotatedOperation):
-        return _has_inexact_definition(operation.base_op)
+        return _has_inexact_definition(operation.base_op, tracker)
     return _needs_inlining(operation) and any(
-        not item.is_standard_gate() and _has_inexact_definition(item.operation) for item in operation.definition.data
+        not item.is_standard_gate() and _has_inexact_definition(item.operation, tracker)
+        for item in operation.definition.data
     )
 
 
-def _rebuild_controlled_gate(gate: ControlledGate) -> QuantumCircuit:
+def _rebuild_controlled_gate(gate: ControlledGate, tracker: ExpansionTracker) -> QuantumCircuit:
     """Return a replacement for the definition that `Gate.control` has derived from that of `gate.base_gate`."""
-    base_circuit = _inline_operation(gate.base_gate)
+    gate = redefine_base_gate(gate)
+    base_circuit = _inline_operation(gate.base_gate, tracker)
     control_count, target_count = gate.num_ctrl_qubits, base_circuit.num_qubits
-    # `assign_parameters` does not update the definition of `base_gate`.
-    has_stale_parameters = base_circuit.parameters and list(base_circuit.parameters) != gate.params
-    if has_stale_parameters or not (isinstance(gate, MCMTGate) or control_count + target_count == gate.num_qubits):
+    bindings = find_base_bindings(gate, list(base_circuit.parameters))
+    if bindings is None or not (isinstance(gate, MCMTGate) or control_count + target_count == gate.num_qubits):
         raise InvalidInputError(
             f"controlled gate {gate.name[:80]!r} contains a matrix or state whose synthesis by Qiskit is inexact, and "
             "its base_gate does not determine it; build it with control(annotated=True)"
         )
+    base_circuit.assign_parameters(bindings, inplace=True)
     controlled = base_circuit.to_gate().control(control_count, ctrl_state=gate.ctrl_state, annotated=False)
     circuit = QuantumCircuit(gate.num_qubits)
     for start in range(control_count, gate.num_qubits, target_count):
@@ -106,29 +140,29 @@ def _is_user_defined(operation: Any) -> bool:
     return (not is_library_class or operation.name in _STANDARD_NAMES) and operation.definition is not None
 
 
-def _inline_operation(operation: Any) -> QuantumCircuit:
+def _inline_operation(operation: Any, tracker: ExpansionTracker) -> QuantumCircuit:
     circuit = QuantumCircuit(operation.num_qubits)
     circuit.append(operation, circuit.qubits)
-    return inline_definitions(circuit)
+    return _inline_circuit(circuit, tracker)
 
 
-def _inline_annotated_operation(operation: AnnotatedOperation) -> AnnotatedOperation:
-    base_operation, modifiers = _inline_base_operation(operation.base_op), []
+def _inline_annotated_operation(operation: AnnotatedOperation, tracker: ExpansionTracker) -> AnnotatedOperation:
+    base_operation, modifiers = _inline_base_operation(operation.base_op, tracker), []
     for modifier in operation.modifiers:
         modifiers.append(modifier)
         # Only the matrix defines a fractional power.
         if (
             isinstance(modifier, PowerModifier)
             and modifier.power % 1
-            and not _inline_operation(base_operation).parameters
+            and not _inline_operation(base_operation, ExpansionTracker()).parameters
         ):
             matrix = Operator(AnnotatedOperation(base_operation, modifiers))
-            base_operation, modifiers = _inline_base_operation(UnitaryGate(matrix)), []
+            base_operation, modifiers = _inline_base_operation(UnitaryGate(matrix), tracker), []
     return AnnotatedOperation(base_operation, modifiers)
 
 
-def _inline_base_operation(operation: Any) -> Any:
-    inlined = _inline_operation(operation)
+def _inline_base_operation(operation: Any, tracker: ExpansionTracker) -> Any:
+    inlined = _inline_operation(operation, tracker)
     if len(inlined) == 1 and inlined.data[0].qubits == tuple(inlined.qubits) and inlined.global_phase == 0:
         return inlined.data[0].operation
     gate = Gate("inlined_definition", operation.num_qubits, list(inlined.parameters))

@@ -1,14 +1,22 @@
 """Synthesizes the Qiskit operations that a matrix or a vector defines."""
 
+from collections.abc import Set
 from typing import Any, NamedTuple
 
 import numpy as np
 from qiskit import QuantumCircuit
-from qiskit.circuit import ControlledGate
+from qiskit.circuit import ControlledGate, Instruction
 from qiskit.circuit.library import HamiltonianGate, Initialize, Isometry, StatePreparation, UCGate, UnitaryGate
 
-from qlease.compiler.gates.checked_synthesis import build_if_exact, synthesize_blocks, synthesize_unitary
+from qlease.compiler.gates.checked_synthesis import (
+    build_if_exact,
+    build_standard_gates,
+    synthesize_blocks,
+    synthesize_unitary,
+)
 from qlease.compiler.gates.factor import Matrix
+from qlease.compiler.gates.isometries import count_index_bits
+from qlease.model.errors import InvalidInputError
 
 # A target has these, so that `transpile` does not replace them by an unchecked synthesis.
 MATRIX_OPERATION_TYPES = {
@@ -17,6 +25,7 @@ MATRIX_OPERATION_TYPES = {
     "state_preparation": StatePreparation,
     "state_preparation_dg": StatePreparation,
     "isometry": Isometry,
+    "isometry_dg": Instruction,
     "multiplexer": UCGate,
 } | dict.fromkeys(("c-unitary", "cstate_preparation", "cstate_preparation_dg", "cmultiplexer"), ControlledGate)
 # `UnitaryGate.control` builds the whole matrix, so a wider gate has its controls from `ControlledGate.control`.
@@ -30,20 +39,25 @@ class MatrixOperation(NamedTuple):
     blocks: Matrix
     operand_indices: list[int]
     is_inverse: bool = False
+    up_to_diagonal: bool = False
 
-    def synthesize_circuit(self) -> QuantumCircuit:
+    def synthesize_circuit(self, zero_indices: Set[int]) -> QuantumCircuit:
+        """Return standard gates, given that the operands at `zero_indices` are in state 0."""
         if isinstance(self.operation, UnitaryGate | HamiltonianGate):
             # `definition` would compute the circuit's whole matrix.
             return synthesize_unitary(self.blocks[0])
-        circuit = synthesize_blocks(self.blocks, self._reorder_definition, self._is_up_to_diagonal())
+        output_count, input_count = map(count_index_bits, self.blocks.shape[1:])
+        has_specified_input = not self.is_inverse and zero_indices >= set(range(input_count, output_count))
+        circuit = synthesize_blocks(self.blocks, self._reorder_definition, self.up_to_diagonal, has_specified_input)
         circuit = QuantumCircuit(self.operation.num_qubits).compose(circuit, self.operand_indices[: circuit.num_qubits])
         return circuit.inverse() if self.is_inverse else circuit
 
     def has_exact_definition(self) -> bool:
-        return build_if_exact(self.blocks, self._reorder_definition, self._is_up_to_diagonal()) is not None
+        return build_if_exact(self.blocks, self._reorder_definition, self.up_to_diagonal) is not None
 
-    def _is_up_to_diagonal(self) -> bool:
-        return isinstance(self.operation, UCGate) and bool(self.operation.up_to_diagonal)
+    def expand_definition(self) -> QuantumCircuit | None:
+        """Return Qiskit's standard gates for `blocks`, or None if its synthesis raises."""
+        return build_standard_gates(self._reorder_definition)
 
     def _reorder_definition(self) -> QuantumCircuit:
         """Return Qiskit's circuit for `blocks`."""
@@ -55,6 +69,11 @@ def match_matrix_operation(operation: Any) -> MatrixOperation | None:
     """Return None unless Qiskit computes the definition of `operation` by a numerical factorization."""
     indices = list(range(operation.num_qubits))
     match operation:
+        case HamiltonianGate() if operation.is_parameterized():
+            raise InvalidInputError(
+                f"a HamiltonianGate has the unbound time {str(operation.params[1])[:80]}, but its synthesis needs a "
+                "matrix; submit each point with assign_parameters"
+            )
         case UnitaryGate() | HamiltonianGate():
             return MatrixOperation(operation, operation.to_matrix()[None], indices)
         case Isometry():
@@ -66,7 +85,9 @@ def match_matrix_operation(operation: Any) -> MatrixOperation | None:
             is_simplified, offsets = operation.simp_contr
             if is_simplified:
                 indices.sort(key=lambda index: index > 0 and operation.num_qubits - index not in offsets)
-            return MatrixOperation(operation, np.array(operation.params), indices)
+            return MatrixOperation(
+                operation, np.array(operation.params), indices, up_to_diagonal=bool(operation.up_to_diagonal)
+            )
         case ControlledGate(base_gate=UnitaryGate() as base_gate, num_ctrl_qubits=control_count):
             if control_count + base_gate.num_qubits == len(indices) <= _MAX_CONTROLLED_UNITARY_QUBITS:
                 blocks = np.tile(np.eye(2**base_gate.num_qubits, dtype=complex), (2**control_count, 1, 1))

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import re
+import warnings
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -34,8 +35,10 @@ from qlease.client.qiskit_expressions import map_expressions
 from qlease.client.qiskit_matrices import MATRIX_OPERATION_TYPES
 from qlease.client.qiskit_parameters import bind_loop_parameters
 from qlease.client.qiskit_scopes import rename_local_variables
-from qlease.compiler.limits import MAX_LOOP_ITERATIONS
+from qlease.client.qiskit_sizes import estimate_operation_count
+from qlease.compiler.limits import MAX_LOOP_ITERATIONS, MAX_OPERATIONS
 from qlease.model.errors import InvalidInputError
+from qlease.model.program import MAX_TOTAL_OPERATIONS
 
 _JUMP_TYPES = (BreakLoopOp, ContinueLoopOp)
 _NON_GATE_TYPES = (Measure, Reset, Barrier, Delay, Store, *_JUMP_TYPES)
@@ -53,20 +56,20 @@ def convert_qiskit_errors(circuit: QuantumCircuit) -> Iterator[None]:
         raise InvalidInputError(f"cannot export circuit {circuit.name!r} as OpenQASM 3: {error.message}") from error
 
 
-def export_circuit(circuit: QuantumCircuit) -> str:
+def export_circuit(circuit: QuantumCircuit, executions: int = 1) -> str:
     """Return OpenQASM 3 with the qubits in the order of `circuit.qubits`. No gate is optimized away."""
     if circuit.parameters:
         names = ", ".join(parameter.name for parameter in circuit.parameters)
         raise InvalidInputError(f"the circuit has unbound parameters ({names[:200]}); call assign_parameters first")
-    return export_parameterized(circuit)[0]
+    return export_parameterized(circuit, executions)[0]
 
 
-def export_parameterized(circuit: QuantumCircuit) -> tuple[str, dict[str, str]]:
+def export_parameterized(circuit: QuantumCircuit, executions: int = 1) -> tuple[str, dict[str, str]]:
     """Return OpenQASM 3 with an `input` for each parameter that has an effect, and its name by the parameter's."""
     with convert_qiskit_errors(circuit):
         circuit = _normalize_registers(circuit)
         if _has_instruction(circuit, lambda item: _needs_synthesis(item) or _is_variable_delay(item)):
-            circuit = _synthesize_gates(circuit)
+            circuit = _synthesize_gates(circuit, executions)
             if _has_instruction(circuit, _is_variable_delay):
                 raise InvalidInputError(
                     f"a delay of circuit {circuit.name!r} depends on a parameter, but the points of a batch have equal "
@@ -111,9 +114,9 @@ def build_target(**other_types: type) -> Target:
     return target
 
 
-def _synthesize_gates(circuit: QuantumCircuit) -> QuantumCircuit:
+def _synthesize_gates(circuit: QuantumCircuit, executions: int) -> QuantumCircuit:
     """Return `circuit` in standard gates."""
-    inlined = inline_definitions(bind_loop_parameters(circuit))
+    inlined = inline_definitions(bind_loop_parameters(circuit), is_initially_zero=True)
     # The transpiler does not order a jump relative to the stores of variables.
     if _has_instruction(inlined, lambda item: isinstance(item.operation, _JUMP_TYPES)):
         if _has_instruction(inlined, _needs_synthesis):
@@ -127,7 +130,23 @@ def _synthesize_gates(circuit: QuantumCircuit) -> QuantumCircuit:
     # This stage converts delays to one unit, which fails without the testbed's `dt`.
     pass_manager.scheduling = None
     # The synthesis of a library gate can contain matrices.
-    return inline_definitions(pass_manager.run(_synthesize_on_operands(inlined, pass_manager.translation)))
+    on_operands = inline_definitions(pass_manager.run(_synthesize_on_operands(inlined, pass_manager.translation)))
+    if _is_within_limits(on_operands, executions):
+        return on_operands
+    with_ancillas = inline_definitions(pass_manager.run(inlined))
+    if not _is_within_limits(with_ancillas, executions):
+        return on_operands
+    warnings.warn(
+        f"gates such as mcx of circuit {circuit.name!r} use other qubits as ancillas, in any part of the partition, "
+        f"because it would otherwise exceed the limit on operations with executions={executions}",
+        stacklevel=2,
+    )
+    return with_ancillas
+
+
+def _is_within_limits(circuit: QuantumCircuit, executions: int) -> bool:
+    operation_count = estimate_operation_count(circuit)
+    return operation_count <= MAX_OPERATIONS and operation_count * executions <= MAX_TOTAL_OPERATIONS
 
 
 def _synthesize_on_operands(circuit: QuantumCircuit, synthesis: PassManager) -> QuantumCircuit:

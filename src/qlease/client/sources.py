@@ -36,7 +36,7 @@ def decode_text(data: bytes, origin: str) -> str:
         raise InvalidInputError(f"{origin} is not UTF-8 text: invalid byte at offset {error.start}") from error
 
 
-def load_source(circuit: CircuitInput) -> str:
+def load_source(circuit: CircuitInput, executions: int = 1) -> str:
     """Return the source text of `circuit`. Qiskit is imported only for its own objects."""
     if isinstance(circuit, os.PathLike) or (isinstance(circuit, str) and _is_path(circuit)):
         return read_text_file(circuit)
@@ -46,7 +46,7 @@ def load_source(circuit: CircuitInput) -> str:
     if ("qiskit", "QuantumCircuit") in classes:
         from qlease.client.qiskit_source import export_circuit, order_registers
 
-        return export_circuit(order_registers(circuit))
+        return export_circuit(order_registers(circuit), executions)
     if ("stim", "Circuit") in classes:
         return "\n".join(_format_stim_lines(circuit))
     raise InvalidInputError(

@@ -1,6 +1,7 @@
 """Builds the body of a submission from a circuit and keyword options."""
 
 import math
+import numbers
 import os
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, TypeAlias, TypedDict, Unpack
@@ -31,6 +32,11 @@ class SubmissionOptions(TypedDict, total=False):
     name: str | None
 
 
+def get_executions(options: Mapping[str, Any]) -> int:
+    """Return 1 for a value that `build_submission` refuses."""
+    return int(value) if isinstance(value := options.get("executions"), numbers.Integral) else 1
+
+
 def build_submission(circuit: "CircuitInput | Submission", **options: Unpack[SubmissionOptions]) -> Submission:
     """Return the request body for `circuit`. `options` replace the fields of a `Submission`."""
     check_keys(options, Submission.__struct_fields__, "invalid submission")
@@ -38,7 +44,7 @@ def build_submission(circuit: "CircuitInput | Submission", **options: Unpack[Sub
         options["partition"] = load_partition(partition)
     if isinstance(deadline_s := options.get("deadline_s"), float) and not math.isfinite(deadline_s):
         raise InvalidInputError(f"deadline_s must be finite, not {deadline_s}")
-    base = circuit if isinstance(circuit, Submission) else Submission(load_source(circuit))
+    base = circuit if isinstance(circuit, Submission) else Submission(load_source(circuit, get_executions(options)))
     try:
         fields = msgspec.structs.asdict(base) | msgspec.to_builtins(options, enc_hook=convert_number)
         return msgspec.convert(fields, Submission)
@@ -51,7 +57,9 @@ def build_batch_submission(
 ) -> Submission:
     """Return the request body of a batch. Without `bindings`, `circuit` must be a `Submission` that has them."""
     if bindings is not None:
-        source, columns = load_bindings(circuit.source if isinstance(circuit, Submission) else circuit, bindings)
+        source, columns = load_bindings(
+            circuit.source if isinstance(circuit, Submission) else circuit, bindings, get_executions(options)
+        )
         base = circuit if isinstance(circuit, Submission) else Submission(source)
         circuit = msgspec.structs.replace(base, bindings=columns)
     submission = build_submission(circuit, **options)

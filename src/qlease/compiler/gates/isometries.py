@@ -27,6 +27,23 @@ def decompose_isometry(blocks: Matrix) -> QuantumCircuit:
     return circuit
 
 
+def decompose_minimal_rotation(columns: Matrix) -> QuantumCircuit:
+    """Return a circuit whose matrix starts with `columns`, and is about as near to the identity as they are.
+
+    It is a unitary on the input qubits and two Householder reflections, which cancel outside the rotation's planes.
+    """
+    row_count, column_count = columns.shape
+    input_unitary = scipy.linalg.polar(columns[:column_count])[0]
+    bisectors = np.linalg.qr(np.eye(row_count, column_count) + columns @ input_unitary.conj().T)[0]
+    basis_change = decompose_isometry(bisectors[None])
+    reflection, circuit = QuantumCircuit(basis_change.num_qubits), QuantumCircuit(basis_change.num_qubits)
+    _append_diagonal(reflection, np.pi * (np.arange(row_count) < column_count), list(range(circuit.num_qubits)))
+    _append_isometry(circuit, input_unitary[None], list(range(count_index_bits(column_count))))
+    for factor in (reflection, basis_change.inverse(), reflection, basis_change):
+        circuit.compose(factor, inplace=True)
+    return circuit
+
+
 def _append_isometry(circuit: QuantumCircuit, blocks: Matrix, qubits: list[int]) -> None:
     block_count, row_count, column_count = blocks.shape
     if row_count == 1:
