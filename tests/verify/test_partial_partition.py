@@ -89,6 +89,15 @@ def test_catalog_serves_gateways_that_cannot_reach_its_leader():
     assert job.status.state == "completed"
 
 
+@pytest.mark.parametrize("follower", [f"ledger-0-c{index}" for index in range(1, 5)])
+def test_gateways_leave_a_proxy_that_hears_the_leader_but_cannot_send_to_it(follower):
+    (cluster := create_cluster(coordinator_count=5)).wait_until_ready()
+    cluster.simulator.partition_network([follower, *cluster.layout.list_gateways()], ["ledger-0-c0"], is_one_way=True)
+    job = submit_mirror_program(cluster)
+    assert cluster.run_until_done(15 * SECOND)
+    assert job.status.state == "completed"
+
+
 @pytest.mark.parametrize("is_one_way", [False, True])
 @pytest.mark.parametrize("coordinators", list(itertools.combinations(range(5), 2)))
 def test_corrections_reach_a_worker_that_has_lost_two_relays(coordinators, is_one_way):

@@ -84,6 +84,7 @@ class _Call:
     retry_interval_ns: int = FIRST_RETRY_NS
     wake_ns: int = 0
     is_redirected: bool = False
+    target: str = ""
 
 
 def compute_probe_interval_ns(election_timeout_ms: float) -> int:
@@ -216,7 +217,7 @@ class RequestClient:
         if call.group.proxied_leader:
             payload = encode_forwarded(self._environment.name, payload)
         self._environment.send(call.group.target, payload)
-        call.is_redirected = False
+        call.is_redirected, call.target = False, call.group.target
         delay_ns = wait_ms * MILLISECOND + call.retry_interval_ns + len(payload) * RETRY_NS_PER_BYTE
         self._schedule_retry(call, now_ns + delay_ns)
 
@@ -225,6 +226,8 @@ class RequestClient:
         heapq.heappush(self._timers, (call.wake_ns, call.id))
 
     def _retry_call(self, call: _Call, now_ns: int) -> None:
+        if call.group.proxied_leader and call.target == call.group.target:
+            self._rotate_proxy(call.group, now_ns)
         if now_ns < call.started_ns + call.timeout_ns:
             call.retry_interval_ns = min(2 * call.retry_interval_ns, MAX_RETRY_NS)
             self._send_call(call, now_ns)
@@ -302,6 +305,15 @@ class RequestClient:
         has_changed = (group.target, group.proxied_leader, group.term) != (follower, leader, term)
         group.target, group.proxied_leader, group.term, group.proxy_ns = follower, leader, term, now_ns
         self._resend_calls(group, has_changed)
+
+    def _rotate_proxy(self, group: _Group, now_ns: int) -> None:
+        """Take the next follower that names the leader. One that hears the leader may be unable to send to it."""
+        index = group.replicas.index(group.target)
+        for name in (*group.replicas[index + 1 :], *group.replicas[:index]):
+            time_ns, answer = group.probe_answers.get(name, (0, None))
+            if answer and answer.leader == group.proxied_leader != name and now_ns - time_ns <= MISSING_REPLICA_NS:
+                group.target, group.proxy_ns = name, now_ns
+                return
 
     def _resend_calls(self, group: _Group, has_changed: bool) -> None:
         now_ns = self._environment.read_clock()
