@@ -17,4 +17,7 @@ The readings below come from each seed's terms, leaders and holders of copies. N
 The limit of 1.04 s has room for one timeout and one election. Most of these cases need more steps, or slower ones. Keeping copies until their shard has listed them
 would fix seed 6003473, but relays do not learn that, and it was not attempted.
 
+Of seeds 7000000 to 7019999, at 87b9f97, 11 broke P5, with pairs that were live for up to 3.7 s: 7001019, 7001043, 7006904, 7007315, 7007656, 7010015, 7012504, 7015205, 7016161, 7018504 and 7018755.
+They were not examined. One more showed [a proxy that could not reach its leader](bug-proxy-could-not-reach-leader.md), and none broke another promise.
+
 Test: `tests/verify/test_open_seeds.py`.
