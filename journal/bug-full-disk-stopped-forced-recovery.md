@@ -8,4 +8,4 @@ Such a replica cannot store a vote, so the command now skips it. If it alone has
 My first version relied on `rejects_writes`, and the real case still failed: a replica without a leader has not tried to write. The second also read its free space, and another model broke that by exhausting the inodes.
 It also ignored the logs of voters, and reported success without a writable majority. The command now tries a write in each local directory.
 
-Tests: `test_forced_recovery_skips_an_unwritable_replica_unless_its_group_needs_it` and the next.
+Tests: `test_forced_recovery_skips_an_unwritable_replica_unless_its_group_needs_it` and the next two.

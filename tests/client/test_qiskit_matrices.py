@@ -340,6 +340,28 @@ def test_gate_beside_its_wrong_expansion_under_two_controls_is_refused():
         export_and_load(build_round_trip(gate, gate.inverse().control(2, annotated=False)), 1)
 
 
+@pytest.mark.parametrize("control_count", [0, 1])
+def test_gate_beside_the_matrix_of_its_wrong_expansion_is_refused(control_count):
+    gate = StatePreparation(WRONG_SIGN_STATE)
+    inverse = gate.power(-1).control(control_count, annotated=False) if control_count else gate.power(-1)
+    with pytest.raises(InvalidInputError, match="UnitaryGate"):
+        export_and_load(build_round_trip(gate, inverse))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only cx and ccx gates are traced")
+def test_gate_beside_its_wrong_expansion_in_another_basis_is_refused():
+    gate = StatePreparation(WRONG_SIGN_STATE)
+    inverse = transpile(build_circuit(gate.inverse()), basis_gates=["cz", "rz", "sx"], optimization_level=1)
+    with pytest.raises(InvalidInputError, match="without transpile or decompose"):
+        export_and_load(build_round_trip(gate, inverse))
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="ccx gates are compared only by their controls")
+def test_gate_beside_a_controlled_preparation_of_another_state_is_accepted():
+    other = StatePreparation(random_statevector(8, seed=1)).control(1, annotated=False)
+    assert export_and_load(build_round_trip(StatePreparation(WRONG_SIGN_STATE), other)).num_qubits == 4
+
+
 def test_transpiled_multiplexer_beside_its_wrong_inverse_is_refused():
     with pytest.raises(InvalidInputError, match="without transpile or decompose"):
         export_and_load(build_round_trip(UCGate(ROTATIONS), UCGate(ROTATIONS).inverse()), 2)

@@ -81,6 +81,21 @@ def test_forced_recovery_skips_an_unwritable_replica_unless_its_group_needs_it(
     assert (forced_names, unwritable_names) == expected
 
 
+@pytest.mark.parametrize(("local_names", "rejects_writes", "free_disk_bytes"), [("abc", True, 1), ("bc", False, 0)])
+def test_forced_recovery_believes_the_status_of_a_full_disk(
+    monkeypatch, tmp_path, local_names, rejects_writes, free_disk_bytes
+):
+    statuses = {"a": build_status((1, 9)), "b": build_status((1, 9)), "c": build_status((1, 5))}
+    statuses["a"].storage = StorageStatus(0, 0, False, rejects_writes, best_end=(1, 9))
+    statuses["a"].free_disk_bytes = free_disk_bytes
+    cluster = build_cluster(monkeypatch, tmp_path, [list("abc")], statuses, local_names)
+    assert maintenance.force_recovery(cluster) == ["b", "c"]
+    del statuses["b"]
+    monkeypatch.setattr("qlease.cli.maintenance.open_handle", lambda _: cluster)
+    with pytest.raises(ConflictError, match=r"groups of a were skipped.*disks reject writes"):
+        force_cluster_recovery(tmp_path, accepts_data_loss=True)
+
+
 def test_failed_request_of_a_forced_recovery_leaves_no_marker(tmp_path, monkeypatch):
     def create_empty_file(path, _text):
         path.touch()

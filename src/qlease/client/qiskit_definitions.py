@@ -47,6 +47,7 @@ def inline_definitions(circuit: QuantumCircuit, is_initially_zero: bool = False)
         tracker = ExpansionTracker(originals)
         result = _inline_circuit(circuit, tracker, zero_indices)
     tracker.check_standard_gates()
+    tracker.check_unitary_gates()
     return result
 
 

@@ -41,11 +41,13 @@ class ExpansionTracker:
         self._originals = originals
         self._matrix_operations: dict[tuple[str, bytes], MatrixOperation] = {}
         self._has_named_expansion = False
+        self._max_unitary_width = 0
         self._circuits: list[QuantumCircuit] = []
 
     def match_operation(self, operation: Any) -> MatrixOperation | None:
         """Return the matrix of `operation`, or that of the original whose expansion or inverse expansion it is."""
         if matched := match_matrix_operation(operation):
+            self._max_unitary_width = max(self._max_unitary_width, _get_unitary_width(operation))
             # Qiskit's synthesis of an uncontrolled unitary does not use `UCGate`, and has only rounding errors.
             if not isinstance(operation, UnitaryGate | HamiltonianGate):
                 key = repr((operation.name, matched.blocks.shape, matched[2:])), matched.blocks.tobytes()
@@ -68,6 +70,19 @@ class ExpansionTracker:
         """Return the inexact expansions that a recorded operation without a matrix may equal."""
         expansions = self._expand_operations() if self._has_named_expansion else ()
         return [item for item in expansions if not item.original.has_exact_definition()]
+
+    def check_unitary_gates(self) -> None:
+        """`Gate.power` and `Operator` multiply out a wrong expansion, and the resulting matrix does not show that."""
+        for original in self._matrix_operations.values():
+            if original.operation.num_qubits > self._max_unitary_width or _get_unitary_width(original.operation):
+                continue
+            circuit = original.expand_definition()
+            if circuit is not None and not is_approximation(circuit, original.blocks, original.up_to_diagonal):
+                raise InvalidInputError(
+                    f"Qiskit's synthesis of {original.operation.name[:80]!r} differs from its matrix or state, and the "
+                    "circuit has a UnitaryGate that power() or Operator may have computed from that synthesis; use "
+                    "repeat() and inverse() instead, or give that gate as an exact UnitaryGate too"
+                )
 
     def check_standard_gates(self) -> None:
         """Refuse a circuit that has an operation, and also its wrong expansion in gates that cannot be replaced."""
@@ -101,6 +116,12 @@ class ExpansionTracker:
         for original in self._matrix_operations.values():
             if (circuit := original.expand_definition()) is not None:
                 yield Expansion(original, circuit)
+
+
+def _get_unitary_width(operation: Any) -> int:
+    """Return the number of targets of a `UnitaryGate`, with or without controls, and 0 for any other operation."""
+    base_gate = getattr(operation, "base_gate", operation)
+    return base_gate.num_qubits if isinstance(base_gate, UnitaryGate) else 0
 
 
 def _remove_final_diagonal(original: MatrixOperation, circuit: QuantumCircuit) -> QuantumCircuit:
