@@ -43,4 +43,7 @@ and from 60 to 315 us for `pinned`, and their resident memory from 38 MiB to bet
 
 `adjacent` lost 9%, which is what the simulator had shown for letting light users go first. `adjacent` and `mixed` therefore miss the targets that 0.5.0 met in these runs.
 
+At ac48d06, all five experiments passed in one run each on 32 idle cores, `failover` with two trials. The peak was 75,074/s, light users were slowed 1.65 times, and the worst recovery took 279 ms.
+`duplicate-consumption` audited 6.7 million pairs through 20 failovers at over 68,000 reservations/s, without a violation.
+
 [The record database's journal](bug-damaged-record-store.md#cost) has the disk space and the restart times with 100,000 programs.
