@@ -11,8 +11,7 @@ The plans are reserved, and the `DeadlineSchedule` that protects them also bound
 **Failed attempts,** all after a failover. Dividing a batch before the shards had reported progress put too many programs on a slow link. The outdated plan of a
 blocked program became the reservation once the running ones had ended. Dividing only at reviews, and only beside a running program, missed batches of short programs.
 
-An independent model found that a pinned batch reserved the whole running limit, although only six of its programs ran, so other users' deadlines were refused. Planning now stops at a plan on a link that the batch
-itself makes hot. Stopping once twice the plans gained under 15% was tried first, and refused attainable deadlines.
+A later case: [a pinned batch reserved the whole running limit](bug-pinned-batch-reserved-running-limit.md).
 
 **Cost.** Admitting 128 two-part programs with a tight deadline on the idle `reference` takes 0.16 s of the catalog's time instead of 0.01 s, in steps; starting them
 takes 0.16 s instead of 0.27 s. Under load they are planned twice. `python -m tests.verify.deadline_batches 0 200 1` offers each of 250 batches 58 deadlines from 0.25 to 57 s, in

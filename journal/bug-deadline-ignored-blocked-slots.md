@@ -8,7 +8,7 @@ so a line of seven busy links generated little more than one link does.
 **Fix.** `SlotBlocking` makes the deadline schedule count other programs' work on such processors 1.5 times, an empirical factor. Connected links between processors with one slot count
 as one resource, on which a deadline's requests do not overtake others.
 
-An independent model found that the first version counted a program's own links as competitors, so one that takes 2.2 s needed a deadline of 21 s. They are now left out (`test_wide_program_on_single_slots_does_not_compete_with_itself`).
+A later case: [a deadline's own links counted as its competitors](bug-deadline-competed-with-itself.md).
 
 **Cost.** The bound is loose. On a 2 x 4 grid with one communication qubit, a batch that takes 6.0 s needs a deadline of about 17 s. It grows with the number of connected links in use.
 

@@ -38,10 +38,7 @@ The rerun had one move in 40 s instead of seven. The healthy shard's programs on
 The other cause is open: the catalog takes a worker's processors out of service for every shard when one reports it silent, and returns them once that shard has no program there, about every 2.5 s.
 Ignoring a shard that hears none of its workers would end that. But if it is cut from only those, its programs would then fail instead of being placed again, which is worse than the rollbacks.
 
-## A spare that failed within that minute
-
-Another independent model then killed the spare. The worker returned to its cut-off home, and the limit kept it there for 60 s. A move for another reason now ends the limit,
-and a home that was cut off is the last choice.
+A later case: [a worker whose spare failed returned to its cut-off home](bug-worker-returned-to-cut-off-home.md).
 
 ## What remains
 

@@ -32,8 +32,7 @@ For 10 s before each exit, it answers status requests with the reason.
 
 A second model found that a leader kept ignoring that replica after it was emptied, because it then never campaigned. A conflict now expires after ten election timeouts without another.
 
-A third model found that the backup of a stopped cluster copied such a replica, whose term is higher. It now compares the committed positions of the stopped logs, omits one that
-contradicts a majority, and trusts neither side of any other conflict (`test_stopped_backup_omits_a_replica_of_an_abandoned_history`).
+A later case: [a stopped cluster's backup copied a replica of an abandoned history](bug-stopped-backup-of-abandoned-history.md).
 
 ## Cost
 

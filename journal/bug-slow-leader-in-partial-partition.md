@@ -21,8 +21,7 @@ of its terms ended the campaign of the only replica that reached three fast ones
 only when its disk is idle. That alone would make an election that needs a slow disk repeat at that disk's pace, so a candidate also counts the votes that arrive after its timer.
 A pre-vote can now wait for one write of a follower.
 
-Seed 5004597 showed that the limit could feed itself. It was twice the age of the first uncommitted entry, meant as the follower's latency. Once both disks had been slow or full together, every such entry had
-already waited for the leader's disk, so the leader never resigned. The latency is now the age of the newest entry that a follower stores.
+A later case: [a slow leader never resigned after its follower's disk recovered](bug-slow-leader-never-resigned.md).
 
 ## Not covered
 

@@ -374,6 +374,12 @@ def test_transpiled_decomposition_of_an_inverse_state_preparation():
     assert Statevector(amplitudes).evolve(exported).probabilities()[0] == pytest.approx(1)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="transpile removes nearly identical gates")
+def test_transpile_keeps_a_very_small_angle():
+    (circuit := QuantumCircuit(2)).rxx(1e-6, 0, 1)
+    assert abs(Operator(export_and_load(circuit, 2)).data[3, 0]) == pytest.approx(5e-7, rel=1e-3)
+
+
 class WeakStepGate(Gate):
     def __init__(self, angle):
         super().__init__("weak_step", 2, [angle, 0.5])

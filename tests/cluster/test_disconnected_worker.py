@@ -63,6 +63,16 @@ def test_worker_moves_again_if_its_spare_is_cut_off_later():
         assert list_owners(cluster, "worker-1") == [expected]
 
 
+@pytest.mark.xfail(reason="the avoided homes are not replicated", raises=AssertionError, strict=True)
+def test_new_catalog_leader_returns_no_worker_to_its_disconnected_home():
+    cluster, _, _ = start_program(spare_count=1, gate_count=300)
+    cluster.simulator.partition_network(["worker-1"], list_nodes(cluster, "relay"))
+    cluster.simulator.run_for(10 * SECOND)
+    cluster.crash_node(cluster.find_leader(cluster.groups[0]))
+    cluster.simulator.run_for(10 * SECOND)
+    assert cluster.simulator.get_node(cluster.find_leader(cluster.groups[0])).state.worker_owners["worker-1"].epoch == 1
+
+
 @pytest.mark.parametrize("role", ["relay", "ledger"])
 def test_no_worker_moves_if_all_are_cut_off(role):
     cluster, _, _ = start_program(gate_count=300)

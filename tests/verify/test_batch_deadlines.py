@@ -100,3 +100,11 @@ def test_wide_program_on_single_slots_does_not_compete_with_itself():
     layer = "".join(f"cx q[{index}],q[{index + 1}];" for start in (0, 1) for index in range(start, 23, 2))
     submission = Submission("qreg q[24];" + layer * 100, partition=tuple(range(24)), pinned=True, shots=0)
     assert_deadline_is_met_and_tight(cluster, submit_batch(cluster, submission, 1, "ada"))
+
+
+@pytest.mark.xfail(reason="connected links with single slots count as one link", raises=AssertionError, strict=True)
+def test_batch_on_single_slots_is_admitted_with_twice_its_duration():
+    cluster = start_cluster(communication_qubits=1)
+    jobs = submit_batch(cluster, build_submission(1, 60), 60, "ada")
+    cluster.simulator.wait_until(lambda: all(job.is_done for job in jobs), 60 * SECOND)
+    assert jobs[0].status.deadline_s <= 2 * measure_duration_s(jobs)

@@ -61,6 +61,13 @@ def test_time_between_a_backup_and_the_first_start_of_its_restore_is_an_outage(t
     assert read_outages(directory, 0, list("abc"), lambda: [3, 7, 51]) == [(7, 50)]
 
 
+@pytest.mark.xfail(reason="one coordinator's logs show no outage of a majority", raises=AssertionError, strict=True)
+def test_backup_of_one_coordinator_keeps_an_earlier_power_loss(tmp_path):
+    (directory := ClusterDirectory(tmp_path)).logs.mkdir()
+    directory.get_log_file("a").write_text('{"time": 1, "message": "started"}\n{"time": 50, "message": "started"}\n')
+    assert (7, 50) in read_outages(directory, 0, list("abc"), lambda: [3, 7, 51])
+
+
 def measure_outages_s(cluster, inject_fault):
     monitor = OutageMonitor(cluster, 0)
     cluster.run_until(SECOND)

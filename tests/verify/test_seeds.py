@@ -64,6 +64,10 @@ def test_crash_during_a_pause_stores_no_write_from_after_the_pause():
     assert result.report.violations == []
 
 
+def test_slow_leader_resigns_after_the_full_disk_of_its_only_follower_recovers():
+    check_seed_results([run_seed(5_004_597)])
+
+
 def test_seeds_replay_exactly_under_any_hash_seed():
     script = "from qlease.verify.scenario import run_seed; print(*(run_seed(seed).fingerprint for seed in range(4)))"
     fingerprints = [run_seed(seed).fingerprint for seed in range(4)]
