@@ -362,6 +362,20 @@ def test_gate_beside_a_controlled_preparation_of_another_state_is_accepted():
     assert export_and_load(build_round_trip(StatePreparation(WRONG_SIGN_STATE), other)).num_qubits == 4
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a decomposed matrix has other cx gates")
+def test_gate_beside_the_decomposed_matrix_of_its_wrong_expansion_is_refused():
+    gate = StatePreparation(WRONG_SIGN_STATE)
+    inverse = transpile(build_circuit(gate.power(-1)), basis_gates=["cx", "u"], optimization_level=1)
+    with pytest.raises(InvalidInputError, match="differs from its matrix or state"):
+        export_and_load(build_round_trip(gate, inverse))
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="a matrix does not show where it came from")
+def test_gate_beside_an_unrelated_unitary_is_accepted():
+    unitary = UnitaryGate(np.fft.fft(np.eye(8), norm="ortho"))
+    assert export_and_load(build_round_trip(StatePreparation(WRONG_SIGN_STATE), unitary)).num_qubits == 3
+
+
 def test_transpiled_multiplexer_beside_its_wrong_inverse_is_refused():
     with pytest.raises(InvalidInputError, match="without transpile or decompose"):
         export_and_load(build_round_trip(UCGate(ROTATIONS), UCGate(ROTATIONS).inverse()), 2)
