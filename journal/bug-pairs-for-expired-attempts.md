@@ -21,6 +21,7 @@ Every swap asks the generator at its cutoff, so the request is withdrawn at its 
 
 Test: `test_contended_line_consumes_95_percent_of_its_pairs` in `tests/devices/test_booking.py`. A run has 450 pairs, so one long generation can still cost 5% of them.
 The test of the overbooked line required that releases save 40% of the waste of `calendar`. As that has halved, it requires 20%, and higher shares of both protocols.
+The waste with and without releases was 3.3% and 7.4% in 0.5.0, and is 2.5% and 3.5%, so the bound on the first fell from 4.0% to 2.8%.
 
 `greedy` gained most. As the control of `hold-and-wait` it completed 138 of 200 programs in 10 s and consumed 25% of its pairs; now it completes all and consumes 44%, and still starves six.
 In `examples/scale_failures.py` it completed all of 32 programs, so that example now has 48.

@@ -6,7 +6,7 @@ from qlease.ledger.pages import PairPage, iterate_pairs
 from qlease.ledger.pair_lookup import describe_unlisted_pair, find_pair, list_revocations
 from qlease.model import ledger_api as api
 from qlease.model.errors import NotFoundError
-from qlease.model.node import MILLISECOND, SECOND
+from qlease.model.node import MILLISECOND, SECOND, Kind
 from qlease.verify.lines import decode_trace
 from qlease.verify.simulated_audit import SimulatedAuditor
 from qlease.verify.simulator import START_UNIX_NS
@@ -55,6 +55,26 @@ def test_unreported_herald_is_final_within_the_limit_and_stays_so(fault):
         later = read_pair(page, pair.id)
         assert (later.state, later.reason) == (pair.state, pair.reason)
         assert pair.finalized_at in (None, later.finalized_at)
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_herald_of_a_lost_report_is_listed_within_the_limit_and_stays_so(fault):
+    cluster, auditor, job = start_program()
+    cluster.simulator.interceptor = lambda _, __, payload: None if payload[0] == Kind.REPORT else payload
+    cluster.simulator.run_for(60 * MILLISECOND)
+    cluster.kill_node("worker-0") if fault == "kill" else cluster.simulator.pause_node("worker-0", 3 * SECOND)
+    cluster.simulator.interceptor = None
+    records = [decode_trace(encoded) for encoded, _, _ in cluster.traces]
+    cluster.simulator.run_for(800 * MILLISECOND)
+    page = read_page(cluster, job)
+    pairs = [find_pair(page, record.pair_id) for record in records if hasattr(record, "is_lost")]
+    assert all(pair is not None and pair.finalized_at for pair in pairs)
+    assert "lease_revoked" in {pair.reason for pair in pairs}
+    if fault == "kill":
+        cluster.start_node("worker-0")
+    assert auditor.audit_after_recovery().violations == []
+    page = read_page(cluster, job)
+    assert [find_pair(page, pair.id) for pair in pairs] == pairs
 
 
 def test_finalized_at_includes_the_wait_for_a_majority():

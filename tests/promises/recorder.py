@@ -126,7 +126,8 @@ class Recorder:
         testbed = (await self.retry_request("setup", "admin", "/v1/testbed"))["body"]
         self.urls = (await self.retry_request("setup", "admin", "/v1/cluster"))["body"]["urls"]
         self.time_scale = testbed["time_scale"]
-        self.final_state_limit_s = (testbed["pair_lifetime_ms"] / 1000 + FINALIZATION_LIMIT_S) * self.time_scale
+        lifetime_s = testbed["pair_lifetime_ms"] / 1000 * self.time_scale
+        self.final_state_limit_s = lifetime_s + FINALIZATION_LIMIT_S * max(self.time_scale, 1)
         self.write_event(kind="header", version=RECORD_VERSION, testbed=testbed, urls=self.urls, users=users)
         return users, testbed
 

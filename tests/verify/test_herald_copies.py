@@ -141,6 +141,31 @@ def test_leader_that_reaches_no_worker_fetches_the_only_record_through_a_followe
     assert expected_ids <= {pair.id for pair in cluster.read_pairs(job) if pair.state != "live"}
 
 
+def test_heralds_are_listed_within_the_limit_if_no_replica_reaches_the_relays_with_copies():
+    cluster, auditor, job = start_program()
+    heal_partition = cluster.simulator.partition_network(cluster.groups[1], list_candidates(cluster.layout, 0)[:2])
+    restart = crash_worker(cluster, WORKER)
+    cluster.simulator.run_for(2 * SECOND)
+    heal_partition()
+    restart()
+    assert auditor.audit_after_recovery().violations == []
+    assert_first_epoch_is_listed(cluster, job)
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_heralds_of_a_restarted_worker_are_listed_after_a_long_outage(is_cancelled):
+    cluster, auditor, job = start_program()
+    restart_worker(cluster, WORKER)
+    if is_cancelled:
+        cluster.cancel(job)
+        cluster.simulator.run_for(100 * MILLISECOND)
+    restarts = [crash_worker(cluster, name) for name in cluster.groups[1]]
+    cluster.simulator.run_for(20 * SECOND)
+    for restart in restarts:
+        restart()
+    assert auditor.audit_after_recovery().violations == []
+
+
 def test_turn_that_is_paused_after_a_herald_has_no_effect(monkeypatch):
     cluster, auditor, job = start_program()
     host = cluster.simulator.get_node(WORKER)._host
@@ -201,6 +226,7 @@ def test_fault_explains_no_pair_whose_copy_the_leader_could_have_fetched(monkeyp
 
 def test_fault_explains_no_pair_whose_worker_could_have_reached_a_relay(monkeypatch):
     monkeypatch.setattr(HeraldCopier, "resend_copies", lambda *_: None)
+    monkeypatch.setattr(HeraldCopier, "iterate_copies", lambda _: iter(()))
     cluster, auditor, _ = start_program()
     reachable_names = (WORKER, list_candidates(cluster.layout, 0)[-1])
     others = [name for name in cluster.simulator.hosts if name not in reachable_names]

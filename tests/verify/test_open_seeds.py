@@ -8,11 +8,10 @@ SEEDS = {
     "a majority sends only to itself": 5_004_160,
     "an election on links that delay messages": 6_000_000,
     "a partly cut leader after a restart of all": 6_000_034,
-    "a slow leader and two partitions": 6_002_069,
     "two leaders in turn": 6_002_950,
     "a wall-clock jump before a restart of all": 6_003_236,
-    "an outage that outlasts the copies": 6_003_473,
     "a unanimous election with a slow disk": 6_004_485,
+    "a restart of all, after which no replica reaches a worker": 7_010_015,
 }
 
 

@@ -68,6 +68,11 @@ def test_slow_leader_resigns_after_the_full_disk_of_its_only_follower_recovers()
     check_seed_results([run_seed(5_004_597)])
 
 
+@pytest.mark.parametrize("seed", [6_002_069, 6_003_473, 7_001_043, 7_006_904, 7_007_315, 7_007_656, 7_016_161])
+def test_copies_of_heralds_are_fetched_after_a_long_outage_or_through_a_relay(seed):
+    check_seed_results([run_seed(seed)])
+
+
 def test_seeds_replay_exactly_under_any_hash_seed():
     script = "from qlease.verify.scenario import run_seed; print(*(run_seed(seed).fingerprint for seed in range(4)))"
     fingerprints = [run_seed(seed).fingerprint for seed in range(4)]

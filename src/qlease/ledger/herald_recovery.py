@@ -2,6 +2,7 @@
 
 from collections import defaultdict, deque
 from collections.abc import Callable, Set
+from itertools import islice
 from typing import Final
 
 import numpy as np
@@ -46,6 +47,7 @@ class HeraldRecovery:
         for link, worker in zip(state.testbed.links, state.layout.link_workers, strict=True):
             self._end_workers[worker].update(state.layout.processor_workers[end] for end in link.ends)
         self._followers = deque(name for name in self._replicas if name != environment.name)
+        self._relays = deque(state.layout.list_relays())
         # By incarnation, the numbers of the heralds that are listed or that this term has queued.
         self._known_numbers: defaultdict[int, list[int]] = defaultdict(list)
 
@@ -59,7 +61,8 @@ class HeraldRecovery:
         """Ask the late workers' relays and the shard's replicas. Return whether any worker is late.
 
         The followers take turns to forward a second query, in case this leader does not reach a relay.
-        Those of `silent_workers` that have generated or received the heralds are asked too.
+        Those of `silent_workers` that have generated or received the heralds are asked too. While there are any,
+        the relays take turns to forward a third query, in case no replica reaches a holder.
         """
         state, name, before_us = self._state, self._environment.name, now_us - min_age_us
         numbers_by_holder: defaultdict[str, dict[int, list[int]]] = defaultdict(dict)
@@ -72,11 +75,14 @@ class HeraldRecovery:
             for holder in holders:
                 numbers_by_holder[holder] |= numbers
         self._followers.rotate()
+        self._relays.rotate()
+        forwarders = [*islice(self._followers, 1), *islice(self._relays, bool(silent_workers))]
         for holder, numbers in sorted(numbers_by_holder.items()):
             query = HeraldQuery(self._shard, before_us, numbers, name)
             self._environment.send(holder, payload := encode_payload(Kind.HERALD_QUERY, query))
-            if self._followers and holder not in (name, self._followers[0]):
-                self._environment.send(self._followers[0], encode_detour(holder, payload))
+            for forwarder in forwarders:
+                if holder not in (name, forwarder):
+                    self._environment.send(forwarder, encode_detour(holder, payload))
         return bool(numbers_by_holder)
 
     def handle_response(self, payload: bytes) -> None:
@@ -105,9 +111,11 @@ class HeraldRecovery:
         """Return the workers that may have old unreported heralds. A restarted one never closes its revoked runs."""
         workers, late_workers = self._state.record.workers, set[int]()
         lagging_workers = {index for index, worker in workers.items() if worker.complete_us < before_us}
+        # An outage before this term may have left no time to ask for the heralds of a revoked run.
+        is_term_new = self._term.time_ns // 1000 >= now_us - self._retention_us
         for program in self._state.record.programs.values():
             for run in reversed(program.runs.values()):
-                if (revoked_us := run.revoked_us or now_us) < now_us - self._retention_us:
+                if (revoked_us := run.revoked_us or now_us) < now_us - self._retention_us and not is_term_new:
                     break
                 if revoked_us < now_us - QUERY_LEAD_NS // 1000:
                     late_workers.update(run.open_workers)

@@ -4,7 +4,7 @@ A worker's incarnation numbers its heralds for each shard, from `FIRST_HERALD_NU
 whichever way it arrives. Sets of numbers are stored as `ranges` describes.
 """
 
-from collections import OrderedDict, deque
+from collections import OrderedDict, defaultdict, deque
 from collections.abc import Iterable
 from typing import Final
 
@@ -18,6 +18,8 @@ from qlease.model.testbed import TestbedSpec
 
 FIRST_HERALD_NUMBER: Final = 1
 _RETENTION_NS: Final = 5 * SECOND
+# The most by which a shard's copies age between two arrivals.
+_MAX_AGING_STEP_NS: Final = 100 * MILLISECOND
 _MAX_RESPONSE_BYTES: Final = 256 << 10
 
 
@@ -89,15 +91,36 @@ def take_new_rows(known_numbers: list[int], first_number: int, rows: bytes) -> b
     return b"".join(rows[ROW.size * (start - first_number) : ROW.size * (end - first_number)] for start, end in missing)
 
 
+class _ShardCopies:
+    """The copies of one shard. `time_ns` advances only while copies arrive, so an outage of the shard ages none."""
+
+    def __init__(self) -> None:
+        self.time_ns = self.last_arrival_ns = 0
+        # By incarnation, in order of the last arrival: each copy, after `time_ns` at its arrival and the highest
+        # `next_number` up to it. Copies can arrive in any order, and repeatedly.
+        self.copies: OrderedDict[int, deque[tuple[int, int, HeraldCopy]]] = OrderedDict()
+
+    def add_copy(self, copy: HeraldCopy, now_ns: int, retention_ns: int) -> None:
+        self.time_ns += min(now_ns - self.last_arrival_ns, _MAX_AGING_STEP_NS)
+        self.last_arrival_ns, oldest_ns = now_ns, self.time_ns - retention_ns
+        if copy.incarnation not in self.copies:
+            self.copies[copy.incarnation] = deque()
+        self.copies.move_to_end(copy.incarnation)
+        stored = self.copies[copy.incarnation]
+        stored.append((self.time_ns, max(copy.next_number, stored[-1][1] if stored else 0), copy))
+        while stored[0][0] < oldest_ns:
+            stored.popleft()
+        while next(iter(self.copies.values()))[-1][0] < oldest_ns:
+            self.copies.popitem(last=False)
+
+
 class HeraldStore:
-    """The copies on one node, in memory. Each is kept for at least the retention period."""
+    """The copies on one node, in memory. Each is kept until its shard has been active for the retention period."""
 
     def __init__(self, environment: Environment, testbed: TestbedSpec) -> None:
         self._environment = environment
         self._retention_ns = compute_retention_ns(testbed)
-        # By incarnation and shard, in order of the last arrival: each copy, after its time of arrival and the highest
-        # `next_number` up to it. Copies can arrive in any order, and repeatedly.
-        self._copies: OrderedDict[tuple[int, int], deque[tuple[int, int, HeraldCopy]]] = OrderedDict()
+        self._shards: defaultdict[int, _ShardCopies] = defaultdict(_ShardCopies)
 
     def handle_message(self, sender: str, payload: bytes) -> None:
         """Store copies, answer a query, or forward a detour. Ignore any other payload."""
@@ -116,23 +139,14 @@ class HeraldStore:
 
     def add_copies(self, copies: Iterable[HeraldCopy]) -> None:
         now_ns = self._environment.read_clock()
-        oldest_ns = now_ns - self._retention_ns
         for copy in copies:
-            if (key := (copy.incarnation, copy.shard)) not in self._copies:
-                self._copies[key] = deque()
-            self._copies.move_to_end(key)
-            stored = self._copies[key]
-            stored.append((now_ns, max(copy.next_number, stored[-1][1] if stored else 0), copy))
-            while stored[0][0] < oldest_ns:
-                stored.popleft()
-        while self._copies and next(iter(self._copies.values()))[-1][0] < oldest_ns:
-            self._copies.popitem(last=False)
+            self._shards[copy.shard].add_copy(copy, now_ns, self._retention_ns)
 
     def _find_copies(self, query: HeraldQuery, incarnation: int) -> list[HeraldCopy]:
         """Return the oldest copies that `query` asks for."""
         known_numbers, copies = query.known_numbers[incarnation], {}
         first_number = FIRST_HERALD_NUMBER + count_leading_heralds(known_numbers)
-        for _, max_next_number, copy in reversed(self._copies.get((incarnation, query.shard), ())):
+        for _, max_next_number, copy in reversed(self._shards[query.shard].copies.get(incarnation, ())):
             if max_next_number <= first_number:
                 break
             is_due = copy.last_birth_us + copy.offset_us <= query.before_us
