@@ -14,3 +14,5 @@ A new leader asks for the heralds of every run that a worker has left open.
 For 5 s after an election, the leader queries for open runs of dead workers.
 
 **Tests.** `tests/model/test_herald_store.py`; `test_heralds_of_a_restarted_worker_are_listed_after_a_long_outage` in `tests/verify/test_herald_copies.py`.
+
+**Rerun.** On real processes, with one of two shards stopped for 12 s and the worker killed, the audit found unlisted pairs before the fix and none after it.
