@@ -1,23 +1,28 @@
 """The real admission and a sampler node with one core, in virtual time. Each job takes exactly its estimated cost."""
 
 import asyncio
+import contextlib
 import functools
 import random
 from typing import NamedTuple
+from unittest import mock
 
 import msgspec
 import pytest
 
+from qlease.ledger.finality import SAMPLER_TAKEOVER_NS
 from qlease.model.errors import OverloadedError, ProgramRefusedError
 from qlease.model.ledger_api import SamplingClaim
 from qlease.model.node import SECOND
 from qlease.sampler import service
 from qlease.sampler.job_source import encode_outputs
+from qlease.scheduler.route_model import RouteModel
 from tests.sampler.test_service import COUNTS, FakeProcess, FakeProcesses, FakeShards, build_claim, create_layout
 from tests.scheduler.demands import build_demand
 from tests.scheduler.test_admission import Scheduler
 
 STEP_S = 0.005
+FAILOVER_S = 0.5
 
 
 class Program(NamedTuple):
@@ -84,9 +89,14 @@ def read_time_s():
     return asyncio.get_running_loop().time()
 
 
-def run_programs(programs, core_share=1.0):
-    """Submit `programs` in order. Return, by index, the end time of each that is admitted with a deadline."""
-    scheduler, ready_times_s = Scheduler(), {}
+def run_programs(programs, core_share=1.0, failure_time_s=None):
+    """Submit `programs` in order. Return, by index, the end time of each that is admitted with a deadline.
+
+    The sampler fails at `failure_time_s`, and a second one takes its programs when their claims lapse.
+    """
+    failover_ns = round(FAILOVER_S * SECOND) if failure_time_s else 0
+    with mock.patch("tests.scheduler.demands.RouteModel", functools.partial(RouteModel, failover_ns=failover_ns)):
+        scheduler, ready_times_s = Scheduler(), {}
     for index, (user, cost_s, deadline_s, count) in enumerate(programs):
         demand = build_demand(
             remote_count=count, depth=count, qubit_count=1, sampling_cost_s=cost_s, deadline_s=deadline_s
@@ -105,13 +115,19 @@ def run_programs(programs, core_share=1.0):
             await asyncio.sleep(4 * STEP_S)
         return index, read_time_s()
 
+    async def run_samplers(shards):
+        arguments = create_layout(shard_count=1), shards, 1, functools.partial(TimedProcess, shards, core_share)
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(service.run_sampler(*arguments), failure_time_s)
+        await asyncio.sleep(FAILOVER_S - SAMPLER_TAKEOVER_NS / SECOND)
+        for program_id in sorted(shards.held_ids - shards.outcomes.keys()):
+            shards.claims[0].release_claim(program_id)
+        await service.run_sampler(*arguments)
+
     async def run_all():
         shards = TimedShards()
-        sampler = service.run_sampler(
-            create_layout(shard_count=1), shards, 1, functools.partial(TimedProcess, shards, core_share)
-        )
         async with asyncio.timeout(1000), asyncio.TaskGroup() as tasks:
-            task = tasks.create_task(sampler)
+            task = tasks.create_task(run_samplers(shards))
             end_times_s = await asyncio.gather(*(run_program(shards, index) for index in ready_times_s))
             task.cancel()
         return {index: time_s for index, time_s in end_times_s if programs[index].deadline_s}
@@ -158,6 +174,17 @@ def test_job_that_is_not_urgent_keeps_a_share_beside_urgent_ones():
 def test_tight_deadline_is_met_by_a_sampler_that_shares_its_core():
     programs = [Program("first", 3, 5.5, remote_count=40)]
     assert list_late_programs(programs, run_programs(programs, core_share=0.5)) == []
+
+
+@pytest.mark.xfail(reason="admission reserves time for one repeated job", raises=AssertionError, strict=True)
+@pytest.mark.parametrize(("count", "deadline_s", "failure_time_s"), [(2, 4.8, 2.1), (4, 7.5, 3.7)])
+def test_deadlines_are_met_if_a_sampler_fails_with_several_unfinished_jobs(count, deadline_s, failure_time_s):
+    # Each program preempts the previous one shortly before its end.
+    programs = [Program(f"user-{index}", 1, deadline_s - 0.1 * index, max(1, 75 * index)) for index in range(count)]
+    programs += [Program(f"other-{index}", 10) for index in range(3)]
+    end_times_s = run_programs(programs, failure_time_s=failure_time_s)
+    assert 0 in end_times_s
+    assert list_late_programs(programs, end_times_s) == []
 
 
 @pytest.mark.parametrize("seed", range(10))
