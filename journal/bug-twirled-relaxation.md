@@ -13,6 +13,8 @@ nothing used later.
   near t / T1, so shots still share simulations. The branching sampler applies the Kraus operators to all four kinds of state.
 - If T2 <= T1, s is 1, so the damping is a reset. The stabilizer method then runs Stim's tableau once for each pattern of resets, and still
   updates the frames of up to 1,024 shots together. A frame alone cannot do it, because a reset changes the stabilizer group.
+- Where a Z error stays a product of Z errors until measurements or resets absorb it, T2 changes no count, so that wait gets T2 = T1 and is a reset too.
+  With `t1_ms` alone, repetition codes of distance 25 and 49 were twirled, and are now exact.
 - The plan decides for each independent component, cheapest first, until the budget is spent. For the others (`twirled_qubits`), and for programs
   of earlier releases, `sampling_note` says "approximate counts". Copies are still removed if only components without copies are damped.
 
@@ -34,9 +36,13 @@ still applies a I + b Z, which can double the terms. One trajectory of that test
 
 Even in the first row, about 15% of the shots have a decay in a short wait and need their own trajectory, so 1,000 shots would take three times the budget.
 
+**Other routes.** Independent components, and trajectories of a sparse vector or a matrix-product state, are in the fix. Damping cannot be moved to the
+measurement past a `cx` or `cz`, because the time of the decay decides what the other qubit gets. Quasiprobabilities give expectation values, not counts.
+
 **Cost.** CPU seconds on `superconducting`, one run each on a busy machine, with the plan's estimate in parentheses. Surface codes of d rounds and
 1,024 shots: d = 3 0.05 (0.06), d = 5 0.6 (0.5), d = 9 7.7 (15); d = 15 exceeds the budget. d = 3 with 100,000 shots 4.1 (4.7). Sixty qubits with 480 random CZ and
 10,000 shots 8.2 (5.0). Planning took up to 0.65 s. Batches with exact relaxation between gates are sampled point by point. Seeded counts differ from those of 0.5.0.
+On the virtual clock with two processors, whole runs of those repetition codes take 6.5 and 35 s instead of 0.5 and 1.9 s; with one processor, 0.4 and 1.3 s instead of 0.3 and 1.2 s.
 A stored program has one more optional field.
 
 **Tests.** `tests/sampler/test_relaxation.py` requires Aer's exact distribution and rejects the twirled one; `test_equivalence.py`

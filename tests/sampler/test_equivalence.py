@@ -161,6 +161,13 @@ def test_relaxation_is_exact_within_a_wide_clifford_component(t2_ms):
     assert result.sampling_note is None
 
 
+def test_large_repetition_code_relaxes_exactly_with_t1_alone():
+    circuit = stim.Circuit.generated("repetition_code:memory", distance=25, rounds=25)
+    result = run_source(replace(SPEC, t1_ms=1, data_qubits=64), circuit, 1000, processor_count=1)
+    assert result.counts == {"0" * circuit.num_measurements: 1000}
+    assert result.sampling_note is None
+
+
 def test_twirled_counts_say_that_they_are_approximate():
     source = build_wide_source()
     assert run_source(RELAXING_SPEC, source, 1000, processor_count=1).sampling_note == APPROXIMATION_NOTE

@@ -81,6 +81,30 @@ def test_resets_of_a_tableau_match_a_state_vector_with_feed_forward(seed):
     assert_same_distribution(sample_counts(job, "stabilizer"), sample_counts(job, "state vector"))
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_the_stabilizer_method_is_exact_at_any_t2_if_no_phase_is_observed(seed):
+    random, spec = Random(seed), replace(NOISY_SPEC, t1_ms=40, t2_ms=80)
+    operations = [Operation(gate, qubit) for qubit, gate in enumerate([Gate.H, Gate.X, Gate.SX, Gate.X])]
+    for gate in random.choices([Gate.X, Gate.Y, Gate.S, Gate.CX, Gate.CX, Gate.CZ], k=16):
+        operations.append(Operation(gate, *random.sample(range(4), 1 + (gate in (Gate.CX, Gate.CZ)))))
+    operations += measure_qubits(4)
+    times_ms = 2 * np.arange(len(operations))
+    exact = compute_density_matrix_probabilities(operations, times_ms, spec, is_twirled=False)
+    job = replace(build_scheduled_job(operations, [times_ms], spec, 10_000), is_relaxation_exact=True)
+    assert_probabilities(sample_counts(job, "stabilizer"), {f"{key:04b}": value for key, value in enumerate(exact)})
+
+
+@pytest.mark.parametrize(
+    "gate", [Operation(Gate.ID, 3), Operation(Gate.RESET, 3, condition=Condition("equals", (0,), (1,)))]
+)
+def test_t2_is_kept_if_the_phase_of_a_target_is_observed_on_its_control(gate):
+    operations = [(Gate.H, 2), (Gate.CX, 2, 3), gate, (Gate.CX, 2, 3), (Gate.H, 2)]
+    operations.append((Gate.MEASURE, 2, -1, 0))
+    job = build_scheduled_job(operations, [[0, 0, 10, 10, 10, 10]], TestbedSpec(t1_ms=10), 20_000)
+    counts = sample_counts(replace(job, is_relaxation_exact=True))
+    assert_probabilities(counts, {"0": (1 + math.exp(-1)) / 2, "1": (1 - math.exp(-1)) / 2})
+
+
 def test_a_planned_tableau_is_replaced_if_the_placed_processor_has_a_longer_t2():
     operations = [(Gate.H, 0), (Gate.H, 0), *measure_qubits(1)]
     job = build_scheduled_job(operations, [[0, 10, 10]], TestbedSpec(t1_ms=10), 20_000)

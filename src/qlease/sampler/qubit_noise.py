@@ -22,6 +22,7 @@ from qlease.sampler.channels import (
     Channels,
     build_uniform_channels,
 )
+from qlease.sampler.coherence import find_phase_sensitive_operands
 from qlease.sampler.excitations import Excitations, compute_initialization_times
 from qlease.sampler.operations import Bits, Flags, Floats, Integers
 from qlease.sampler.sites import ErrorLocator
@@ -110,7 +111,8 @@ class DataQubitNoise:
         waits = waits.select_waits(~(can_decay | is_terminal)[waits.ends])
         is_damped = np.asarray(waits.t1_durations.any(axis=1)) & (job.is_relaxation_exact and not is_pauli)
         is_damped &= ~np.isin(waits.qubits, job.twirled_qubits)
-        self._twirled_waits, self._damped_waits = waits.select_waits(~is_damped), waits.select_waits(is_damped)
+        self._twirled_waits = waits.select_waits(~is_damped)
+        self._damped_waits = self._add_unobservable_dephasing(waits.select_waits(is_damped))
         self.is_twirled = bool(self._twirled_waits.t1_durations.any())
         x_errors = locator.locate_paulis(self._damped_waits.ends, self._damped_waits.qubits)[:, 0]
         self._damping_errors = (x_errors & ~KIND_MASK) + FIRST_DAMPING + (x_errors & KIND_MASK == SECOND_X)
@@ -197,6 +199,15 @@ class DataQubitNoise:
         decoherence_rates = np.maximum(self._decoherence_rates, self._relaxation_rates / 2)
         durations = (waits_ns * rates[processors] for rates in (self._relaxation_rates, decoherence_rates))
         return _Waits(ends[waits], qubits[waits], *durations)
+
+    def _add_unobservable_dephasing(self, waits: _Waits) -> _Waits:
+        """Return `waits` with T2 lowered to T1 wherever that changes no measured bit."""
+        if (waits.t2_durations >= waits.t1_durations).all():
+            return waits
+        sides = (self._operations.second_qubits[waits.ends] == waits.qubits).astype(np.intp)
+        is_sensitive = find_phase_sensitive_operands(self._operations)[waits.ends, sides, None]
+        minimum_durations = np.where(is_sensitive, 0, waits.t1_durations)
+        return waits._replace(t2_durations=np.maximum(waits.t2_durations, minimum_durations))
 
     def _view_executed_times(self, job: SamplingJob) -> Integers:
         return np.frombuffer(job.executed_times_ns, dtype=np.int64).reshape(-1, len(self._operations)).T
