@@ -6,7 +6,7 @@ import pytest
 
 from qlease.compiler.frame import is_parity
 from qlease.compiler.qasm import simplification
-from qlease.compiler.qasm.predicates import combine_truths, compare_clbits, negate_truth
+from qlease.compiler.qasm.predicates import build_constant_predicate, combine_truths, compare_clbits, negate_truth
 from qlease.compiler.source import parse_source
 from qlease.model.errors import LimitExceededError
 from qlease.model.results import SamplingJob
@@ -45,6 +45,17 @@ def test_random_functions_keep_their_truth_tables():
         assert compute_truth_table(simplified) == compute_truth_table(truth)
         changed_count += simplified is not truth
     assert changed_count > 100
+
+
+@pytest.mark.parametrize("operator", ["and", "or", "xor"])
+@pytest.mark.parametrize("value", [False, True])
+def test_constant_predicate_combines_as_its_value_but_stays_a_condition(operator, value):
+    constant = negate_truth(build_constant_predicate(not value, 0))
+    for other in (False, True, compare_clbits("equals", (1,), 1), build_constant_predicate(True, 2)):
+        truth = combine_truths(operator, [constant, other])
+        assert not isinstance(truth, bool)
+        tables = ALL_SHOTS * value, compute_truth_table(other)
+        assert compute_truth_table(truth) == getattr(int, f"__{operator}__")(*tables)
 
 
 @pytest.mark.parametrize("seed", range(20))

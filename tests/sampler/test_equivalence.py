@@ -64,6 +64,27 @@ def test_measuring_into_the_tested_bit_adds_no_noise(optimize):
     assert first == pytest.approx(second, abs=0.025)
 
 
+@pytest.mark.parametrize(
+    ("update", "statement"),
+    [
+        ("b && !b", "if (b) {}"),
+        ("b ^ b", "if (b) {}"),
+        ("b || !b", "if (b) {{ }} else {}"),
+        ("b && !b", "int n = 0; if (b) n = 7; if (m && n > 3) {}"),
+    ],
+)
+def test_skipped_operations_keep_their_time_and_pair_whatever_the_size_of_the_condition(update, statement):
+    for round_count in range(1, 9):
+        source = (
+            f"{QASM3}qubit[3] q; bit m; bit c; x q[0]; m = measure q[1]; bool b = bool(m);"
+            f"for int i in [1:{round_count}] b = {update};"
+            f"{statement.format('{ delay[200ms] q[0]; cx q[1], q[2]; }')} c = measure q[0];"
+        )
+        result = run_source(RELAXING_SPEC, source, 2000, partition=[0, 0, 1])
+        assert_probabilities(result.counts, {"1 0": math.exp(-2), "0 0": 1 - math.exp(-2)})
+        assert result.remote_operation_count == 1
+
+
 @pytest.mark.parametrize(("name", "targets"), [("M", "0"), ("MX", "0"), ("MR", "0"), ("MZZ", "0 1"), ("MPP", "X0*Y1")])
 def test_a_negligible_readout_error_changes_nothing(name, targets):
     plain, noisy = (

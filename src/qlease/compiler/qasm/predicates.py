@@ -9,11 +9,12 @@ from qlease.model.circuit import Condition
 
 
 class Predicate(NamedTuple):
-    """A `Condition` with its number of terms and its depth."""
+    """A `Condition` with its number of terms and its depth. `constant` is its value if simplification has found one."""
 
     condition: Condition
     size: int
     depth: int = 0
+    constant: bool | None = None
 
 
 # A truth value is a `bool` when it is known at compile time.
@@ -31,11 +32,19 @@ def compare_clbits(operator: Literal["equals", "less"], clbits: Sequence[int], v
     return Predicate(Condition(operator, tuple(clbits), value_bits), len(clbits))
 
 
+def build_constant_predicate(value: bool, clbit: int) -> Predicate:
+    """Return `value` as a parity of `clbit`. Unlike a `bool`, it keeps the operations that it skips in the circuit."""
+    terms = [compare_clbits("equals", (clbit,), bit) for bit in (0, value)]
+    return _build_node("xor", terms)._replace(constant=value)
+
+
 def negate_truth(truth: Truth) -> Truth:
     """Return the complement of `truth`."""
     if isinstance(truth, bool):
         return not truth
     condition = truth.condition
+    if truth.constant is not None:
+        return build_constant_predicate(not truth.constant, min(condition.list_clbits()))
     if condition.operator == "not":
         return Predicate(condition.operands[0], truth.size - 1, truth.depth - 1)
     if condition.operator == "equals" and len(condition.clbits) == 1:
@@ -47,14 +56,18 @@ def combine_truths(operator: Literal["and", "or", "xor"], truths: Iterable[Truth
     """Return the conjunction, disjunction or parity of `truths`."""
     predicates: list[Predicate] = []
     constants: list[bool] = []
+    constant_clbit = None
     for truth in truths:
         if isinstance(truth, bool):
             constants.append(truth)
+        elif truth.constant is not None:
+            constants.append(truth.constant)
+            constant_clbit = min(truth.condition.list_clbits())
         else:
             predicates.append(truth)
     constant = all(constants) if operator == "and" else any(constants) if operator == "or" else sum(constants) % 2 == 1
     if not predicates or (operator, constant) in (("and", False), ("or", True)):
-        return constant
+        return constant if constant_clbit is None else build_constant_predicate(constant, constant_clbit)
     result = predicates[0] if len(predicates) == 1 else _build_node(operator, predicates)
     return negate_truth(result) if operator == "xor" and constant else result
 
@@ -72,7 +85,7 @@ def _build_node(operator: Literal["not", "and", "or", "xor"], predicates: list[P
     check_limit(size, limits.MAX_CONDITION_TERMS, "terms in a condition")
     operands: list[Condition] = []
     depth = 0
-    for condition, _, operand_depth in predicates:
+    for condition, _, operand_depth, _ in predicates:
         is_merged = condition.operator == operator != "not"
         operands += condition.operands if is_merged else (condition,)
         depth = max(depth, operand_depth + (not is_merged))

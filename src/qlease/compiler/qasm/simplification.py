@@ -9,7 +9,14 @@ from typing import NamedTuple
 
 from qlease.compiler.frame import is_parity
 from qlease.compiler.limits import MAX_NESTING
-from qlease.compiler.qasm.predicates import Truth, combine_truths, compare_clbits, select_truth
+from qlease.compiler.qasm.predicates import (
+    Predicate,
+    Truth,
+    build_constant_predicate,
+    combine_truths,
+    compare_clbits,
+    select_truth,
+)
 from qlease.model.circuit import Condition
 from qlease.model.errors import LimitExceededError
 
@@ -35,6 +42,12 @@ class Simplifier:
         """Return an equal function with fewer terms, or `truth` if the remaining steps find none."""
         if isinstance(truth, bool) or truth.size <= _MIN_SIZE or self._remaining_steps <= 0:
             return truth
+        result = self._simplify_predicate(truth)
+        if isinstance(result, bool):
+            return build_constant_predicate(result, max(truth.condition.list_clbits(), key=self._levels.__getitem__))
+        return result
+
+    def _simplify_predicate(self, truth: Predicate) -> Truth:
         if is_parity(truth.condition):
             # Only a parity joins the Pauli frame. Any other form would make its gates wait for a coordinator.
             return _flatten_parity(truth.condition)
