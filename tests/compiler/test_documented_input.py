@@ -92,12 +92,6 @@ def test_gate_of_hqslib1_without_a_matrix_is_refused_unless_the_source_defines_i
     assert parse_source(template.format(definition)).operation_count == 2
 
 
-@pytest.mark.xfail(reason="the gate has no published matrix", raises=InvalidInputError, strict=True)
-def test_every_gate_of_hqslib1_is_predefined():
-    source = 'OPENQASM 2.0; include "hqslib1.inc"; qreg q[2]; Rxxyyzz_zphase(0.1, 0.2, 0.3, 0.4, 0.5) q[0], q[1];'
-    assert parse_source(source).operation_count > 0
-
-
 def test_partition_of_a_dense_graph_does_not_depend_on_earlier_calls():
     generator = random.Random(0)
     for _ in range(3):

@@ -27,8 +27,13 @@ RUNAWAY_LOOPS = [
     "bit done = 0; int n = 0; while (!done) { n += 1; h q[0]; if (n < 0) done = 1; }",
     'bit[4] b = "0001"; while (b != 0) { b = b << 1 | b >> 3; x q[0]; }',
     "duration d = 1ns; while (d < 1s) { delay[d] q[0]; d += 0.5ns; }",
+    "angle t = pi / 8; int n = 0; while (t != 0) { t += pi / 4; n += 1; rz(t) q[0]; }",
+    "angle[8] t = 1; int n = 0; while (sin(t) < 2) { t = 3 * t + angle[20](n); n += 1; x q[0]; }",
+    "float[32] t = 0; int n = 0; while (t * t >= 0) { t += 0.5; n += 1; x q[0]; }",
+    "uint[8] n = 0; int i = 0; while (popcount(n) < 9 && mod(n, 4) < 4) { n += 1; i += 1; x q[0]; }",
 ]
 TYPES = ["int", "int", "uint", "int[5]", "uint[4]", "uint[32]", "float", "bool"]
+REAL_TYPES = ["angle", "angle[4]", "angle[7]", "float", "float[16]", "float[32]"]
 OPERATORS = ["+", "-", "*", "/", "%", "&", "|", "^", "<<", ">>", "**", "<", "<=", "==", "!=", ">", "&&", "||"]
 
 
@@ -53,11 +58,18 @@ def test_runaway_loop_that_tests_a_bit_of_an_integer_is_refused_early(builders, 
     assert builders[-1].get_work()[1] < 2 * limits.UNCHECKED_STEPS
 
 
-@pytest.mark.xfail(reason="the dry run does not evaluate `rotl`", raises=AssertionError, strict=True)
 def test_runaway_loop_that_tests_a_function_of_bits_is_refused_early(builders, monkeypatch):
     monkeypatch.setattr(limits, "MAX_OPERATIONS", 20_000)
     with pytest.raises(LimitExceededError):
         parse_source(HEADER + "uint[4] n = 1; int i = 0; while (n != 0) { n = rotl(n, 1); i += 1; x q[0]; }")
+    assert builders[-1].get_work()[1] < 2 * limits.UNCHECKED_STEPS
+
+
+@pytest.mark.xfail(reason="the dry run does not evaluate slices", raises=AssertionError, strict=True)
+def test_runaway_loop_that_tests_a_slice_is_refused_early(builders, monkeypatch):
+    monkeypatch.setattr(limits, "MAX_OPERATIONS", 20_000)
+    with pytest.raises(LimitExceededError):
+        parse_source(HEADER + "uint[32] n = 0; while (n[0:1] == 0) { n += 4; x q[0]; }")
     assert builders[-1].get_work()[1] < 2 * limits.UNCHECKED_STEPS
 
 
@@ -141,6 +153,42 @@ def build_bit_loop(seed):
         f"{HEADER} int a = 1; {random.choice(('bit', 'bit[4]'))} b = 1; {outer}"
         f"for n in [1:12] {{ {inner} a = a + n; x q[0]; {body} }}"
     )
+
+
+def build_typed_expression(random, depth):
+    if not depth:
+        return random.choice([*"aabbn3", "0.7", "pi"])
+    left, right = (build_typed_expression(random, random.randrange(depth)) for _ in range(2))
+    unary = f"{random.choice([*'-~', 'popcount', 'sin', 'floor', *REAL_TYPES, 'bit[4]', 'bool'])}({left})"
+    call = f"{random.choice(('rotl', 'rotr', 'mod', 'pow'))}({left}, {right})"
+    return random.choices([unary, call, f"({left} {random.choice(OPERATORS)} {right})"], (2, 1, 4))[0]
+
+
+def test_angles_narrow_floats_and_functions_have_the_values_of_the_interpreter(builders, monkeypatch):
+    valid_count = exact_count = 0
+    for seed in range(1500):
+        random = Random(seed)
+        types, value = random.choices([*REAL_TYPES, "int[5]", "uint[4]"], k=2), build_typed_expression(random, 2)
+        # The first loop stores the interpreter's values. A dry run that computes another counts one more gate.
+        source = (
+            f"{HEADER} {types[0]} a = {random.randint(-9, 9)}; {types[1]} b = {random.randint(1, 9)};"
+            f"array[float, 9] values; for n in [0:8] values[n] = {value};"
+            f"for n in [0:8] {{ x q[0]; if (float({value}) != values[n]) x q[1]; }}"
+        )
+        try:
+            operation_count = parse_source(source).operation_count
+        except InvalidInputError:
+            continue
+        valid_count += 1
+        with monkeypatch.context() as patch:
+            patch.setattr(limits, "UNCHECKED_STEPS", 0)
+            patch.setattr(limits, "MAX_OPERATIONS", operation_count)
+            assert parse_source(source).operation_count == operation_count == 11
+            with pytest.raises(LimitExceededError):
+                parse_source(source.replace("!= values", "== values"))
+            exact_count += len(builders[-1].rows) == 2
+    # The dry run omits operators whose result type depends on the values.
+    assert exact_count > 0.85 * valid_count > 700
 
 
 @pytest.mark.parametrize("build_source", [build_loop, build_array_loop, build_calling_loop, build_bit_loop])

@@ -105,6 +105,17 @@ def test_majority_of_many_measured_bits(one_count, expected):
     assert key[-1] == expected
 
 
+@pytest.mark.parametrize("width", [*range(1, 18), 49, 60])
+def test_popcount_of_measured_bits_matches_the_number_of_ones(width):
+    circuit = parse_source(f"{QASM3}bit[{width}] r; bit c = popcount(r) > {width // 2};")
+    ((_, condition),), random = circuit.computed_bits, Random(width)
+    # Shot i has i ones.
+    shots = [set(random.sample(range(width), count)) for count in range(width + 1)]
+    masks = [sum(1 << len(ones) for ones in shots if clbit in ones) for clbit in range(width)]
+    all_shots = (2 << width) - 1
+    assert evaluate_condition(condition, masks, all_shots) == all_shots & -(2 << width // 2)
+
+
 @pytest.mark.xfail(reason="a condition is a tree, which shares no partial sum", raises=LimitExceededError, strict=True)
 def test_running_count_of_many_measured_bits():
     parse_source(HEADER + "uint[8] n = 0; for int i in [1:24] { if (run_attempt(a)) n += uint[8](1); } c = n > 3;")

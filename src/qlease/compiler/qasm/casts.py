@@ -2,7 +2,6 @@
 
 import math
 import struct
-from fractions import Fraction
 
 from qlease.compiler import limits
 from qlease.compiler.limits import check_limit
@@ -61,8 +60,7 @@ def cast_value(target: ScalarType, value: Value) -> Value:
     if source == target:
         return value
     if target.name == "float":
-        layout = _FLOAT_FORMATS[target.width or 0]
-        return Sized(target, struct.unpack(layout, struct.pack(layout, require_finite(value)))[0])
+        return Sized(target, round_float(require_finite(value), target.width or 0))
     if target.name == "angle" and source.name != "bit":
         return _convert_to_angle(target, value)
     _check_bit_copy(target, source, value)
@@ -88,13 +86,29 @@ def _check_bit_copy(target: ScalarType, source: ScalarType, value: Value) -> Non
         raise build_type_error(f"a value that converts to {target}", Sized(source, 0) if source.width else value)
 
 
+def round_float(number: float, width: int) -> float:
+    """Return the nearest `float[width]`."""
+    layout = _FLOAT_FORMATS[width]
+    return float(struct.unpack(layout, struct.pack(layout, float(number)))[0])
+
+
+def round_angle(radians: float, width: int) -> int:
+    """Return `radians` in units of `angle[width]`, rounded as by `resize_angle`."""
+    numerator, denominator = (math.fmod(radians, math.tau) / math.tau).as_integer_ratio()
+    return resize_angle(numerator, denominator.bit_length() - 1, width)
+
+
+def resize_angle(pattern: int, old_width: int, width: int) -> int:
+    """Round to the nearest multiple of the unit of `angle[width]`, with ties to even. The result is not wrapped."""
+    if (shift := old_width - width) <= 0:
+        return pattern << -shift
+    return (pattern + (1 << shift - 1) - 1 + (pattern >> shift & 1)) >> shift
+
+
 def _convert_to_angle(target: ScalarType, value: Value) -> Value:
-    """Round to the nearest multiple of the angle's unit, with ties to even."""
     if isinstance(value, Sized) and value.type.name == "angle":
-        turns = Fraction(int(value.value), 1 << (value.type.width or 0))
-    else:
-        turns = Fraction(math.fmod(require_finite(value), math.tau) / math.tau)
-    return words.wrap_integer(target, round(turns * (1 << (target.width or 0))))
+        return words.wrap_integer(target, resize_angle(int(value.value), value.type.width or 0, target.width or 0))
+    return words.wrap_integer(target, round_angle(require_finite(value), target.width or 0))
 
 
 def _cast_number(target: ScalarType, number: int | float) -> Value:

@@ -9,18 +9,20 @@ The counts are lower bounds. A variable whose value is unknown is unbound, and t
 
 import contextlib
 import functools
+import math
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any, Final, NamedTuple
 
 from qlease.compiler.qasm import syntax
-from qlease.compiler.qasm.casts import build_type, cast_value
+from qlease.compiler.qasm.casts import build_type, cast_value, resize_angle, round_angle, round_float
 from qlease.compiler.qasm.expressions import Expression, Reference, TypeSyntax, get_form
+from qlease.compiler.qasm.functions import CONSTANTS, FUNCTIONS, OPERATOR_FUNCTIONS
 from qlease.compiler.qasm.indexing import build_range, check_index, select_elements
 from qlease.compiler.qasm.numbers import COMPARISONS, FUNCTIONS_BY_SYMBOL
 from qlease.compiler.qasm.operators import apply_binary, apply_unary
 from qlease.compiler.qasm.symbols import SymbolTable, Variable
 from qlease.compiler.qasm.syntax import Statement
-from qlease.compiler.qasm.values import BOOL, FLOAT, INT, PLAIN_TYPES, Clbits, ScalarType, Sized, Value, Word, get_type
+from qlease.compiler.qasm.values import FLOAT, INT, PLAIN_TYPES, Clbits, ScalarType, Sized, Value, Word, get_type
 from qlease.compiler.qasm.work_bounds import Work, can_leave, list_written_names, walk_statements
 from qlease.model.errors import InvalidInputError
 
@@ -39,7 +41,7 @@ class _UnknownValueError(ValueError):
 
 
 class _Term(NamedTuple):
-    """`code` gives a plain number. `sample` is a value of its OpenQASM type: for a constant, the constant itself."""
+    """`code` gives a plain number or an angle's bits. `sample` has its OpenQASM type, and a constant's value."""
 
     code: str
     sample: Value
@@ -101,7 +103,7 @@ def _count_steps(body: list[Statement]) -> int:
 
 
 def _unwrap_number(value: Value) -> Value:
-    if isinstance(value, Sized) and value.type.name in ("int", "uint", "bit"):
+    if isinstance(value, Sized):
         return value.value
     if type(value) not in PLAIN_TYPES:
         raise _UnknownValueError
@@ -112,7 +114,9 @@ def _build_term(code: str, result: Value) -> _Term:
     """Return the term that wraps `code` to the type of `result`."""
     _unwrap_number(result)
     name, width = scalar_type = get_type(result)
-    if width:
+    if width and name == "float":
+        code = f"round_float({code}, {width})"
+    elif width:
         offset = 1 << width >> 1 if name == "int" else 0
         code = f"(({code}) + {offset} & {(1 << width) - 1}) - {offset}"
     return _Term(f"({code})", cast_value(scalar_type, 1))
@@ -179,7 +183,7 @@ class _Translator:
                 self._add_for_loop(loop, self._add_argument(values))
         self._add_line(f"except {self._add_argument((NameError, *_EVALUATION_ERRORS))}: pass")
         self._add_line("return operations, iterations, steps")
-        arguments, namespace = self._arguments | Work()._asdict(), dict[str, Any]()
+        arguments, namespace = self._arguments | Work()._asdict(), dict[str, Any](round_float=round_float)
         exec("\n".join([f"def count_work({', '.join(arguments)}):", *self._function_lines, *self._lines]), namespace)
         return lambda: namespace["count_work"](**arguments)
 
@@ -369,6 +373,8 @@ class _Translator:
     def _find_local(self, name: str) -> _Local:
         scope = next((scope for scope in reversed(self._scopes) if name in scope), self._scopes[0])
         symbol = self._symbols.scopes[0].get(name) if self._callers else self._symbols.get_symbol(name)
+        if symbol is None and name in CONSTANTS:
+            symbol = Variable(FLOAT, 0, CONSTANTS[name], is_constant=True)
         if name not in scope and isinstance(symbol, Variable) and (symbol.is_constant or not self._callers):
             scope[name] = _Local(self._add_argument(_unwrap_number(symbol.value)), symbol.type)
         if name not in scope and isinstance(symbol, Clbits) and not self._callers:
@@ -387,10 +393,17 @@ class _Translator:
         return _Local(self._add_argument(_unwrap_number(value)), get_type(clbits))
 
     def _convert_term(self, target: ScalarType, term: _Term) -> _Term:
-        if get_type(term.sample) == target != INT:
+        if (source := get_type(term.sample)) == target != INT:
             return term
-        function = {BOOL: "bool", FLOAT: "float"}.get(target, "int")
-        return _build_term(f"{function}({term.code})", cast_value(target, 1))
+        code = term.code
+        if source.name == target.name == "angle":
+            code = f"{self._add_argument(resize_angle)}({code}, {source.width}, {target.width})"
+        elif source.name == "angle" and target.name == "float":
+            code = f"{math.tau!r} * ({code} / (1 << {source.width}))"
+        elif target.name == "angle" and source.name != "bit":
+            code = f"{self._add_argument(round_angle)}({code}, {target.width})"
+        function = target.name if target.name in ("bool", "float") else "int"
+        return _build_term(f"{function}({code})", cast_value(target, 1))
 
     def _translate_range(self, expression: Expression) -> str:
         match get_form(expression):
@@ -426,11 +439,23 @@ class _Translator:
                 for symbol, _, operand in others:
                     term = self._apply_operator(symbol, term, self._translate(operand))
                 return term
-            case ("call", function, arguments):
-                codes, samples, _ = zip(*map(self._translate, arguments), strict=True)
-                if not any(isinstance(sample, Sized) for sample in samples):
-                    return _build_term(f"{self._add_argument(function)}({', '.join(codes)})", function(*samples))
+            case ("call", name, arguments):
+                return self._apply_function(name, list(map(self._translate, arguments)))
         raise _UnknownValueError
+
+    def _apply_function(self, name: str, terms: list[_Term]) -> _Term:
+        if name in OPERATOR_FUNCTIONS:
+            return self._apply_operator(OPERATOR_FUNCTIONS[name], *terms)
+        function, width = FUNCTIONS[name][1], get_type(terms[0].sample).width
+        result, bits = function(*(term.sample for term in terms)), f"({terms[0].code} & (1 << {width}) - 1)"
+        if name == "popcount":
+            code = f"{bits if width else terms[0].code}.bit_count()"
+        elif name in ("rotl", "rotr"):
+            # The product is two adjacent copies of the bits.
+            code = f"{bits} * ((1 << {width}) + 1) >> {'-' if name == 'rotl' else ''}{terms[1].code} % {width}"
+        else:
+            code = f"{self._add_argument(function)}({self._convert_term(FLOAT, terms[0]).code})"
+        return _build_term(code, result)
 
     def _translate_name(self, name: str) -> _Term:
         local = self._find_local(name)
@@ -452,9 +477,26 @@ class _Translator:
             raise _UnknownValueError
         if len(unsized) < 2 and symbol == "**" and not right.is_constant:
             raise _UnknownValueError
+        result = apply_binary(symbol, left.sample, right.sample)
+        if symbol not in ("&&", "||", "<<", ">>"):
+            left, right = self._convert_operands(symbol, [left, right], get_type(result))
         if symbol not in _PYTHON_OPERATORS:
             code = f"{self._add_argument(FUNCTIONS_BY_SYMBOL.get(symbol))}({left.code}, {right.code})"
         else:
             code = f"{left.code} {_PYTHON_OPERATORS[symbol]} {right.code}"
-        result = apply_binary(symbol, left.sample, right.sample)
         return _build_term(f"not not ({code})" if symbol in ("&&", "||") else code, result)
+
+    def _convert_operands(self, symbol: str, terms: list[_Term], result_type: ScalarType) -> list[_Term]:
+        """Convert `terms` to the float or angle type in which `apply_binary` computes, if it has one."""
+        types = [get_type(term.sample) for term in terms]
+        if result_type.name == "float":
+            common = result_type
+        elif angle_types := [item for item in types if item.name == "angle"]:
+            if len(angle_types) == 1 and symbol not in ("+", "-", *COMPARISONS):
+                return terms
+            common = max(angle_types)
+        elif float_types := [item for item in types if item.name == "float"]:
+            common = FLOAT if FLOAT in float_types else max(float_types)
+        else:
+            return terms
+        return [self._convert_term(common, term) for term in terms]

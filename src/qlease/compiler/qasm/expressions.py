@@ -267,7 +267,7 @@ class ExpressionParser:
         def evaluate_call(scope: Scope) -> Value:
             return self._count_elements(function(*(self._count_elements(item(scope)) for item in arguments)))
 
-        return attach_form(evaluate_call, "call", function, arguments)
+        return attach_form(evaluate_call, "call", name, arguments)
 
     def build_update(self, symbol: str, target: Reference, operand: Expression, is_real: bool) -> Expression:
         """Return the value that `target symbol= operand` assigns."""

@@ -2,13 +2,16 @@
 
 import functools
 import math
+from collections import deque
 from collections.abc import Callable
 
 import numpy as np
 
 from qlease.compiler.qasm import words
 from qlease.compiler.qasm.operators import apply_binary
+from qlease.compiler.qasm.predicates import Truth, combine_truths
 from qlease.compiler.qasm.values import (
+    INT,
     Clbits,
     Qubits,
     Sized,
@@ -34,10 +37,18 @@ def _define_real_function(on_number: Callable[[float], float], on_column: np.ufu
 
 
 def _sum_bits(bits: words.Bits) -> Value:
-    """Add the halves, because the terms of a running sum of measured bits grow exponentially."""
-    if len(bits) < 2:
-        return apply_binary("+", 0, words.wrap_truth(bits[0])) if bits else 0
-    return apply_binary("+", _sum_bits(bits[: len(bits) // 2]), _sum_bits(bits[len(bits) // 2 :]))
+    """Use a tree of carry-save adders, because the terms of a running sum of measured bits grow exponentially."""
+    column, result = deque(bits), []
+    while column:
+        carries: deque[Truth] = deque()
+        while len(column) > 1:
+            # The first adder of an even column has two inputs.
+            inputs = (column.popleft() if len(column) % 2 else False, column.popleft(), column.popleft())
+            column.append(combine_truths("xor", inputs))
+            carries.append(words.compute_majority(*inputs))
+        result.append(column[0])
+        column = carries
+    return words.build_word(INT, [*result, False])
 
 
 def _count_ones(value: Value) -> Value:
@@ -77,12 +88,12 @@ _REAL_FUNCTIONS = {
     "sign": (np.sign, np.sign),
     "conj": (require_finite, np.positive),
 }
+OPERATOR_FUNCTIONS = {"mod": "%", "pow": "**"}
 # Name -> (allowed numbers of arguments, function)
 FUNCTIONS: dict[str, tuple[tuple[int, ...], Callable[..., Value]]] = {
     **{name: ((1,), _define_real_function(*functions)) for name, functions in _REAL_FUNCTIONS.items()},
     "popcount": ((1,), _count_ones),
-    "mod": ((2,), functools.partial(apply_binary, "%")),
-    "pow": ((2,), functools.partial(apply_binary, "**")),
+    **{name: ((2,), functools.partial(apply_binary, symbol)) for name, symbol in OPERATOR_FUNCTIONS.items()},
     "rotl": ((2,), functools.partial(_rotate_bits, 1)),
     "rotr": ((2,), functools.partial(_rotate_bits, -1)),
     "sizeof": ((1, 2), _get_size),

@@ -96,7 +96,7 @@ def add_bits(left: Bits, right: Bits, is_subtraction: bool) -> Bits:
     bits = []
     for first, second in zip(left, map(negate_truth, right) if is_subtraction else right, strict=True):
         bits.append(combine_truths("xor", (first, second, carry)))
-        carry = _compute_majority(first, second, carry)
+        carry = compute_majority(first, second, carry)
     return bits
 
 
@@ -131,11 +131,11 @@ def compare_integers(symbol: str, left: Value, right: Value) -> Truth:
         return combine_truths("and", (combine_truths("xor", (*pair, True)) for pair in pairs))
     is_less: Truth = symbol == "<="
     for first, second in (*pairs[:-1], pairs[-1][::-1]):
-        is_less = _compute_majority(negate_truth(first), second, is_less)
+        is_less = compute_majority(negate_truth(first), second, is_less)
     return is_less
 
 
-def _compute_majority(first: Truth, second: Truth, third: Truth) -> Truth:
+def compute_majority(first: Truth, second: Truth, third: Truth) -> Truth:
     """`third` occurs once in the result, so a chain of carries grows linearly."""
     either = combine_truths("and", (combine_truths("or", (first, second)), third))
     return combine_truths("or", (combine_truths("and", (first, second)), either))
