@@ -9,6 +9,7 @@ from qiskit.quantum_info import Operator
 from scipy.linalg import fractional_matrix_power
 
 from qlease.compiler.pipeline import compile_batch, compile_submission, parse_source
+from qlease.model.circuit import Gate
 from qlease.model.errors import InvalidInputError, LimitExceededError
 from qlease.model.program import Submission
 from qlease.model.testbed import Testbed, TestbedSpec
@@ -121,3 +122,15 @@ def test_boolean_literal_is_no_identifier(statement):
 def test_box_pads_a_qubit_without_an_operation(body, expected):
     header = QASM3 + "gate idle a {} qubit[2] q;"
     assert parse_source(f"{header} box[1ms] {{ {body} }}") == parse_source(header + expected)
+
+
+@pytest.mark.parametrize(
+    ("declaration", "operator"), [("array[int, 2] a = {0, 0};", "+"), ("uint[2] a = 0;", "|"), ("bit[2] a = 0;", "^")]
+)
+def test_compound_assignment_evaluates_its_subscript_once(declaration, operator):
+    circuit = parse_source(
+        f"{QASM3}def advance_index(mutable array[int, 1] n, qubit t) -> int {{ h t; n[0] += 1; return n[0] - 1; }}"
+        f"qubit q; array[int, 1] n = {{0}}; {declaration} a[advance_index(n, q)] {operator}= 1;"
+        "if (a[0]) x q; if (a[1]) y q;"
+    )
+    assert list(circuit.gates) == [Gate.H, Gate.X]

@@ -50,6 +50,8 @@ class Scope(Protocol):
 
 
 Expression = Callable[[Scope], Value]
+# Evaluates the assigned value and the subscripts of its target.
+Assignment = Callable[[Scope], tuple[Value, Sequence[Sequence[Value]]]]
 
 
 def attach_form(expression: Expression, *form: object) -> Expression:
@@ -269,8 +271,24 @@ class ExpressionParser:
 
         return attach_form(evaluate_call, "call", name, arguments)
 
-    def build_update(self, symbol: str, target: Reference, operand: Expression, is_real: bool) -> Expression:
-        """Return the value that `target symbol= operand` assigns."""
+    def build_assignment(
+        self, symbol: str, target: Reference, operand: Expression, is_real: bool
+    ) -> tuple[Expression, Assignment]:
+        """Return the value that `target symbol= operand` assigns, and the assignment. `symbol` may be empty."""
+        value = self._build_update(symbol, target, operand, is_real) if symbol else operand
+        if not (symbol and target.subscripts):
+            return value, lambda scope: (value(scope), target.evaluate_subscripts(scope) if target.subscripts else ())
+
+        def evaluate_element_update(scope: Scope) -> tuple[Value, Sequence[Sequence[Value]]]:
+            # A subscript can call a subroutine, so the read and the write share one evaluation.
+            right, subscripts = build_constant(operand(scope)), target.evaluate_subscripts(scope)
+            constants = [list(map(build_constant, indices)) for indices in subscripts]
+            element = Reference(target.name, target.position, constants, self._builder)
+            return self._build_update(symbol, element, right, is_real)(scope), subscripts
+
+        return value, evaluate_element_update
+
+    def _build_update(self, symbol: str, target: Reference, operand: Expression, is_real: bool) -> Expression:
         symbol = (numbers.ANGLE_OPERATORS if is_real else numbers.INTEGER_OPERATORS)[symbol][1]
         read_target = _read_reference(target)
 

@@ -89,7 +89,7 @@ class Interpreter:
             syntax.Delay: self.quantum.delay_qubits,
             syntax.Declaration: self._run_declaration,
             syntax.Alias: self._run_alias,
-            syntax.AssignmentStatement: lambda statement: self._assign_value(statement.target, statement.value(self)),
+            syntax.AssignmentStatement: self._run_assignment,
             syntax.Subroutine: lambda _: None,
             syntax.SubroutineCall: self._run_subroutine_call,
             syntax.Return: self._run_return,
@@ -212,6 +212,10 @@ class Interpreter:
         if not isinstance(value, Qubits | Clbits):
             raise build_type_error("a register", value)
         self.symbols.declare(statement.name, value)
+
+    def _run_assignment(self, statement: syntax.AssignmentStatement) -> None:
+        value, subscripts = statement.evaluate_assignment(self)
+        self.variables.assign(statement.target.name, statement.target.position, subscripts, value)
 
     def _assign_value(self, target: Reference, value: Value) -> None:
         subscripts = target.evaluate_subscripts(self) if target.subscripts else ()

@@ -214,8 +214,9 @@ class StatementParser:
         lexer.expect(";")
         update = _COUNTER_UPDATE.match(lexer.source, position)
         is_step = update and self._expressions.call_count == call_count and name not in re.findall(r"\w+", update[2])
-        value = self._expressions.build_update(symbol, target, value, is_real) if symbol else value
-        return syntax.AssignmentStatement(target, value, self._list_names(name_start) - {name} if is_step else None)
+        value, evaluate = self._expressions.build_assignment(symbol, target, value, is_real)
+        step_names = self._list_names(name_start) - {name} if is_step else None
+        return syntax.AssignmentStatement(target, value, step_names, evaluate)
 
     def _parse_modified_call(self) -> Statement:
         lexer = self._lexer

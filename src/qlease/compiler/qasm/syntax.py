@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from qlease.compiler.gates.factor import Matrix
-from qlease.compiler.qasm.expressions import Expression, Reference, TypeSyntax
+from qlease.compiler.qasm.expressions import Assignment, Expression, Reference, TypeSyntax
 from qlease.model.circuit import PauliChannel
 
 
@@ -124,6 +124,7 @@ class AssignmentStatement(Statement):
     target: Reference
     value: Expression
     step_names: set[str] | None
+    evaluate_assignment: Assignment
 
 
 class Parameter(NamedTuple):
