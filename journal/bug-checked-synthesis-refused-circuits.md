@@ -14,8 +14,7 @@ that reproduces the controlled gate's definition. The unbound time raises `Inval
 **Cost.** A circuit beyond the limits is synthesized twice, and its ancillas get noise and can be in another part.
 
 **Open.** Within the limits on operations, the longer `mcx` can still exceed a deadline or the sampling limit for explicit `shots`.
-The search for the order of parameters ends after 120 permutations. At level 2, Qiskit's `transpile` raises for a few decomposed
-inverse state preparations, whose multiplexers the target keeps.
+The search for the order of parameters ends after 120 permutations.
 
 **Tests.** `test_circuit_beyond_the_operation_limit_uses_ancillas`, `test_inexact_controlled_gate_with_assigned_parameter`,
 `test_controlled_gate_gets_the_values_of_mapped_parameters`, `test_hamiltonian_with_unbound_time_is_refused`.

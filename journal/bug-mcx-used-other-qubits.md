@@ -12,4 +12,8 @@ that the circuit has reset. No attempt failed.
 **Cost.** In a circuit with two more qubits, `mcx` with 4, 10 and 30 controls has 36, 362 and 3,482 `cx` instead of 20, 102 and 342.
 Exporting 1,000 with 4 controls takes 2.2 s instead of 0.8 s. A noisy `mcx` with 20 controls gets 352 shots by default instead of 1,024.
 
-**Test.** `test_gate_acts_only_on_its_operands`.
+**Open.** A user's own `transpile` still takes ancillas. Ten circuits with idle, prepared, measured and conditionally reset qubits, and with loops, had right
+ideal counts at every level. They are wrong if the result is composed after other gates, because `transpile` takes idle qubits to be 0 unless it gets
+`qubits_initially_zero=False`. A backend has no interface to change that default.
+
+**Tests.** `test_gate_acts_only_on_its_operands`, `test_transpiled_circuit_composed_after_other_gates`.

@@ -7,6 +7,6 @@ Those methods multiply out Qiskit's circuit, together with any other gates, so a
 
 Cost: an unrelated unitary causes the refusal too.
 
-Open: an inverse that was transpiled to `cz` or `ecr` is not recognized, and gives wrong counts. Unrelated `ccx` gates can be taken for an expansion, and cause a refusal. A second model found wrong counts beside a `power()` that was decomposed, and that `initialize` with a Fourier matrix is refused for 6 of 56 states. No fix of these was attempted.
+This refusal missed decomposed matrices and other bases. [One rule](bug-derived-gates-beside-a-replaced-gate.md) has replaced it.
 
-Tests: `test_gate_beside_the_matrix_of_its_wrong_expansion_is_refused` and the four expected failures after it.
+Test: `test_gate_beside_the_matrix_of_its_wrong_expansion_is_refused`.

@@ -17,7 +17,7 @@ sequence of `cx` controls, and the one-qubit gates between them.
 **Cost.** The corrected 4-qubit Gaussian has 95 `cx` instead of Qiskit's 11, or 14 on qubits that are unused or reset. For `ccx` only the sequence of
 controls is compared, so unrelated `ccx` gates beside a state with a sign error can cause the refusal.
 
-**Open.** An expansion with a sign error that `transpile` has put under several controls is not recognized.
+**Later.** The search for separate gates missed several forms, and [was replaced](bug-derived-gates-beside-a-replaced-gate.md).
 
 **Tests.** `test_corrected_state_preparation_cancels_with_its_expanded_inverse`, `test_replaced_gate_cancels_with_its_inverse`,
 `test_gate_beside_its_wrong_expansion_is_refused`, `test_correction_keeps_the_unspecified_columns`.

@@ -14,11 +14,13 @@ from qiskit import QuantumCircuit
 from qiskit.providers import BackendV2, JobStatus, JobTimeoutError, JobV1, Options
 from qiskit.result import Result
 from qiskit.transpiler import Target
+from qiskit.transpiler.preset_passmanagers.plugin import list_stage_plugins
 
 from qlease.client import protocol
 from qlease.client.bindings import export_with_bindings, order_parameter_values
 from qlease.client.client import Client
 from qlease.client.handles import BatchHandle, ProgramHandle, Runner, join_sampling_notes
+from qlease.client.qiskit_matrices import MATRIX_WRAPPER_TYPES
 from qlease.client.qiskit_parameters import bind_parameters
 from qlease.client.qiskit_result import ResultFormat
 from qlease.client.qiskit_source import build_target, convert_qiskit_errors, export_circuit
@@ -90,7 +92,7 @@ class QleaseBackend(BackendV2):  # type: ignore[misc]
         self._token = token
         self._testbed = testbed
         self._client_lock = threading.Lock()
-        self._target = build_target()
+        self._target = build_target(**MATRIX_WRAPPER_TYPES)
 
     def __enter__(self) -> Self:
         return self
@@ -122,6 +124,10 @@ class QleaseBackend(BackendV2):  # type: ignore[misc]
     @property
     def max_circuits(self) -> None:
         return None
+
+    def get_translation_stage_plugin(self) -> str:
+        """Qiskit finds a stage by its entry point, which only an installed qlease has."""
+        return "qlease" if "qlease" in list_stage_plugins("translation") else "default"
 
     def get_client(self) -> Runner:
         """Return the cluster's client. The first call connects, or starts the embedded cluster."""

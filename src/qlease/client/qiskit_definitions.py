@@ -3,6 +3,7 @@
 `transpile` and the OpenQASM 3 exporter recognize a gate by its name, which a user's gate may share with any other.
 """
 
+import contextlib
 import itertools
 from collections.abc import Set
 from typing import Any
@@ -20,6 +21,7 @@ from qiskit.circuit import (
     Reset,
 )
 from qiskit.circuit.library import (
+    HamiltonianGate,
     Initialize,
     MCMTGate,
     PauliEvolutionGate,
@@ -38,30 +40,26 @@ from qlease.model.errors import InvalidInputError
 _STANDARD_NAMES = tuple(get_standard_gate_name_mapping())
 
 
-def inline_definitions(circuit: QuantumCircuit, is_initially_zero: bool = False) -> QuantumCircuit:
+def inline_definitions(
+    circuit: QuantumCircuit, is_initially_zero: bool = False, tracker: ExpansionTracker | None = None
+) -> QuantumCircuit:
     """Return a copy with only Qiskit's own operations and those that have no definition, and without matrices."""
     zero_indices = set(range(circuit.num_qubits if is_initially_zero else 0))
-    tracker = ExpansionTracker()
+    tracker = tracker or ExpansionTracker()
     result = _inline_circuit(circuit, tracker, zero_indices)
-    if originals := tracker.find_originals():
-        tracker = ExpansionTracker(originals)
-        result = _inline_circuit(circuit, tracker, zero_indices)
-    tracker.check_standard_gates()
-    tracker.check_unitary_gates()
-    return result
+    return _inline_circuit(circuit, tracker, zero_indices) if tracker.update_originals() else result
 
 
 def _inline_circuit(
     circuit: QuantumCircuit, tracker: ExpansionTracker, zero_indices: Set[int] = frozenset()
 ) -> QuantumCircuit:
     """The qubits at `zero_indices` are in state 0 at the start of `circuit`."""
-    tracker.record_circuit(circuit)
     result, zero_qubits = circuit.copy_empty_like(), {circuit.qubits[index] for index in zero_indices}
     for instruction in circuit.data:
         zero_operands = {index for index, qubit in enumerate(instruction.qubits) if qubit in zero_qubits}
         zero_qubits.difference_update(instruction.qubits)
         if not instruction.is_standard_gate():
-            operation = instruction.operation
+            operation = _evaluate_constant_time(instruction.operation)
             if isinstance(operation, Reset):
                 zero_qubits.update(instruction.qubits)
             elif isinstance(operation, Barrier):
@@ -80,18 +78,28 @@ def _inline_circuit(
     return result
 
 
+def _evaluate_constant_time(operation: Any) -> Any:
+    """Qiskit's syntheses raise for a time such as `t - t`, which is constant but still has a parameter."""
+    if isinstance(operation, PauliEvolutionGate | HamiltonianGate) and operation.is_parameterized():
+        with contextlib.suppress(TypeError):
+            time = float(operation.params[-1].numeric(strict=False))
+            operation = operation.copy()
+            operation.params[-1], operation.definition = time, None
+    return operation
+
+
 def _build_definition(operation: Any, tracker: ExpansionTracker, zero_indices: Set[int]) -> QuantumCircuit | None:
     """Return the inlined circuit that replaces `operation`, or None to keep it."""
     if matrix_operation := tracker.match_operation(operation):
-        return matrix_operation.synthesize_circuit(zero_indices)
+        return tracker.synthesize_operation(matrix_operation, zero_indices)
     if isinstance(operation, ControlledGate) and _has_inexact_definition(operation.base_gate, tracker):
         return _rebuild_controlled_gate(operation, tracker)
-    if _needs_inlining(operation):
+    if needs_inlining(operation):
         return _inline_circuit(operation.definition, tracker, zero_indices)
     return None
 
 
-def _needs_inlining(operation: Any) -> bool:
+def needs_inlining(operation: Any) -> bool:
     if isinstance(operation, PauliEvolutionGate):
         return isinstance(operation.synthesis, MatrixExponential)
     return isinstance(operation, Initialize | StatePreparation) or _is_user_defined(operation)
@@ -105,7 +113,7 @@ def _has_inexact_definition(operation: Any, tracker: ExpansionTracker) -> bool:
         return _has_inexact_definition(operation.base_gate, tracker)
     if isinstance(operation, AnnotatedOperation):
         return _has_inexact_definition(operation.base_op, tracker)
-    return _needs_inlining(operation) and any(
+    return needs_inlining(operation) and any(
         not item.is_standard_gate() and _has_inexact_definition(item.operation, tracker)
         for item in operation.definition.data
     )
@@ -180,7 +188,8 @@ def _check_evolution(gate: PauliEvolutionGate) -> None:
         raise InvalidInputError(
             f"PauliEvolutionGate {gate.label[:80]!r} has terms that do not commute, so its default synthesis, one "
             "Trotter step, differs from its matrix. Pass synthesis=MatrixExponential() for the exact evolution, or "
-            "SuzukiTrotter(reps=...); to run the one step, call transpile(circuit, backend) or decompose() first"
+            "SuzukiTrotter(reps=...); to run the one step, call transpile(circuit, backend) or decompose() first, and "
+            "before adding an annotated control, inverse or power"
         )
 
 

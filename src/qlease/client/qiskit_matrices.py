@@ -5,10 +5,11 @@ from typing import Any, NamedTuple
 
 import numpy as np
 from qiskit import QuantumCircuit
-from qiskit.circuit import ControlledGate, Instruction
+from qiskit.circuit import AnnotatedOperation, ControlledGate, Instruction
 from qiskit.circuit.library import HamiltonianGate, Initialize, Isometry, StatePreparation, UCGate, UnitaryGate
 
 from qlease.compiler.gates.checked_synthesis import (
+    _estimate_error,
     build_if_exact,
     build_standard_gates,
     synthesize_blocks,
@@ -28,6 +29,18 @@ MATRIX_OPERATION_TYPES = {
     "isometry_dg": Instruction,
     "multiplexer": UCGate,
 } | dict.fromkeys(("c-unitary", "cstate_preparation", "cstate_preparation_dg", "cmultiplexer"), ControlledGate)
+# The backend's target also has these, which the export expands itself. A target can only list names, so `transpile`
+# expands a gate with more controls, or a controlled circuit.
+MATRIX_WRAPPER_TYPES = {
+    "annotated": AnnotatedOperation,
+    "isometry_to_uncompute": Instruction,
+    "isometry_to_uncompute_dg": Instruction,
+} | {
+    name + (f"_o{state}" if state < 2**control_count - 1 else ""): ControlledGate
+    for control_count, prefix in enumerate(("c", "cc", "c3"), start=1)
+    for name in ("c-unitary", f"{prefix}state_preparation", f"{prefix}state_preparation_dg", f"{prefix}multiplexer")
+    for state in range(2**control_count)
+}
 # `UnitaryGate.control` builds the whole matrix, so a wider gate has its controls from `ControlledGate.control`.
 _MAX_CONTROLLED_UNITARY_QUBITS = 12
 
@@ -43,7 +56,7 @@ class MatrixOperation(NamedTuple):
 
     def synthesize_circuit(self, zero_indices: Set[int]) -> QuantumCircuit:
         """Return standard gates, given that the operands at `zero_indices` are in state 0."""
-        if isinstance(self.operation, UnitaryGate | HamiltonianGate):
+        if not self.uses_multiplexers():
             # `definition` would compute the circuit's whole matrix.
             return synthesize_unitary(self.blocks[0])
         output_count, input_count = map(count_index_bits, self.blocks.shape[1:])
@@ -52,8 +65,20 @@ class MatrixOperation(NamedTuple):
         circuit = QuantumCircuit(self.operation.num_qubits).compose(circuit, self.operand_indices[: circuit.num_qubits])
         return circuit.inverse() if self.is_inverse else circuit
 
+    def uses_multiplexers(self) -> bool:
+        """Return whether Qiskit's synthesis can use `UCGate`, and so have sign errors besides rounding errors."""
+        return not isinstance(self.operation, UnitaryGate | HamiltonianGate)
+
+    def compute_key(self) -> tuple[str, bytes]:
+        return repr((self.operation.name, self.blocks.shape, self[2:])), self.blocks.tobytes()
+
     def has_exact_definition(self) -> bool:
         return build_if_exact(self.blocks, self._reorder_definition, self.up_to_diagonal) is not None
+
+    def estimate_definition_error(self, up_to_phase: bool) -> float:
+        """Return the distance of Qiskit's synthesis from `blocks`, or 0 if it raises."""
+        circuit = self.expand_definition()
+        return 0 if circuit is None else _estimate_error(circuit, self.blocks, self.up_to_diagonal, up_to_phase)
 
     def expand_definition(self) -> QuantumCircuit | None:
         """Return Qiskit's standard gates for `blocks`, or None if its synthesis raises."""

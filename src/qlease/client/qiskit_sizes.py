@@ -3,6 +3,7 @@
 import functools
 
 from qiskit import QuantumCircuit, qasm3
+from qiskit.circuit import ControlFlowOp
 from qiskit.circuit.library import get_standard_gate_name_mapping
 
 from qlease.compiler.limits import MAX_LOOP_ITERATIONS
@@ -14,13 +15,17 @@ def estimate_operation_count(circuit: QuantumCircuit) -> int:
     operation_count = 0
     for instruction in circuit.data:
         if instruction.is_control_flow():
-            iteration_count = len(instruction.params[0][:MAX_LOOP_ITERATIONS]) if instruction.name == "for_loop" else 1
+            iteration_count = count_iterations(instruction.operation)
             operation_count += iteration_count * sum(map(estimate_operation_count, instruction.operation.blocks))
         elif instruction.is_standard_gate() and len(instruction.qubits) > 1:
             operation_count += _count_gate_operations(instruction.name)
         elif instruction.name != "barrier":
             operation_count += len(instruction.qubits)
     return operation_count
+
+
+def count_iterations(operation: ControlFlowOp) -> int:
+    return len(operation.params[0][:MAX_LOOP_ITERATIONS]) if operation.name == "for_loop" else 1
 
 
 @functools.cache

@@ -29,8 +29,10 @@ from qiskit.circuit.library import get_standard_gate_name_mapping
 from qiskit.exceptions import QiskitError
 from qiskit.transpiler import PassManager, Target, TranspilerError, generate_preset_pass_manager
 
+from qlease.client.qiskit_ambiguity import check_ambiguity
 from qlease.client.qiskit_blocks import append_circuit
 from qlease.client.qiskit_definitions import inline_definitions
+from qlease.client.qiskit_expansions import ExpansionTracker
 from qlease.client.qiskit_expressions import map_expressions
 from qlease.client.qiskit_matrices import MATRIX_OPERATION_TYPES
 from qlease.client.qiskit_parameters import bind_loop_parameters
@@ -116,12 +118,18 @@ def build_target(**other_types: type) -> Target:
 
 def _synthesize_gates(circuit: QuantumCircuit, executions: int) -> QuantumCircuit:
     """Return `circuit` in standard gates."""
-    inlined = inline_definitions(bind_loop_parameters(circuit), is_initially_zero=True)
+    circuit, tracker = bind_loop_parameters(circuit), ExpansionTracker()
+    synthesized = _synthesize_inlined(inline_definitions(circuit, is_initially_zero=True, tracker=tracker), executions)
+    check_ambiguity(circuit, tracker, synthesized, lambda inlined: _synthesize_inlined(inlined, executions))
+    return synthesized
+
+
+def _synthesize_inlined(inlined: QuantumCircuit, executions: int) -> QuantumCircuit:
     # The transpiler does not order a jump relative to the stores of variables.
     if _has_instruction(inlined, lambda item: isinstance(item.operation, _JUMP_TYPES)):
         if _has_instruction(inlined, _needs_synthesis):
             raise InvalidInputError(
-                f"circuit {circuit.name!r} has break_loop or continue_loop, and an operation that needs synthesis, "
+                f"circuit {inlined.name!r} has break_loop or continue_loop, and an operation that needs synthesis, "
                 "such as mcx; replace one of them"
             )
         return inlined
@@ -137,7 +145,7 @@ def _synthesize_gates(circuit: QuantumCircuit, executions: int) -> QuantumCircui
     if not _is_within_limits(with_ancillas, executions):
         return on_operands
     warnings.warn(
-        f"gates such as mcx of circuit {circuit.name!r} use other qubits as ancillas, in any part of the partition, "
+        f"gates such as mcx of circuit {inlined.name!r} use other qubits as ancillas, in any part of the partition, "
         f"because it would otherwise exceed the limit on operations with executions={executions}",
         stacklevel=2,
     )
