@@ -7,7 +7,7 @@ distance of 0.38 to 0.71, without an error. 0.5.0 was right, because its wrong g
 
 **Cause in Qiskit.** Its decomposition of `UCGate`, which states and isometries use, diagonalizes 2 x 2 matrices with the eigenvalues i and -i. In the public source of `uc_gate.rs`,
 the eigenvectors have errors of up to 1e-8 for a nearly diagonal matrix, and the next level orders the eigenvalues by comparing one with -i to 1e-10. A missed exchange
-negates a block. The installed binary agrees: errors are below 1e-7, or amplitudes have the factor -1. 26 of 14,973 smooth states of 3 to 5 qubits had a large error.
+negates a block. The installed binary agrees: in 390 states, errors were below 1e-7, or amplitudes had the factor -1. 26 of 14,973 smooth states of 3 to 5 qubits had a large error.
 
 **Cause in qlease.** The guard searched for the `cx` pattern of that synthesis. A product with other gates, synthesized again, has no such pattern.
 
