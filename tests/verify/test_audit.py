@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from qlease.cli.main import main
 from qlease.cluster.directory import ClusterDirectory
 from qlease.devices.trace import CorrectionTrace, HeraldTrace, MeasurementTrace
+from qlease.model.errors import InvalidInputError
 from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.program import Submission
 from qlease.model.testbed import Testbed, TestbedSpec
@@ -68,6 +69,20 @@ class Case:
 @pytest.fixture
 def case(cluster):
     return Case(cluster)
+
+
+@pytest.mark.parametrize("offset", [0, 1000, 1013])
+def test_corrupt_trace_is_named_with_a_remedy_that_works(cluster, tmp_path, offset):
+    directory = write_data_directory(cluster, tmp_path)
+    path = max(directory.nodes.glob("worker-*/*.trace-v1"), key=lambda path: path.stat().st_size)
+    with path.open("r+b") as file:
+        file.seek(offset)
+        file.write(b"\xff" * 256)
+    with pytest.raises(InvalidInputError, match=f"{path} is corrupt"):
+        audit_cluster(tmp_path, process_count=1)
+    path.write_bytes(b"")
+    report = audit_cluster(tmp_path, process_count=1)
+    assert report.violations == [] and report.counts["pairs_with_lost_traces"] > 0
 
 
 def test_unaltered_program_is_clean(case):

@@ -47,6 +47,12 @@ def test_majority_that_never_returns_is_an_outage_without_an_end(tmp_path):
     assert infer_outages(tmp_path, {"a": [(1, "stopped")], "b": [(2, "exited")], "c": []}, []) == [(2, math.inf)]
 
 
+@pytest.mark.parametrize(("restart", "expected"), [([], (80, math.inf)), ([(90, "started")], (80, 90))])
+def test_exits_whose_starts_were_rotated_away_excuse_no_period_with_commits(tmp_path, restart, expected):
+    events = {"a": [(10, "exited"), *restart], "b": [(20, "exited"), *restart], "c": []}
+    assert infer_outages(tmp_path, events, [5, 15, 25, 80]) == [expected]
+
+
 def test_power_loss_is_dated_at_the_last_commit_and_keeps_earlier_outages(tmp_path):
     lines = [(10, "exited"), (12, "started"), (100, "started")]
     events = {"a": lines, "b": lines, "c": [(100, "started")]}

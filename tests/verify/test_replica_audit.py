@@ -63,6 +63,14 @@ def test_program_that_replicas_lack_is_reported(cluster, directory, names):
     assert violation.startswith(f"P3 program {cluster.jobs[0].id}: it is missing from {', '.join(names)}, but")
 
 
+def test_corrupt_log_of_a_running_replica_is_reported(directory):
+    for path in directory.get_node_directory("ledger-0-c1").glob("log-*"):
+        path.write_bytes(b"\xff" * path.stat().st_size)
+    (directory.get_node_directory("ledger-0-c1") / SNAPSHOT_FILE).write_bytes(b"\xff" * 100)
+    report = audit_cluster(directory.path, process_count=1, running_nodes=["ledger-0-c1"])
+    assert [(item.promise, item.subject) for item in report.violations] == [("P3", "replica ledger-0-c1")]
+
+
 def test_deleted_program_that_clients_read_is_not_lost(cluster, tmp_path):
     directory, program_id = write_data_directory(cluster, tmp_path), cluster.jobs[0].id
     for name in cluster.groups[1]:

@@ -33,6 +33,7 @@ from qlease.model.errors import InvalidInputError
 from qlease.model.layout import get_node_index
 from qlease.model.node import SECOND
 from qlease.model.testbed import Testbed
+from qlease.transport.framing import ProtocolError
 from qlease.verify.audit_records import (
     has_node_stopped,
     read_client_records,
@@ -213,18 +214,23 @@ class _Auditor:
         futures = [
             self._executor.submit(_split_trace_file, source, self._work_directory, self._testbed) for source in sources
         ]
-        self._find_isolations(sources)
         for source, future in zip(sources, futures, strict=True):
             created_at = int(source.path.name.removesuffix(TRACE_SUFFIX)) / SECOND
             extent = TraceExtent(source.worker, created_at, source.is_complete, {})
             self._trace_extents.append(extent)
-            ranges_ns, violations = future.result()
+            try:
+                ranges_ns, violations = future.result()
+            except (ProtocolError, msgspec.DecodeError, UnicodeDecodeError) as error:
+                raise InvalidInputError(
+                    f"{source.path} is corrupt ({error}); truncate it to 0 bytes to audit without its records"
+                ) from None
             for violation in violations:
                 self._report.add_violation(violation)
             for program_id, times_ns in ranges_ns.items():
                 self._trace_sources[program_id].append(source)
                 if times_ns is not None:
                     _extend_range(extent.times_ns, self._layout.get_shard(program_id), times_ns)
+        self._find_isolations(sources)
 
     def _find_isolations(self, sources: list[_TraceSource]) -> None:
         if faults := read_isolations(self._cluster.directory):

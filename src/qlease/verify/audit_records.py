@@ -19,6 +19,8 @@ from qlease.verify.injected_isolations import InjectedIsolation
 CLIENT_SUFFIX: Final = ".clients-v1.jsonl"
 OUTAGE_FILE: Final = "outages-v1.jsonl"
 ISOLATION_FILE: Final = "isolations-v2.jsonl"
+# Log time can be this far behind the wall clock that dates a node's start.
+_LOG_TIME_MARGIN_S: Final = 1.0
 _REPLICA_LOGGER: Final = "qlease.consensus.replica"
 
 
@@ -86,7 +88,11 @@ def read_outages(
             start = None
         elif majority_at is None:
             majority_at = time
-    return outages
+    # A commit proves a majority, whatever a rotated log or a full disk has done to the line of a start.
+    return [
+        Outage(max(start, _find_last_time(list_commit_times(), end - _LOG_TIME_MARGIN_S)), end)
+        for start, end in outages
+    ]
 
 
 def read_start_time(directory: ClusterDirectory, name: str) -> float:

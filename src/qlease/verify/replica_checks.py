@@ -50,6 +50,7 @@ def read_replica(
         return ReplicaReading()
     with tempfile.TemporaryDirectory(dir=work_directory) as temporary_path:
         source = directory if is_running else _copy_files(directory, Path(temporary_path) / directory.name)
+        had_transfer = (source / TRANSFER_MARKER_FILE).exists()
         try:
             if not committed_only:
                 verify_replica(source)
@@ -59,8 +60,8 @@ def read_replica(
         except NewerFormatError as error:
             raise NewerFormatError(f"{directory}: {error.message}") from None
         except (QleaseError, msgspec.DecodeError) as error:
-            # A running replica has recovered its files, and only a transfer makes them inconsistent again.
-            if (is_running or (source / TRANSFER_MARKER_FILE).exists()) and isinstance(error, InconsistentReplicaError):
+            had_transfer |= (source / TRANSFER_MARKER_FILE).exists()
+            if had_transfer and isinstance(error, InconsistentReplicaError):
                 return ReplicaReading()
             return ReplicaReading(damage=str(error).replace(str(source), str(directory)))
 
