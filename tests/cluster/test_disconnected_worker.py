@@ -5,6 +5,7 @@ from random import Random
 import pytest
 
 from qlease.model.node import SECOND
+from qlease.model.ownership import Owner
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.cluster.test_worker_failover import MOVE_LIMIT_NS, check_outcome, list_owners, start_program
 from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program, wait_for_results
@@ -12,6 +13,10 @@ from tests.verify.harness import build_line_testbed, create_cluster, submit_mirr
 
 def list_nodes(cluster, role):
     return [name for name in cluster.simulator.hosts if name.startswith(role)]
+
+
+def get_owners(cluster):
+    return cluster.simulator.get_node(cluster.find_leader(cluster.groups[0])).state.worker_owners
 
 
 @pytest.mark.parametrize(
@@ -54,16 +59,40 @@ def test_worker_whose_spare_fails_avoids_its_disconnected_home():
     assert cluster.run_until_done(20 * SECOND)
 
 
-@pytest.mark.xfail(reason="a partition moves a worker only once a minute", raises=AssertionError, strict=True)
 def test_worker_moves_again_if_its_spare_is_cut_off_later():
     cluster, _, _ = start_program(spare_count=2, gate_count=300)
     for node, expected in (("worker-1", "spare-0"), ("spare-0", "spare-1")):
         cluster.simulator.partition_network([node], list_nodes(cluster, "relay"))
         cluster.simulator.run_for(15 * SECOND)
         assert list_owners(cluster, "worker-1") == [expected]
+        # Nothing reports the paths of an idle worker.
+        wait_for_results(cluster, submit_mirror_program(cluster, gate_count=300), MOVE_LIMIT_NS)
 
 
-@pytest.mark.xfail(reason="the avoided homes are not replicated", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("role", ["relay", "ledger"])
+def test_worker_skips_a_spare_that_is_cut_off_too(role):
+    cluster, _, _ = start_program(spare_count=2, gate_count=900)
+    cluster.simulator.partition_network(["worker-1", "spare-0"], list_nodes(cluster, role))
+    assert cluster.run_until_done(15 * SECOND)
+    assert get_owners(cluster) == {"worker-1": Owner("spare-1", 1)}
+
+
+def test_end_of_a_partition_that_no_move_could_bypass_moves_no_worker():
+    cluster = create_cluster(build_line_testbed(8), worker_count=4)
+    wait_for_results(cluster, submit_mirror_program(cluster, (0, 1) * 2, gate_count=1500), 5 * SECOND)
+    heal_partition = cluster.simulator.partition_network(list_nodes(cluster, "ledger"), cluster.layout.list_workers())
+    cluster.simulator.run_for(15 * SECOND)
+    heal_partition()
+    assert cluster.run_until_done(15 * SECOND)
+    assert get_owners(cluster) == {}
+
+
+def test_worker_moves_although_the_catalog_cannot_probe_through_the_relays():
+    cluster, _, _ = start_program(spare_count=1, gate_count=300)
+    cluster.simulator.partition_network(["worker-1", *list_nodes(cluster, "catalog")], list_nodes(cluster, "relay"))
+    assert cluster.run_until_done(15 * SECOND)
+
+
 def test_new_catalog_leader_returns_no_worker_to_its_disconnected_home():
     cluster, _, _ = start_program(spare_count=1, gate_count=300)
     cluster.simulator.partition_network(["worker-1"], list_nodes(cluster, "relay"))
@@ -92,7 +121,6 @@ def test_worker_moves_at_most_once_a_minute_if_its_shard_reaches_no_node():
     assert all(owner.epoch <= 1 for owner in owners.values())
 
 
-@pytest.mark.xfail(reason="one shard's report takes a worker down for all", raises=AssertionError, strict=True)
 def test_shard_that_reaches_no_worker_causes_no_rollback_in_another_shard():
     cluster = SimulatedCluster(build_layout(build_line_testbed(8), 4, coordinator_count=3, shard_count=2))
     jobs = [submit_mirror_program(cluster, (0, 1) * 2, gate_count=600, executions=6) for _ in range(2)]

@@ -5,12 +5,14 @@ import logging
 from collections.abc import Callable, Mapping, Sequence, Set
 from typing import Final
 
+from qlease.catalog.path_probe import PathProbe
 from qlease.catalog.service import CatalogService
 from qlease.catalog.state import encode_command
-from qlease.model.layout import Layout, get_role, get_worker_name
+from qlease.model.layout import Layout, get_node_index, get_role, get_worker_name
 from qlease.model.ledger_api import WorkerStatus
 from qlease.model.node import MILLISECOND, Environment
 from qlease.model.ownership import MoveWorker, Owner, OwnerTable, get_owner
+from qlease.model.relay_choice import list_candidates
 from qlease.transport.router import RoutedNode
 
 # The durations are in ticks, which stretch with `time_scale`.
@@ -56,10 +58,12 @@ class CatalogNode(RoutedNode[CatalogService]):
             self._next_tick_ns = now_ns + self._tick_ns
             if self._mover is None:
                 grace_ticks = _START_TICKS - leader.uptime_ns // self._tick_ns
-                self._mover = _WorkerMover(self, self._layout, grace_ticks)
+                self._mover = _WorkerMover(self, self._layout, grace_ticks, leader.avoided_node_ticks)
             shard_leaders = [shard.get_leader() for shard in leader.keeper.shards]
             statuses = leader.workers.list_statuses(only_fresh=True)
+            self._mover.record_silences(leader.workers.silence_reporters)
             self._mover.run_tick(statuses, leader.workers.disconnected_workers, shard_leaders)
+            leader.set_avoided_nodes(self._mover.count_avoided_ticks())
         due_ns = service.advance()
         if service.state.worker_owners is not self._committed_owners:
             self._committed_owners = service.state.worker_owners
@@ -70,7 +74,7 @@ class CatalogNode(RoutedNode[CatalogService]):
         super().handle_table(sender, table)
         # A node that receives nothing still sends requests.
         if self._mover is not None and not table.is_request:
-            self._mover.record_answer(table.origin or sender, table)
+            self._mover.record_answer(sender, table)
 
     def handle_moves(self, previous_owners: Mapping[str, Owner]) -> None:
         if self._mover is not None:
@@ -82,7 +86,7 @@ class CatalogNode(RoutedNode[CatalogService]):
 class _WorkerMover:
     """Lives for one term of leadership. It counts its own ticks, so a stall of this process is no node's silence."""
 
-    def __init__(self, router: CatalogNode, layout: Layout, grace_ticks: int) -> None:
+    def __init__(self, router: CatalogNode, layout: Layout, grace_ticks: int, avoided_ticks: Mapping[str, int]) -> None:
         self._router = router
         self._layout = layout
         self._workers = layout.list_workers()
@@ -100,12 +104,26 @@ class _WorkerMover:
         # By worker, a count that rises in each tick in which it is disconnected, and falls in any other.
         self._disconnected_ticks: collections.Counter[str] = collections.Counter()
         # By node that a disconnected worker has left, the tick until which it is the last choice.
-        self._avoided_until_ticks: dict[str, int] = {}
-        # By worker that has moved because it was disconnected, the tick until which that moves it no further.
+        self._avoided_until_ticks = dict(avoided_ticks)
+        # By disconnected worker, the tick until which it moves only to a node that has more paths than its present one.
         self._settled_until_ticks: dict[str, int] = {}
+        # By worker and shard, the last tick in which the shard reported it silent.
+        self._silence_ticks: collections.defaultdict[str, dict[int, int]] = collections.defaultdict(dict)
+        self._path_probes: dict[str, PathProbe] = {}
+        self._rejected_adopters: dict[str, set[str]] = {}
 
-    def record_answer(self, node: str, table: OwnerTable) -> None:
-        if node in self._heard_ticks:
+    def count_avoided_ticks(self) -> dict[str, int]:
+        """Return, by avoided node, the number of ticks for which it remains so."""
+        return {node: tick - self._tick for node, tick in self._avoided_until_ticks.items() if tick > self._tick}
+
+    def record_silences(self, silence_reporters: Mapping[int, Set[int]]) -> None:
+        for worker, shards in silence_reporters.items():
+            self._silence_ticks[get_worker_name(worker)].update(dict.fromkeys(sorted(shards), self._tick))
+
+    def record_answer(self, sender: str, table: OwnerTable) -> None:
+        for probe in self._path_probes.values():
+            probe.record_answer(sender, table.origin)
+        if (node := table.origin or sender) in self._heard_ticks:
             self._record_life(node, self._tick)
             self._home_epochs[node] = get_owner(table.owners, node).epoch
 
@@ -119,10 +137,7 @@ class _WorkerMover:
     ) -> None:
         router = self._router
         self._tick += 1
-        names = map(get_worker_name, disconnected_workers)
-        disconnected = {name for name in names if self._tick >= self._settled_until_ticks.get(name, 0)}
-        self._disconnected_ticks -= collections.Counter(self._disconnected_ticks.keys() - disconnected)
-        self._disconnected_ticks.update(disconnected)
+        self._update_disconnections(set(map(get_worker_name, disconnected_workers)))
         away = {worker: owner for worker, owner in router.owners.items() if owner.node != worker}
         # These nodes are always probed, because a probe also restores the table of a restarted one.
         involved = {*away, *(owner.node for owner in away.values())}
@@ -143,22 +158,25 @@ class _WorkerMover:
                 router.send_table(node)
         avoided = {worker for worker in away if self._tick < self._avoided_until_ticks.get(worker, 0)}
         self._return_workers({worker: owner for worker, owner in away.items() if worker not in avoided})
-        if any(map(self._is_dead, self._probe_ticks)) or any(map(self._is_disconnected, disconnected)):
-            self._move_dead_workers(busy_fractions)
+        if any(map(self._is_dead, self._probe_ticks)) or any(map(self._is_disconnected, self._disconnected_ticks)):
+            self._move_dead_workers(busy_fractions, shard_leaders)
             # A worker without an adopter returns even to an avoided home.
             self._return_workers({worker: away[worker] for worker in sorted(avoided - self._proposed_workers.keys())})
 
+    def _update_disconnections(self, disconnected: Set[str]) -> None:
+        counts = self._disconnected_ticks
+        counts -= collections.Counter(counts.keys() - disconnected)
+        counts.update([worker for worker in disconnected if counts[worker] < _DISCONNECTED_TICKS + _DEAD_TICKS])
+        self._path_probes = {w: probe for w, probe in self._path_probes.items() if self._is_disconnected(w)}
+        self._rejected_adopters = {w: nodes for w, nodes in self._rejected_adopters.items() if w in counts}
+
     def _return_workers(self, away: Mapping[str, Owner]) -> None:
         for worker, owner in away.items():
-            is_home_ready = self._is_alive(worker) and self._home_epochs.get(worker) == owner.epoch
             return_tick = max(self._earliest_return_ticks.get(worker, 0), self._avoided_until_ticks.get(worker, 0))
-            if is_home_ready and (
-                self._tick >= return_tick or self._is_dead(owner.node) or self._is_disconnected(worker)
-            ):
-                self._return_ticks[worker] = self._tick
+            if self._is_home_ready(worker) and (self._tick >= return_tick or self._is_dead(owner.node)):
                 self._propose_move(worker, worker)
 
-    def _move_dead_workers(self, busy_fractions: Mapping[str, float]) -> None:
+    def _move_dead_workers(self, busy_fractions: Mapping[str, float], shard_leaders: Sequence[str]) -> None:
         nodes = {worker: get_owner(self._router.owners, worker).node for worker in self._workers}
         counts = collections.Counter((nodes | self._proposed_workers).values())
         # A home whose worker is away is about to get it back, or is unreliable.
@@ -168,7 +186,7 @@ class _WorkerMover:
             is_dead = self._is_dead(node) and worker not in busy_fractions
             if not (is_dead or self._is_disconnected(worker)) or worker in self._proposed_workers:
                 continue
-            adopter = min(
+            adopters = sorted(
                 (name for name in candidates if name != node and counts[name] < _MAX_WORKERS_PER_NODE),
                 key=lambda name: (
                     self._tick < self._avoided_until_ticks.get(name, 0),
@@ -176,14 +194,44 @@ class _WorkerMover:
                     get_role(name) != "spare",
                     busy_fractions.get(name, 0),
                 ),
-                default=None,
             )
+            adopter = next(iter(adopters), None) if is_dead else self._probe_adopters(worker, adopters, shard_leaders)
             if adopter is None:
-                return
+                continue
             counts[adopter] += 1
             if self._tick - self._return_ticks.get(worker, -_RELAPSE_TICKS) < _RELAPSE_TICKS:
                 self._earliest_return_ticks[worker] = self._tick + _PENALTY_TICKS
             self._propose_move(worker, adopter)
+
+    def _probe_adopters(self, worker: str, adopters: list[str], shard_leaders: Sequence[str]) -> str | None:
+        """Test `adopters` in turn, and last the worker's home. Return one as soon as `worker` should move to it."""
+        node, rejected = get_owner(self._router.owners, worker).node, self._rejected_adopters.setdefault(worker, set())
+        if node != worker and self._is_home_ready(worker):
+            adopters = [*adopters, worker]
+        probe = self._path_probes.pop(worker, None)
+        if not adopters:
+            return None
+        if probe is None or probe.node != node or probe.adopter not in adopters:
+            if rejected.issuperset(adopters):
+                rejected.clear()
+            adopter = next(name for name in adopters if name not in rejected)
+            probe = PathProbe(node, adopter, self._list_peer_groups(worker, shard_leaders))
+        should_move = probe.evaluate_move(requires_improvement=self._tick < self._settled_until_ticks.get(worker, 0))
+        if should_move is None:
+            self._path_probes[worker] = probe
+            probe.send_probes(self._router)
+        elif not should_move and probe.is_adopter_disconnected:
+            rejected.add(probe.adopter)
+            # Otherwise the end of the partition would move a worker that has not yet reconnected.
+            self._settled_until_ticks[worker] = self._tick + _RELAPSE_TICKS
+        return probe.adopter if should_move else None
+
+    def _list_peer_groups(self, worker: str, shard_leaders: Sequence[str]) -> list[list[str]]:
+        """Return the relays of `worker` as one group, and one for each shard that has recently reported it silent."""
+        silences = self._silence_ticks[worker].items()
+        groups = [[shard_leaders[shard]] for shard, tick in silences if self._tick - tick < _RELAPSE_TICKS]
+        relays = list_candidates(self._layout, get_node_index(worker))
+        return [*groups, relays] if relays else groups
 
     def _propose_move(self, worker: str, node: str) -> None:
         def finish(_: object = None) -> None:
@@ -192,6 +240,8 @@ class _WorkerMover:
         if worker not in self._proposed_workers:
             self._proposed_workers[worker] = node
             previous = get_owner(self._router.owners, worker)
+            if node == worker:
+                self._return_ticks[worker] = self._tick
             if self._is_disconnected(worker):
                 until_tick = self._tick + _RELAPSE_TICKS
                 self._avoided_until_ticks[previous.node] = self._settled_until_ticks[worker] = until_tick
@@ -226,6 +276,9 @@ class _WorkerMover:
 
     def _is_alive(self, node: str) -> bool:
         return self._heard_ticks[node] is not None and self._count_silent_ticks(node) < _RETRY_TICKS
+
+    def _is_home_ready(self, worker: str) -> bool:
+        return self._is_alive(worker) and self._home_epochs.get(worker) == get_owner(self._router.owners, worker).epoch
 
     def _is_dead(self, node: str) -> bool:
         is_starting = self._heard_ticks[node] is None and self._tick < self._grace_ticks

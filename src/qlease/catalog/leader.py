@@ -1,5 +1,6 @@
 """The catalog leader of one term. All of its state is rebuilt from the replicated records and the shards."""
 
+import functools
 import logging
 import statistics
 from collections.abc import Sequence
@@ -20,6 +21,7 @@ from qlease.model.node import MICROSECOND, MILLISECOND, SECOND, Environment
 from qlease.scheduler.admission import Admission
 from qlease.scheduler.concurrency import ConcurrencyController, LoadSample
 from qlease.scheduler.conditions import estimate_circuit_bytes, estimate_disk_bytes
+from qlease.scheduler.footprint import Footprint
 from qlease.scheduler.network import Network
 from qlease.scheduler.planner import Steps
 from qlease.scheduler.policy import PlacementPolicy
@@ -77,6 +79,7 @@ class CatalogLeader:
     ) -> None:
         hints = standby.get_hints()
         self._earlier_uptime_ns = hints.uptime_ns
+        self.avoided_node_ticks = hints.avoided_node_ticks
         self.environment = environment
         self.state = state
         self.client = RequestClient(
@@ -99,6 +102,7 @@ class CatalogLeader:
         self._restoration = TaskQueue()
         self._restoration.add_task(self._restore_programs(standby))
         self._exclusions: tuple[set[int], set[int], set[tuple[int, int]]] = (set(), set(), set())
+        self._partial_outages: dict[int, set[int]] = {}
         self._measured_shards: set[int] = set()
         self._tick_ns = round(TICK_NS * max(layout.testbed.time_scale, 1.0))
         self._elected_at_ns = environment.read_clock()
@@ -178,6 +182,12 @@ class CatalogLeader:
             nodes += [name for shard in shards for name in self._layout.list_ledger_replicas(shard)]
         return nodes
 
+    def set_avoided_nodes(self, remaining_ticks: dict[str, int]) -> None:
+        """Set `avoided_node_ticks`. The followers learn of a new node at once."""
+        if remaining_ticks.keys() - self.avoided_node_ticks.keys():
+            self._next_hints_ns = 0
+        self.avoided_node_ticks = remaining_ticks
+
     def sum_rate(self, counter: str) -> float:
         return sum(shard.compute_rate(counter) for shard in self.keeper.shards)
 
@@ -210,10 +220,9 @@ class CatalogLeader:
             shard.poll_status()
         reconcile_retention(self._replica, self.state, keeper.shards)
         self._reconcile_credentials()
-        statuses = [
-            (shard.received_at_ns, shard.status) for shard in keeper.shards if shard.status and shard.is_reachable
-        ]
-        self.workers.update_workers(statuses)
+        shard_statuses = {s.index: (s.received_at_ns, s.status) for s in keeper.shards if s.status and s.is_reachable}
+        self.workers.update_workers(shard_statuses)
+        statuses = list(shard_statuses.values())
         self._update_running_limit(statuses)
         keeper.dispatcher.allowances.update_allowances()
         self._update_conditions([status for _, status in statuses])
@@ -224,7 +233,8 @@ class CatalogLeader:
 
     def _send_hints(self) -> None:
         leaders = frozenset(shard.get_leader() for shard in self.keeper.shards)
-        hints = LeaderHints(self._replica.applied_index, frozenset(self.workers.down_workers), leaders, self.uptime_ns)
+        down_workers = frozenset(self.workers.down_workers - self.workers.partial_outages.keys())
+        hints = LeaderHints(self._replica.applied_index, down_workers, leaders, self.uptime_ns, self.avoided_node_ticks)
         for peer in self._replica.peers:
             send_message(self.environment, peer, hints)
 
@@ -291,9 +301,21 @@ class CatalogLeader:
     def _update_network(self) -> None:
         state, workers = self.state, self.workers
         exclusions = (state.drained_processors | workers.down_processors, workers.down_links, set(state.drained_links))
-        if exclusions != self._exclusions:
+        if exclusions != self._exclusions or workers.partial_outages != self._partial_outages:
+            self._partial_outages = workers.partial_outages
             self._exclusions = processors, down_links, drained_links = exclusions
-            links = down_links | {self._model.testbed.neighbors[first][second] for first, second in drained_links}
+            neighbors = self._model.testbed.neighbors
+            drained_indexes = {neighbors[first][second] for first, second in drained_links}
+            links = down_links | drained_indexes
+            drained_indexes.update(link for index in state.drained_processors for link in neighbors[index].values())
             _logger.warning("out of service: processors %s and %d links", sorted(processors), len(links))
-            self.keeper.dispatcher.set_network(Network(self._model, processors, links), self.keeper.read_time_s())
+            network = Network(self._model, processors, links)
+            list_down_devices = functools.cache(workers.list_down_devices)
+
+            def can_continue(program_id: str, footprint: Footprint) -> bool:
+                shard_processors, shard_links = list_down_devices(self._layout.get_shard(program_id))
+                has_processors = (shard_processors | state.drained_processors).isdisjoint(footprint.processors.tolist())
+                return has_processors and (shard_links | drained_indexes).isdisjoint(footprint.resources.tolist())
+
+            self.keeper.dispatcher.set_network(network, self.keeper.read_time_s(), can_continue)
             self.keeper.needs_dispatch = True

@@ -25,6 +25,8 @@ class LeaderHints(_Message, frozen=True):
     shard_leaders: frozenset[str] = frozenset()
     # For how long the catalog has had leaders without a long interruption.
     uptime_ns: int = 0
+    # By node that a disconnected worker has left, the failover ticks for which it remains the last choice.
+    avoided_node_ticks: dict[str, int] = {}
 
 
 class StandbyReady(_Message, frozen=True):

@@ -8,7 +8,7 @@ recently down twice, is only avoided by new placements.
 import functools
 import statistics
 from collections import deque
-from collections.abc import Iterable, Set
+from collections.abc import Mapping, Set
 from dataclasses import dataclass
 
 from qlease.model.errors import QleaseError
@@ -55,6 +55,10 @@ class WorkerMonitor:
         self.down_workers: set[int] = set()
         # These answer probes, but reach no relay, lose messages or are silent for a shard, unlike as many others.
         self.disconnected_workers: set[int] = set()
+        # By worker, the shards that report it silent.
+        self.silence_reporters: dict[int, set[int]] = {}
+        # The same for the workers that are down for no other reason. Other shards' programs continue on them.
+        self.partial_outages: dict[int, set[int]] = {}
         self.down_processors: set[int] = set()
         self.down_links: set[int] = set()
         self.on_time_count = self.late_count = 0
@@ -119,18 +123,24 @@ class WorkerMonitor:
                     rates[link] = (count - start_counts.get(link, 0)) * SECOND / (end_ns - start_ns)
         return rates
 
-    def update_workers(self, shard_statuses: Iterable[tuple[int, ShardStatus]]) -> None:
+    def list_down_devices(self, shard: int) -> tuple[set[int], set[int]]:
+        """Return the processors and the links on which the running programs of `shard` cannot continue."""
+        usable_keys = {frozenset((worker,)) for worker, shards in self.partial_outages.items() if shard not in shards}
+        return self._list_devices(self._down_keys - usable_keys)
+
+    def update_workers(self, shard_statuses: Mapping[int, tuple[int, ShardStatus]]) -> None:
         """Take one sample from each reachable shard's (time of receipt, status), and probe the suspect workers."""
-        silent: set[int] = set()
+        self.silence_reporters = {}
         reported: set[int] = set()
-        for received_at_ns, shard_status in shard_statuses:
-            silent.update(shard_status.silent_workers)
+        for shard, (received_at_ns, shard_status) in shard_statuses.items():
+            for worker in shard_status.silent_workers:
+                self.silence_reporters.setdefault(worker, set()).add(shard)
             reported.update(shard_status.workers)
             if received_at_ns >= self._updated_at_ns:
                 for worker in shard_status.workers.keys() - set(shard_status.silent_workers):
                     self._record_status(worker, shard_status.workers[worker], received_at_ns)
         self._updated_at_ns = self._environment.read_clock()
-        statuses = self.list_statuses(only_fresh=True)
+        statuses, silent = self.list_statuses(only_fresh=True), set(self.silence_reporters)
         doubted = self._update_suspects(silent, statuses)
         self._probe_workers(silent | (doubted - ((reported & statuses.keys()) - self.down_workers)))
         self._update_slow_workers(statuses)
@@ -154,17 +164,18 @@ class WorkerMonitor:
         }
         # A worker that is down explains its neighbors' cuts, and a fresh status shows that a worker is not down.
         doubted = self.down_workers.union(*(cut for cut in cuts if cut.isdisjoint(self.down_workers)))
-        unanswering = {
-            w
-            for w in doubted - (statuses.keys() - self.down_workers)
-            if w not in self._answered_at_ns or not self._is_fresh(self._answered_at_ns[w])
-        }
+        unanswering = {w for w in doubted - (statuses.keys() - self.down_workers) if not self._is_answering(w)}
         suspects = cuts | {frozenset((worker,)) for worker in silent | unanswering}
         self._suspect_since_ns = {key: self._suspect_since_ns.get(key, now_ns) for key in suspects}
         limit_ns = now_ns - DOWN_AFTER_NS * self._time_scale
         down_keys = {key for key, since_ns in self._suspect_since_ns.items() if since_ns <= limit_ns}
         if down_keys != self._down_keys:
             self._set_down_keys(down_keys)
+        self.partial_outages = {
+            worker: self.silence_reporters[worker]
+            for worker in self.down_workers & silent
+            if self._is_answering(worker) and frozenset((worker,)) not in cuts
+        }
         disconnected = {worker for worker in statuses if frozenset((worker,)) in suspects}
         witnesses = (statuses.keys() - disconnected).intersection(self._layout.processor_workers)
         self.disconnected_workers = set(disconnected) if len(disconnected) <= len(witnesses) else set()
@@ -185,18 +196,23 @@ class WorkerMonitor:
             self._client.call([get_worker_name(worker)], GetWorkerStatus(), WorkerStatus, callback, timeout_ns)
 
     def _set_down_keys(self, keys: set[frozenset[int]]) -> None:
-        hosts, link_hosts = self._layout.processor_workers, self._layout.link_workers
         self._down_keys = keys
         previous, self.down_workers = self.down_workers, {min(key) for key in keys if len(key) == 1}
         for worker in self.down_workers - previous:
             self._record_outage(worker)
-        self.down_processors = {processor for processor, worker in enumerate(hosts) if worker in self.down_workers}
-        self.down_links = {
+        self.down_processors, self.down_links = self._list_devices(keys)
+
+    def _list_devices(self, keys: set[frozenset[int]]) -> tuple[set[int], set[int]]:
+        """Return the processors and the links that need one of the workers or connections `keys`."""
+        hosts, link_hosts = self._layout.processor_workers, self._layout.link_workers
+        workers = {min(key) for key in keys if len(key) == 1}
+        processors = {processor for processor, worker in enumerate(hosts) if worker in workers}
+        return processors, {
             index
             for index, (link, worker) in enumerate(zip(self._testbed.links, link_hosts, strict=True))
-            if worker in self.down_workers
+            if worker in workers
             or frozenset(hosts[end] for end in link.ends) in keys
-            or any(end in self.down_processors or frozenset((worker, hosts[end])) in keys for end in link.ends)
+            or any(end in processors or frozenset((worker, hosts[end])) in keys for end in link.ends)
         }
 
     def _record_outage(self, worker: int) -> None:
@@ -245,6 +261,9 @@ class WorkerMonitor:
             if now_ns - since_ns >= DOWN_AFTER_NS * self._time_scale:
                 until_ns = now_ns + SLOW_AVOIDANCE_NS * self._time_scale
                 avoided_until_ns[worker] = max(avoided_until_ns.get(worker, 0), until_ns)
+
+    def _is_answering(self, worker: int) -> bool:
+        return worker in self._answered_at_ns and self._is_fresh(self._answered_at_ns[worker])
 
     def _is_fresh(self, time_ns: int) -> bool:
         return time_ns >= self._get_oldest_fresh_ns()

@@ -112,8 +112,10 @@ class Dispatcher:
         self.table.set_plan(program, plan, is_running=True)
         self._on_change(program)
 
-    def set_network(self, network: Network, now_s: float) -> None:
-        """Switch to `network`, and suspend the programs that use a device which it excludes."""
+    def set_network(
+        self, network: Network, now_s: float, can_continue: Callable[[str, Footprint], bool] = lambda *_: False
+    ) -> None:
+        """Switch to `network`, and suspend the programs that use a device which it excludes, unless `can_continue`."""
         self.network = network
         for program in self.table.list_waiting():
             program.next_attempt_at_s = 0.0
@@ -121,7 +123,10 @@ class Dispatcher:
                 self.table.set_plan(program, None, is_running=False)
                 program.blocker = None
         for program in self.table.list_running():
-            if program.plan is not None and not self._is_in_service(program.plan.footprint):
+            plan = program.plan
+            if plan is not None and not (
+                self._is_in_service(plan.footprint) or can_continue(program.id, plan.footprint)
+            ):
                 self._suspend_program(program, None, now_s)
 
     def shed_programs(self, now_s: float) -> None:
