@@ -6,6 +6,7 @@ from qlease.catalog import decisions, leader
 from qlease.catalog.tasks import TaskQueue
 from qlease.model.catalog_api import (
     AdmitBatch,
+    AdmitProgram,
     BatchMember,
     CreateUser,
     Estimate,
@@ -15,7 +16,7 @@ from qlease.model.catalog_api import (
     User,
 )
 from qlease.model.errors import OverloadedError, ProgramRefusedError
-from qlease.model.ledger_api import MemoryStatus
+from qlease.model.ledger_api import MemoryStatus, PlaceProgram
 from qlease.model.node import MILLISECOND, SECOND
 from tests.catalog.harness import CatalogCluster
 from tests.scheduler.demands import build_demand, build_line_spec
@@ -108,9 +109,6 @@ def test_commit_latency_is_refused_for_good_only_after_a_leader_has_measured_it_
         cluster.admit_program(build_demand(pinned=(0, 3)))
 
 
-@pytest.mark.xfail(
-    reason="a shard stores a delayed creation whose admission has lapsed", raises=AssertionError, strict=True
-)
 def test_delayed_creation_does_not_exceed_the_quota():
     cluster = CatalogCluster()
     cluster.call(CreateUser(User("user", max_active_programs=1), b"token"), User)
@@ -120,6 +118,37 @@ def test_delayed_creation_does_not_exceed_the_quota():
     cluster.create_program(delayed_id, build_demand())
     cluster.run_for(2)
     assert cluster.get_status().running_count == 1
+
+
+def create_program_beyond_quota():
+    """Return the cluster, a running program, and one that was created after its admission had lapsed."""
+    cluster = CatalogCluster()
+    cluster.call(CreateUser(User("user", max_active_programs=1), b"token"), User)
+    order = cluster.call(AdmitProgram(MEMBER_IDS[0], "user", build_demand()), PlaceProgram)
+    cluster.run_for(5)
+    programs = cluster.submit_program(), cluster.create_program(MEMBER_IDS[0], build_demand(), order=order)
+    cluster.run_for(1)
+    return cluster, *programs
+
+
+def test_delayed_creation_waits_through_an_election_until_the_quota_allows_it():
+    cluster, running, delayed = create_program_beyond_quota()
+    cluster.crash_replica(cluster.get_status().leader)
+    cluster.run_for(3)
+    running.is_sampling = True
+    cluster.run_for(2)
+    assert delayed.placement is None
+    cluster.finish_program(running)
+    cluster.run_for(1)
+    assert delayed.placement is not None
+
+
+@pytest.mark.xfail(
+    reason="a shard stores a delayed creation whose admission has lapsed", raises=AssertionError, strict=True
+)
+def test_delayed_creation_is_not_queued_beyond_the_quota():
+    cluster, _, _ = create_program_beyond_quota()
+    assert len(cluster.programs) == 1
 
 
 def test_program_that_has_just_finished_does_not_count_toward_the_quota():

@@ -63,6 +63,7 @@ class ProgramKeeper:
         ]
         self.timeouts = TimeoutMonitor(layout, network.testbed, self.table, self._get_shard)
         self.sampling = SamplingBacklog()
+        self.dispatcher.quota_gate.sampling_counts = self.sampling.counts
         self.needs_dispatch = True
         self._layout = layout
         self._replica = replica
@@ -102,6 +103,7 @@ class ProgramKeeper:
                 )
                 program.is_running = True
             self.dispatcher.add_program(program)
+            self.dispatcher.quota_gate.add_program(program)
             self._track_program(program.id, record.version)
             if index % 16 == 15:
                 yield
@@ -168,6 +170,7 @@ class ProgramKeeper:
         program = ScheduledProgram(progress.program_id, demand.user, demand.demand, self.read_time_s())
         program.has_started = progress.placement_version > 0
         self.dispatcher.add_program(program)
+        self.dispatcher.quota_gate.add_program(program)
         self._commit_program(program, self._choose_version(version) if version else 0)
         self.needs_dispatch = True
 

@@ -29,6 +29,7 @@ from qlease.scheduler.preemption import (
     select_qubit_holders,
 )
 from qlease.scheduler.qubit_hold import QubitHold
+from qlease.scheduler.quota_gate import QuotaGate
 from qlease.scheduler.start_queue import StartQueue
 from qlease.scheduler.table import Blocker, ProgramTable, ProposedPlan, ScheduledProgram
 from qlease.scheduler.usage import UsageRanking
@@ -62,6 +63,7 @@ class Dispatcher:
         self.batches = BatchPlanner(network, policy, table, self.capacity, self.deadlines, get_home_hop_counts)
         self.link_hold = LinkHold(network, table, self.deadlines)
         self.queue = StartQueue(network, table, self.capacity)
+        self.quota_gate = QuotaGate(table)
         self._usages = UsageRanking(network, table, self.queue.compute_cost_s)
         self.allowances = AllowanceReview(network, table, self.capacity, self._usages, on_change)
         # A program that is not pinned gets these only if it fits nowhere else.
@@ -90,6 +92,7 @@ class Dispatcher:
     def remove_program(self, program: ScheduledProgram) -> None:
         self.queue.remove_program(program, is_starting=False)
         self._qubit_hold.release_hold(program)
+        self.quota_gate.remove_program(program)
         self.table.remove_program(program)
         self._usages.remove_program(program)
         if program.demand.deadline_s is not None:
@@ -167,6 +170,9 @@ class Dispatcher:
             if count_blocker is not None and not is_review:
                 return
             if not self.table.is_waiting(program):
+                continue
+            if quota_blocker := self.quota_gate.check_program(program):
+                program.blocker = quota_blocker
                 continue
             # One without a plan is planned in any case, because that tells whether it lacks a device.
             if (
