@@ -162,6 +162,14 @@ def test_no_worker_moves_if_relays_lose_messages(names):
     assert cluster.simulator.get_node(cluster.find_leader(cluster.groups[0])).state.worker_owners == {}
 
 
+@pytest.mark.parametrize("loss_probability", [0.02, 0.03])
+def test_worker_that_keeps_losing_few_messages_moves(loss_probability):
+    cluster, _, _ = start_program(spare_count=1, gate_count=3000)
+    drop_messages(cluster, ["worker-1"], loss_probability)
+    assert cluster.simulator.wait_until(lambda: get_owners(cluster), 25 * SECOND, SECOND)
+    assert get_owners(cluster) == {"worker-1": Owner("spare-0", 1)}
+
+
 @pytest.mark.xfail(reason="too few of its pings are lost to tell", raises=AssertionError, strict=True)
 def test_worker_that_loses_few_messages_moves_or_keeps_its_speed():
     durations_ns = []

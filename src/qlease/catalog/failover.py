@@ -230,8 +230,7 @@ class _WorkerMover:
         """Return the relays of `worker` as one group, and one for each shard that has recently reported it silent."""
         silences = self._silence_ticks[worker].items()
         groups = [[shard_leaders[shard]] for shard, tick in silences if self._tick - tick < _RELAPSE_TICKS]
-        relays = list_candidates(self._layout, get_node_index(worker))
-        return [*groups, relays] if relays else groups
+        return [*groups, list_candidates(self._layout, get_node_index(worker))]
 
     def _propose_move(self, worker: str, node: str) -> None:
         def finish(_: object = None) -> None:

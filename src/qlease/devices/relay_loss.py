@@ -6,7 +6,8 @@ from typing import Final
 
 from qlease.model.node import SECOND
 
-LOSS_WINDOW_NS: Final = 5 * SECOND
+# At ten pings per second, a loss of 1% in each direction affects four of a relay's pings within this time.
+LOSS_WINDOW_NS: Final = 20 * SECOND
 
 
 class LossMonitor:
