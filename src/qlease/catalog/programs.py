@@ -61,7 +61,7 @@ class ProgramKeeper:
             ShardFollower(environment, layout, client, index, self, reported_workers)
             for index in range(layout.shard_count)
         ]
-        self.timeouts = TimeoutMonitor(layout, network.testbed, self.table, self._get_shard)
+        self.timeouts = TimeoutMonitor(layout, network.testbed, self.table, self._get_shard, self._restart_program)
         self.sampling = SamplingBacklog()
         self.dispatcher.quota_gate.sampling_counts = self.sampling.counts
         self.needs_dispatch = True
@@ -204,6 +204,10 @@ class ProgramKeeper:
             shard.forget_program(program.id)
         self._replica.propose(encode_command(RemovePrograms([program.id for program in programs])))
         self.needs_dispatch = True
+
+    def _restart_program(self, program: ScheduledProgram) -> None:
+        _logger.warning("restarting program %s, whose run commits nothing", program.id)
+        self.dispatcher.restart_program(program, self.read_time_s())
 
     def _handle_placement_change(self, program: ScheduledProgram) -> None:
         self._commit_program(program, self._choose_version(self._versions.get(program.id, 0)))

@@ -1,4 +1,4 @@
-"""Fails the programs that cannot continue, so that no accepted program waits for ever."""
+"""Restarts stalled runs, and fails the programs that cannot continue, so that no accepted program waits for ever."""
 
 from collections.abc import Callable, Mapping
 from typing import NamedTuple
@@ -19,13 +19,21 @@ class _Stall(NamedTuple):
     acknowledged_count: int
     preemption_count: int
     duration_s: float
+    rollback_count: int
+    # The part of `duration_s` since the last rollback.
+    run_duration_s: float
 
 
 class TimeoutMonitor:
     """Times are counted only while a program's shard is reachable, and start again with each catalog leader."""
 
     def __init__(
-        self, layout: Layout, testbed: Testbed, table: ProgramTable, get_shard: Callable[[str], ShardFollower]
+        self,
+        layout: Layout,
+        testbed: Testbed,
+        table: ProgramTable,
+        get_shard: Callable[[str], ShardFollower],
+        restart_program: Callable[[ScheduledProgram], None],
     ) -> None:
         self._timeout_s = layout.settings.unavailable_timeout_s * max(layout.testbed.time_scale, 1.0)
         self._layout = layout
@@ -33,6 +41,7 @@ class TimeoutMonitor:
         self._table = table
         self._unchecked_s = 0.0
         self._get_shard = get_shard
+        self._restart_program = restart_program
         self._unavailable_s: dict[str, float] = {}
         self._stalls: dict[ScheduledProgram, _Stall] = {}
 
@@ -67,10 +76,14 @@ class TimeoutMonitor:
         count = progress.acknowledged_operation_count
         is_stalled = stall is not None and stall[:2] == (count, program.preemption_count) and shard.is_reachable
         duration_s = stall.duration_s + elapsed_s if stall and is_stalled else 0.0
-        self._stalls[program] = _Stall(count, program.preemption_count, duration_s)
-        if duration_s > self._timeout_s and duration_s > self._timeout_s + STEP_TIMEOUT_FACTOR * (
-            step_s := self._estimate_step_s(program)
-        ):
+        is_same_run = stall is not None and is_stalled and stall.rollback_count == progress.rollback_count
+        run_s = stall.run_duration_s + elapsed_s if stall and is_same_run else 0.0
+        self._stalls[program] = _Stall(count, program.preemption_count, duration_s, progress.rollback_count, run_s)
+        if duration_s <= self._timeout_s / 2:
+            return
+        step_s = self._estimate_step_s(program)
+        limit_s = self._timeout_s + STEP_TIMEOUT_FACTOR * step_s
+        if duration_s > limit_s:
             assert program.plan is not None
             routes = {route for routes in program.plan.placement.routes for route in routes}
             cause = describe_route_latency(self._layout, self._testbed, routes, statuses)
@@ -80,6 +93,9 @@ class TimeoutMonitor:
                 f"{count} of {program.demand.operation_count} operations are acknowledged, "
                 f"after {progress.rollback_count} rollbacks{f'; {cause}' if cause else ''}",
             )
+        elif run_s > limit_s / 2:
+            # The timeouts by which workers and shards detect a lost message grow with the pair lifetime.
+            self._restart_program(program)
 
     def _estimate_step_s(self, program: ScheduledProgram) -> float:
         """Return the expected time to the next result, if every program on its busiest resource goes first."""

@@ -115,6 +115,11 @@ class Dispatcher:
         self.table.set_plan(program, plan, is_running=True)
         self._on_change(program)
 
+    def restart_program(self, program: ScheduledProgram, now_s: float) -> None:
+        """Suspend a running program for long enough that its shard learns of it, and ends the run."""
+        self._suspend_program(program, program.plan, now_s)
+        program.next_attempt_at_s = now_s + _REPLAN_INTERVAL_S * max(self._time_scale, 1.0)
+
     def set_network(
         self, network: Network, now_s: float, can_continue: Callable[[str, Footprint], bool] = lambda *_: False
     ) -> None:
