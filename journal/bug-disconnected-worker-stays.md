@@ -22,7 +22,7 @@ The leader now also measures for how long a worker's heartbeats have shown no ne
 ## A worker that lost some messages
 
 In the simulator a program of 1.9 s took 51 s with 10% of loss, and failed with 27%. A late correction does not show which participant was at fault, but pings do.
-A worker counts how often each relay becomes overdue, which covers both a dropped message and TCP's retransmission. With three such losses in 5 s on its best path it counts as disconnected,
+A worker counts how often each relay becomes overdue, which covers both a dropped message and TCP's retransmission. With three recent losses on its best path it counts as disconnected,
 if as many other workers have none. It is not marked down, because there may be no better node.
 
 A share of lost pings would have counted one outage many times. Relays that become overdue together are ignored, since a stall of the worker looks like that.
@@ -33,16 +33,14 @@ it moved after 5.7 and 5.4 s. While two relays have a recent loss, a worker ping
 ## Moves that did not help
 
 An independent model cut one shard from every node. Idle workers counted as healthy, so the busy one moved every 5 s, and rolled back the other shard's programs.
-A worker that has moved because it was disconnected now makes no second move for that reason within a minute. If its new node is cut off too, it waits that long.
-The rerun had one move in 40 s instead of seven. The healthy shard's programs on that worker still had 15 rollbacks each, so the moves were not their only cause.
-The other cause is open: the catalog takes a worker's processors out of service for every shard when one reports it silent, and returns them once that shard has no program there, about every 2.5 s.
-Ignoring a shard that hears none of its workers would end that. But if it is cut from only those, its programs would then fail instead of being placed again, which is worse than the rollbacks.
+A worker that has moved because it was disconnected now makes no second move within a minute, unless [probes show that it helps](bug-worker-stayed-on-cut-off-spare.md).
+The other shard's rollbacks had [a second cause](bug-one-shard-suspended-other-shards-programs.md).
 
 A later case: [a worker whose spare failed returned to its cut-off home](bug-worker-returned-to-cut-off-home.md).
 
 ## What remains
 
-With 2 to 5% of loss the worker may stay, and the simulated program takes up to 15 s. Loss only between a worker and its neighbors or its shard is not measured.
+[Little loss](bug-low-packet-loss-undetected.md) is detected late or never. Loss only between a worker and its neighbors or its shard is not measured.
 If every node loses 5% of its messages, programs make little progress, and no move can help. A cluster's only worker has no other to be compared with, and stays too.
 
 ## Test

@@ -37,6 +37,7 @@ Cost: estimates for these routes are about twice their duration, so fewer deadli
 
 ## Open
 
-- Seeds 5 and 7 of that experiment pin more data qubits than a processor has, and programs queue for 3.5 s and 2.3 s. No fix was tried.
+- Of that experiment's seeds 1 to 10, seeds 5, 7 and 10 pin 312, 288 and 264 data qubits to a processor that has 256. The surplus programs must wait until another ends: 3.5 s on seed 5 and 2.3 s on seed 7.
+  That is a shortage of the workload, so the scheduler is unchanged. The experiment's limit of 2 s on the queue wait still counts it as a miss.
 
 `test_hold_and_wait.py` has the expected failure.

@@ -7,4 +7,4 @@ and a home that was cut off is the last choice.
 
 Test: `test_worker_whose_spare_fails_avoids_its_disconnected_home`. The real case now resumes in 4.8 s.
 
-Open, with expected failures in the same file: a spare that is cut off keeps the worker for that minute, and a new catalog leader forgets which homes to avoid.
+Later cases: [a cut-off spare, and a catalog election](bug-worker-stayed-on-cut-off-spare.md).
