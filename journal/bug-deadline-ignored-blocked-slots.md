@@ -10,6 +10,6 @@ as one resource, on which a deadline's requests do not overtake others.
 
 A later case: [a deadline's own links counted as its competitors](bug-deadline-competed-with-itself.md).
 
-**Cost.** The bound is loose. On a 2 x 4 grid with one communication qubit, a batch that takes 6.0 s needs a deadline of about 17 s. It grows with the number of connected links in use.
+**Cost.** The bound is loose, and grows with the number of connected links in use. So a batch [avoids connecting them](bug-batch-connected-single-slot-links.md).
 
 **Test.** `test_deadline_is_met_where_neighbors_wait_for_shared_slots` in `tests/verify/test_batch_deadlines.py`.

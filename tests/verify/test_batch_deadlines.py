@@ -102,7 +102,6 @@ def test_wide_program_on_single_slots_does_not_compete_with_itself():
     assert_deadline_is_met_and_tight(cluster, submit_batch(cluster, submission, 1, "ada"))
 
 
-@pytest.mark.xfail(reason="connected links with single slots count as one link", raises=AssertionError, strict=True)
 def test_batch_on_single_slots_is_admitted_with_twice_its_duration():
     cluster = start_cluster(communication_qubits=1)
     jobs = submit_batch(cluster, build_submission(1, 60), 60, "ada")

@@ -13,6 +13,7 @@ from qlease.model.errors import ProgramRefusedError
 from qlease.model.program import Demand
 from qlease.scheduler.capacity import Capacity, check_data_qubits, find_hot_resource
 from qlease.scheduler.deadline_guard import DeadlineGuard, get_batch_key
+from qlease.scheduler.deadline_schedule import DeadlineSchedule
 from qlease.scheduler.estimate import compute_delay_factors, estimate_reserve_s, estimate_run_time_s
 from qlease.scheduler.footprint import Footprint
 from qlease.scheduler.load import Load
@@ -93,7 +94,7 @@ class BatchPlanner:
             if len(plans).bit_count() == 1 and self._is_sufficient(programs, held_plans, plans, competing_load):
                 break
             yield
-        return plans
+        return self._omit_connecting_plans(programs, held_plans, plans, competing_load)
 
     def select_fitting_plans(self, plans: Sequence[Plan], kept_count: int) -> list[Plan]:
         """Return the first `kept_count` of `plans`, and the others that still fit after the steps of planning."""
@@ -160,6 +161,32 @@ class BatchPlanner:
         for footprint in waiting:
             free[footprint.processors] -= footprint.qubit_counts
         return free.clip(min=0), max(self._capacity.running_limit - self._table.running_count - len(waiting), 0)
+
+    def _omit_connecting_plans(
+        self, programs: Sequence[ScheduledProgram], held_plans: Sequence[Plan], plans: list[Plan], load: Load
+    ) -> list[Plan]:
+        """Cut `plans` before one that connects two chains of `SlotBlocking`, if that lowers the batch's time bound."""
+        blocking, all_plans, held_count = self._network.slot_blocking, [*held_plans, *plans], len(held_plans)
+        if not plans or not blocking.is_chained.any():
+            return plans
+        resources, chain_count, plan_counts = np.zeros(0, np.intp), 0, [len(all_plans)]
+        for index, plan in enumerate(all_plans):
+            resources = np.union1d(resources, plan.footprint.resources)
+            previous_count, chain_count = chain_count, blocking.count_chains(resources)
+            if chain_count < previous_count and index >= held_count:
+                plan_counts.append(index)
+                break
+
+        def bound_time_s(plan_count: int) -> float:
+            selected, first = all_plans[:plan_count], programs[0]
+            counts, _ = self._distribute_programs(
+                first.demand, selected, held_count + len(programs), [1.0] * held_count, load
+            )
+            used = [(plan, count) for plan, count in zip(selected, counts, strict=True) if count]
+            reservations = [self._guard.build_reservation(first, plan.footprint, count) for plan, count in used]
+            return float(DeadlineSchedule(self._network, reservations).needed_s.max())
+
+        return all_plans[held_count : min(plan_counts, key=bound_time_s)]
 
     def _is_sufficient(
         self, programs: Sequence[ScheduledProgram], held_plans: Sequence[Plan], plans: Sequence[Plan], load: Load

@@ -39,6 +39,11 @@ class SlotBlocking:
         merged[is_merged] = len(self.is_chained) + connected_components(graph, directed=False)[1][ends[:, 0]]
         return merged
 
+    def count_chains(self, resources: NDArray[np.intp]) -> int:
+        """Return the number of connected sets of chained links among `resources`."""
+        merged = self.merge_chained_links(resources)
+        return len(np.unique(merged[merged != resources]))
+
     def _mark_resources(self, is_selected: NDArray[np.bool_]) -> NDArray[np.bool_]:
         """Return, by resource, whether it is a link between two selected processors, or an end of one."""
         is_link = is_selected[self._link_ends].all(axis=1)
