@@ -3,7 +3,10 @@
 import pytest
 
 from qlease.compiler.source import parse_source
+from qlease.model.errors import InvalidInputError
 from qlease.model.program import Submission
+from qlease.model.results import SamplingJob
+from qlease.sampler.sampling import sample_counts
 from qlease.verify.simulated_audit import SimulatedAuditor
 from tests.compiler.reference import QASM3
 from tests.verify.harness import create_cluster
@@ -40,3 +43,26 @@ def test_conditions_do_not_grow_with_the_rounds_of_a_loop(test):
     )
     assert circuit.operation_count == 6 + 2000 * 6
     assert max(condition.count_terms() for condition in circuit.conditions) < 10
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        "bool b; if (c) b = true; if (b) x q[1];",
+        "bool b; if (c) { b = true; c = measure q[2]; } if (b) x q[1]; c = measure q[0];",
+        "int n; if (c) { if (!d) n = 5; } if (n == 5) x q[1];",
+        "uint[2] n; if (!d) { if (c) n[1] = 1; } if (n == 2) x q[1];",
+        "array[int, 2] a; if (c) a[1] = 3; if (a[1] == 3) x q[1];",
+        "uint n; if (c) n = 2; else n = 1; if (n == 2 || n == 0) x q[1];",
+        "int n; float t; if (c) { n = 1; t = pi; rx(t) q[n]; }",
+    ],
+)
+def test_first_assignment_under_a_guard_applies_only_to_its_shots(statements):
+    source = f"{QASM3}qubit[3] q; bit c; bit d; h q[0]; c = measure q[0]; {statements} d = measure q[1];"
+    counts = sample_counts(SamplingJob("ab", parse_source(source), 1, 100, True, 1, b"", b"", b""))
+    assert counts.keys() == {"0 0", "1 1"}
+
+
+def test_float_that_only_some_shots_assign_cannot_be_read():
+    with pytest.raises(InvalidInputError, match="'t' has no value"):
+        parse_source(f"{QASM3}qubit q; bit c = measure q; float t; if (c) t = pi; rx(t) q;")

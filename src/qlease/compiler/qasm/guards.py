@@ -1,6 +1,7 @@
 """The conditions of the enclosing `if` statements."""
 
-from dataclasses import dataclass
+from collections.abc import Callable
+from dataclasses import dataclass, field
 
 from qlease.compiler.builder import CircuitBuilder
 from qlease.compiler.qasm.predicates import Truth, combine_truths, negate_truth
@@ -15,6 +16,7 @@ class Guard:
 
     truth: Truth
     last_reader: object = None
+    exit_callbacks: list[Callable[[], None]] = field(default_factory=list)
 
 
 class GuardStack:
@@ -31,18 +33,29 @@ class GuardStack:
         """Return the conjunction of every guard but the first `depth`."""
         return combine_truths("and", [guard.truth for guard in self._guards[depth:]])
 
+    def list_guards(self, depth: int) -> list[Guard]:
+        """Return every guard but the first `depth`."""
+        return self._guards[depth:]
+
     def push(self, guard: Guard) -> None:
         self._guards.append(guard)
         self._set_condition()
 
     def negate_innermost(self) -> None:
         """Enter the `else` arm of the innermost guard."""
-        self.push(Guard(negate_truth(self._guards.pop().truth)))
+        self.push(Guard(negate_truth(self._pop_guard().truth)))
 
     def truncate(self, depth: int) -> None:
         """Remove every guard but the first `depth`."""
-        del self._guards[depth:]
+        while len(self._guards) > depth:
+            self._pop_guard()
         self._set_condition()
+
+    def _pop_guard(self) -> Guard:
+        guard = self._guards.pop()
+        for callback in guard.exit_callbacks:
+            callback()
+        return guard
 
     def is_tested(self, clbit: int, finished_statement: object) -> bool:
         """Return whether a guard tests `clbit` after `finished_statement`."""

@@ -1,5 +1,6 @@
 """Declares classical variables and assigns to them, also under conditions on measured bits."""
 
+import functools
 import math
 from collections.abc import Mapping, Sequence
 
@@ -38,6 +39,7 @@ from qlease.model.errors import InvalidInputError
 _ELEMENT_STEPS = 4
 # Expansion steps per bit of an assignment to a `bit` variable.
 _BIT_STEPS = 20
+_COMPILE_TIME_TYPES = ("float", "duration", "stretch")
 _PLAIN_TYPES: dict[type, ScalarType] = {int: INT, bool: BOOL}
 
 
@@ -127,6 +129,8 @@ class Variables:
         if any(is_slice(index) for indices in subscripts[:-1] for index in indices):
             raise InvalidInputError("in the target of an assignment, only the last subscript can have a slice")
         flattened = [index for indices in subscripts for index in indices]
+        if symbol.value is None:
+            self._guard_initialization(symbol)
         symbol.value = self._convert_value(symbol, symbol.value, flattened, copy_array(value))
 
     def capture_value(self, value: Value) -> Value:
@@ -160,13 +164,34 @@ class Variables:
                 raise build_type_error(f"an array of {len(positions)} element(s)", new)
             elements = new
         for position, element in zip(positions, elements, strict=True):
+            if old[position] is None:
+                self._guard_initialization(variable, old, position)
             old[position] = self._convert_value(variable, old[position], indices[1:], element)
         return old
+
+    def _guard_initialization(self, variable: Variable, array: list[Value] | None = None, index: int = 0) -> None:
+        """Restrict the first value of `variable`, or of its element `array[index]`, when each enclosing arm ends."""
+
+        def restrict_to_arm(selector: Value) -> None:
+            if array is None:
+                variable.value = self._restrict_value(variable.type, selector, variable.value)
+            else:
+                array[index] = self._restrict_value(variable.type, selector, array[index])
+
+        for guard in self._guards.list_guards(variable.guard_depth):
+            selector = self.capture_value(words.wrap_truth(guard.truth))
+            guard.exit_callbacks.append(functools.partial(restrict_to_arm, selector))
+
+    def _restrict_value(self, scalar_type: ScalarType, selector: Value, value: Value) -> Value:
+        """Return `value` where `selector` holds and 0 elsewhere, or None if it cannot depend on measured bits."""
+        if value is None or isinstance(value, Swept) or scalar_type.name in _COMPILE_TIME_TYPES:
+            return None
+        return self.capture_value(select_value(selector, value, words.wrap_integer(scalar_type, 0)))
 
     def _convert_scalar(self, variable: Variable, old: Value, new: Value) -> Value:
         new = cast_value(variable.type, new)
         if len(self._guards) > variable.guard_depth and old is not None:
-            if variable.type.name in ("float", "duration", "stretch"):
+            if variable.type.name in _COMPILE_TIME_TYPES:
                 raise InvalidInputError(f"a {variable.type} cannot be assigned under a condition on measured bits")
             selector = words.wrap_truth(self._guards.get_truth(variable.guard_depth))
             new = select_value(selector, resolve_input(new), resolve_input(old))
