@@ -18,7 +18,7 @@ Counting more would need claims that follow each sampler's load, which I did not
 An admission beside 800 deadlines takes 26 to 29 ms instead of 15 to 21 ms. A new catalog leader delays deadlines until it has heard the shards, as it does for quotas.
 `SamplingClaim`, `SamplingFilter` and `ProgramDemand` each have a new optional field. The `deadlines` run of `overload` at `--load 0.3` admitted 34 of 35 before and 35 after, and met all.
 
-**Open.** The bound trusts the estimated cost, so a sampler on a slow or shared core can be late; a test is expected to fail for that. After a sampler's failure it allows for repeating one job, the largest.
+**Open.** The bound trusts the estimated cost, so a sampler on a slow or shared core can be late; a test is expected to fail for that.
 
 **Tests.** `tests/sampler/test_admitted_deadlines.py` joins admission and a sampler in virtual time. Of its random mixes, 8 of 10 had a late program before, and none of 300 has now.
 Also `tests/catalog/test_sampling_deadlines.py`, and `test_new_shard_leader_*` in `tests/sampler/test_urgent_jobs.py`.

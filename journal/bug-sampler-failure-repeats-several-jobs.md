@@ -4,8 +4,10 @@
 beside three long ones ended up to 0.5 s late after one failure, and four up to 3.6 s. Without the failure, all had over 2 s left.
 
 **Cause.** An earlier deadline preempts the running job, so one sampler can hold several that are nearly finished, and its failure loses them all.
-`SamplingDeadlines` allows for repeating only the largest.
+`SamplingDeadlines` allowed for repeating only the largest.
 
-**Open.** Admission has to count each of those jobs twice.
+**Fix.** Admission counts each of those jobs twice.
 
-**Test.** `test_deadlines_are_met_if_a_sampler_fails_with_several_unfinished_jobs`, an expected failure.
+**Cost.** With several coordinators, deadlines that are due together, as in a batch, may have about half as much sampling.
+
+**Test.** `test_deadlines_are_met_if_a_sampler_fails_with_several_unfinished_jobs`.

@@ -176,7 +176,6 @@ def test_tight_deadline_is_met_by_a_sampler_that_shares_its_core():
     assert list_late_programs(programs, run_programs(programs, core_share=0.5)) == []
 
 
-@pytest.mark.xfail(reason="admission reserves time for one repeated job", raises=AssertionError, strict=True)
 @pytest.mark.parametrize(("count", "deadline_s", "failure_time_s"), [(2, 4.8, 2.1), (4, 7.5, 3.7)])
 def test_deadlines_are_met_if_a_sampler_fails_with_several_unfinished_jobs(count, deadline_s, failure_time_s):
     # Each program preempts the previous one shortly before its end.

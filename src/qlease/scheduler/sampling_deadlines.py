@@ -16,9 +16,14 @@ from qlease.scheduler.table import ProgramTable, ScheduledProgram
 _ROUNDING_ERROR_S = 1e-6
 
 
+def _compute_sampling_s(cost_s: float, failover_s: float) -> float:
+    """Return the time of one job. Jobs preempt each other, so one sampler's failure can repeat nearly all of each."""
+    return cost_s * (2 if failover_s else 1) / URGENT_SHARE
+
+
 def compute_sampling_reserve_s(cost_s: float, failover_s: float) -> float:
-    """Return the time for one job and one failover. A sampler that fails just before its end has its work repeated."""
-    sampling_s = URGENT_LATENCY_S + cost_s * (2 if failover_s else 1) / URGENT_SHARE if cost_s else 0.0
+    """Return the time for one job and one failover."""
+    sampling_s = URGENT_LATENCY_S + _compute_sampling_s(cost_s, failover_s) if cost_s else 0.0
     return sampling_s + failover_s
 
 
@@ -67,7 +72,7 @@ class SamplingDeadlines:
 
     def compute_batch_wait_s(self, demand: Demand, count: int) -> float:
         """Return the wait of one of `count` programs with `demand` on an idle cluster."""
-        return (count - 1) * demand.sampling_cost_s / URGENT_SHARE
+        return (count - 1) * _compute_sampling_s(demand.sampling_cost_s, self._failover_s)
 
     def compute_max_wait_s(self, demand: Demand) -> float:
         """Return the longest wait throughout which a job is urgent."""
@@ -102,18 +107,12 @@ class SamplingDeadlines:
         if not jobs:
             return {}
         jobs.sort(key=lambda job: job.due_at_s)
-        due_s, costs_s, served_s, reserves_s = np.array(
-            [(job.due_at_s, job.demand.sampling_cost_s, job.served_s, self._compute_reserve_s(job)) for job in jobs]
-        ).T
-        sums_s = np.concatenate([[0], (costs_s - served_s).cumsum()])
-        ends = due_s.searchsorted(due_s, side="right")
-        waits_s, padded_costs_s = np.zeros(len(jobs)), np.append(costs_s, 0)
+        due_s, reserves_s = np.array([(job.due_at_s, self._compute_reserve_s(job)) for job in jobs]).T
+        sampling_s = reserves_s - URGENT_LATENCY_S - self._failover_s
+        sums_s = np.concatenate([[0], sampling_s.cumsum()])
+        ends, waits_s = due_s.searchsorted(due_s, side="right"), np.zeros(len(jobs))
         while True:
-            starts = due_s.searchsorted(due_s - reserves_s - waits_s)
-            work_s = sums_s[ends] - sums_s[starts] - (costs_s - served_s)
-            if self._failover_s:
-                # The repeated job may be the largest of those, instead of this one.
-                work_s += np.maximum.reduceat(padded_costs_s, np.column_stack([starts, ends]).ravel())[::2] - costs_s
-            if (work_s / URGENT_SHARE <= waits_s).all():
+            others_s = sums_s[ends] - sums_s[due_s.searchsorted(due_s - reserves_s - waits_s)] - sampling_s
+            if (others_s <= waits_s).all():
                 return dict(zip((job.program_id for job in jobs), waits_s.tolist(), strict=True))
-            waits_s = np.maximum(waits_s, work_s / URGENT_SHARE)
+            waits_s = np.maximum(waits_s, others_s)
