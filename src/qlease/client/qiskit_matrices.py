@@ -9,9 +9,9 @@ from qiskit.circuit import AnnotatedOperation, ControlledGate, Instruction
 from qiskit.circuit.library import HamiltonianGate, Initialize, Isometry, StatePreparation, UCGate, UnitaryGate
 
 from qlease.compiler.gates.checked_synthesis import (
-    _estimate_error,
     build_if_exact,
     build_standard_gates,
+    estimate_error,
     synthesize_blocks,
     synthesize_unitary,
 )
@@ -78,7 +78,7 @@ class MatrixOperation(NamedTuple):
     def estimate_definition_error(self, up_to_phase: bool) -> float:
         """Return the distance of Qiskit's synthesis from `blocks`, or 0 if it raises."""
         circuit = self.expand_definition()
-        return 0 if circuit is None else _estimate_error(circuit, self.blocks, self.up_to_diagonal, up_to_phase)
+        return 0 if circuit is None else estimate_error(circuit, self.blocks, self.up_to_diagonal, up_to_phase)
 
     def expand_definition(self) -> QuantumCircuit | None:
         """Return Qiskit's standard gates for `blocks`, or None if its synthesis raises."""

@@ -97,7 +97,7 @@ def build_if_exact(
     isometry = _find_nearest_isometry(blocks)
     # A rounded input defines the gate only up to its rounding error.
     tolerance = _TOLERANCE_PER_GATE * max(1, len(circuit)) + 4 * np.linalg.norm(blocks - isometry)
-    return circuit if _estimate_error(circuit, isometry, up_to_diagonal) <= tolerance else None
+    return circuit if estimate_error(circuit, isometry, up_to_diagonal) <= tolerance else None
 
 
 def build_standard_gates(build_circuit: Callable[[], QuantumCircuit]) -> QuantumCircuit | None:
@@ -152,11 +152,11 @@ def _append_standard_gates(destination: QuantumCircuit, source: QuantumCircuit, 
 
 def is_approximation(circuit: QuantumCircuit, blocks: Matrix, up_to_diagonal: bool) -> bool:
     """Return whether the standard gates of `circuit` are near `blocks`, up to a global phase."""
-    error = _estimate_error(circuit, blocks, up_to_diagonal, up_to_phase=True)
+    error = estimate_error(circuit, blocks, up_to_diagonal, up_to_phase=True)
     return error <= _MAX_APPROXIMATION_ERROR * math.sqrt(blocks.shape[0] * blocks.shape[2])
 
 
-def _estimate_error(circuit: QuantumCircuit, blocks: Matrix, up_to_diagonal: bool, up_to_phase: bool = False) -> float:
+def estimate_error(circuit: QuantumCircuit, blocks: Matrix, up_to_diagonal: bool, up_to_phase: bool = False) -> float:
     """Estimate the Frobenius norm of the difference from vectors of random phases, which is cheaper than the matrix."""
     block_count, row_count, column_count = blocks.shape
     probe_count = min(_PROBE_COUNT, block_count * column_count)
