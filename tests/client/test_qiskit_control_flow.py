@@ -4,10 +4,11 @@ import math
 
 import numpy as np
 import pytest
-from qiskit import ClassicalRegister, QuantumCircuit, QuantumRegister
-from qiskit.circuit import Clbit, Instruction, Parameter
+from qiskit import ClassicalRegister, QuantumCircuit, QuantumRegister, transpile
+from qiskit.circuit import BreakLoopOp, Clbit, Instruction, Parameter
 from qiskit.circuit.classical import expr, types
 from qiskit.circuit.library import HamiltonianGate, RXGate, UGate
+from qiskit.transpiler import TranspilerError
 
 from qlease.analysis.virtual import VirtualCluster
 from qlease.client.qiskit_backend import CircuitSweep, QleaseBackend, _build_submissions
@@ -267,3 +268,53 @@ def test_block_that_compose_has_widened_is_refused_when_parameters_are_bound():
     circuit.compose(inner, [1], [1, 0], inplace=True)
     with pytest.raises(InvalidInputError, match="cannot export"):
         _build_submissions(CircuitSweep(circuit, np.array([[1.0]]), None))
+
+
+@pytest.mark.parametrize("level", range(4))
+def test_transpile_keeps_while_loop_box_and_jumps(level):
+    circuit = QuantumCircuit(4, 4)
+    counter = circuit.add_var("counter", expr.lift(0, types.Uint(4)))
+    with circuit.while_loop(expr.less(counter, 3)):
+        circuit.x(0)
+        circuit.store(counter, expr.add(counter, 1))
+    with circuit.box():
+        circuit.x(1)
+    with circuit.for_loop(range(2)):
+        circuit.append(build_custom_rotation(math.pi), [2])
+        circuit.break_loop()
+        circuit.rx(-math.pi, 2)
+    with circuit.for_loop(range(3)):
+        circuit.x(3)
+        with circuit.if_test(expr.equal(counter, 3)):
+            circuit.continue_loop()
+        circuit.store(counter, 0)
+        circuit.x([0, 3])
+    circuit.measure(range(4), range(4))
+    assert list_outcomes(load_source(transpile(circuit, QleaseBackend(), optimization_level=level))) == ["1111"]
+
+
+@pytest.mark.parametrize("options", [{}, {"translation_method": "translator"}])
+def test_transpile_refuses_a_jump_that_it_could_reorder(options):
+    with_store = QuantumCircuit(1, 1)
+    flag = with_store.add_var("flag", False)
+    with with_store.for_loop(range(2)):
+        with_store.x(0)
+        with_store.break_loop()
+        with_store.store(flag, True)
+    with_other_qubit, body = QuantumCircuit(2), QuantumCircuit(2)
+    body.append(BreakLoopOp(1, 0), [1])
+    body.x(0)
+    with_other_qubit.for_loop(range(2), None, body, [0, 1], [])
+    for circuit in (with_store, with_other_qubit):
+        with pytest.raises(TranspilerError, match="break_loop"):
+            transpile(circuit, QleaseBackend(), **options)
+
+
+@pytest.mark.xfail(raises=TranspilerError, strict=True, reason="the init stage uses the target, which has no jumps")
+def test_default_transpile_keeps_a_jump_on_three_qubits():
+    circuit = QuantumCircuit(3, 3)
+    with circuit.for_loop(range(2)):
+        circuit.x(range(3))
+        circuit.break_loop()
+    circuit.measure(range(3), range(3))
+    assert list_outcomes(load_source(transpile(circuit, QleaseBackend()))) == ["111"]

@@ -38,6 +38,10 @@ from qlease.client.qiskit_expansions import ExpansionTracker
 from qlease.model.errors import InvalidInputError
 
 _STANDARD_NAMES = tuple(get_standard_gate_name_mapping())
+# Qiskit's product of a parameter and a number below 2e-15 is a constant, and a synthesis divides each coefficient.
+_MIN_SYMBOLIC_COEFFICIENT = 1e-13
+# Relative to the largest coefficient of an operator.
+_ROUNDING_TOLERANCE = 1e-10
 
 
 def inline_definitions(
@@ -180,11 +184,19 @@ def _inline_base_operation(operation: Any, tracker: ExpansionTracker) -> Any:
 
 
 def _check_evolution(gate: PauliEvolutionGate) -> None:
-    """Refuse a gate whose matrix, the exact exponential, differs from its default synthesis."""
-    if type(gate.synthesis) is not LieTrotter or gate.synthesis.reps > 1:
-        return
+    """Refuse a gate whose matrix, the exact exponential, differs from its synthesis without the user's choice."""
     operators = gate.operator if isinstance(gate.operator, list) else [gate.operator]
-    if not _do_terms_commute([term for operator in operators for term in SparseObservable(operator).simplify(0)]):
+    terms = [term for operator in operators for term in SparseObservable(operator).simplify(0)]
+    if terms and gate.is_parameterized():
+        magnitudes = [abs(term.coeff) for term in terms]
+        rounding_error = _ROUNDING_TOLERANCE * max(magnitudes)
+        minimum = _MIN_SYMBOLIC_COEFFICIENT * getattr(gate.synthesis, "reps", 1)
+        if any(rounding_error < magnitude < minimum for magnitude in magnitudes):
+            raise InvalidInputError(
+                f"PauliEvolutionGate {gate.label[:80]!r} has an unbound time and a coefficient below {minimum:g}, "
+                "whose term Qiskit can drop; rescale the operator, or submit each point with assign_parameters"
+            )
+    if type(gate.synthesis) is LieTrotter and gate.synthesis.reps <= 1 and not _do_terms_commute(terms):
         raise InvalidInputError(
             f"PauliEvolutionGate {gate.label[:80]!r} has terms that do not commute, so its default synthesis, one "
             "Trotter step, differs from its matrix. Pass synthesis=MatrixExponential() for the exact evolution, or "
@@ -197,10 +209,16 @@ def _do_terms_commute(terms: list[Any]) -> bool:
     if len(terms) < 2:
         return True
     if any(term.bit_labels().strip("XYZ") for term in terms):
-        pairs = itertools.combinations([SparseObservable(term) for term in terms], 2)
-        return not any(
-            (first.compose(second) - second.compose(first)).simplify().as_paulis().simplify() for first, second in pairs
-        )
+        return all(itertools.starmap(_does_pair_commute, itertools.combinations(terms, 2)))
     paulis = SparsePauliOp.from_sparse_observable(SparseObservable.from_terms(terms)).paulis
     overlaps = scipy.sparse.csr_array(paulis.x, dtype=int) @ scipy.sparse.csr_array(paulis.z, dtype=int).T
     return not ((overlaps + overlaps.T).data % 2).any()
+
+
+def _does_pair_commute(*terms: Any) -> bool:
+    """Ignore the coefficients and the qubits of only one term. The rest has exact arithmetic, on powers of two."""
+    factors = [dict(zip(term.indices.tolist(), term.bit_labels(), strict=True)) for term in terms]
+    shared_indices = sorted(factors[0].keys() & factors[1].keys())
+    first, second = (SparseObservable("".join(labels[index] for index in shared_indices)) for labels in factors)
+    commutator = (first.compose(second) - second.compose(first)).simplify(0)
+    return not commutator.as_paulis().simplify(0)

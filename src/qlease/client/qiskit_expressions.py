@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import Any
 
-from qiskit.circuit import IfElseOp, Instruction, Store, SwitchCaseOp, WhileLoopOp
+from qiskit.circuit import BoxOp, Delay, IfElseOp, Instruction, Store, SwitchCaseOp, WhileLoopOp
 from qiskit.circuit.classical import expr
 
 
@@ -35,4 +35,8 @@ def map_expressions(operation: Instruction, map_leaf: Callable[[Any], Any]) -> I
         return SwitchCaseOp(map_node(operation.target), operation.cases_specifier())
     if isinstance(operation, IfElseOp | WhileLoopOp):
         return type(operation)(map_node(operation.condition), *operation.blocks)
+    if isinstance(operation, Delay) and operation.unit == "expr":
+        return Delay(map_node(operation.duration))
+    if isinstance(operation, BoxOp) and operation.unit == "expr":
+        return BoxOp(operation.body, map_node(operation.duration), annotations=operation.annotations)
     return operation

@@ -26,6 +26,7 @@ from qiskit.quantum_info import PauliList, SparseObservable, SparsePauliOp
 
 from qlease.client.handles import join_sampling_notes
 from qlease.client.qiskit_backend import RUN_OPTIONS, CircuitSweep, QleaseBackend, SweepCounts
+from qlease.client.qiskit_observables import coerce_estimator_pub
 from qlease.client.qiskit_result import list_key_clbits
 from qlease.client.submission_group import SubmissionGroup
 from qlease.model.errors import InvalidInputError, LimitExceededError, UnavailableError
@@ -138,7 +139,7 @@ class EstimatorV2(BackendEstimatorV2):  # type: ignore[misc]
 
     def run(self, pubs: Iterable[Any], *, precision: float | None = None) -> PrimitiveJob:
         precision = self.options.default_precision if precision is None else precision
-        coerced = [EstimatorPub.coerce(pub, precision) for pub in pubs]
+        coerced = [coerce_estimator_pub(pub, precision) for pub in pubs]
         if any(pub.precision <= 0 for pub in coerced):
             raise InvalidInputError("precision must be positive, because expectation values come from shots")
         options = {**self.backend.options, **self._run_options, "seed_simulator": self.options.seed_simulator}

@@ -7,7 +7,7 @@ import warnings
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from qiskit import ClassicalRegister, QuantumCircuit, QuantumRegister, qasm3
+from qiskit import ClassicalRegister, QuantumCircuit, QuantumRegister
 from qiskit.circuit import (
     Barrier,
     BoxOp,
@@ -36,6 +36,7 @@ from qlease.client.qiskit_expansions import ExpansionTracker
 from qlease.client.qiskit_expressions import map_expressions
 from qlease.client.qiskit_matrices import MATRIX_OPERATION_TYPES
 from qlease.client.qiskit_parameters import bind_loop_parameters
+from qlease.client.qiskit_printer import format_circuit
 from qlease.client.qiskit_scopes import rename_local_variables
 from qlease.client.qiskit_sizes import estimate_operation_count
 from qlease.compiler.limits import MAX_LOOP_ITERATIONS, MAX_OPERATIONS
@@ -44,7 +45,13 @@ from qlease.model.program import MAX_TOTAL_OPERATIONS
 
 _JUMP_TYPES = (BreakLoopOp, ContinueLoopOp)
 _NON_GATE_TYPES = (Measure, Reset, Barrier, Delay, Store, *_JUMP_TYPES)
-_CONTROL_FLOW_NAMES = ("if_else", "for_loop", "while_loop", "switch_case", "box")
+_CONTROL_FLOW_TYPES = {
+    "if_else": IfElseOp,
+    "for_loop": ForLoopOp,
+    "while_loop": WhileLoopOp,
+    "switch_case": SwitchCaseOp,
+    "box": BoxOp,
+}
 # The exporter keeps these names. The first two are literals, and the others have a number from a process-wide counter.
 _UNUSABLE_NAME = re.compile(r"\b(true|false|c[0-9]+|_loop_i_[0-9]+)\b")
 
@@ -77,7 +84,7 @@ def export_parameterized(circuit: QuantumCircuit, executions: int = 1) -> tuple[
                     f"a delay of circuit {circuit.name!r} depends on a parameter, but the points of a batch have equal "
                     "timing; submit each point with assign_parameters"
                 )
-        source: str = qasm3.dumps(_make_types_explicit(circuit), disable_constants=True)
+        source = format_circuit(_make_types_explicit(circuit))
     # A loop's `Parameter` is a real number in Qiskit, so dividing it must not truncate.
     source = re.sub(r"^( *for) int ", r"\1 float ", source, flags=re.MULTILINE)
     source = _replace_unusable_names(source, {item.name for item in circuit.parameters})
@@ -110,8 +117,7 @@ def build_target(**other_types: type) -> Target:
     for name, instruction in get_standard_gate_name_mapping().items():
         if name != "global_phase":
             target.add_instruction(instruction, name=name)
-    control_flow_types = {"if_else": IfElseOp, "for_loop": ForLoopOp, "switch_case": SwitchCaseOp}
-    for name, operation_type in (control_flow_types | MATRIX_OPERATION_TYPES | other_types).items():
+    for name, operation_type in (_CONTROL_FLOW_TYPES | MATRIX_OPERATION_TYPES | other_types).items():
         target.add_instruction(operation_type, name=name)
     return target
 
@@ -133,7 +139,7 @@ def _synthesize_inlined(inlined: QuantumCircuit, executions: int) -> QuantumCirc
                 "such as mcx; replace one of them"
             )
         return inlined
-    target = build_target(while_loop=WhileLoopOp, box=BoxOp)
+    target = build_target()
     pass_manager = generate_preset_pass_manager(optimization_level=0, target=target, qubits_initially_zero=False)
     # This stage converts delays to one unit, which fails without the testbed's `dt`.
     pass_manager.scheduling = None
@@ -202,24 +208,24 @@ def _normalize_registers(circuit: QuantumCircuit) -> QuantumCircuit:
 
 def _make_types_explicit(circuit: QuantumCircuit) -> QuantumCircuit:
     """Return `circuit` with unique local names, and a cast on every integer literal, whose width the exporter drops."""
-    if not circuit.count_ops().keys() & {"store", *_CONTROL_FLOW_NAMES}:
+    if not circuit.count_ops().keys() & {"store", "delay", *_CONTROL_FLOW_TYPES}:
         return circuit
     result = circuit.copy_empty_like()
     for instruction in circuit.data:
-        if instruction.is_control_flow() or instruction.name == "store":
+        if instruction.is_control_flow() or instruction.name in ("store", "delay"):
             instruction = instruction.replace(operation=_add_casts_to_operation(instruction.operation))
         result.append(instruction, copy=False)
     return result
 
 
 def _add_casts_to_operation(operation: Instruction) -> Instruction:
-    if not isinstance(operation, Store):
+    if not isinstance(operation, Store | Delay):
         operation = rename_local_variables(operation.replace_blocks(list(map(_make_types_explicit, operation.blocks))))
     if isinstance(operation, BoxOp) and operation.duration is not None and operation.num_qubits:
         # The exporter omits the idle qubits of a box.
         body = operation.body.copy()
         body.barrier()
-        return operation.replace_blocks([body])
+        operation = operation.replace_blocks([body])
     if isinstance(operation, ForLoopOp):
         values, parameter, body = operation.params
         # Qiskit before 2.6.3 exports a descending range with a wrong end. The server refuses a longer one either way.
@@ -234,6 +240,8 @@ def _add_casts(node: Any) -> Any:
             return expr.Cast(node, node.type)
         case expr.Value() if node.type.kind is types.Bool:
             return expr.Cast(expr.Value(int(node.value), types.Uint(1)), node.type)
+        case expr.Value() if node.type.kind is types.Float:
+            return expr.Value(float(node.value), node.type)
     return node
 
 

@@ -1,27 +1,67 @@
 """The translation stage of `transpile(circuit, QleaseBackend())`. Qiskit imports this module for every backend."""
 
 import contextlib
+import copy
 
 from qiskit import QuantumCircuit
-from qiskit.circuit import AnnotatedOperation, ControlledGate, Gate
+from qiskit.circuit import (
+    AnnotatedOperation,
+    BreakLoopOp,
+    ContinueLoopOp,
+    ControlFlowOp,
+    ControlledGate,
+    Gate,
+    Instruction,
+)
 from qiskit.circuit.library import UnitaryGate
 from qiskit.converters import circuit_to_dag
 from qiskit.dagcircuit import DAGCircuit
-from qiskit.transpiler import PassManager, PassManagerConfig, TransformationPass
+from qiskit.transpiler import AnalysisPass, PassManager, PassManagerConfig, TransformationPass, TranspilerError
 from qiskit.transpiler.passes.utils import control_flow
 from qiskit.transpiler.preset_passmanagers.plugin import PassManagerStagePlugin, PassManagerStagePluginManager
+
+_JUMP_TYPES = {"break_loop": BreakLoopOp, "continue_loop": ContinueLoopOp}
 
 
 class TranslationPlugin(PassManagerStagePlugin):  # type: ignore[misc]
     def pass_manager(
         self, pass_manager_config: PassManagerConfig, optimization_level: int | None = None
     ) -> PassManager:
+        # The backend's target has no jumps, so that a stage without `_CheckJumpOrder` refuses them.
+        pass_manager_config = copy.copy(pass_manager_config)
+        target = pass_manager_config.target = copy.deepcopy(pass_manager_config.target)
+        for name, jump_type in _JUMP_TYPES.items():
+            if target is not None and "while_loop" in target and name not in target:
+                target.add_instruction(jump_type, name=name)
         stage = PassManagerStagePluginManager().get_passmanager_stage(
             "translation", "default", pass_manager_config, optimization_level
         )
+        stage.append(_CheckJumpOrder())
         if optimization_level in (2, 3):
             stage.append(_InlineTwoQubitGates())
         return stage
+
+
+class _CheckJumpOrder(AnalysisPass):  # type: ignore[misc]
+    """The transpiler keeps the order of a jump and another instruction only if they share a wire."""
+
+    def run(self, dag: DAGCircuit) -> None:
+        for parent in dag.control_flow_op_nodes():
+            for block in map(circuit_to_dag, parent.op.blocks):
+                wires = set(block.wires)
+                for node in block.op_nodes():
+                    if _can_exit_block(node.op) and wires - {wire for _, _, wire in block.edges(node)}:
+                        raise TranspilerError(
+                            "a loop has a variable or bit that its break_loop or continue_loop does not depend on, so "
+                            "transpile could move an instruction across the jump; run the circuit without transpile"
+                        )
+                self.run(block)
+
+
+def _can_exit_block(operation: Instruction) -> bool:
+    if isinstance(operation, ControlFlowOp) and operation.name not in ("for_loop", "while_loop"):
+        return any(_can_exit_block(item.operation) for block in operation.blocks for item in block.data)
+    return operation.name in _JUMP_TYPES
 
 
 class _InlineTwoQubitGates(TransformationPass):  # type: ignore[misc]
