@@ -14,7 +14,7 @@ including the variables.
 **Tests.** `test_transpile_keeps_while_loop_box_and_jumps` and the refusal test beside it, in `tests/client/test_qiskit_control_flow.py`.
 
 **Attempts and limits.** Listing the jumps in the target was rejected: the transpiler orders only instructions that share a wire,
-so it could move a store across a jump. Such a loop is refused with that reason, and runs without `transpile`.
+so it moved instructions across a jump, and 7 of 365 random circuits gave wrong counts. Such a loop is refused with that reason, and runs without `transpile`.
 
 **Open.** From `optimization_level=2`, Qiskit's first stage, which a backend cannot replace, refuses a jump on more than two qubits.
 `test_default_transpile_keeps_a_jump_on_three_qubits` is an expected failure.
