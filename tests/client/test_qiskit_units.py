@@ -57,7 +57,13 @@ def test_estimator_keeps_small_terms(backend, build_observable, scale):
 
 @pytest.mark.parametrize(
     ("observable", "message"),
-    [({"Z": 2e-8, "X": 9e-9j}, "Hermitian"), ({"Z": 0}, "Empty"), (["Z", "ZZ"], "number of qubits"), ("ZZ", "qubits")],
+    [
+        ({"Z": 2e-8, "X": 9e-9j}, "Hermitian"),
+        ({"Z": 0}, "Empty"),
+        ({"Z": np.inf}, "finite"),
+        (["Z", "ZZ"], "number of qubits"),
+        ("ZZ", "qubits"),
+    ],
 )
 def test_invalid_observable_is_refused(backend, observable, message):
     with pytest.raises(ValueError, match=message):

@@ -36,6 +36,8 @@ def _coerce_observable(observable: Any) -> SparseObservable:
         return ObservablesArray.coerce_observable(observable)
     coefficients = np.array(result.coeffs)
     scale, imaginary_part = abs(coefficients).max(), abs(coefficients.imag).max()
+    if not np.isfinite(scale):
+        raise InvalidInputError(f"an observable has a coefficient of magnitude {scale}, which is no finite number")
     if imaginary_part > _IMAGINARY_TOLERANCE * scale:
         raise InvalidInputError(
             f"an observable is not Hermitian: a coefficient has an imaginary part of {imaginary_part}"
