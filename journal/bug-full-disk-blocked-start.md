@@ -9,7 +9,6 @@ damage, at least one replica thus remembers the vote, which suffices to stop a s
 
 A second model put the longest log on that disk. Its replica refused every candidate and could not lead, so it now sends them the entries that they lack.
 
-**Still open:** `cluster up` waits until every replica votes, which that one never does. And if SQLite cannot even create its shared-memory file, the replica exits, and a cold start needs every replica running. `cluster up` names the replica and the error.
-Keeping the voter records of a local cluster would avoid that, but each start has a new cluster secret, to which they are bound.
+A later fix covers [files that need a repair](bug-repair-on-unwritable-disk.md), and shows why every replica must run.
 
 Tests: `test_cold_start_needs_only_a_majority_of_disks_that_accept_writes`, and the expected failure `test_cold_start_needs_only_a_majority_of_replicas`, in `tests/consensus/test_restart_rule.py`.

@@ -8,6 +8,6 @@ Letting SQLite fail the writes would not do, because its error is also that for 
 The first version blocked a deployment's upgrade, as another model found. The replica ran but could not store its row listing, for which its peers waited. It now serves that from memory;
 see `tests/upgrade/test_unwritable_listing.py`.
 
-A replica whose files need a repair, such as a torn log, still cannot start there. Only a remounted tmpfs was tested.
+A later fix covers [files that need a repair](bug-repair-on-unwritable-disk.md). Only a remounted tmpfs was tested.
 
 The test is `test_replica_opens_on_a_read_only_file_system_and_exits_once_it_is_writable` in `tests/consensus/test_disk_storage.py`.

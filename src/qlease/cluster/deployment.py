@@ -109,8 +109,9 @@ def exec_host_supervisor(config_directory: Path, data_directory: Path, host: str
         claim_host_directory(directory, config)
         if not is_plan_directory:
             for link, target in links.items():
-                link.unlink(missing_ok=True)
-                link.symlink_to(target)
+                if not link.is_symlink() or link.readlink() != target:
+                    link.unlink(missing_ok=True)
+                    link.symlink_to(target)
         os.set_inheritable(lock.fileno(), True)
         command = build_supervisor_command(SupervisorOptions(str(directory.path), restart=restart, host=host))
         os.execve(command[0], command, build_child_environment())

@@ -13,6 +13,7 @@ from qlease.model.errors import InvalidInputError
 
 # The root of a new ext file system contains this directory, which only root can read.
 LOST_AND_FOUND: Final = "lost+found"
+UNWRITABLE_ERROR_NUMBERS: Final = frozenset({errno.ENOSPC, errno.EDQUOT, errno.EROFS})
 
 logger = logging.getLogger(__name__)
 
@@ -84,7 +85,7 @@ def tolerate_full_disk(path: Path) -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        if error.errno not in (errno.ENOSPC, errno.EDQUOT, errno.EROFS):
+        if error.errno not in UNWRITABLE_ERROR_NUMBERS:
             raise
         logger.warning("cannot write %s: %s", path, error.strerror)
 

@@ -1,14 +1,12 @@
 """Starts a forced recovery with the most recent log, because the first majority that votes abandons every other."""
 
-import os
-import tempfile
 import time
 from collections.abc import Collection, Mapping
-from pathlib import Path
 from typing import Final, NamedTuple
 
 from qlease.cluster.handle import POLL_INTERVAL_S, ClusterHandle
 from qlease.consensus.service import ReplicaStatus
+from qlease.consensus.unwritable_disk import try_write
 from qlease.model.errors import ConflictError, QleaseError
 from qlease.model.outage import is_unwritable
 
@@ -49,7 +47,7 @@ def list_unwritable_replicas(cluster: ClusterHandle, statuses: Mapping[str, Repl
         name
         for name, item in statuses.items()
         if is_unwritable(item.storage)
-        or not (_try_write(cluster.directory.get_node_directory(name)) if name in local_names else item.free_disk_bytes)
+        or not (try_write(cluster.directory.get_node_directory(name)) if name in local_names else item.free_disk_bytes)
     ]
 
 
@@ -85,16 +83,6 @@ def wait_until_salvaged(cluster: ClusterHandle, names: Collection[str]) -> None:
                     f"{name} has the most recent log, but exited: see {cluster.directory.get_log_file(name)}"
                 )
         time.sleep(POLL_INTERVAL_S)
-
-
-def _try_write(directory: Path) -> bool:
-    try:
-        with tempfile.TemporaryFile(dir=directory, buffering=0) as file:
-            file.write(b"\0")
-            os.fsync(file)
-    except OSError:
-        return False
-    return True
 
 
 def _get_intact_index(status: ReplicaStatus) -> int:

@@ -33,7 +33,7 @@ from qlease.cluster.control import (
     read_message,
     write_message,
 )
-from qlease.cluster.directory import ClusterDirectory
+from qlease.cluster.directory import UNWRITABLE_ERROR_NUMBERS, ClusterDirectory
 from qlease.cluster.node import REBUILD_EXIT_STATUS, RESTART_EXIT_STATUS, run_node
 from qlease.cluster.priorities import request_cluster_share
 from qlease.cluster.shard_drain import drain_shards
@@ -81,16 +81,23 @@ class Supervisor:
         self._is_stop_requested = False
         self._signal_reader, self._signal_writer = socket.socketpair()
         self._listener = socket.socket(socket.AF_UNIX)
+        self._is_listening = False
 
     def run(self) -> None:
         """Supervise until a stop request, the owner's exit or the data's deletion. No descendant outlives the call."""
         adopt_orphans()
         self._install_signal_handlers()
         self._bind_control_socket()
+        if not self._is_listening:
+            logger.error(
+                "%s rejects writes; until that ends, commands cannot reach this supervisor", self._directory.path
+            )
         try:
             self._start_all_nodes()
             while not self._should_stop():
                 self._handle_events()
+                if not self._is_listening:
+                    self._bind_control_socket()
                 if self._options.host:
                     self._follow_cluster_file(self._options.host)
         finally:
@@ -99,7 +106,8 @@ class Supervisor:
             drain_shards(self._directory, self._list_running_shards())
             self._stop_nodes(self._nodes.values())
             self._listener.close()
-            (self._directory.path / SOCKET_NAME).unlink(missing_ok=True)
+            with contextlib.suppress(OSError):
+                (self._directory.path / SOCKET_NAME).unlink()
         with contextlib.suppress(ChildProcessError):
             while True:
                 os.wait()
@@ -155,18 +163,26 @@ class Supervisor:
                 signal.signal(signal_number, handle_signal)
 
     def _bind_control_socket(self) -> None:
-        (self._directory.path / SOCKET_NAME).unlink(missing_ok=True)
-        with open_socket_path(self._directory) as path:
-            self._listener.bind(path)
-            os.chmod(path, 0o600)
+        """A deployment's host runs without the socket if its disk rejects writes, because elections need its logs."""
+        try:
+            (self._directory.path / SOCKET_NAME).unlink(missing_ok=True)
+            with open_socket_path(self._directory) as path:
+                self._listener.bind(path)
+        except OSError as error:
+            if self._options.host is None or error.errno not in UNWRITABLE_ERROR_NUMBERS:
+                raise
+            return
+        (self._directory.path / SOCKET_NAME).chmod(0o600)
         self._listener.listen(128)
+        self._is_listening = True
 
     def _handle_events(self) -> None:
         now = time.monotonic()
         delays_s = [node.restart_at - now for node in self._nodes.values() if node.restart_at is not None]
         poller = select.poll()
         poller.register(self._signal_reader, select.POLLIN)
-        poller.register(self._listener, select.POLLIN)
+        if self._is_listening:
+            poller.register(self._listener, select.POLLIN)
         readable = dict(poller.poll(1000 * max(0, min([POLL_INTERVAL_S, *delays_s]))))
         if self._signal_reader.fileno() in readable:
             self._signal_reader.recv(4096)

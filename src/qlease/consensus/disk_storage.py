@@ -1,7 +1,6 @@
 """Storage in a real directory, written by two threads and scrubbed by a third."""
 
 import contextlib
-import errno
 import fcntl
 import logging
 import os
@@ -9,7 +8,7 @@ import secrets
 import shutil
 import sqlite3
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from pathlib import Path
 from queue import SimpleQueue
 from typing import Final
@@ -17,10 +16,9 @@ from typing import Final
 from qlease.consensus.damage import DAMAGED_PREFIX, set_aside
 from qlease.consensus.encoding import CorruptionError, StorageError
 from qlease.consensus.file_system import DiskFileSystem, sync_path
-from qlease.consensus.job_queue import JobQueue
+from qlease.consensus.job_queue import NEVER, JobQueue
 from qlease.consensus.record_table import RecordTable
 from qlease.consensus.recovery import read_replaceable_content
-from qlease.consensus.rows import Row
 from qlease.consensus.salvage import salvage_replica
 from qlease.consensus.scrubber import Scrubber
 from qlease.consensus.storage import DEFAULT_LIMITS, Limits, Storage, StorageChannel
@@ -30,13 +28,16 @@ from qlease.consensus.table_format import (
     connect_database,
     connect_reader,
 )
+from qlease.consensus.unwritable_disk import START_BYTES, RepairOverlay, UnwritableTable, is_write_failure, try_write
 from qlease.consensus.voter_record import VoterRecord
+from qlease.model.node import SECOND
 
 RECORDS_FILE: Final = "records.sqlite"
 CORRUPTION_MARKER_FILE: Final = "records.corrupt"
 _FORCE_RECOVERY_FILE: Final = "force-recovery"
 _READER_CACHED_STATEMENTS: Final = 32
 _SALT_BYTES: Final = 16
+_WRITE_PROBE_INTERVAL_NS: Final = SECOND
 # `secure_delete` would write each deleted page to the write-ahead log.
 _WRITER_PRAGMAS: Final = """
 PRAGMA journal_mode = WAL;
@@ -73,13 +74,6 @@ class _WriterThread:
                 return
 
 
-class _UnwritableTable(RecordTable):
-    """Fails as a full disk does. SQLite's own error for a read-only database is also that for a corrupt header."""
-
-    def write_rows(self, rows: Sequence[Row], covered_index: int = 0) -> None:
-        raise OSError(errno.EROFS, os.strerror(errno.EROFS))
-
-
 class DiskStorage(Storage):
     """`call_soon_threadsafe(callback)` must run `callback` on the event loop and then call the node's `advance`."""
 
@@ -97,6 +91,9 @@ class DiskStorage(Storage):
         self._lock_descriptor: int | None = _lock_directory(self._directory)
         self._corruption: CorruptionError | None = None
         self._is_read_only = _is_read_only(self._directory)
+        self._is_writable_again = False
+        self._write_probe_ns = NEVER
+        self._is_scrubbing = True
         self._tables: list[RecordTable] = []
         self._file_systems = [DiskFileSystem(self._directory), DiskFileSystem(self._directory)]
         self._threads = [
@@ -104,33 +101,35 @@ class DiskStorage(Storage):
         ]
         try:
             sync_path(self._directory.parent)
-            self._open_tables()
-            scrubbed_table, reader, writer = self._tables
-            if force_recovery := force_recovery or (self._directory / _FORCE_RECOVERY_FILE).exists():
-                content = read_replaceable_content(self._file_systems[0], _FORCE_RECOVERY_FILE)
-                damaged_database = self._directory / (DAMAGED_PREFIX + RECORDS_FILE)
-                salvage_replica(
-                    self._file_systems[0], damaged_database, writer, int(content) if content.isdigit() else 0
-                )
-                self._file_systems[0].remove_file(_FORCE_RECOVERY_FILE)
-            log_channel, bulk_channel = map(
-                StorageChannel, self._file_systems, (thread.submit for thread in self._threads)
-            )
-            super().__init__(log_channel, bulk_channel, reader, writer, limits, force_recovery, voter_record)
-            scrubber_jobs = JobQueue(self._threads[-1].submit)
-            self.scrubber = Scrubber(self.records, scrubbed_table, scrubber_jobs, self._get_wal_bytes)
+            force_recovery = force_recovery or (self._directory / _FORCE_RECOVERY_FILE).exists()
+            if not self._is_read_only:
+                try:
+                    self._open_tables()
+                    self._recover_state(limits, force_recovery, voter_record)
+                    return
+                except Exception as error:
+                    if not is_write_failure(error, self._directory):
+                        raise
+                    _logger.error("%s rejects writes (%s), so it is opened read-only", self._directory, error)
+                    self._write_probe_ns = 0
+            if force_recovery:
+                raise StorageError(f"{self._directory} rejects writes, which a forced recovery needs")
+            self._recover_without_writes(limits, voter_record)
         except BaseException:
             self.close()
             raise
 
     def advance(self, now_ns: int) -> int:
         self.check_health()
-        return min(super().advance(now_ns), self.scrubber.advance(now_ns))
+        if now_ns >= self._write_probe_ns:
+            self._write_probe_ns = now_ns + _WRITE_PROBE_INTERVAL_NS
+            self._threads[1].submit(self._probe_disk, lambda: None)
+        return min(super().advance(now_ns), self.scrubber.advance(now_ns) if self._is_scrubbing else NEVER)
 
     def check_health(self) -> None:
         if self._corruption is not None:
             raise CorruptionError(f"{self._directory}: {self._corruption}; a restart rebuilds it from the peers")
-        if self._is_read_only and not _is_read_only(self._directory):
+        if self._is_writable_again or (self._is_read_only and not _is_read_only(self._directory)):
             raise StorageError(f"{self._directory} is writable again; a restart opens it for writing")
 
     def close(self) -> None:
@@ -145,15 +144,54 @@ class DiskStorage(Storage):
         os.close(self._lock_descriptor)
         self._lock_descriptor = None
 
+    def _recover_state(self, limits: Limits, force_recovery: bool, voter_record: VoterRecord | None) -> None:
+        (scrubbed_table, reader, writer), files = self._tables, self._file_systems[0]
+        if force_recovery:
+            content = read_replaceable_content(files, _FORCE_RECOVERY_FILE)
+            damaged_database = self._directory / (DAMAGED_PREFIX + RECORDS_FILE)
+            salvage_replica(files, damaged_database, writer, int(content) if content.isdigit() else 0)
+            files.remove_file(_FORCE_RECOVERY_FILE)
+        log_channel, bulk_channel = map(StorageChannel, self._file_systems, (thread.submit for thread in self._threads))
+        super().__init__(log_channel, bulk_channel, reader, writer, limits, force_recovery, voter_record)
+        scrubber_jobs = JobQueue(self._threads[-1].submit)
+        self.scrubber = Scrubber(self.records, scrubbed_table, scrubber_jobs, self._get_wal_bytes)
+
+    def _recover_without_writes(self, limits: Limits, voter_record: VoterRecord | None) -> None:
+        for files in self._file_systems:
+            files.close()
+        overlay = RepairOverlay(self._directory)
+        self._file_systems = [overlay, overlay]
+        self._open_unwritable_tables()
+        self._recover_state(limits, False, voter_record)
+        overlay.is_frozen = True
+        # Damage that the scrubber finds would end every process, and no start could repair it.
+        self._is_scrubbing = False
+
+    def _probe_disk(self) -> None:
+        self._is_writable_again = try_write(self._directory, START_BYTES)
+
+    def _open_unwritable_tables(self) -> None:
+        """An empty database in memory replaces a missing or corrupt one, as a new file does on a writable disk."""
+        self._close_tables()
+        path = self._directory / RECORDS_FILE
+        if path.exists() and not (self._directory / CORRUPTION_MARKER_FILE).exists():
+            try:
+                for _ in range(3):
+                    connection = connect_reader(path, has_writer=False, check_same_thread=False)
+                    self._tables.append(table := UnwritableTable(connection, self._mark_table_corrupt))
+                    # An error of a read-only connection must not mark the database as corrupt.
+                    RecordTable(table.connection).create_schema(is_read_only=True)
+                return
+            except CorruptionError as error:
+                _logger.error("%s; it is ignored until the disk is writable", error.message)
+                self._close_tables()
+        self._corruption = None
+        for _ in range(3):
+            self._tables.append(table := UnwritableTable(connect_database(":memory:", check_same_thread=False)))
+            table.create_schema()
+
     def _open_tables(self) -> None:
         marker = self._directory / CORRUPTION_MARKER_FILE
-        if self._is_read_only and not marker.exists():
-            # The replica can still compare its log, without which the first election after a full stop cannot end.
-            for _ in range(3):
-                connection = connect_reader(self._directory / RECORDS_FILE, check_same_thread=False)
-                self._tables.append(table := _UnwritableTable(connection, self._mark_table_corrupt))
-                table.create_schema(is_read_only=True)
-            return
         for path in self._directory.glob(f"{RECORDS_FILE}*"):
             # SQLite's error for such a file is also that for a corrupt header.
             if not os.access(path, os.R_OK | os.W_OK):

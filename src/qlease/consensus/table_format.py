@@ -92,10 +92,10 @@ def connect_database(database: str | Path, **options: Any) -> sqlite3.Connection
         raise
 
 
-def connect_reader(path: Path, **options: Any) -> sqlite3.Connection:
-    """Open the database `path` for reading, also in a read-only directory."""
+def connect_reader(path: Path, *, has_writer: bool = True, **options: Any) -> sqlite3.Connection:
+    """Open the database `path` for reading, also in a read-only directory. Without `has_writer`, it creates no file."""
     uri = f"{path.resolve().as_uri()}?mode=ro"
-    if os.access(path.parent, os.W_OK) or Path(f"{path}-shm").exists():
+    if has_writer and (os.access(path.parent, os.W_OK) or Path(f"{path}-shm").exists()):
         return connect_database(uri, uri=True, **options)
     # SQLite cannot create the index of its write-ahead log here. Every running writer has one, so nothing writes.
     if not Path(f"{path}-wal").exists():
