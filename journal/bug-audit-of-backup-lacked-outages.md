@@ -5,6 +5,6 @@ Found by an independent model, testing the operator's tools. After a power failu
 The audit infers outages from the starts and exits in the nodes' logs, which a backup lacked. It now has the logs of the supervisor and the replicas, and is larger by their size.
 Storing the inferred outages instead would need a second source of them in the audit.
 
-A deployment's backup has only one coordinator's logs, which cannot show that a majority was down. Its audit needs `--outage` for earlier outages.
+A later fix covers [deployments](bug-audit-of-deployment-lacked-outages.md).
 
 Test: `test_backup_keeps_the_outages_that_the_audit_excuses`.

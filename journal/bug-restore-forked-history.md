@@ -31,6 +31,15 @@ A required flag would only repeat what running `init` already states.
 A second attempt looked for other evidence. The access time of `admin.token` shows a use of the plan only on some mounts, and a copy changes it. A returning restored replica could stop the empty groups,
 but then any stale restored host could stop a healthy cluster. What changed instead is that `cluster status` names that replica and its reason, and that `deploy.yml` carries the markers to new hosts.
 
+A third attempt considered a one-time record that `plan` writes and `init` consumes. A plan has one already: `init` needs `records-starts`, which no host or backup holds, and `founders.json` consumes it.
+But a deployment whose hosts all run elects without `init`, so the record stays unused. Requiring `init` at every first start would consume it, and break the start of hosts in any order without the plan's machine.
+
+That attempt found evidence that was ignored: hosts without a catalog replica, which are most hosts, recorded nothing. One node of each now marks the catalog once it has seen its data, and `init` asks those nodes
+unless a running catalog replica has data. The case that remains needs every running host to be new, or to have rebooted with a read-only configuration directory.
+
+In that case `init` now names the hosts that did not answer, and what to do if the deployment has served. The restored replica's advice, to empty every directory and restore again, would have discarded
+what the empty groups had acknowledged since. It now says to back them up first.
+
 ## Test
 
-`test_deployment_serves_only_after_every_host_of_a_coordinator_is_restored` and `test_init_founds_no_group_*`, one case of which is expected to fail, in `tests/cluster/test_deployment.py`.
+`test_deployment_serves_only_after_every_host_of_a_coordinator_is_restored` and `test_init_founds_no_group_*`, one case of which is expected to fail, in `tests/cluster/test_deployment.py`, and `test_init_*` in `test_deployment_faults.py`.

@@ -15,7 +15,7 @@ The conversion builds the digest tree from the rows that a database has, and rep
 Before the conversion, the replicas of a group compare listings of their rows, at 21 bytes for each. A row's version is the log index that wrote it, and tombstones stay, so a database must have every row of a peer up to its own covered index.
 One that does not is marked as corrupt. The usual rebuild then keeps its files, and supports no leader that lacks its committed entries.
 
-The stored histories showed that intact replicas differ in `deleted/` rows, which are therefore ignored. If two replicas each lack rows of the other, neither is rebuilt for that, and the start names the audit.
+The stored histories showed that intact replicas differ in `deleted/` rows, which are therefore ignored.
 
 `cluster up` compares the directories of one machine. In a deployment, a replica whose log is verified stores its listing, fetches those of a majority and of every other peer that answers, and only then gets its identity.
 
@@ -26,11 +26,11 @@ And a backup of the stopped, unconverted cluster could copy the incomplete repli
 
 - A join of two attached databases was the first fix. It needs both on one host, so it left deployments open.
 - Reading a peer's live database. A peer that has converted replays old entries under the new code, and may write rows that an intact replica of the earlier release lacks. Rebuilding a majority for that would leave no leader.
-- Copying the missing rows instead of rebuilding. The state machine of a replica that answered without them may have diverged too.
+- Copying the missing rows instead of rebuilding. The state machine of a replica that answered without them may have diverged too. It was later added [where a rebuild is unsafe](bug-upgrade-rebuilt-majority.md).
 
 ## Limits
 
-Rows that every compared replica lacks cannot be found. If two replicas each lack rows of the other, only the audit says which programs are affected.
+Rows that every compared replica lacks cannot be found.
 
 ## Tests
 

@@ -1,13 +1,30 @@
 """Starts, recoveries and audits of a deployment after faults of several hosts."""
 
 import contextlib
+import shutil
+import time
 
 import pytest
 
+from qlease.cluster.admin_recovery import reset_admin_token
+from qlease.cluster.backup import create_backup, restore_backup
+from qlease.cluster.config import list_replicas
 from qlease.cluster.control import SOCKET_NAME
+from qlease.cluster.directory import ClusterDirectory
+from qlease.cluster.group_markers import MARKER_DIRECTORY
 from qlease.cluster.launcher import open_cluster
-from tests.cluster.harness import read_counts, run_circuit, wait_until
-from tests.cluster.test_deployment import remove_voter_records, run_host, simulate_reboot, write_plan  # noqa: F401
+from qlease.cluster.maintenance import force_recovery
+from qlease.cluster.voter_records import get_record_path
+from qlease.model.errors import ConflictError
+from qlease.verify.audit_records import read_outages
+from tests.cluster.harness import read_counts, read_files, run_circuit, run_qlease, wait_until
+from tests.cluster.test_deployment import (  # noqa: F401
+    check_init_founds_no_group,
+    remove_voter_records,
+    run_host,
+    simulate_reboot,
+    write_plan,
+)
 
 pytestmark = pytest.mark.cluster
 
@@ -49,3 +66,107 @@ def test_host_with_a_read_only_data_directory_takes_part_in_a_cold_start(tmp_pat
             assert read_counts(cluster, program_id) == {"11": 10}
             (tmp_path / "read-only").unlink()
             wait_until((tmp_path / hosts[0] / SOCKET_NAME).exists)
+
+
+def test_init_founds_no_group_if_only_a_host_of_workers_has_survived(tmp_path):
+    *hosts, worker_host = write_plan(tmp_path, "--no-tls")["hosts"]
+    cluster = open_cluster(tmp_path / "plan")
+    for name in ("old", "new", "workers"):
+        shutil.copytree(tmp_path / "plan", tmp_path / name / "plan")
+    with run_hosts(tmp_path / "old", hosts), run_host(tmp_path / "workers", worker_host):
+        wait_until(lambda: list(tmp_path.glob(f"workers/plan/{MARKER_DIRECTORY}/*")))
+        open_cluster(tmp_path / "old/plan").wait_until_ready()
+    simulate_reboot(cluster)
+    with run_host(tmp_path / "workers", worker_host):
+        wait_until(lambda: cluster.query_statistics(["worker-0"]))
+        check_init_founds_no_group(cluster, tmp_path / "new", hosts[1:], "has seen a catalog with data")
+
+
+def test_init_without_any_evidence_warns_and_the_restored_replicas_report_the_conflict(tmp_path):
+    hosts = list(write_plan(tmp_path, "--no-tls")["hosts"])[:3]
+    cluster = open_cluster(tmp_path / "plan")
+    shutil.copytree(tmp_path / "plan", tmp_path / "old/plan")
+    with run_hosts(tmp_path / "old", hosts):
+        open_cluster(tmp_path / "old/plan").wait_until_ready(list_replicas(cluster.layout))
+        create_backup(open_cluster(tmp_path / "old" / hosts[0]), tmp_path / "backup")
+    simulate_reboot(cluster)
+    restore_backup(tmp_path / "backup", tmp_path / hosts[0])
+    files, arguments = read_files(tmp_path / hosts[0] / "nodes"), ["--data-dir", tmp_path / "plan"]
+    with run_hosts(tmp_path, hosts[1:]):
+        assert f"No answer from {hosts[0]}" in run_qlease("cluster", "init", *arguments).stdout
+        with run_host(tmp_path, hosts[0]):
+            wait_until(lambda: "back them up" in run_qlease("cluster", "status", *arguments).stdout)
+    assert read_files(tmp_path / hosts[0] / "nodes") == files
+
+
+def test_second_forced_recovery_refuses_beside_a_replica_of_the_abandoned_history(tmp_path):
+    hosts = list(write_plan(tmp_path, "--no-tls")["hosts"])
+    cluster = open_cluster(tmp_path / "plan")
+    replicas = list_replicas(cluster.layout)
+
+    @contextlib.contextmanager
+    def reboot_hosts(running_hosts):
+        for name in replicas:
+            get_record_path(cluster.directory, cluster.config, name).unlink(missing_ok=True)
+        with run_hosts(tmp_path, running_hosts):
+            wait_until(lambda: len(cluster.query_replicas(replicas)) == 2 * (len(running_hosts) - 1))
+            yield
+
+    with reboot_hosts(hosts):
+        cluster.wait_until_ready()
+    for host in hosts[1:3]:
+        shutil.copytree(tmp_path / host / "nodes", tmp_path / "copies" / host)
+    # The history that is abandoned below gets the higher term.
+    for _ in range(2):
+        with reboot_hosts(hosts):
+            cluster.wait_until_ready(replicas)
+    for host in hosts[1:3]:
+        shutil.rmtree(tmp_path / host / "nodes")
+        (tmp_path / "copies" / host).rename(tmp_path / host / "nodes")
+    with reboot_hosts(hosts[1:]):
+        for host in hosts[1:3]:
+            force_recovery(open_cluster(tmp_path / host))
+        cluster.wait_until_ready(["gateway-0-c1", "worker-0"])
+        program_id = run_circuit(cluster)
+        reset_admin_token(cluster)
+    shutil.rmtree(tmp_path / hosts[2])
+    with reboot_hosts(hosts):
+        wait_until(lambda: str(cluster.list_outages(cluster.list_nodes())).count("two histories") == 2)
+        for host in hosts[:3]:
+            with pytest.raises(ConflictError, match="nothing was forced"):
+                force_recovery(open_cluster(tmp_path / host))
+    shutil.rmtree(tmp_path / hosts[0])
+    with reboot_hosts(hosts):
+        cluster.wait_until_ready()
+        assert read_counts(cluster, program_id) == {"11": 10}
+
+
+def test_backups_show_the_outages_of_a_majority_and_no_other(tmp_path):
+    hosts = list(write_plan(tmp_path, "--no-tls")["hosts"])[:3]
+    cluster = open_cluster(tmp_path / "plan")
+    replicas, group = list_replicas(cluster.layout), cluster.layout.list_ledger_replicas(0)
+    commit_times, fault_times = [], []
+
+    def list_excused_faults(backup_name):
+        outages = read_outages(ClusterDirectory(tmp_path / backup_name), 0, group, lambda: commit_times)
+        return [any(start < fault_time < end for start, end in outages) for fault_time in fault_times]
+
+    with run_hosts(tmp_path, hosts):
+        cluster.wait_until_ready(replicas)
+        for coordinators in ([0], [1, 2]):
+            commit_times.append(time.time())
+            for coordinator in coordinators:
+                open_cluster(tmp_path / hosts[coordinator]).stop_node(group[coordinator])
+            fault_times.append(time.time())
+            for coordinator in coordinators:
+                open_cluster(tmp_path / hosts[coordinator]).start_node(group[coordinator])
+            cluster.wait_until_ready(replicas)
+        create_backup(open_cluster(tmp_path / hosts[0]), tmp_path / "first")
+    assert list_excused_faults("first") == [False, True]
+    for host in hosts:
+        shutil.rmtree(tmp_path / host)
+    restore_backup(tmp_path / "first", tmp_path / hosts[0])
+    with run_hosts(tmp_path, hosts):
+        cluster.wait_until_ready(replicas)
+        create_backup(open_cluster(tmp_path / hosts[1]), tmp_path / "second")
+    assert list_excused_faults("second") == [False, True]

@@ -25,7 +25,7 @@ from qlease.consensus.damage import write_lost_index
 from qlease.consensus.disk_storage import request_force_recovery
 from qlease.consensus.file_system import DiskFileSystem
 from qlease.gateway.backend import Backend
-from qlease.model.errors import ConflictError, UnavailableError
+from qlease.model.errors import ConflictError, InvalidInputError, UnavailableError
 from qlease.model.outage import StorageStatus, describe_group_outage, describe_storage_outage
 from tests.cluster.harness import OPTIONS, read_counts, read_error_message, run_circuit, run_qlease, wait_until
 
@@ -232,3 +232,24 @@ def test_unknown_outcome_of_a_token_reset_names_the_file_with_the_new_token(tmp_
             reset_admin_token(cluster)
         Path(re.search(r"the one in (\S+),", caught.value.message)[1]).replace(cluster.directory.admin_token_file)
         run_circuit(cluster)
+
+
+@pytest.mark.parametrize(("origin", "expected"), [("erased", (["b", "c"], [])), ("backup", ([], ["a"]))])
+def test_forced_recovery_probes_the_disk_of_a_waiting_replica(monkeypatch, tmp_path, origin, expected):
+    statuses, unwritable_names = dict.fromkeys("bc", build_status((0, 0))), []
+    cluster = build_cluster(monkeypatch, tmp_path, [list("abc")], statuses, "abc")
+    waiting_names = (["a"], []) if origin == "backup" else ([], ["a"])
+    monkeypatch.setattr(maintenance, "_list_waiting_replicas", lambda *_: waiting_names)
+    monkeypatch.setattr(maintenance, "IdentityChecker", Mock())
+    (tmp_path / "a").rmdir()
+    forced_names = maintenance.force_recovery(cluster, report_unwritable=unwritable_names.extend)
+    assert (forced_names, unwritable_names) == expected
+
+
+def test_start_names_the_owner_of_a_file_that_it_cannot_read(tmp_path, monkeypatch):
+    (vote_file := tmp_path / "nodes/catalog-c0/vote").parent.mkdir(parents=True)
+    vote_file.touch()
+    monkeypatch.setattr(os, "geteuid", lambda: 54321)
+    monkeypatch.setattr(os, "access", lambda path, _: path != vote_file)
+    with pytest.raises(InvalidInputError, match=r"vote, which belongs to user \d+.*chown -R 54321"):
+        start_cluster(tmp_path, OPTIONS)

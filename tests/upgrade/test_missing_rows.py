@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import shutil
 import sqlite3
 import subprocess
 
@@ -11,6 +12,7 @@ from msgspec.structs import replace
 from qlease.cluster import row_exchange
 from qlease.cluster.backup import create_backup
 from qlease.cluster.config import LOOPBACK_HOST, list_replica_groups, list_replicas, read_config, write_config
+from qlease.cluster.credentials import create_cluster_secret
 from qlease.cluster.identity import IdentityChecker
 from qlease.cluster.launcher import open_cluster, start_cluster
 from qlease.cluster.log_comparison import LogSummary, StoredPositions, summarize_log
@@ -20,6 +22,9 @@ from qlease.cluster.ports import PortBindings
 from qlease.cluster.row_comparison import read_row_listing, request_rebuild_of_incomplete_replicas
 from qlease.cluster.voter_records import get_record_path
 from qlease.consensus.disk_storage import CORRUPTION_MARKER_FILE, RECORDS_FILE, DiskStorage
+from qlease.consensus.encoding import FILE_HEADER, Entry, LogFrame, Position, encode_frame
+from qlease.consensus.file_system import DiskFileSystem
+from qlease.consensus.recovery import read_log, read_snapshot
 from qlease.model.errors import UnavailableError
 from tests.cluster.harness import QLEASE_COMMAND
 from tests.upgrade.test_histories import ARCHIVES, History
@@ -152,6 +157,13 @@ def test_replica_that_lacks_a_program_is_rebuilt_at_the_upgrade(history):
 @pytest.mark.cluster
 def test_replica_of_a_deployment_that_lacks_a_program_is_rebuilt_at_the_upgrade(history):
     change_database(history, 2, DELETE_OLDEST_PROGRAM)
+    run_as_deployment(history)
+    check_replica_has_every_program(history)
+
+
+def run_as_deployment(history):
+    # The secret names the voter records, which parallel tests must not share.
+    create_cluster_secret(open_cluster(history.directory).directory)
     config = read_config(path := history.directory / "cluster.json")
     with contextlib.closing(PortBindings()) as bindings:
         write_config(replace(config, is_local=False, addresses=bindings.reserve_addresses(config.layout, {})), path)
@@ -163,4 +175,63 @@ def test_replica_of_a_deployment_that_lacks_a_program_is_rebuilt_at_the_upgrade(
                 process.terminate()
     for name in list_replicas(config.layout):
         get_record_path(cluster.directory, cluster.config, name).unlink()
+
+
+def add_entry_to_logs(history, coordinators):
+    """Commit an entry on the replicas of `coordinators`, which the others miss, and compact their logs."""
+    nodes = history.directory / "nodes"
+    for coordinator in coordinators[1:]:
+        shutil.rmtree(nodes / f"ledger-0-c{coordinator}")
+        shutil.copytree(nodes / f"ledger-0-c{coordinators[0]}", nodes / f"ledger-0-c{coordinator}")
+    for coordinator in coordinators:
+        snapshot = read_snapshot(files := DiskFileSystem(nodes / f"ledger-0-c{coordinator}"))
+        log = read_log(files, snapshot.position if snapshot else Position())
+        index, last, segment = log.base.index + len(log.entries) + 1, log.entries[-1], log.segments[-1]
+        with contextlib.closing(files):
+            frame = LogFrame(log.base.index + 1, index, [*log.entries, Entry(last.term, last.time_ns, [])])
+            files.write_file(segment.name, 0, FILE_HEADER + encode_frame(frame))
+        change_database(history, coordinator, f"UPDATE coverage SET log_index = {index}")
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize("is_local", [True, False], ids=["one machine", "deployment"])
+def test_majority_that_lacks_a_program_copies_it_from_a_peer_that_lags(history, is_local):
+    change_database(history, 1, DELETE_OLDEST_PROGRAM)
+    add_entry_to_logs(history, [1, 2])
+    start_cluster(history.directory, ClusterOptions(is_owned=True)).stop() if is_local else run_as_deployment(history)
     check_replica_has_every_program(history)
+
+
+def test_replicas_that_each_lack_a_row_copy_it_from_the_other(history):
+    directories = [history.directory / f"nodes/ledger-0-c{coordinator}" for coordinator in (0, 1)]
+    expected = [read_row_listing(directory).sorted_entries for directory in directories]
+    for coordinator, order in enumerate(("version", "version DESC")):
+        change_database(history, coordinator, COVER_EVERY_ROW)
+        change_database(history, coordinator, DELETE_OLDEST_PROGRAM.replace("version", order))
+    request_rebuild_of_incomplete_replicas(directories)
+    assert [read_row_listing(directory).sorted_entries for directory in directories] == expected
+
+
+def test_replica_waits_for_a_complete_peer_that_is_silent_during_its_conversion(history):
+    class Client:
+        silent_count = 0
+
+        async def call(self, replicas, request, response_type, timeout_s):
+            if replicas == [names[2]] and (nodes / names[0] / row_exchange.LISTING_FILE).exists():
+                self.silent_count += 1
+                if self.silent_count < 10:
+                    raise UnavailableError("timed out")
+            if response_type is LogSummary:
+                return summarize_log(StoredPositions(nodes / replicas[0]), "verified", request.indices)
+            return row_exchange.read_listing_chunk(nodes / replicas[0], request.offset)
+
+    nodes, names = history.directory / "nodes", history.layout.list_ledger_replicas(0)
+    for coordinator in (0, 1):
+        change_database(history, coordinator, COVER_EVERY_ROW)
+        change_database(history, coordinator, DELETE_OLDEST_PROGRAM)
+    for name in names[1:]:
+        row_exchange.write_row_listing(nodes / name, read_row_listing(nodes / name))
+    cluster = open_cluster(history.directory)
+    checker, log = IdentityChecker(cluster.directory, cluster.config), StoredPositions(nodes / names[0])
+    asyncio.run(LogVerifier(checker, names[0], nodes / names[0], names[1:], log, print).wait_for_verdict(Client()))
+    assert (nodes / names[0] / CORRUPTION_MARKER_FILE).exists()

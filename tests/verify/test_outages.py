@@ -1,11 +1,13 @@
 """The periods in which P5's limit stands still: those that logs show, and those of a simulation."""
 
+import asyncio
 import math
 
 import msgspec
 import pytest
 
 from qlease.cluster.directory import ClusterDirectory
+from qlease.cluster.process_events import record_process_start
 from qlease.model.node import SECOND
 from qlease.verify.audit_records import read_outages
 from qlease.verify.outage_monitor import OutageMonitor
@@ -67,11 +69,10 @@ def test_time_between_a_backup_and_the_first_start_of_its_restore_is_an_outage(t
     assert read_outages(directory, 0, list("abc"), lambda: [3, 7, 51]) == [(7, 50)]
 
 
-@pytest.mark.xfail(reason="one coordinator's logs show no outage of a majority", raises=AssertionError, strict=True)
-def test_backup_of_one_coordinator_keeps_an_earlier_power_loss(tmp_path):
+def test_restart_of_one_replica_proves_no_outage(tmp_path):
     (directory := ClusterDirectory(tmp_path)).logs.mkdir()
     directory.get_log_file("a").write_text('{"time": 1, "message": "started"}\n{"time": 50, "message": "started"}\n')
-    assert (7, 50) in read_outages(directory, 0, list("abc"), lambda: [3, 7, 51])
+    assert read_outages(directory, 0, list("abc"), lambda: [3, 7, 51]) == []
 
 
 def measure_outages_s(cluster, inject_fault):
@@ -109,3 +110,12 @@ def test_lossy_network_is_no_simulated_outage():
         return lambda: None
 
     assert measure_outages_s(cluster, degrade_network) == []
+
+
+def test_unrecorded_exit_is_dated_at_the_end_of_the_replicas_own_log(tmp_path):
+    directory = ClusterDirectory(tmp_path)
+    for name, restarted_at in (("a", 50), ("b", 60)):
+        (path := directory.get_node_directory(name)).mkdir(parents=True)
+        asyncio.run(record_process_start(path, 1, None))
+        asyncio.run(record_process_start(path, restarted_at, 7))
+    assert read_outages(directory, 0, list("abc"), lambda: [3, 7, 51, 59])[1:] == [pytest.approx((7, 50))]

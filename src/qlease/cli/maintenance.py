@@ -26,10 +26,15 @@ def initialize_new_cluster(
     ] = 120,
 ) -> None:
     """Elect the first leaders of a new deployment although some hosts are missing. Not for a restore."""
-    from qlease.cluster.initialization import initialize_cluster
+    from qlease.cluster.initialization import initialize_cluster, list_missing_hosts
 
-    initialize_cluster(open_handle(plan_directory), timeout_s)
+    initialize_cluster(cluster := open_handle(plan_directory), timeout_s)
     print("The catalog and every shard have a leader.")
+    if hosts := list_missing_hosts(cluster):
+        print(
+            f"No answer from {', '.join(hosts)}. If this deployment has served before, the groups may lack the data "
+            "that those hosts hold: stop every host, and restore a backup without `cluster init`."
+        )
 
 
 def restart_cluster_nodes(

@@ -12,7 +12,14 @@ from typing import Final
 
 import msgspec
 
-from qlease.cluster.config import ClusterConfig, get_group_name, list_replica_groups, list_replicas, read_config
+from qlease.cluster.config import (
+    ClusterConfig,
+    get_group_name,
+    list_peers,
+    list_replica_groups,
+    list_replicas,
+    read_config,
+)
 from qlease.cluster.control import NotRunningError, lock_directory
 from qlease.cluster.credentials import create_cluster_secret
 from qlease.cluster.directory import LOST_AND_FOUND, ClusterDirectory, prepare_output_directory
@@ -20,13 +27,17 @@ from qlease.cluster.handle import ClusterHandle
 from qlease.cluster.identity import IdentityChecker, claim_host_directory
 from qlease.cluster.inventory import list_own_hosts, normalize_host_name
 from qlease.cluster.partial_restore import mark_restore_pending
+from qlease.cluster.process_events import GetProcessEvents, ProcessEvent, encode_events
+from qlease.cluster.queries import query_nodes
 from qlease.cluster.replica_copy import copy_running_group, copy_stopped_group, verify_copy
 from qlease.cluster.trace_file import mark_lost_trace
 from qlease.consensus.encoding import StorageError
 from qlease.consensus.file_system import sync_path
 from qlease.model.errors import ConflictError, InvalidInputError
+from qlease.transport.runner import PROBE_PREFIX
 
 BACKUP_VERSION: Final = 1
+EVENTS_TIMEOUT_S: Final = 3.0
 
 
 class Manifest(msgspec.Struct, frozen=True):
@@ -66,7 +77,10 @@ def create_backup(cluster: ClusterHandle, output_path: Path) -> list[str]:
         if not names:
             raise InvalidInputError(f"{cluster.data_directory} holds no replica; back up a coordinator's hosts")
         _copy_cluster_files(cluster.directory, backup)
-        _copy_node_logs(cluster, backup)
+        if cluster.config.is_local:
+            _copy_node_logs(cluster, backup)
+        else:
+            _fetch_process_events(cluster, names, backup)
         files = (path for path in sorted(backup.path.rglob("*")) if path.is_file())
         checksums = {str(path.relative_to(backup.path)): _compute_checksum(path) for path in files}
         backup.manifest_file.write_bytes(msgspec.json.encode(Manifest(BACKUP_VERSION, time.time(), checksums)))
@@ -158,6 +172,17 @@ def _copy_node_logs(cluster: ClusterHandle, backup: ClusterDirectory) -> None:
         if (path := cluster.directory.get_log_file(name)).is_file():
             backup.logs.mkdir(mode=0o700, exist_ok=True)
             shutil.copy(path, backup.get_log_file(name))
+
+
+def _fetch_process_events(cluster: ClusterHandle, names: list[str], backup: ClusterDirectory) -> None:
+    """Write a log for each member of the groups of the replicas `names`. One log shows no outage of a majority."""
+    members = [member for name in names for member in (name, *list_peers(cluster.layout, name))]
+    requests = dict.fromkeys(members, GetProcessEvents())
+    responses = query_nodes(cluster.directory, requests, dict[str, list[ProcessEvent]], EVENTS_TIMEOUT_S, PROBE_PREFIX)
+    for name in members:
+        if events := [event for response in responses.values() for event in response.get(name, ())]:
+            backup.logs.mkdir(mode=0o700, exist_ok=True)
+            backup.get_log_file(name).write_bytes(encode_events(events))
 
 
 def _read_manifest(backup: ClusterDirectory) -> Manifest:

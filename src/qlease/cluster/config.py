@@ -12,7 +12,8 @@ from qlease.cluster.migration import migrate_version_1
 from qlease.model.errors import DOWNGRADE_HINT, InvalidInputError
 from qlease.model.layout import Layout
 
-CLUSTER_FILE_VERSION: Final = 2
+# Version 3 has the fields of version 2. It makes releases 0.4.0 and 0.5.0 refuse data that they cannot read.
+CLUSTER_FILE_VERSION: Final = 3
 LOOPBACK_HOST: Final = "127.0.0.1"
 
 
@@ -94,10 +95,10 @@ def read_config(path: Path) -> ClusterConfig:
         text = path.read_text(encoding="utf-8-sig")
         version = msgspec.json.decode(text, type=_VersionHeader).version
         if version == 1:
-            document = msgspec.json.decode(text) | {"version": CLUSTER_FILE_VERSION}
+            document = msgspec.json.decode(text) | {"version": 2}
             migrate_version_1(document)
             text = msgspec.json.encode(document).decode()
-        elif version != CLUSTER_FILE_VERSION:
+        elif version not in (2, CLUSTER_FILE_VERSION):
             raise InvalidInputError(f"{path} has format version {version}; this release reads {CLUSTER_FILE_VERSION}")
         config = msgspec.json.decode(text, type=ClusterConfig)
     except (FileNotFoundError, NotADirectoryError):

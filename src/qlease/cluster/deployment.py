@@ -14,7 +14,13 @@ from qlease.cluster.config import ClusterConfig, list_peers, list_replicas, read
 from qlease.cluster.control import SupervisorOptions, build_supervisor_command, lock_directory
 from qlease.cluster.conversion_space import check_conversion_space
 from qlease.cluster.credentials import create_secrets, load_credentials
-from qlease.cluster.directory import ClusterDirectory, create_directory, prepare_output_directory, write_file_atomically
+from qlease.cluster.directory import (
+    ClusterDirectory,
+    check_file_access,
+    create_directory,
+    prepare_output_directory,
+    write_file_atomically,
+)
 from qlease.cluster.handle import ClusterHandle, is_writable_voter
 from qlease.cluster.identity import IdentityChecker, check_data_directory, claim_host_directory
 from qlease.cluster.inventory import match_host_name, normalize_host_name
@@ -95,6 +101,7 @@ def exec_host_supervisor(config_directory: Path, data_directory: Path, host: str
     load_credentials(source, config.use_tls)
     create_directory(directory.path)
     check_data_directory(directory)
+    check_file_access(directory)
     is_plan_directory = directory.path.samefile(source.path)
     links = {directory.cluster_file: source.cluster_file, directory.credentials: source.credentials}
     if not is_plan_directory and (own_files := [link for link in links if link.exists() and not link.is_symlink()]):

@@ -4,6 +4,7 @@ import contextlib
 import errno
 import logging
 import os
+import shlex
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Final
@@ -88,6 +89,19 @@ def tolerate_full_disk(path: Path) -> Iterator[None]:
         if error.errno not in UNWRITABLE_ERROR_NUMBERS:
             raise
         logger.warning("cannot write %s: %s", path, error.strerror)
+
+
+def check_file_access(directory: ClusterDirectory) -> None:
+    """Refuse a data directory in which the nodes of another user, such as root, have left their private files."""
+    patterns = ("nodes", "logs", "nodes/*-*", "logs/*.log", "nodes/catalog-*/*", "nodes/ledger-*/*")
+    for path in (path for pattern in patterns for path in directory.path.glob(pattern)):
+        if path.name == LOST_AND_FOUND or os.access(path, os.R_OK) or not path.exists():
+            continue
+        if (owner_id := path.stat().st_uid) != os.geteuid():
+            raise InvalidInputError(
+                f"user {os.geteuid()} cannot read {path}, which belongs to user {owner_id}. If that user has "
+                f"started this cluster, run `chown -R {os.geteuid()} {shlex.quote(str(directory.path))}` as root"
+            )
 
 
 def create_directory(path: Path) -> None:

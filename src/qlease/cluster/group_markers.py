@@ -8,16 +8,39 @@ import contextlib
 from pathlib import Path
 from typing import Final
 
-from qlease.cluster.config import ClusterConfig, get_group_name
+import msgspec
+
+from qlease.cluster.config import ClusterConfig, get_group_name, list_replicas
 from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.identity import get_cluster_id
-from qlease.cluster.partial_restore import read_data_origin
+from qlease.cluster.partial_restore import query_origins, read_data_origin
 from qlease.consensus.file_system import sync_path
+from qlease.transport.client import AsyncRequestClient
 
 MARKER_DIRECTORY: Final = "founded-groups"
 # deploy.yml writes this marker after it has started every coordinator, because all groups then elect leaders.
 ALL_GROUPS_MARKER: Final = "all"
 POLL_INTERVAL_S: Final = 0.1
+WITNESS_POLL_INTERVAL_S: Final = 1.0
+
+
+class GetCatalogMarker(msgspec.Struct, frozen=True, tag=True):
+    """A probe of a witness -> bool: whether its host has ever seen a catalog replica with data."""
+
+
+def list_witnesses(config: ClusterConfig) -> list[str]:
+    """Return one node of each host without a catalog replica. Those hosts may outlive all of the catalog's."""
+    replicas, catalog = set(list_replicas(config.layout)), set(config.layout.list_catalog_replicas())
+    hosts = (names for names in config.group_nodes_by_host().values() if catalog.isdisjoint(names))
+    return [min(names, key=replicas.__contains__) for names in hosts]
+
+
+async def wait_for_catalog_data(client: AsyncRequestClient, config: ClusterConfig) -> None:
+    while True:
+        reports = await query_origins(client, config.layout.list_catalog_replicas())
+        if any(report.origin in ("backup", "other") for report in reports.values()):
+            return
+        await asyncio.sleep(WITNESS_POLL_INTERVAL_S)
 
 
 def mark_group(directory: ClusterDirectory, config: ClusterConfig, replica_name: str) -> None:

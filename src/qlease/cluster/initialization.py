@@ -10,7 +10,7 @@ import msgspec
 
 from qlease.cluster.config import get_group_name, list_replica_groups, list_replicas
 from qlease.cluster.directory import write_file_atomically
-from qlease.cluster.group_markers import MARKER_DIRECTORY, is_group_marked
+from qlease.cluster.group_markers import MARKER_DIRECTORY, GetCatalogMarker, is_group_marked, list_witnesses
 from qlease.cluster.handle import ClusterHandle
 from qlease.cluster.partial_restore import GetDataOrigin, OriginReport
 from qlease.cluster.queries import query_nodes
@@ -55,6 +55,12 @@ def initialize_cluster(cluster: ClusterHandle, timeout_s: float) -> None:
                 raise QleaseError(_describe_failure(cluster, groups, statuses, timeout_s))
 
 
+def list_missing_hosts(cluster: ClusterHandle) -> list[str]:
+    """Return the hosts of the replicas that do not answer."""
+    names = set(list_replicas(cluster.layout)).difference(_query_origins(cluster))
+    return sorted({cluster.config.addresses[name].host for name in names})
+
+
 def _decide_founders(cluster: ClusterHandle, groups: Groups) -> dict[str, int]:
     """Store the founders of the undecided `groups`, and return the incarnation of every founder of `groups`."""
     path, stored = cluster.directory.founders_file, _FoundersFile({})
@@ -77,10 +83,11 @@ def _query_candidates(cluster: ClusterHandle, names: Collection[str]) -> dict[st
         return statuses
     origins = _query_origins(cluster)
     unknown_groups = {get_group_name(name) for name in statuses if name not in origins}
+    is_new = _find_deployment_history(cluster, origins) is None
     return {
         name: status
         for name, status in statuses.items()
-        if status.term or not (get_group_name(name) in unknown_groups or _find_history(cluster, name, origins))
+        if status.term or (is_new and get_group_name(name) not in unknown_groups and not _find_history(cluster, name))
     }
 
 
@@ -91,10 +98,15 @@ def _query_origins(cluster: ClusterHandle) -> dict[str, str]:
     return {name: report.origin for name, report in reports.items()}
 
 
-def _find_history(cluster: ClusterHandle, replica_name: str, origins: Mapping[str, str]) -> str | None:
-    """Return the evidence, if any, that the group of `replica_name` is not new. A restore concerns every group."""
+def _find_history(cluster: ClusterHandle, replica_name: str) -> str | None:
+    """Return the plan's evidence, if any, that the group of `replica_name` is not new."""
     if is_group_marked(cluster.directory, cluster.config, replica_name):
         return f"{cluster.directory.path / MARKER_DIRECTORY} shows that {get_group_name(replica_name)} was founded"
+    return None
+
+
+def _find_deployment_history(cluster: ClusterHandle, origins: Mapping[str, str]) -> str | None:
+    """Return the evidence, if any, of lost data or a restore. That concerns every group."""
     for name, origin in origins.items():
         if origin in ("backup", "erased"):
             return f"{name} was {'restored' if origin == 'backup' else 'erased'}"
@@ -103,12 +115,20 @@ def _find_history(cluster: ClusterHandle, replica_name: str, origins: Mapping[st
             "the plan is of release 0.5.0 or earlier, which recorded no start. If the deployment has never served, "
             f"create the empty file {path}"
         )
+    catalog = cluster.layout.list_catalog_replicas()
+    if all(origins.get(name) != "other" for name in catalog):
+        if history := _find_history(cluster, catalog[0]):
+            return history
+        requests = dict.fromkeys(list_witnesses(cluster.config), GetCatalogMarker())
+        for name, is_marked in query_nodes(cluster.directory, requests, bool, QUERY_TIMEOUT_S, PROBE_PREFIX).items():
+            if is_marked:
+                return f"the host of {name} has seen a catalog with data, which no running replica has"
     return None
 
 
 def _describe_failure(cluster: ClusterHandle, groups: Groups, running_names: Collection[str], timeout_s: float) -> str:
     missing_names = [name for members in groups.values() for name in members if name not in running_names]
-    history = _find_history(cluster, next(iter(groups)), _query_origins(cluster))
+    history = _find_history(cluster, next(iter(groups))) or _find_deployment_history(cluster, _query_origins(cluster))
     return (
         f"no leader after {timeout_s:g} s in the groups of {', '.join(list(groups)[:10])}; "
         f"no answer from {', '.join(missing_names[:20]) or '-'}. "

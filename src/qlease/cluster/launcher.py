@@ -8,11 +8,18 @@ import threading
 
 import msgspec
 
-from qlease.cluster.config import LOOPBACK_HOST, ClusterConfig, list_replica_groups, read_config, write_config
+from qlease.cluster.config import (
+    CLUSTER_FILE_VERSION,
+    LOOPBACK_HOST,
+    ClusterConfig,
+    list_replica_groups,
+    read_config,
+    write_config,
+)
 from qlease.cluster.control import SupervisorOptions, build_supervisor_command, lock_directory
 from qlease.cluster.conversion_space import check_conversion_space
 from qlease.cluster.credentials import create_cluster_secret, create_secrets
-from qlease.cluster.directory import ClusterDirectory, create_directory, tolerate_full_disk
+from qlease.cluster.directory import ClusterDirectory, check_file_access, create_directory, tolerate_full_disk
 from qlease.cluster.handle import ClusterHandle, NodeStatus, StorageOutageError
 from qlease.cluster.identity import IdentityChecker, check_data_directory
 from qlease.cluster.options import ClusterOptions, build_local_config, count_usable_cores, update_local_config
@@ -63,6 +70,7 @@ def _start_supervisor(directory: ClusterDirectory, options: ClusterOptions) -> s
         is_temporary=options.is_embedded and not any(directory.path.iterdir()),
     )
     check_data_directory(directory)
+    check_file_access(directory)
     with lock_directory(directory) as lock, contextlib.closing(PortBindings()) as bindings:
         _make_room_to_start(directory)
         check_conversion_space(directory.nodes.glob("*"))
@@ -78,7 +86,7 @@ def _start_supervisor(directory: ClusterDirectory, options: ClusterOptions) -> s
         # An equal file is written too, because that of an earlier release lacks the defaults of later settings.
         is_unchanged = read_config(directory.cluster_file) == config
         with tolerate_full_disk(directory.cluster_file) if is_unchanged else contextlib.nullcontext():
-            write_config(config, directory.cluster_file)
+            write_config(msgspec.structs.replace(config, version=CLUSTER_FILE_VERSION), directory.cluster_file)
         if supervisor_options.restart:
             directory.no_restart_file.unlink(missing_ok=True)
         else:

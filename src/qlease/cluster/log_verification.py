@@ -20,12 +20,15 @@ from qlease.cluster.log_comparison import (
     summarize_log,
 )
 from qlease.cluster.partial_restore import QUERY_TIMEOUT_S
-from qlease.cluster.row_comparison import RowListing, read_row_listing, request_rebuild_if_incomplete
-from qlease.cluster.row_exchange import fetch_row_listing, write_row_listing
+from qlease.cluster.row_comparison import RowListing, insert_rows, read_row_listing, request_rebuild_if_incomplete
+from qlease.cluster.row_exchange import GetStoredRow, fetch_row_listing, write_row_listing
+from qlease.consensus.rows import Row
 from qlease.model.errors import QleaseError
 from qlease.transport.client import AsyncRequestClient
 
 POLL_INTERVAL_S: Final = 0.05
+ROW_TIMEOUT_S: Final = 10.0
+ROWS_PER_TRANSACTION: Final = 64
 
 
 class LogVerifier:
@@ -72,26 +75,45 @@ class LogVerifier:
     async def _compare_rows(self, client: AsyncRequestClient) -> None:
         """Compare with every peer that runs. Unless that is all, a majority needs listings, since one is complete."""
 
-        async def query_peer(peer: str) -> bool:
-            """Return whether `peer` has a verified log, and has yet to write its listing."""
+        async def query_state(peer: str) -> None:
+            """A peer with a verified log is awaited even if it falls silent, as it does while it converts its rows."""
             with contextlib.suppress(QleaseError):
+                if (await client.call([peer], GetLogSummary(()), LogSummary, QUERY_TIMEOUT_S)).state == "verified":
+                    verified_names.add(peer)
+
+        async def query_peer(peer: str) -> None:
+            try:
                 if peer_listing := await fetch_row_listing(client, peer):
                     listings[peer] = peer_listing
                 silent_names.remove(peer)
-                return False
-            with contextlib.suppress(QleaseError):
-                return (await client.call([peer], GetLogSummary(()), LogSummary, QUERY_TIMEOUT_S)).state == "verified"
-            return False
+            except QleaseError:
+                await query_state(peer)
 
         if (listing := await asyncio.to_thread(read_row_listing, self._directory)) is None:
             return
-        await asyncio.to_thread(write_row_listing, self._directory, listing)
         listings: dict[str, RowListing] = {}
+        verified_names: set[str] = set()
         silent_names = set(self._peers)
+        # The peers wait for this replica's listing before they convert.
+        await asyncio.gather(*map(query_state, self._peers))
+        await asyncio.to_thread(write_row_listing, self._directory, listing)
         while not self._checker.has_identity(self._name):
-            is_pending = any(await asyncio.gather(*map(query_peer, sorted(silent_names))))
-            if not silent_names or (2 * len(listings) >= len(self._peers) and not is_pending):
+            await asyncio.gather(*map(query_peer, sorted(silent_names)))
+            if not silent_names or (2 * len(listings) >= len(self._peers) and silent_names.isdisjoint(verified_names)):
                 break
             self._report_wait(f"it must compare its records with those of {', '.join(sorted(silent_names))}")
             await asyncio.sleep(POLL_INTERVAL_S)
-        await asyncio.to_thread(request_rebuild_if_incomplete, self._directory, listing, listings)
+        missing = await asyncio.to_thread(request_rebuild_if_incomplete, self._directory, listing, listings)
+        for start in range(0, len(missing), ROWS_PER_TRANSACTION):
+            rows: list[Row] = []
+            for peer, key_digest, version in missing[start : start + ROWS_PER_TRANSACTION]:
+                rows += await self._fetch_row(client, peer, GetStoredRow(key_digest, version))
+            await asyncio.to_thread(insert_rows, self._directory, rows)
+
+    async def _fetch_row(self, client: AsyncRequestClient, peer: str, request: GetStoredRow) -> list[Row]:
+        while not self._checker.has_identity(self._name):
+            with contextlib.suppress(QleaseError):
+                return await client.call([peer], request, list[Row], ROW_TIMEOUT_S)
+            self._report_wait(f"it must copy records from {peer}")
+            await asyncio.sleep(POLL_INTERVAL_S)
+        return []

@@ -24,7 +24,7 @@ from qlease.cluster.recovery_order import (
 from qlease.consensus.service import GetCommittedPosition, TransferLeadership
 from qlease.model.errors import ConflictError, QleaseError
 from qlease.model.layout import get_coordinator
-from qlease.model.outage import describe_unwritable_disks, is_unwritable
+from qlease.model.outage import describe_history_conflict, describe_unwritable_disks, is_unwritable
 from qlease.transport.runner import PROBE_PREFIX
 
 # Every batch of workers rolls back the programs that use it, so workers restart in few batches.
@@ -68,13 +68,20 @@ def force_recovery(
         statuses = cluster.query_replicas(group)
         if any(status.is_leader for status in statuses.values()):
             continue
+        if not processes.keys().isdisjoint(group) and (
+            conflict := describe_history_conflict({name: status.storage for name, status in statuses.items()})
+        ):
+            # Terms and indices do not order the logs of two histories.
+            raise ConflictError(f"nothing was forced, because {conflict}")
         data_names, erased_names = _list_waiting_replicas(cluster, [name for name in group if name not in statuses])
-        if unwritable_names := list_unwritable_replicas(cluster, statuses):
+        if unwritable_names := list_unwritable_replicas(cluster, statuses, [*data_names, *erased_names]):
             spare_count = len({*statuses, *data_names, *erased_names}) - (len(group) // 2 + 1)
-            if not can_recover_without(statuses, unwritable_names, spare_count):
+            has_waiting_data = not set(data_names).isdisjoint(unwritable_names)
+            if has_waiting_data or not can_recover_without(statuses, unwritable_names, spare_count):
                 report_unwritable(unwritable_names)
                 continue
             statuses = {name: status for name, status in statuses.items() if name not in unwritable_names}
+            erased_names = [name for name in erased_names if name not in unwritable_names]
         order = order_group_recovery(statuses, data_names, processes)
         if order.preceding_name is not None:
             report_preceding(order.preceding_name)

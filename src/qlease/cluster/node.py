@@ -24,7 +24,13 @@ from qlease.cluster.config import AddressBook, ClusterConfig, list_peers
 from qlease.cluster.credentials import load_credentials, load_server_context
 from qlease.cluster.directory import ClusterDirectory, create_directory
 from qlease.cluster.garbage import collect_garbage_when_idle
-from qlease.cluster.group_markers import is_group_marked, mark_group_after_first_write
+from qlease.cluster.group_markers import (
+    is_group_marked,
+    list_witnesses,
+    mark_group,
+    mark_group_after_first_write,
+    wait_for_catalog_data,
+)
 from qlease.cluster.host_epochs import HostEpochs
 from qlease.cluster.identity import IdentityChecker
 from qlease.cluster.log_comparison import StoredPositions, summarize_log
@@ -32,6 +38,7 @@ from qlease.cluster.log_verification import LogVerifier
 from qlease.cluster.options import count_usable_cores
 from qlease.cluster.partial_restore import PENDING_FILE, confirm_restore, read_data_origin, wait_for_group_data
 from qlease.cluster.probe import ProbeService, RestartRequestedError
+from qlease.cluster.process_events import record_process_start
 from qlease.cluster.trace_file import TraceWriter
 from qlease.cluster.voter_records import has_voted_before, open_voter_record
 from qlease.cluster.waiting import WaitingNode
@@ -227,17 +234,24 @@ async def serve_node(
     if is_replica:
         assert isinstance(probes.router, RoutedNode)
         probes.summarize_log = partial(summarize_log, probes.router.node.storage.log, "verified")
+        last_entry_at = probes.router.node.storage.get_intact_log_time()
         probes.has_voted_before = _has_had_data(directory, config, name)
         if not config.is_local:
             cleanup.callback(asyncio.create_task(mark_group_after_first_write(directory, config, name)).cancel)
         coroutines.append(_release_memory_periodically())
     if not config.is_local:
         coroutines.append(_close_replaced_connections(addresses, runner.network))
+        if name in list_witnesses(config):
+            probes.has_seen_catalog_data = is_group_marked(directory, config, config.layout.list_catalog_replicas()[0])
+            if not probes.has_seen_catalog_data:
+                cleanup.callback(asyncio.create_task(_mark_catalog(probes, addresses, credentials, directory)).cancel)
     gc.freeze()
     gc.enable()
     runner.step_meter.skip_step()
     await runner.network.listen(config.addresses[name].listen_host, config.addresses[name].port)
     logger.info("started", extra={"pid": os.getpid()})
+    if is_replica and not config.is_local:
+        cleanup.callback(asyncio.create_task(record_process_start(data_directory, time.time(), last_entry_at)).cancel)
     cleanup.callback(asyncio.create_task(priorities.lower_session_share(name)).cancel)
     try:
         await _run_until_signal([runner.wait_for_failure(), collect_garbage_when_idle(), *coroutines])
@@ -248,6 +262,15 @@ async def serve_node(
         raise
     if isinstance(probes.router, WorkerHost):
         await _drain_workers(runner, probes.router)
+
+
+async def _mark_catalog(
+    probes: ProbeService, addresses: AddressBook, credentials: NodeCredentials, directory: ClusterDirectory
+) -> None:
+    async with open_client(credentials, addresses.resolve_address, PROBE_PREFIX) as client:
+        await wait_for_catalog_data(client, config := addresses.config)
+    probes.has_seen_catalog_data = True
+    await asyncio.to_thread(mark_group, directory, config, config.layout.list_catalog_replicas()[0])
 
 
 async def _drain_workers(runner: SocketRunner, host: WorkerHost) -> None:

@@ -101,7 +101,10 @@ def find_restore_problem(layout: Layout, name: str, restore_id: str, reports: Ma
     for group in list_replica_groups(layout):
         if name in group:
             if other_names := [peer for peer in group if peer in names_with_data and peer not in restored_names]:
-                return f"{', '.join(other_names)} hold data that was not restored with this replica"
+                return (
+                    f"{', '.join(other_names)} hold data that was not restored with this replica. They may have "
+                    "acknowledged requests that the backup lacks, so back them up before you empty them"
+                )
             if silent_names := [peer for peer in group if peer != name and peer not in reports]:
                 return f"{', '.join(silent_names)} do not answer"
         elif restored_names.isdisjoint(group):

@@ -10,9 +10,12 @@ from typing import Annotated, Final
 
 import msgspec
 
+from qlease.cluster.group_markers import GetCatalogMarker
 from qlease.cluster.log_comparison import GetLogSummary, LogSummary
 from qlease.cluster.partial_restore import GetDataOrigin, read_origin_report
-from qlease.cluster.row_exchange import GetRowListing, read_listing_chunk
+from qlease.cluster.process_events import GetProcessEvents, read_group_events
+from qlease.cluster.row_comparison import read_stored_row
+from qlease.cluster.row_exchange import GetRowListing, GetStoredRow, read_listing_chunk
 from qlease.model.errors import QleaseError
 from qlease.model.node import MILLISECOND
 from qlease.model.ownership import Owner
@@ -95,6 +98,9 @@ _Probe = (
     GetNodeStatistics
     | GetLongestStep
     | GetDataOrigin
+    | GetCatalogMarker
+    | GetProcessEvents
+    | GetStoredRow
     | GetLogSummary
     | GetRowListing
     | RestartProcess
@@ -112,6 +118,7 @@ class ProbeService:
     ) -> None:
         self.router: Router | None = None
         self.has_voted_before = False
+        self.has_seen_catalog_data = False
         self.summarize_log: Callable[[Sequence[int]], LogSummary] | None = None
         self._runner = runner
         self._credentials = credentials
@@ -128,6 +135,13 @@ class ProbeService:
             reply.send(self._runner.step_meter.find_longest_step(request.window_s))
         elif isinstance(request, GetDataOrigin):
             reply.send(read_origin_report(self._data_directory, self.has_voted_before))
+        elif isinstance(request, GetCatalogMarker):
+            reply.send(self.has_seen_catalog_data)
+        elif isinstance(request, GetProcessEvents):
+            reply.send(read_group_events(self._data_directory))
+        elif isinstance(request, GetStoredRow):
+            row = read_stored_row(self._data_directory, request.key_digest, request.version)
+            reply.send([row] if row else [])
         elif isinstance(request, GetLogSummary):
             if self.summarize_log is not None:
                 reply.send(self.summarize_log(request.indices))

@@ -6,7 +6,7 @@ from typing import Final, NamedTuple
 
 from qlease.cluster.handle import POLL_INTERVAL_S, ClusterHandle
 from qlease.consensus.service import ReplicaStatus
-from qlease.consensus.unwritable_disk import try_write
+from qlease.consensus.unwritable_disk import START_BYTES, try_write
 from qlease.model.errors import ConflictError, QleaseError
 from qlease.model.outage import is_unwritable
 
@@ -40,15 +40,20 @@ def wait_for_local_replicas(cluster: ClusterHandle, group: Collection[str]) -> N
             )
 
 
-def list_unwritable_replicas(cluster: ClusterHandle, statuses: Mapping[str, ReplicaStatus]) -> list[str]:
+def list_unwritable_replicas(
+    cluster: ClusterHandle, statuses: Mapping[str, ReplicaStatus], waiting_names: Collection[str]
+) -> list[str]:
     """These cannot store a vote, and might not start again. An idle replica has tried no write, so it does not know."""
+
+    def rejects_writes(name: str) -> bool:
+        if name in statuses and is_unwritable(statuses[name].storage):
+            return True
+        if name in local_names:
+            return not try_write(cluster.directory.get_node_directory(name), START_BYTES)
+        return name in statuses and not statuses[name].free_disk_bytes
+
     local_names = cluster.get_processes()
-    return [
-        name
-        for name, item in statuses.items()
-        if is_unwritable(item.storage)
-        or not (try_write(cluster.directory.get_node_directory(name)) if name in local_names else item.free_disk_bytes)
-    ]
+    return list(filter(rejects_writes, dict.fromkeys([*statuses, *waiting_names])))
 
 
 def can_recover_without(statuses: Mapping[str, ReplicaStatus], names: Collection[str], spare_count: int) -> bool:

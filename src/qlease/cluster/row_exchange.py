@@ -30,6 +30,13 @@ class GetRowListing(msgspec.Struct, frozen=True, tag=True):
     offset: Annotated[int, msgspec.Meta(ge=0)]
 
 
+class GetStoredRow(msgspec.Struct, frozen=True, tag=True):
+    """A probe of a replica -> list[Row]: the row of its listing, or none if a later write has replaced it."""
+
+    key_digest: bytes
+    version: Annotated[int, msgspec.Meta(ge=0, le=(1 << 63) - 1)]
+
+
 def write_row_listing(directory: Path, listing: RowListing) -> None:
     content = encode_frame(("qlease", FORMAT_VERSION)) + encode_frame(listing)
     with tolerate_full_disk(directory / LISTING_FILE):

@@ -36,6 +36,7 @@ from qlease.cluster.control import (
 from qlease.cluster.directory import UNWRITABLE_ERROR_NUMBERS, ClusterDirectory
 from qlease.cluster.node import REBUILD_EXIT_STATUS, RESTART_EXIT_STATUS, run_node
 from qlease.cluster.priorities import request_cluster_share
+from qlease.cluster.process_events import record_process_exit
 from qlease.cluster.shard_drain import drain_shards
 from qlease.cluster.voter_records import scope_local_records
 from qlease.consensus.encoding import StorageError
@@ -296,6 +297,8 @@ class Supervisor:
 
     def _handle_exit(self, node: NodeProcess, exit_status: int) -> None:
         node.pid = None
+        if self._options.host:
+            record_process_exit(self._directory.get_node_directory(node.name))
         if node.is_stopping:
             return
         if exit_status == RESTART_EXIT_STATUS:

@@ -28,10 +28,7 @@ class HistoryFilter:
         """Return whether `sender` has this history, as far as is known. Raise if a majority has another."""
         member, is_append = self._member, isinstance(message, Append)
         if self._foreign_peers:
-            oldest_ns = member.environment.read_clock() - _CONFLICT_EXPIRY_FACTOR * member.election_timeout_ns
-            self._foreign_peers = {
-                peer: time_ns for peer, time_ns in self._foreign_peers.items() if time_ns > oldest_ns
-            }
+            self._foreign_peers = {peer: self._foreign_peers[peer] for peer in self.list_conflicting_peers()}
         if is_append and (sender, message.term) == self._checked_leader and sender not in self._foreign_peers:
             return True
         if isinstance(message, Append | VoteRequest | HistoryConflict):
@@ -43,6 +40,10 @@ class HistoryFilter:
             if isinstance(message, VoteRequest):
                 member.send(sender, HistoryConflict(member.term, member.history.summarize()))
         return sender not in self._foreign_peers
+
+    def list_conflicting_peers(self) -> list[str]:
+        oldest_ns = self._member.environment.read_clock() - _CONFLICT_EXPIRY_FACTOR * self._member.election_timeout_ns
+        return [peer for peer, time_ns in self._foreign_peers.items() if time_ns > oldest_ns]
 
     def _record_conflict(self, sender: str) -> None:
         member, now_ns = self._member, self._member.environment.read_clock()

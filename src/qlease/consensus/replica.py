@@ -91,6 +91,10 @@ class Replica(Member):
         """Whether applying the entries that are known to be committed would take more than an election timeout."""
         return self.estimate_backlog_ns() > self.election_timeout_ns
 
+    def list_conflicting_peers(self) -> list[str]:
+        """Return the peers whose recent messages show that they have committed other entries."""
+        return self._history_filter.list_conflicting_peers()
+
     def get_min_free_bytes(self) -> int:
         """Return the least free disk space of this replica and, if it leads, of the followers that keep writing."""
         return min([self.storage.get_free_bytes(), *(self._leader.list_follower_free_bytes() if self._leader else ())])

@@ -240,6 +240,8 @@ class ReplicatedService:
             rejects_writes,
             storage.lost_end[1],
             best_end,
+            tuple(replica.list_conflicting_peers()),
+            log.get_position(log.commit_index).time_ns / SECOND,
         )
 
     def _report_leadership(self) -> None:

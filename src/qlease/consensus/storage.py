@@ -128,6 +128,11 @@ class Storage:
         if self._is_rebuilding and self.get_free_bytes() < _MIN_REBUILD_FREE_BYTES:
             self.bulk_jobs.submit(lambda: damage.remove_damaged_files(self._bulk_files))
 
+    def get_intact_log_time(self) -> float | None:
+        """Return the log time of the last entry in Unix seconds, or None if later entries may have been lost."""
+        is_intact = not self._is_rebuilding and self.log.last_index >= max(self.known_commit_index, 1)
+        return self.log.get_position(self.log.last_index).time_ns / SECOND if is_intact else None
+
     def get_free_bytes(self) -> int:
         return self._bulk_files.get_free_bytes()
 

@@ -1,6 +1,7 @@
 """Tells an operator what ends an outage of a replica group."""
 
 from collections.abc import Mapping, Sequence
+from datetime import UTC, datetime
 
 import msgspec
 
@@ -16,6 +17,9 @@ class StorageStatus(msgspec.Struct, frozen=True):
     lost_last_index: int = 0
     # The last term and index that a forced recovery could restore.
     best_end: tuple[int, int] = (0, 0)
+    # The peers that have committed other entries, and the log time of this replica's last commit in Unix seconds.
+    conflicting_peers: tuple[str, ...] = ()
+    committed_at: float = 0.0
 
 
 def is_unwritable(status: StorageStatus | None) -> bool:
@@ -26,11 +30,29 @@ def describe_unwritable_disks(names: Sequence[str]) -> str:
     return f"the disks of {', '.join(names)} reject writes: free disk space, or repair them"
 
 
+def describe_history_conflict(statuses: Mapping[str, StorageStatus | None]) -> str | None:
+    """Return the cause and the remedy if the running replicas of one group are of two histories."""
+    disks = {name: status for name, status in statuses.items() if status}
+    pairs = [(name, peer) for name, disk in disks.items() for peer in disk.conflicting_peers if peer in disks]
+    if not pairs:
+        return None
+    replicas = (
+        f"{name} (last commit {datetime.fromtimestamp(disks[name].committed_at, UTC):%Y-%m-%d %H:%M:%S} UTC)"
+        for name in sorted({name for pair in pairs for name in pair})
+    )
+    return (
+        f"{', '.join(replicas)} are of two histories. Stop the replicas that an earlier forced recovery or restore "
+        "abandoned, which usually have the older commits, and empty their directories"
+    )
+
+
 def describe_storage_outage(
     members: Sequence[str], statuses: Mapping[str, StorageStatus | None], data_directory: str = "DIR"
 ) -> str | None:
     """Return the cause and the remedy if a majority cannot write, or if the disks prevent a unanimous election."""
     disks = {name: status for name in members if (status := statuses.get(name))}
+    if conflict := describe_history_conflict(disks):
+        return conflict
     unwritable = [name for name, disk in disks.items() if disk.rejects_writes]
     if len(disks) < len(members):
         return describe_unwritable_disks(unwritable) if 2 * len(unwritable) > len(members) else None

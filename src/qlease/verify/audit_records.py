@@ -11,6 +11,7 @@ from typing import Any, Final
 import msgspec
 
 from qlease.cluster.directory import ClusterDirectory
+from qlease.cluster.process_events import PROCESS_EVENTS_FILE
 from qlease.model.errors import InvalidInputError
 from qlease.verify.evidence import Outage
 from qlease.verify.history import ClientRecord
@@ -121,12 +122,14 @@ def _list_process_changes(
     sign of life before the start: a commit of the shard, or a line of the process.
     """
     exits = [line for line in _read_log(directory.get_log_file("supervisor")) if line.node_name == name]
-    lines = list(_read_log(directory.get_log_file(name)))
+    paths = directory.get_log_file(name), directory.get_node_directory(name) / PROCESS_EVENTS_FILE
+    lines = [line for path in paths for line in _read_log(path)]
     # A process logs about its storage before it has started, but about elections and stalls only afterwards.
     alive_times = sorted(line.time for line in lines if line.message == "started" or line.logger == _REPLICA_LOGGER)
     ended_at = None
     for line in sorted(
-        [*exits, *(line for line in lines if line.message in ("started", "stopped"))], key=lambda line: line.time
+        [*exits, *(line for line in lines if line.message in ("started", "stopped", "exited"))],
+        key=lambda line: line.time,
     ):
         if line.message == "started":
             if ended_at is None:
