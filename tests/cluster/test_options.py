@@ -103,8 +103,8 @@ def test_reserved_ports_are_taken_although_no_node_listens():
 
 def test_cluster_file_of_another_version_is_refused(tmp_path):
     config = build_local_config(ClusterOptions(), 2)
-    write_config(msgspec.structs.replace(config, version=3), tmp_path / "cluster.json")
-    with pytest.raises(InvalidInputError, match="format version 3"):
+    write_config(msgspec.structs.replace(config, version=4), tmp_path / "cluster.json")
+    with pytest.raises(InvalidInputError, match="format version 4"):
         read_config(tmp_path / "cluster.json")
 
 

@@ -6,6 +6,7 @@ import pytest
 
 from qlease.consensus.encoding import StorageError
 from qlease.consensus.messages import VoteRequest
+from qlease.model.node import Kind, encode_payload
 from tests.consensus.harness import Group
 
 
@@ -79,3 +80,23 @@ def test_replica_from_before_the_backup_catches_up():
     group.crash("c")
     group.start("c", disk=old_disk).check_final_state()
     assert command in group["c"].machine.commands
+
+
+LONGER_ABANDONED_LOG = pytest.mark.xfail(
+    reason="a vote request lacks the time of its last entry", raises=AssertionError, strict=True
+)
+
+
+@pytest.mark.parametrize("index_offset", [-1, 0, pytest.param(1, marks=LONGER_ABANDONED_LOG)])
+def test_abandoned_candidate_is_recognized_although_it_has_stored_no_later_commit(index_offset):
+    group = Group(3).start()
+    group.commit()
+    group.wait_for_convergence()
+    shared_history = group["a"].replica.history.summarize()
+    group.commit(5)
+    group.run_for(200)
+    replica = group["b"].replica
+    term, index = replica.term + 2, replica.log.commit_index + index_offset
+    request = VoteRequest(term, 1, True, False, term, index, False, shared_history)
+    replica.handle_message("a", encode_payload(Kind.CONSENSUS, request))
+    assert replica.list_conflicting_peers() == ["a"]

@@ -32,7 +32,7 @@ class HistoryFilter:
         if is_append and (sender, message.term) == self._checked_leader and sender not in self._foreign_peers:
             return True
         if isinstance(message, Append | VoteRequest | HistoryConflict):
-            if not member.history.has_conflict(message.history):
+            if not (member.history.has_conflict(message.history) or self._lacks_committed_entry(message)):
                 self._foreign_peers.pop(sender, None)
                 self._checked_leader = (sender, message.term) if is_append else self._checked_leader
                 return not isinstance(message, HistoryConflict)
@@ -44,6 +44,11 @@ class HistoryFilter:
     def list_conflicting_peers(self) -> list[str]:
         oldest_ns = self._member.environment.read_clock() - _CONFLICT_EXPIRY_FACTOR * self._member.election_timeout_ns
         return [peer for peer, time_ns in self._foreign_peers.items() if time_ns > oldest_ns]
+
+    def _lacks_committed_entry(self, message: Message) -> bool:
+        """In one history, an entry has a higher index than every committed entry of an earlier term."""
+        term, index = self._member.log.get_entry_id(self._member.log.commit_index)
+        return isinstance(message, VoteRequest) and message.last_term > term and message.last_index <= index
 
     def _record_conflict(self, sender: str) -> None:
         member, now_ns = self._member, self._member.environment.read_clock()
