@@ -46,7 +46,10 @@ class HistoryFilter:
         return [peer for peer, time_ns in self._foreign_peers.items() if time_ns > oldest_ns]
 
     def _lacks_committed_entry(self, message: Message) -> bool:
-        """In one history, an entry has a higher index than every committed entry of an earlier term."""
+        """Return whether a candidate would win by its term alone, although it lacks an entry that is committed here.
+
+        In one history, that holds only for a minority with overwritten entries, which must not lead either.
+        """
         term, index = self._member.log.get_entry_id(self._member.log.commit_index)
         return isinstance(message, VoteRequest) and message.last_term > term and message.last_index <= index
 
