@@ -43,8 +43,8 @@ A seeded search over testbeds, paths and program mixes (`tests/devices/test_rand
 ## What remains
 
 Two hops with 120 ms need a lookahead of over 300 ms. A pair's time crosses the path twice, and the bound on its birth a third time. Reports wait for the lookahead, so a longer one would make
-final states late. Such a program fails with the route's round trips and a `time_scale` that covers them (`catalog/route_latency.py`), as does one whose pool pairs expire on the way.
-It is not refused, because the estimate is an upper bound, and would refuse programs that finish.
+final states late. Such a program fails with the route's round trips and a `time_scale` that covers them (`scheduler/route_latency.py`), as does one whose pool pairs expire on the way.
+That estimate is an upper bound, and would refuse programs that finish, so [admission uses a closer one](bug-accepted-on-slow-route.md).
 
 ## Tests
 

@@ -5,6 +5,7 @@ import re
 import pytest
 
 from qlease.devices.open_attempts import OpenAttempts
+from qlease.model.errors import OverloadedError
 from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec, build_grid_links
@@ -129,30 +130,57 @@ def test_longest_configured_lookahead_leaves_the_time_for_final_states():
     assert auditor.audit_after_recovery().violations == []
 
 
-@pytest.mark.parametrize(("policy", "delay_ms"), [("reserve-ahead", 120), ("reserve-after-herald", 20)])
-def test_program_on_an_unusable_path_fails_with_a_time_scale_that_works(policy, delay_ms):
-    def run_at_time_scale(time_scale):
-        testbed = build_line_testbed(6, coordinator_round_trip_ms=(5, 5), time_scale=time_scale)
-        cluster = create_cluster(testbed, 2, policy=policy, unavailable_timeout_s=5)
-        delay_paths(cluster, ["worker-0"], ["worker-1"], delay_ms)
-        job = cluster.submit(build_chains((2, 4), 4, shots=0), at_ns=round(3 * time_scale * SECOND))
-        assert cluster.run_until_done(round(15 * time_scale * SECOND))
-        return job.status
+def run_at_time_scale(policy, delay_ms, time_scale):
+    testbed = build_line_testbed(6, coordinator_round_trip_ms=(5, 5), time_scale=time_scale)
+    cluster = create_cluster(testbed, 2, policy=policy, unavailable_timeout_s=5)
+    delay_paths(cluster, ["worker-0"], ["worker-1"], delay_ms)
+    job = cluster.submit(build_chains((2, 4), 4, shots=0), at_ns=round(3 * time_scale * SECOND))
+    assert cluster.run_until_done(round(15 * time_scale * SECOND))
+    return job
 
-    error = run_at_time_scale(1).error
+
+def check_named_time_scale(error, policy, delay_ms):
     assert re.search(f"from processor 2 to processor 4 add up to {2 * delay_ms // 10}. ms", error), error
-    status = run_at_time_scale(float(re.search(r"a time_scale of (\d+)", error)[1]))
+    status = run_at_time_scale(policy, delay_ms, float(re.search(r"a time_scale of (\d+)", error)[1])).status
     assert (status.state, status.rollback_count) == ("completed", 0)
 
 
-@pytest.mark.xfail(reason="a lead beyond the longest lookahead is not possible", raises=AssertionError, strict=True)
-def test_path_that_is_slower_than_the_longest_lookahead_is_usable():
-    run_on_slow_path((2, 4), 120)
+@pytest.mark.parametrize(("policy", "delay_ms"), [("reserve-ahead", 120), ("reserve-after-herald", 20)])
+def test_program_on_an_unusable_path_is_refused_with_a_time_scale_that_works(policy, delay_ms):
+    refusal = run_at_time_scale(policy, delay_ms, 1).refusal
+    assert isinstance(refusal, OverloadedError)
+    check_named_time_scale(str(refusal), policy, delay_ms)
 
 
-@pytest.mark.xfail(reason="`lookahead_ms` counts as at most 200", raises=AssertionError, strict=True)
-def test_longer_lookahead_allows_for_a_slower_path():
-    run_on_slow_path((2, 4), 120, lookahead_ms=500.0)
+@pytest.mark.parametrize(("policy", "delay_ms"), [("reserve-ahead", 120), ("reserve-after-herald", 20)])
+def test_program_on_an_unusable_path_fails_with_a_time_scale_that_works(policy, delay_ms, monkeypatch):
+    """A path can become slow after the admission."""
+    monkeypatch.setattr("qlease.scheduler.admission.check_route_latency", lambda *_: None)
+    check_named_time_scale(run_at_time_scale(policy, delay_ms, 1).status.error, policy, delay_ms)
+
+
+def test_refusal_for_a_slow_path_covers_only_its_routes_and_ends_with_the_latency():
+    cluster = create_cluster(build_line_testbed(6), 2)
+    delay_paths(cluster, ["worker-0"], ["worker-1"], 150)
+    jobs = [
+        cluster.submit(build_chains(ends, 4, shots=0), at_ns=time_s * SECOND)
+        for ends, time_s in (((2, 4), 3), ((0, 2), 3), ((2, 4), 9))
+    ]
+    cluster.run_until(4 * SECOND)
+    cluster.simulator.interceptor = None
+    assert cluster.run_until_done(10 * SECOND)
+    assert isinstance(jobs[0].refusal, OverloadedError)
+    assert [job.status.state for job in jobs[1:]] == ["completed"] * 2
+
+
+@pytest.mark.xfail(reason="admission only approximates the usable latency", raises=AssertionError, strict=True)
+def test_program_just_below_the_refused_latency_finishes():
+    testbed = build_line_testbed(4, coordinator_round_trip_ms=(5, 5), communication_qubits=2)
+    cluster = create_cluster(testbed, 4, unavailable_timeout_s=5)
+    delay_paths(cluster, cluster.layout.list_workers(), cluster.layout.list_workers(), 66)
+    job = cluster.submit(build_chains((1, 3), 4, shots=0), at_ns=3 * SECOND)
+    assert cluster.run_until_done(15 * SECOND)
+    assert job.refusal or job.status.state == "completed"
 
 
 @pytest.mark.parametrize("ends", [(2, 3), (0, 5)])

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from qlease.compiler.pipeline import compile_submission
+from qlease.model.errors import OverloadedError
 from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.program import Submission
 from qlease.model.settings import Settings
@@ -213,9 +214,32 @@ def test_tightest_deadline_is_met_after_successive_elections():
     assert measure_lateness_s(cluster, job) <= 0
 
 
-@pytest.mark.xfail(reason="the estimate omits the latency between workers", raises=AssertionError, strict=True)
 def test_tightest_deadline_is_met_with_a_slow_network_between_workers():
     layout = build_layout(build_line_testbed(4, success_probability=1.0), 4, coordinator_count=1)
     cluster = SimulatedCluster(layout, latency_ns=3 * MILLISECOND)
     cluster.run_until(2 * SECOND)
     assert measure_lateness_s(cluster, submit_with_tightest_deadline(cluster, build_submission(3, 1, 200))) <= 0
+
+
+@pytest.mark.parametrize("shape", [(1, 1, 200, 0, 1), (3, 1, 100), (3, 32, 8)])
+def test_new_catalog_leader_allows_for_a_slow_network(shape):
+    layout = build_layout(build_line_testbed(4, success_probability=1.0), 4, coordinator_count=3)
+    cluster = SimulatedCluster(layout, latency_ns=5 * MILLISECOND)
+    cluster.run_until(2 * SECOND)
+    job = submit_with_tightest_deadline(cluster, build_submission(*shape))
+    assert measure_lateness_s(cluster, job) <= 0
+    cluster.simulator.run_for(5 * SECOND)
+    cluster.crash_node(cluster.find_leader(cluster.groups[0]))
+    demand = replace(job.program.demand, deadline_s=0.8 * job.status.deadline_s)
+    job = cluster.submit(replace(job.program, demand=demand))
+    assert cluster.run_until_done(20 * SECOND)
+    assert isinstance(job.refusal, OverloadedError)
+    assert "the measured round trips" in str(job.refusal)
+
+
+@pytest.mark.xfail(reason="the estimate omits the attempts that latency wastes", raises=AssertionError, strict=True)
+def test_tightest_deadline_is_met_with_sequential_swaps_and_one_very_slow_hop():
+    layout = build_layout(build_line_testbed(5), 2, coordinator_count=1, settings=Settings(swapping="sequential"))
+    cluster = SimulatedCluster(layout, latency_ns=20 * MILLISECOND)
+    cluster.run_until(3 * SECOND)
+    assert measure_lateness_s(cluster, submit_with_tightest_deadline(cluster, build_submission(2, 1, 20, 1, 1))) <= 0

@@ -9,6 +9,7 @@ from qlease.catalog.decisions import DecisionQueue
 from qlease.catalog.messages import HINT_INTERVAL_NS, LeaderHints, send_message
 from qlease.catalog.programs import ProgramKeeper
 from qlease.catalog.retention import reconcile_retention
+from qlease.catalog.round_trip_monitor import RoundTripMonitor
 from qlease.catalog.shards import POLL_INTERVAL_PER_SHARD_NS
 from qlease.catalog.standby import Standby
 from qlease.catalog.state import CatalogState, RaiseCredentialVersion, encode_command
@@ -94,6 +95,7 @@ class CatalogLeader:
         self.admission.conditions.sampling_counts = self.keeper.sampling.counts
         self.decisions = DecisionQueue(replica, self.keeper, self.admission)
         self.workers = WorkerMonitor(environment, layout, model.testbed, self.client, hints.down_workers)
+        self._round_trip_monitor = RoundTripMonitor(layout, self.client, model.round_trips)
         self._layout = layout
         self._replica = replica
         self._model = model
@@ -132,15 +134,21 @@ class CatalogLeader:
     @property
     def is_awaiting_shards(self) -> bool:
         """Whether a shard has yet to send its first status, so that summed counters would appear to drop."""
-        is_recent = self.environment.read_clock() < self._elected_at_ns + _FIRST_STATUS_TICK_COUNT * self._tick_ns
-        return is_recent and any(shard.status is None for shard in self.keeper.shards)
+        return self._is_recently_elected and any(shard.status is None for shard in self.keeper.shards)
+
+    @property
+    def _is_recently_elected(self) -> bool:
+        return self.environment.read_clock() < self._elected_at_ns + _FIRST_STATUS_TICK_COUNT * self._tick_ns
 
     def is_awaiting_measurement(self, programs: Sequence[ScheduledProgram]) -> bool:
         """Return whether an admission lacks an input that this leader has yet to get from the shards.
 
         Those are the sampling programs for a quota or a deadline, the memory, and under `reserve-after-herald` the
-        commit latency.
+        commit latency. A deadline also needs the workers' round trips.
         """
+        is_awaiting_workers = self._is_recently_elected and self._round_trip_monitor.awaited_workers
+        if is_awaiting_workers and programs[0].demand.deadline_s is not None:
+            return True
         has_quota = self.keeper.table.get_user(programs[0].user).max_active_programs is not None
         has_deadline = programs[0].demand.deadline_s is not None and programs[0].demand.sampling_cost_s > 0
         if (has_quota or has_deadline) and (self.is_awaiting_shards or self.keeper.is_fetching_sampling_programs):
@@ -222,12 +230,14 @@ class CatalogLeader:
         self._reconcile_credentials()
         shard_statuses = {s.index: (s.received_at_ns, s.status) for s in keeper.shards if s.status and s.is_reachable}
         self.workers.update_workers(shard_statuses)
+        fresh_statuses = self.workers.list_statuses(only_fresh=True)
+        self._round_trip_monitor.update_round_trips(self._tick_count, fresh_statuses, self.workers.down_workers)
         statuses = list(shard_statuses.values())
         self._update_running_limit(statuses)
         keeper.dispatcher.allowances.update_allowances()
         self._update_conditions([status for _, status in statuses])
         if not self.workers.is_isolated:
-            keeper.timeouts.fail_overdue_programs(self._tick_ns / SECOND, self.workers.list_statuses(only_fresh=False))
+            keeper.timeouts.fail_overdue_programs(self._tick_ns / SECOND)
         keeper.dispatcher.avoided_processors = self.workers.list_avoided_processors()
         keeper.needs_dispatch = True
 

@@ -61,7 +61,7 @@ class ProgramKeeper:
             ShardFollower(environment, layout, client, index, self, reported_workers)
             for index in range(layout.shard_count)
         ]
-        self.timeouts = TimeoutMonitor(layout, network.testbed, self.table, self._get_shard, self._restart_program)
+        self.timeouts = TimeoutMonitor(layout, network.model, self.table, self._get_shard, self._restart_program)
         self.sampling = SamplingBacklog()
         self.dispatcher.quota_gate.sampling_counts = self.sampling.counts
         self.needs_dispatch = True

@@ -1,13 +1,12 @@
 """Restarts stalled runs, and fails the programs that cannot continue, so that no accepted program waits for ever."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from typing import NamedTuple
 
-from qlease.catalog.route_latency import describe_route_latency
 from qlease.catalog.shards import ShardFollower
 from qlease.model.layout import Layout
-from qlease.model.ledger_api import WorkerStatus
-from qlease.model.testbed import Testbed
+from qlease.scheduler.route_latency import describe_route_latency
+from qlease.scheduler.route_model import RouteModel
 from qlease.scheduler.table import ProgramTable, ScheduledProgram
 
 # A step of a program outlasts this multiple of its expected duration with a negligible probability.
@@ -30,14 +29,13 @@ class TimeoutMonitor:
     def __init__(
         self,
         layout: Layout,
-        testbed: Testbed,
+        model: RouteModel,
         table: ProgramTable,
         get_shard: Callable[[str], ShardFollower],
         restart_program: Callable[[ScheduledProgram], None],
     ) -> None:
         self._timeout_s = layout.settings.unavailable_timeout_s * max(layout.testbed.time_scale, 1.0)
-        self._layout = layout
-        self._testbed = testbed
+        self._model = model
         self._table = table
         self._unchecked_s = 0.0
         self._get_shard = get_shard
@@ -45,7 +43,7 @@ class TimeoutMonitor:
         self._unavailable_s: dict[str, float] = {}
         self._stalls: dict[ScheduledProgram, _Stall] = {}
 
-    def fail_overdue_programs(self, elapsed_s: float, statuses: Mapping[int, WorkerStatus]) -> None:
+    def fail_overdue_programs(self, elapsed_s: float) -> None:
         """Add `elapsed_s` to the wait of each program that lacks a device, or that runs and commits nothing."""
         previous_s, self._unavailable_s = self._unavailable_s, {}
         for program in self._table.list_waiting():
@@ -60,11 +58,9 @@ class TimeoutMonitor:
         elapsed_s, self._unchecked_s = self._unchecked_s, 0.0
         self._stalls = {program: stall for program, stall in self._stalls.items() if program.id in self._table.programs}
         for program in self._table.list_running():
-            self._check_progress(program, elapsed_s, statuses)
+            self._check_progress(program, elapsed_s)
 
-    def _check_progress(
-        self, program: ScheduledProgram, elapsed_s: float, statuses: Mapping[int, WorkerStatus]
-    ) -> None:
+    def _check_progress(self, program: ScheduledProgram, elapsed_s: float) -> None:
         """A move or a deferral stops the clock and does not reset it, so a program that moves often also ends.
 
         A preemption resets it, because the work that it discards says nothing about the program or its devices.
@@ -86,7 +82,7 @@ class TimeoutMonitor:
         if duration_s > limit_s:
             assert program.plan is not None
             routes = {route for routes in program.plan.placement.routes for route in routes}
-            cause = describe_route_latency(self._layout, self._testbed, routes, statuses)
+            cause = describe_route_latency(self._model, routes)
             shard.fail_program(
                 program.id,
                 f"no operation committed for {duration_s:.0f} s, although the slowest step should take {step_s:.3g} s; "

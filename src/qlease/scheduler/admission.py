@@ -17,6 +17,7 @@ from qlease.scheduler.load import Load
 from qlease.scheduler.memory import MemoryBudget
 from qlease.scheduler.network import Network
 from qlease.scheduler.planner import Plan, Steps, plan_on_idle_network
+from qlease.scheduler.route_latency import check_route_latency
 from qlease.scheduler.table import Blocker, ScheduledProgram
 
 # The share of the queue that a user may hold per unit of weight is (QUEUE_SHARE_FACTOR x its free share) to the power
@@ -140,6 +141,7 @@ class Admission:
         if settings.is_pooling and footprint.pair_count:
             spare_ns = footprint.min_window_ns + self._complete_network.model.margin_ns
             self.conditions.check_commit_latency(footprint, spare_ns, is_idle=not table.running_count)
+        check_route_latency(self._complete_network.model, plan.placement)
         if program.demand.sampling_cost_s > 0:
             self.conditions.check_sampler_backlog(
                 table, program.user, self._max_backlog_s, settings.max_running_programs

@@ -10,6 +10,7 @@ from qlease.model.node import SECOND
 from qlease.scheduler.capacity import check_data_qubits
 from qlease.scheduler.deadline_schedule import TOLERANCE_S, Conflict, DeadlineSchedule, Reservation
 from qlease.scheduler.estimate import (
+    add_network_time_s,
     compute_delay_factors,
     estimate_reserve_s,
     estimate_run_time_s,
@@ -73,7 +74,8 @@ class DeadlineGuard:
             self._run_times_s[footprint] = estimate_run_time_s(
                 self._network, program.demand, footprint, self._idle_load
             )
-        run_time_s, fraction = self._run_times_s[footprint], program.remaining_fraction
+        run_time_s = add_network_time_s(self._network, program.demand, footprint, self._run_times_s[footprint])
+        fraction = program.remaining_fraction
         alone_s = (wave_count - 1 + fraction) * run_time_s + (1 - fraction) * estimate_start_and_finish_s(self._network)
         reserve_s = estimate_reserve_s(self._network, program.demand, footprint, alone_s)
         delay_factors = compute_delay_factors(self._network, footprint)

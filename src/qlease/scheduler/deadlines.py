@@ -17,9 +17,11 @@ from qlease.scheduler.deadline_guard import DeadlineGuard
 from qlease.scheduler.deadline_schedule import TOLERANCE_S, DeadlineSchedule, Reservation
 from qlease.scheduler.dispatch import Dispatcher
 from qlease.scheduler.estimate import (
+    add_network_time_s,
     compute_delay_factors,
     estimate_host_time_s,
     estimate_lease_time_s,
+    estimate_network_time_s,
     estimate_reserve_s,
     estimate_run_time_s,
     estimate_worker_cpu_s,
@@ -33,6 +35,8 @@ from qlease.scheduler.table import Blocker, ScheduledProgram
 
 # With this many parallel operations on a link, a program keeps a backlog of requests there.
 _MIN_BACKLOG = 6
+# A refusal names the real network if that takes more than this share of the needed time.
+_MIN_REPORTED_NETWORK_SHARE = 0.25
 # Deadlines that reserve resources for more than this multiple of `max_backlog_s` must stay within their user's share.
 LONG_RESERVATION_FACTOR = 10
 
@@ -55,6 +59,7 @@ class DeadlineChecker:
         self._max_user_window = network.model.settings.lease_window * USER_WINDOW_FACTOR * shard_count
 
     def check_idle_testbed(self, sequences: Sequence[ProgramSequence], deadline_s: float) -> None:
+        """These refusals are permanent, so they omit the measured round trips, which can change."""
         network, program, footprint = self._network, sequences[0].programs[0], sequences[0].plan.footprint
         demand, count = program.demand, sum(len(sequence.programs) for sequence in sequences)
         estimate_time_s = partial(estimate_run_time_s, network, demand, load=Load(network))
@@ -71,7 +76,11 @@ class DeadlineChecker:
         if count == 1:
             return
         wait_s = self._guard.sampling.compute_batch_wait_s(demand, count)
-        needed_s = wait_s + self._estimate_needed_s(self._build_reservations(sequences), estimate_time_s)
+        reservations = [
+            item._replace(alone_s=item.wave_count * estimate_time_s(item.footprint))
+            for item in self._build_reservations(sequences)
+        ]
+        needed_s = wait_s + self._estimate_needed_s(reservations, estimate_time_s)
         if needed_s > deadline_s:
             raise ProgramRefusedError(
                 f"deadline_s = {deadline_s:g} cannot be met: on an idle testbed the {count} programs of the batch "
@@ -97,6 +106,12 @@ class DeadlineChecker:
         needed_s = self._estimate_needed_s(reservations, lambda item: self._estimate_run_time_s(demand, item))
         if needed_s > deadline_s:
             detail = f"under the present load the program needs {needed_s:.3g} s, but deadline_s = {deadline_s:g}"
+            network_s = max(
+                item.wave_count * estimate_network_time_s(self._network, demand, item.footprint)
+                for item in reservations
+            )
+            if network_s > _MIN_REPORTED_NETWORK_SHARE * needed_s:
+                detail += f"; the measured round trips between its workers and relays take {network_s:.3g} s"
             raise build_refusal("link", detail, needed_s - deadline_s)
         if demand.sampling_cost_s > 0:
             needed_s += self._check_sampling(program, count, deadline_s - needed_s)
@@ -259,6 +274,7 @@ class DeadlineChecker:
 
     def _estimate_run_time_s(self, demand: Demand, footprint: Footprint) -> float:
         duration_s = estimate_run_time_s(self._network, demand, footprint, self._compute_competing_load(footprint))
+        duration_s = add_network_time_s(self._network, demand, footprint, duration_s)
         if capacity := self._conditions.capacity:
             # A saturated cluster gives each running program about an equal share of its goodput.
             running = self._table.list_running()

@@ -33,6 +33,7 @@ class Footprint:
     duration_s: float
     mean_hop_count: float
     has_alternative_routes: bool
+    has_slot_claims: bool
     pair_count: float
     mean_fidelity: float
     min_window_ns: int
@@ -71,7 +72,7 @@ class FootprintBuilder:
         self._half_waits_s = np.zeros(network.processor_count)
         self._pair_s = self._correction_s = self._hop_count = self._pair_count = self._fidelity = 0.0
         self._operation_count = 0
-        self._has_alternative_routes = False
+        self._has_alternative_routes = self._has_slot_claims = False
         self._max_latency_s = self._max_pair_s = 0.0
         self._min_window_ns = network.testbed.lifetime_ns
 
@@ -88,6 +89,7 @@ class FootprintBuilder:
             for link in profile.links:
                 self._link_pair_counts[link] += booked_count
             if hop_count > 1:
+                self._has_slot_claims |= model.needs_slot_claim(route)
                 for processor, wait_s in zip(route, profile.half_waits_s, strict=True):
                     self._half_waits_s[processor] += share * wait_s
             self._pair_s += share * profile.pair_s
@@ -127,6 +129,7 @@ class FootprintBuilder:
             duration_s=max(chain_s, float(work_s.max()), 1e-6),
             mean_hop_count=self._hop_count / divisor,
             has_alternative_routes=self._has_alternative_routes,
+            has_slot_claims=self._has_slot_claims,
             pair_count=self._pair_count,
             mean_fidelity=self._fidelity / divisor if self._operation_count else 1.0,
             min_window_ns=self._min_window_ns,

@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from qlease.model.node import MICROSECOND, SECOND
+from qlease.model.slots import count_dedicated_slots
 from qlease.scheduler.link_rate import compute_link_factor, compute_processor_factor
 from qlease.scheduler.noise import PlacementNoise
 from qlease.scheduler.route_model import RouteModel
@@ -72,6 +73,7 @@ class Network:
         self.typical_link_delay_s = float(np.median(self.link_delay_s)) if testbed.links else 0.0
         self.degrees: IntArray = np.bincount(self.link_ends.ravel(), minlength=self.processor_count)
         self.slot_counts: IntArray = np.array([spec.communication_qubits for spec in testbed.processors])
+        self.dedicated_slot_counts = np.array([count_dedicated_slots(testbed, i) for i in range(self.processor_count)])
         self.slot_blocking = SlotBlocking(testbed, self.link_ends)
         holding_s = self.generation_s + 2 * self.link_delay_s + self.max_measurement_ns / SECOND
         if model.settings.is_pooling:

@@ -16,6 +16,7 @@ from qlease.model.settings import Settings
 from qlease.model.slots import list_demand_times_ns, needs_slot_claim
 from qlease.model.testbed import LinkSpec, Testbed
 from qlease.model.timing import RouteTiming, compute_route_timing
+from qlease.scheduler.round_trips import RoundTrips
 
 Route = tuple[int, ...]
 
@@ -50,7 +51,7 @@ class RouteModel:
     """Computes and caches the `RouteProfile` of the routes of one testbed. `margin_ns` shortens every window.
 
     `failover_ns` is the time for which the failure of a coordinator can stop a program. Without `has_real_hosts`, as in
-    the simulator, computation takes no time.
+    the simulator, computation takes no time. Only `round_trips` changes, and no profile depends on it.
     """
 
     def __init__(
@@ -66,10 +67,14 @@ class RouteModel:
         self.failover_ns = failover_ns
         self.testbed = testbed
         self.settings = settings
+        self.round_trips = RoundTrips(testbed)
         clock_margin_ns = CLOCK_MARGIN_NS * (worker_count > 1)
         self.margin_ns = compute_margin_ns(testbed, settings) if settings.is_pooling else clock_margin_ns
         self._generation_ns = [link.mean_generation_ns for link in testbed.links]
         self.get_profile = functools.lru_cache(_CACHED_ROUTE_COUNT)(self._compute_profile)
+        self.needs_slot_claim = functools.lru_cache(_CACHED_ROUTE_COUNT)(
+            functools.partial(needs_slot_claim, testbed, settings)
+        )
 
     def describe_defect(self, route: Route) -> str:
         """Return why `route` is not usable, with the numbers."""
