@@ -237,9 +237,11 @@ def test_new_catalog_leader_allows_for_a_slow_network(shape):
     assert "the measured round trips" in str(job.refusal)
 
 
-@pytest.mark.xfail(reason="the estimate omits the attempts that latency wastes", raises=AssertionError, strict=True)
+@pytest.mark.xfail(reason="some runs take far more round trips than the estimate", raises=AssertionError, strict=True)
 def test_tightest_deadline_is_met_with_sequential_swaps_and_one_very_slow_hop():
     layout = build_layout(build_line_testbed(5), 2, coordinator_count=1, settings=Settings(swapping="sequential"))
-    cluster = SimulatedCluster(layout, latency_ns=20 * MILLISECOND)
-    cluster.run_until(3 * SECOND)
-    assert measure_lateness_s(cluster, submit_with_tightest_deadline(cluster, build_submission(2, 1, 20, 1, 1))) <= 0
+    for seed in range(30):
+        cluster = SimulatedCluster(layout, seed, latency_ns=20 * MILLISECOND)
+        cluster.run_until(3 * SECOND)
+        job = submit_with_tightest_deadline(cluster, build_submission(2, 1, 15, 1, 1))
+        assert measure_lateness_s(cluster, job) <= 0

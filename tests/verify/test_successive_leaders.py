@@ -50,7 +50,6 @@ def test_load_that_slows_every_leader_causes_two_elections():
     assert cluster.simulator.get_node(LEADER).replica.term == 3
 
 
-@pytest.mark.xfail(reason="a term's first report commits after many steps", raises=AssertionError, strict=True)
 def test_pairs_are_final_in_time_although_each_step_of_a_new_leader_is_slow():
     cluster, auditor = start_long_program()
     cluster.simulator.get_node(LEADER).replica.transfer_leadership()

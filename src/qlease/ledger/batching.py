@@ -78,9 +78,13 @@ class ReportBatcher:
         self._confirmations.clear()
 
     def propose_reports(self) -> None:
-        """Propose as many reports as the log has room for, in entries of up to half of that room."""
+        """Propose as many reports as the log has room for, in entries of up to half of that room.
+
+        Each entry takes a step of the event loop. The small room of a term's first reports is not divided, because all
+        later reports wait for the speed that those measure.
+        """
         self.propose_confirmations()
-        entry_bytes = min(MAX_BATCH_BYTES, self._max_unapplied_bytes / 2 + 1)
+        entry_bytes = min(MAX_BATCH_BYTES, self._max_unapplied_bytes / 2 + 1) if self.applied_bytes else MAX_BATCH_BYTES
         start_bytes, cost_per_byte = self._proposed_bytes, self._replica.limits.message_bytes / entry_bytes
         while self.queue and self._has_room():
             payload, byte_count = self.queue.pop_report()
