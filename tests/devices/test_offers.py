@@ -152,9 +152,14 @@ def test_audit_finds_an_end_that_ignores_the_delay_of_an_offer(monkeypatch):
         "_accept_offer",
         lambda self, port, offer, delay_ns: accept_offer(self, port, offer, delay_ns and 0),
     )
-    cluster, auditor = start_slow_network(0)
-    cluster.run_until_done(60 * SECOND)
-    assert "timing" in {violation.promise for violation in auditor.audit_after_recovery().violations}
+
+    def list_violated_promises(seed):
+        cluster, auditor = start_slow_network(seed)
+        cluster.run_until_done(60 * SECOND)
+        return [violation.promise for violation in auditor.audit_after_recovery().violations]
+
+    # A run delays only 3 to 13 offers, and the defect does not show in each of them.
+    assert any("timing" in list_violated_promises(seed) for seed in range(3))
 
 
 def test_audit_finds_a_generator_that_reports_no_offered_pair(monkeypatch):
