@@ -125,9 +125,9 @@ class QleaseBackend(BackendV2):  # type: ignore[misc]
     def max_circuits(self) -> None:
         return None
 
-    def get_translation_stage_plugin(self) -> str:
+    def get_translation_stage_plugin(self) -> str | None:
         """Qiskit finds a stage by its entry point, which only an installed qlease has."""
-        return "qlease" if "qlease" in list_stage_plugins("translation") else "default"
+        return "qlease" if "qlease" in list_stage_plugins("translation") else None
 
     def get_client(self) -> Runner:
         """Return the cluster's client. The first call connects, or starts the embedded cluster."""

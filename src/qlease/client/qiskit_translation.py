@@ -16,7 +16,14 @@ from qiskit.circuit import (
 from qiskit.circuit.library import UnitaryGate
 from qiskit.converters import circuit_to_dag
 from qiskit.dagcircuit import DAGCircuit
-from qiskit.transpiler import AnalysisPass, PassManager, PassManagerConfig, TransformationPass, TranspilerError
+from qiskit.transpiler import (
+    AnalysisPass,
+    PassManager,
+    PassManagerConfig,
+    TransformationPass,
+    TranspilerError,
+    generate_preset_pass_manager,
+)
 from qiskit.transpiler.passes.utils import control_flow
 from qiskit.transpiler.preset_passmanagers.plugin import PassManagerStagePlugin, PassManagerStagePluginManager
 
@@ -40,6 +47,24 @@ class TranslationPlugin(PassManagerStagePlugin):  # type: ignore[misc]
         if optimization_level in (2, 3):
             stage.append(_InlineTwoQubitGates())
         return stage
+
+
+class CliffordTTranslationPlugin(PassManagerStagePlugin):  # type: ignore[misc]
+    """Qiskit's own translation. For a Clifford+T basis, Qiskit looks up `translation_method` among the init plugins."""
+
+    def pass_manager(
+        self, pass_manager_config: PassManagerConfig, optimization_level: int | None = None
+    ) -> PassManager:
+        return generate_preset_pass_manager(
+            optimization_level,
+            target=pass_manager_config.target,
+            approximation_degree=pass_manager_config.approximation_degree,
+            seed_transpiler=pass_manager_config.seed_transpiler,
+            unitary_synthesis_method=pass_manager_config.unitary_synthesis_method,
+            unitary_synthesis_plugin_config=pass_manager_config.unitary_synthesis_plugin_config,
+            hls_config=pass_manager_config.hls_config,
+            qubits_initially_zero=pass_manager_config.qubits_initially_zero,
+        ).translation
 
 
 class _CheckJumpOrder(AnalysisPass):  # type: ignore[misc]
