@@ -1,5 +1,6 @@
 import gzip
 import logging
+import select
 import zlib
 
 import pytest
@@ -102,6 +103,18 @@ def test_unfinished_body_times_out(start_gateway):
     gateway = start_gateway(read_timeout_s=0.1)
     connection = gateway.send_raw(format_request("POST", "/v1/programs", "Content-Length: 1000") + "{")
     assert connection.recv(4096).startswith(b"HTTP/1.1 408")
+
+
+@pytest.mark.parametrize(("chunk_bytes", "expected_status"), [(128 * 1024, b"201"), (1, b"408")])
+def test_body_timeout_restarts_only_after_enough_bytes(start_gateway, chunk_bytes, expected_status):
+    gateway = start_gateway(read_timeout_s=2.0)
+    body = BODY.ljust(30 * chunk_bytes)
+    connection = gateway.send_raw(format_request("POST", "/v1/programs", f"Content-Length: {len(body)}"))
+    for offset in range(0, len(body), chunk_bytes):
+        if select.select([connection], [], [], 0.15)[0]:
+            break
+        connection.sendall(body[offset : offset + chunk_bytes])
+    assert connection.recv(4096).split()[1] == expected_status
 
 
 def test_unfinished_headers_time_out(start_gateway):

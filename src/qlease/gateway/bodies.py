@@ -19,6 +19,8 @@ T = TypeVar("T")
 
 # Lets zlib detect a gzip or a zlib header.
 _DETECT_HEADER = zlib.MAX_WBITS | 32
+# Fewer bytes do not restart the timeout, so a client cannot hold its buffer by sending single bytes.
+_MIN_PROGRESS_BYTES = 64 * 1024
 
 
 async def read_body(
@@ -26,14 +28,14 @@ async def read_body(
 ) -> bytes:
     """Return the decompressed body. `charge` is awaited with the size of each chunk before it is kept.
 
-    `max_bytes` applies before and after decompression.
+    `max_bytes` applies before and after decompression. `timeout_s` restarts after each `_MIN_PROGRESS_BYTES`.
     """
     _check_size(request.content_length or 0, max_bytes)
     inflater = _create_inflater(request)
     chunks = []
-    received_bytes = decoded_bytes = 0
+    received_bytes = decoded_bytes = restart_offset = 0
     try:
-        async with asyncio.timeout(timeout_s):
+        async with asyncio.timeout(timeout_s) as timeout:
             async for received in request.content.iter_any():
                 received_bytes += len(received)
                 for chunk in inflater.inflate(received) if inflater else [received]:
@@ -41,8 +43,12 @@ async def read_body(
                     _check_size(max(received_bytes, decoded_bytes), max_bytes)
                     await charge(len(chunk))
                     chunks.append(chunk)
+                if received_bytes - restart_offset >= _MIN_PROGRESS_BYTES:
+                    restart_offset = received_bytes
+                    timeout.reschedule(asyncio.get_running_loop().time() + timeout_s)
     except TimeoutError:
-        raise web.HTTPRequestTimeout(reason=f"the request body did not arrive within {timeout_s:g} s") from None
+        reason = f"the request body stalled: fewer than {_MIN_PROGRESS_BYTES:,} bytes arrived in {timeout_s:g} s"
+        raise web.HTTPRequestTimeout(reason=reason) from None
     except (web.RequestPayloadError, HttpProcessingError, zlib.error) as error:
         raise InvalidInputError(f"the request body is corrupt ({type(error).__name__})") from None
     if inflater and not inflater.is_finished:
