@@ -10,7 +10,9 @@ from msgspec.structs import replace
 from qlease.benchmark.checks import CheckSummary, check_outcomes, check_streams
 from qlease.benchmark.gateways import Endpoint
 from qlease.benchmark.load import JobOutcome
+from qlease.benchmark.profiles import attach_profiles
 from qlease.benchmark.workload import ProgramProfile, WorkloadJob
+from qlease.compiler.pipeline import compile_submission
 from qlease.compiler.source import parse_source
 from qlease.model.errors import OverloadedError
 from qlease.model.program import Submission
@@ -147,3 +149,26 @@ def test_wrong_stream_is_saved_and_reported_before_other_failures(tmp_path, monk
     assert (summary.wrong_stream_count, summary.unread_stream_count) == (1, 0)
     assert summary.messages[0].endswith(str(path))
     assert [result["sequence"] for result in json.loads(path.read_text())["results"]] == [0, 1, 2]
+
+
+def test_profile_counts_every_point_of_the_bindings():
+    source = 'OPENQASM 3; include "stdgates.inc"; input float a; qubit[2] q; rx(a) q[0]; cx q[0], q[1];'
+    submissions = [
+        Submission(source, (0, 1), executions=3, optimize=False, bindings={"a": angles})
+        for angles in ([0.0, 0.2], [0.1, 0.2, 0.3])
+    ]
+    for job in attach_profiles([WorkloadJob(0.0, "a", submission) for submission in submissions], TestbedSpec()):
+        demand = compile_submission(job.submission, Testbed(TestbedSpec())).demand
+        assert job.profile.operation_count == demand.operation_count
+        assert job.profile.remote_operation_count == job.profile.remote_depth == demand.remote_operation_count
+
+
+@pytest.mark.parametrize(
+    ("point_counts", "wrong_count"),
+    [([{"0": 8}, {"0": 8}], 0), ([{"0": 8}, {"1": 8}], 1), ([{"0": 8}, {"0": 7}], 1), ([{"0": 8}], 1)],
+)
+def test_counts_of_every_point_are_checked(point_counts, wrong_count):
+    job = replace(JOB, submission=replace(JOB.submission, bindings={"a": [0.1, 0.2]}))
+    status = replace(COMPLETED, counts=None, point_counts=point_counts)
+    summary = check_outcomes([JobOutcome(job, status=status)], False)
+    assert (summary.answer_count, summary.wrong_count) == (1, wrong_count)

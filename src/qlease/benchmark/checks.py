@@ -69,11 +69,16 @@ def check_outcomes(outcomes: Iterable[JobOutcome], allows_unfinished: bool) -> C
             reason = outcome.error or (status and (status.error or f"{status.state} after the drain timeout"))
             summary.add_message(f"{label}: {reason}")
             continue
-        summary.answer_count += _has_known_answer(outcome.job) and bool(status.counts)
+        summary.answer_count += _has_known_answer(outcome.job) and any(list_count_tables(status))
         if problem := find_answer_problem(outcome.job, status):
             summary.wrong_count += 1
             summary.add_message(f"{label}: {problem}", is_wrong=True)
     return summary
+
+
+def list_count_tables(status: ProgramStatus) -> list[dict[str, int]]:
+    """Return the counts of each point. A program without bindings has one table, which may be empty."""
+    return status.point_counts or [status.counts or {}]
 
 
 def _has_known_answer(job: WorkloadJob) -> bool:
@@ -82,7 +87,7 @@ def _has_known_answer(job: WorkloadJob) -> bool:
 
 def find_answer_problem(job: WorkloadJob, status: ProgramStatus) -> str | None:
     """Return what is wrong with a completed program, or None."""
-    counts = status.counts or {}
+    tables = list_count_tables(status)
     comparisons: list[tuple[str, object, object]] = [
         ("acknowledged_operation_count", status.acknowledged_operation_count, status.operation_count),
         ("the acknowledged remote count", status.acknowledged_remote_operation_count, status.remote_operation_count),
@@ -94,11 +99,15 @@ def find_answer_problem(job: WorkloadJob, status: ProgramStatus) -> str | None:
         if job.submission.partition is not None:
             expected_counts[f"{prefix}remote_operation_count"] = job.profile.remote_operation_count
         comparisons += [(field, getattr(status, field), count) for field, count in expected_counts.items()]
-    if counts or (_has_known_answer(job) and not status.sampling_note):
+    if any(tables) or (_has_known_answer(job) and not status.sampling_note):
         shot_count = status.shots if job.submission.shots is None else job.submission.shots
-        comparisons.append(("the sum of the counts", sum(counts.values()), shot_count))
-    if counts and _has_known_answer(job):
-        comparisons.append(("the list of outcomes", list(counts), [job.expected]))
+        bindings = job.submission.bindings or {}
+        comparisons.append(("the number of count tables", len(tables), max(map(len, bindings.values()), default=1)))
+        for point, counts in enumerate(tables):
+            suffix = f" of point {point}" if bindings else ""
+            comparisons.append((f"the sum of the counts{suffix}", sum(counts.values()), shot_count))
+            if counts and _has_known_answer(job):
+                comparisons.append((f"the list of outcomes{suffix}", list(counts), [job.expected]))
     for name, actual, expected in comparisons:
         if actual != expected:
             return f"{name} is {actual!s:.200}, expected {expected!s:.200}"

@@ -32,16 +32,17 @@ def profile_mirror_circuit(circuit: MirrorCircuit, parts: Sequence[int], is_pinn
 def profile_submission(submission: Submission, testbed: Testbed) -> ProgramProfile:
     """Return the profile of any submission as written. Without a `partition`, it uses the compiler's automatic one."""
     validate_submission(submission)
-    circuit = parse_source(submission.source)
+    circuit = parse_source(submission.source, submission.bindings, testbed.spec)
+    execution_count = submission.executions * (circuit.points.count if circuit.points else 1)
     labels = choose_partition(circuit, submission, testbed).parts
     parts = submission.partition or labels
     qubit_pairs = np.column_stack((view_int32(circuit.first_qubits), view_int32(circuit.second_qubits)))
     return ProgramProfile(
-        circuit.operation_count * submission.executions,
-        _measure_remote_depth(circuit, parts, submission.executions),
-        _count_edges(qubit_pairs[qubit_pairs[:, 1] >= 0].astype(np.int64), parts, submission.executions),
+        circuit.operation_count * execution_count,
+        _measure_remote_depth(circuit, parts, execution_count),
+        _count_edges(qubit_pairs[qubit_pairs[:, 1] >= 0].astype(np.int64), parts, execution_count),
         submission.pinned,
-        _measure_critical_path_s(circuit, parts, submission.executions, testbed.spec),
+        _measure_critical_path_s(circuit, parts, execution_count, testbed.spec),
     )
 
 
@@ -135,10 +136,18 @@ def profile_payload(payload: bytes) -> bytes:
 def attach_profiles(jobs: Iterable[WorkloadJob], spec: TestbedSpec) -> list[WorkloadJob]:
     """Return `jobs`, each with its `profile`. Equal submissions are parsed once."""
     jobs = list(jobs)
-    missing = {job.submission: job for job in jobs if job.profile is None}
+    missing = {_build_key(job.submission): job for job in jobs if job.profile is None}
     encoded = map_payloads(profile_payload, [msgspec.msgpack.encode((job, spec)) for job in missing.values()])
     profiles = dict(zip(missing, map(msgspec.msgpack.Decoder(ProgramProfile).decode, encoded), strict=True))
-    return [job if job.profile else msgspec.structs.replace(job, profile=profiles[job.submission]) for job in jobs]
+    return [
+        job if job.profile else msgspec.structs.replace(job, profile=profiles[_build_key(job.submission)])
+        for job in jobs
+    ]
+
+
+def _build_key(submission: Submission) -> tuple[Submission, bytes]:
+    """`bindings` is a dict, so a submission that has them is not hashable."""
+    return msgspec.structs.replace(submission, bindings=None), msgspec.msgpack.encode(submission.bindings)
 
 
 def list_profiles(jobs: Iterable[WorkloadJob], spec: TestbedSpec) -> list[ProgramProfile]:

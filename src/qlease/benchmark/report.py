@@ -9,7 +9,7 @@ from typing import NamedTuple
 import msgspec
 
 from qlease.benchmark.bounds import Bound, TestbedCapacity
-from qlease.benchmark.checks import CheckSummary
+from qlease.benchmark.checks import CheckSummary, list_count_tables
 from qlease.benchmark.load import JobOutcome, Recording
 from qlease.benchmark.monitor import ProcessSample
 from qlease.benchmark.statistics import (
@@ -210,7 +210,12 @@ def _get_turnaround_s(outcome: JobOutcome) -> float | None:
 
 def _get_sampling_s(outcome: JobOutcome) -> float | None:
     status = outcome.status
-    if status is None or status.finished_at is None or status.operations_finished_at is None or not status.counts:
+    if (
+        status is None
+        or status.finished_at is None
+        or status.operations_finished_at is None
+        or not any(list_count_tables(status))
+    ):
         return None
     return status.finished_at - status.operations_finished_at
 
