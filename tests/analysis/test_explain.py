@@ -9,6 +9,7 @@ from qlease.cli.main import main
 from qlease.client.record import build_record
 from qlease.model.node import SECOND
 from qlease.model.program import Submission
+from qlease.model.testbed import BUILT_IN_TESTBEDS
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.analysis.circuits import HEADER, TESTBED, WAITING, build_chain
 from tests.analysis.conftest import GROVER
@@ -124,3 +125,17 @@ def test_command_prints_json(record, saved_directory, capsys):
     with pytest.raises(SystemExit, match=r"^0$"):
         main(["explain", str(saved_directory), "--json"])
     assert json.loads(capsys.readouterr().out)["phases_s"] == explain_program(record).phases_s
+
+
+@pytest.mark.parametrize(("probability", "period_us"), [(1.0, 1000), (0.5, 100), (0.001, 1)])
+def test_predicted_generation_is_the_mean_maximum_of_geometric_hops(probability, period_us):
+    testbed = msgspec.structs.replace(
+        BUILT_IN_TESTBEDS["superconducting"],
+        success_probability=probability,
+        attempt_period_us=period_us,
+        memory_loss_probability=0.0,
+    )
+    explanation = explain_source(build_chain(1), testbed, partition=[0, 6], shots=0)
+    # Inclusion and exclusion over the minima of the subsets of three hops.
+    attempt_count = sum(weight / (1 - (1 - probability) ** size) for size, weight in ((1, 3), (2, -3), (3, 1)))
+    assert explanation.expected_generation_s == pytest.approx(attempt_count * period_us / 1e6, rel=1e-5)

@@ -33,6 +33,9 @@ PHASES = {
 _FRAME_GATE_NAMES = ("t", "tdg", "rx", "ry", "rz", "p", "u")
 # Lines carry microseconds.
 _ROUNDING_S = 2e-6
+# A hop's generation time exceeds this many means with a probability below 3e-9.
+_INTEGRATED_MEAN_COUNT = 20
+_GRID_POINT_COUNT = 2048
 
 
 class Explanation(msgspec.Struct, frozen=True):
@@ -240,8 +243,26 @@ def _find_pair_phase_ends(record: ProgramRecord, results: ResultColumns, path: I
 
 def _sum_expected_generation_s(record: ProgramRecord, testbed: Testbed, remote_rows: Integers) -> float:
     routes = record.result_table["route"].take(remote_rows).to_pylist()
-    total_ns = 0.0
+    operation_counts: Counter[tuple[tuple[int, float], ...]] = Counter()
     for route, count in Counter(map(tuple, routes)).items():
-        means_ns = sorted(testbed.links[link].mean_generation_ns for link in testbed.list_route_links(route))
-        total_ns += count * sum(mean_ns / rank for rank, mean_ns in enumerate(reversed(means_ns), 1))
-    return total_ns / SECOND
+        links = (testbed.links[link] for link in testbed.list_route_links(route))
+        operation_counts[tuple(sorted((link.attempt_period_ns, link.mean_generation_ns) for link in links))] += count
+    return sum(count * _compute_mean_maximum_ns(hops) for hops, count in operation_counts.items()) / SECOND
+
+
+def _compute_mean_maximum_ns(hops: tuple[tuple[int, float], ...]) -> float:
+    """Return the mean time until every hop has a pair. A hop is (attempt period, mean of its geometric time).
+
+    It integrates the probability that some hop has no pair yet, which changes only at the end of an attempt.
+    """
+    grids_ns = [
+        period_ns * np.ceil(np.linspace(0, _INTEGRATED_MEAN_COUNT * mean_ns / period_ns, _GRID_POINT_COUNT))
+        for period_ns, mean_ns in hops
+    ]
+    times_ns = np.unique(np.append(grids_ns, 0.0))
+    # Each interval's start, and the last instant before its end.
+    bounds_ns = np.array([times_ns[:-1], times_ns[1:] - 0.5])
+    probabilities = np.ones_like(bounds_ns)
+    for period_ns, mean_ns in hops:
+        probabilities *= 1 - (1 - period_ns / mean_ns) ** (bounds_ns // period_ns)
+    return float(np.sum(np.diff(times_ns) * (1 - probabilities.mean(axis=0))))
