@@ -115,7 +115,7 @@ def _has_record(circuit: Circuit) -> bool:
 
 
 def _add_sampling_plan(program: CompiledProgram, shots: int | None, testbed: Testbed) -> CompiledProgram:
-    forecast = forecast_job(program.circuit, program.parts, program.demand, testbed, program.executions, program.ideal)
+    forecast = forecast_job(program, testbed)
     if _has_record(program.circuit):
         plan = plan_sampling(forecast, program.executions, shots)
     else:
