@@ -4,7 +4,7 @@
 
 **Cause.** Without an old value to select, the compiler stored the new one unconditionally.
 
-**Fix.** When the arm ends, the value becomes 0 in the other shots, like a `bit`. A float, a duration or an input's value cannot depend on a measurement, so a later read is refused.
+**Fix.** When the arm ends, the value becomes 0 in the other shots, like a `bit`. A float, a duration or a swept value cannot depend on a measurement, so a later read is refused.
 Selecting at the assignment would have refused valid programs that use the value as an index or an angle within the arm.
 
 **Cost.** After the arm, such a value cannot be an index or an angle, even under the same condition.

@@ -66,3 +66,70 @@ def test_first_assignment_under_a_guard_applies_only_to_its_shots(statements):
 def test_float_that_only_some_shots_assign_cannot_be_read():
     with pytest.raises(InvalidInputError, match="'t' has no value"):
         parse_source(f"{QASM3}qubit q; bit c = measure q; float t; if (c) t = pi; rx(t) q;")
+
+
+def parse_guarded_source(statements, values=None):
+    """Put `statements` between a random bit `c` and the measurement of q[1] into `d`. `values` binds the input `a`."""
+    source = f"{QASM3}qubit[3] q; bit c; bit d; h q[0]; c = measure q[0]; {statements} d = measure q[1];"
+    return parse_source(source, values and {"a": values})
+
+
+def sample_outcomes(circuit):
+    counts = sample_counts(SamplingJob("ab", circuit, 1, 100, True, 1, b"", b"", b""))
+    return set(counts[0] if isinstance(counts, list) else counts)
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        "int n; if (c) n = a; if (n == 3) x q[1];",
+        "int n; if (c) n = a; else n = 2; if (n == 3) x q[1];",
+        "int n; if (!d) { if (c) n = a; } if (d) n = 2; if (a == n) x q[1];",
+        "uint[3] n; if (c) n = a; n[2] = 1; if (n == 7) x q[1];",
+        "array[int, 2] n; if (c) n[1] = a; else n[1] = 2; if (n[1] == 3) x q[1];",
+    ],
+)
+def test_input_as_first_value_under_a_guard_is_kept_unless_it_varies(statements):
+    statements = f"input int a; {statements}"
+    assert sample_outcomes(parse_guarded_source(statements, (3.0,))) == {"0 0", "1 1"}
+    with pytest.raises(InvalidInputError, match="the input 'a' changes the structure"):
+        parse_guarded_source(statements, (3.0, 1.0))
+
+
+def test_swept_first_value_is_valid_within_its_arm_and_can_be_overwritten():
+    statements = "input float a; angle t; if (c) { t = a; rx(t) q[1]; } t = a; rx(t) q[1];"
+    assert parse_guarded_source(statements, (0.5, 1.0)).points.count == 2
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        "uint k; if (c == 0) k = 5; else k = 7; k -= 1; if (k == 6) x q[1];",
+        "uint k; if (d) k = 3; else if (c) k = 7; else k = 5; k -= 1; if (k == 6) x q[1];",
+        "int k; if (c == 0) k = 1; else k = 1; if (c) x q[k];",
+        "int k; if (c) { if (d) k = 1; else k = 1; } if (!c) k = 1; if (c) x q[k];",
+        "array[int, 2] k; if (c) k[0] = 1; else k[0] = 1; if (c) x q[k[0]];",
+    ],
+)
+def test_bit_that_every_arm_initializes_to_one_is_a_constant(statements):
+    assert sample_outcomes(parse_guarded_source(statements)) == {"0 0", "1 1"}
+
+
+@pytest.mark.xfail(reason="a read does not use the enclosing guards", raises=InvalidInputError, strict=True)
+def test_first_value_is_a_constant_under_a_later_equal_guard():
+    assert sample_outcomes(parse_guarded_source("int k; if (c) k = 1; if (c) x q[k];")) == {"0 0", "1 1"}
+
+
+@pytest.mark.parametrize(
+    ("bit_count", "type_name", "update", "condition"),
+    [
+        (10, "uint", "if (m[i]) n += 1;", "n > 3"),
+        (16, "uint", "n += int(m[i]);", "n > 3"),
+        (10, "int[8]", "if (m[i]) n += int[8](1);", "n > uint[8](3)"),
+        (7, "int", "if (m[i]) n += 1;", "(uint[4](1) << n) == 0"),
+    ],
+)
+def test_count_of_measured_bits_is_not_negative(bit_count, type_name, update, condition):
+    source = f"""{QASM3}qubit[{bit_count}] q; qubit t; bit[{bit_count}] m; bit r; h q[0]; x q[1:3]; m = measure q;
+        {type_name} n = 0; for int i in [0:{bit_count - 1}] {{ {update} }} if ({condition}) x t; r = measure t;"""
+    assert sample_outcomes(parse_source(source)) == {f"0 {14:0{bit_count}b}", f"1 {15:0{bit_count}b}"}

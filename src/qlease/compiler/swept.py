@@ -8,7 +8,7 @@ import math
 import operator
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NoReturn
 
 import numpy as np
 from numpy.typing import NDArray
@@ -103,6 +103,21 @@ class Swept(float):
     __sub__ = _define_operator(operator.sub)
     __rsub__ = _define_operator(operator.sub, is_reflected=True)
     __truediv__ = _define_operator(operator.truediv)
+
+
+class UnresolvedSwept(Swept):
+    """A value that depends on both the point and measured bits. It has no `column`: every use raises `error`."""
+
+    __slots__ = ("_error",)
+    _error: StructuralInputError
+
+    def __new__(cls, value: Swept, error: StructuralInputError) -> "UnresolvedSwept":
+        self = float.__new__(cls, math.nan)
+        self.name, self.sweep, self._error = value.name, value.sweep, error
+        return self
+
+    def __getattr__(self, name: str) -> NoReturn:
+        raise self._error if name == "column" else AttributeError(name)
 
 
 def extract_points(parameters: list[float], sweep: InputSweep) -> Points:

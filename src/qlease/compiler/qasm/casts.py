@@ -124,7 +124,6 @@ def _cast_number(target: ScalarType, number: int | float) -> Value:
 def _cast_measured(target: ScalarType, value: Clbits | Word) -> Value:
     if target.width is not None:
         return words.build_word(target, words.convert_to_bits(value, target.width))
-    bits = words.convert_to_bits(value, words.count_signed_bits(value))
-    if target.name == "uint" and bits[-1] is not False:
+    if target.name == "uint" and words.can_be_negative(value):
         raise InvalidInputError("a measured value that may be negative needs a uint with a width")
-    return words.build_word(INT, bits)
+    return words.build_word(INT, words.convert_to_bits(value, words.count_signed_bits(value)))

@@ -155,7 +155,7 @@ def _shift_value(symbol: str, value: Value, count: Value) -> Value:
         raise _build_operand_error(symbol, "a single bit; cast it first, as in uint[8](b)")
     if isinstance(count, Clbits | Word):
         count_bits = words.convert_to_bits(count, words.count_signed_bits(count))
-        if count_bits[-1] is not False:
+        if words.can_be_negative(count):
             raise _build_operand_error(symbol, "a measured count that may be negative")
         bits: words.Bits = words.list_bits(value)
         fill = symbol == ">>" and scalar_type.name == "int" and bits[-1]
@@ -230,7 +230,7 @@ def _apply_to_integers(symbol: str, left: Value, right: Value) -> Value:
     if common.name == "uint" and (symbol in COMPARISONS or symbol in (*_DIVISIONS, "%", "**")):
         for value in (left, right):
             # C99 would keep the sign of a narrow operand and drop that of a wide one.
-            if get_type(value).name == "int" and words.convert_to_bits(value, (common.width or 0) + 1)[-1] is not False:
+            if get_type(value).name == "int" and words.can_be_negative(value):
                 raise _build_operand_error(symbol, f"{common} and an int that may be negative; cast one of them")
     if isinstance(left, Clbits | Word) or isinstance(right, Clbits | Word):
         if symbol in COMPARISONS:

@@ -38,6 +38,11 @@ def build_constant_predicate(value: bool, clbit: int) -> Predicate:
     return _build_node("xor", terms)._replace(constant=value)
 
 
+def is_known_false(truth: Truth) -> bool:
+    """Return whether `truth` is False, or a predicate that simplification has found to be False."""
+    return (truth if isinstance(truth, bool) else truth.constant) is False
+
+
 def negate_truth(truth: Truth) -> Truth:
     """Return the complement of `truth`."""
     if isinstance(truth, bool):

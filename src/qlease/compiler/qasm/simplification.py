@@ -66,6 +66,28 @@ class Simplifier:
         return result if result.size < truth.size and result.depth <= max(truth.depth, MAX_NESTING // 2) else truth
 
 
+class TautologyChecker:
+    """Has its own step budget, so that its checks do not reduce what `Simplifier` can simplify."""
+
+    def __init__(self) -> None:
+        self._remaining_steps = _MAX_TOTAL_STEPS
+
+    def is_tautology(self, truth: Truth) -> bool:
+        """Return whether the remaining steps prove that `truth` holds for all values of its bits."""
+        if isinstance(truth, bool):
+            return truth
+        clbits = sorted(truth.condition.list_clbits())
+        if len(clbits) > _MAX_BIT_COUNT:
+            return False
+        diagram = _Diagram(clbits, min(self._remaining_steps, _MAX_TERM_STEPS * truth.size))
+        try:
+            return diagram.add_condition(truth.condition) == _TRUE
+        except LimitExceededError:
+            return False
+        finally:
+            self._remaining_steps -= diagram.step_count
+
+
 def _flatten_parity(condition: Condition) -> Truth:
     """Return the parity as one `xor`, in which no bit occurs twice."""
     clbits: set[int] = set()

@@ -17,6 +17,7 @@ class Variable:
     guard_depth: int
     value: Value = None
     is_constant: bool = False
+    has_guarded_initialization: bool = False
 
 
 Symbols = dict[str, Value | Variable]

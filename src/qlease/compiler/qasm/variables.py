@@ -16,6 +16,7 @@ from qlease.compiler.qasm.casts import cast_value
 from qlease.compiler.qasm.guards import GuardStack
 from qlease.compiler.qasm.indexing import check_index, copy_array, is_slice, list_indices, select_elements
 from qlease.compiler.qasm.operators import select_value
+from qlease.compiler.qasm.simplification import TautologyChecker
 from qlease.compiler.qasm.symbols import SymbolTable, Variable
 from qlease.compiler.qasm.values import (
     BOOL,
@@ -32,7 +33,7 @@ from qlease.compiler.qasm.values import (
     measure_size,
     resolve_input,
 )
-from qlease.compiler.swept import InputSweep, Swept
+from qlease.compiler.swept import InputSweep, StructuralInputError, Swept, UnresolvedSwept
 from qlease.model.errors import InvalidInputError
 
 # Expansion steps per element or term of an assigned value that is not a plain number.
@@ -55,6 +56,7 @@ class Variables:
         self._builder = builder
         self._symbols = symbols
         self._guards = guards
+        self._tautologies = TautologyChecker()
 
     def declare_bits(self, name: str, size: int | None, value: Value = None) -> Clbits:
         """Declare a `bit` variable. One in the global scope is a register of the counts."""
@@ -181,11 +183,18 @@ class Variables:
         for guard in self._guards.list_guards(variable.guard_depth):
             selector = self.capture_value(words.wrap_truth(guard.truth))
             guard.exit_callbacks.append(functools.partial(restrict_to_arm, selector))
+            variable.has_guarded_initialization = True
 
     def _restrict_value(self, scalar_type: ScalarType, selector: Value, value: Value) -> Value:
         """Return `value` where `selector` holds and 0 elsewhere, or None if it cannot depend on measured bits."""
-        if value is None or isinstance(value, Swept) or scalar_type.name in _COMPILE_TIME_TYPES:
+        if value is None or scalar_type.name in _COMPILE_TIME_TYPES:
             return None
+        if isinstance(swept := value, Swept):
+            try:
+                value = swept.get_common_value()
+            except StructuralInputError as error:
+                # A sweep that uses the variable only within the arm is valid.
+                return UnresolvedSwept(swept, error)
         return self.capture_value(select_value(selector, value, words.wrap_integer(scalar_type, 0)))
 
     def _convert_scalar(self, variable: Variable, old: Value, new: Value) -> Value:
@@ -194,8 +203,17 @@ class Variables:
             if variable.type.name in _COMPILE_TIME_TYPES:
                 raise InvalidInputError(f"a {variable.type} cannot be assigned under a condition on measured bits")
             selector = words.wrap_truth(self._guards.get_truth(variable.guard_depth))
-            new = select_value(selector, resolve_input(new), resolve_input(old))
+            assigned = resolve_input(new)
+            new = select_value(selector, assigned, resolve_input(old))
+            if variable.has_guarded_initialization and isinstance(new, Word):
+                new = self._fold_set_bits(new, assigned)
         return self.capture_value(new)
+
+    def _fold_set_bits(self, merged: Word, assigned: Value) -> Value:
+        """Return `merged` with True for each bit that `assigned` sets, if earlier arms set it in all other shots."""
+        pairs = zip(merged.bits, words.convert_to_bits(assigned, len(merged.bits)), strict=True)
+        bits = [(assigned_bit is True and self._tautologies.is_tautology(bit)) or bit for bit, assigned_bit in pairs]
+        return words.build_word(merged.type, bits)
 
 
 def _replace_bits(scalar_type: ScalarType, old: Value, indices: Sequence[Value], new: Value) -> Value:

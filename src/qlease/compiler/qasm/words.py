@@ -5,7 +5,14 @@ from typing import Literal
 
 from qlease.compiler import limits
 from qlease.compiler.limits import check_limit
-from qlease.compiler.qasm.predicates import Truth, combine_truths, compare_clbits, negate_truth, select_truth
+from qlease.compiler.qasm.predicates import (
+    Truth,
+    combine_truths,
+    compare_clbits,
+    is_known_false,
+    negate_truth,
+    select_truth,
+)
 from qlease.compiler.qasm.values import (
     BOOL,
     INT,
@@ -60,6 +67,11 @@ def convert_to_bits(value: Value, width: int) -> list[Truth]:
     if not isinstance(number, int):
         raise build_type_error("an integer or bits", value)
     return [bool(number >> index & 1) for index in range(width)]
+
+
+def can_be_negative(value: Value) -> bool:
+    """Return whether the sign bit of the integer `value` is not known to be 0."""
+    return not is_known_false(convert_to_bits(value, count_signed_bits(value))[-1])
 
 
 def list_bits(value: Value) -> list[Truth]:
