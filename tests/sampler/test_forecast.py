@@ -35,3 +35,9 @@ def test_operation_waits_for_its_qubits_and_measured_bits_only():
     )
     end_times_ms = np.frombuffer(forecast_job(program, TESTBED).executed_times_ns, np.int64) / MILLISECOND
     assert end_times_ms == pytest.approx([100, 100, 0, 100, 30, 100], abs=2)
+
+
+@pytest.mark.xfail(reason="the choice of exact relaxation ignores deadline_s", raises=AssertionError, strict=True)
+def test_plan_fits_a_deadline_that_twirled_sampling_can_meet():
+    statements = "qubit[200] q; qubit a; x q; for int i in [0:199] delay[100ms] q[i]; cx q, a; bit c = measure a;"
+    assert compile_source(statements, shots=100_000, deadline_s=10).demand.sampling_cost_s < 10
