@@ -90,7 +90,7 @@ def sampled_states():
 def assert_exact_amplification(state, gate, inverse, optimization_level=None):
     """Prepare `state`, apply Hadamard gates, reflect about `state`, and compare the probabilities with NumPy's."""
     (hadamards := QuantumCircuit(3)).h(range(3))
-    # `transpile` keeps an annotated operation, so every `cx` is from `gate` or `inverse`.
+    # `transpile` keeps an annotated diagonal, so every `cx` is from `gate` or `inverse`.
     reflection = DiagonalGate([-1] + [1] * 7).power(1, annotated=True)
     circuit = build_circuit(gate, hadamards, inverse, reflection, gate)
     if optimization_level is not None:
@@ -170,3 +170,12 @@ def test_wrong_global_phase_matters_only_under_a_control():
     controlled = build_circuit(hadamard, add_open_controls(gate, 1), add_open_controls(gate.power(-1), 1), hadamard)
     with pytest.raises(InvalidInputError, match="inline_definitions"):
         export_circuit(controlled)
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="every cx counts as derived from the wrong synthesis")
+def test_distribution_followed_by_one_cx_is_accepted():
+    suffix = QuantumCircuit(3)
+    suffix.cx(0, 1)
+    suffix.ry(1.0, range(3))
+    actual = Statevector(qasm3.loads(export_circuit(build_circuit(WRONG_SIGN_GATE, suffix))))
+    assert actual.equiv(Statevector(WRONG_SIGN_GATE.params).evolve(suffix))

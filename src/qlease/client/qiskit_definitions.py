@@ -76,7 +76,12 @@ def _inline_circuit(
                 append_circuit(result, definition, instruction.qubits, instruction.clbits)
                 continue
             elif isinstance(operation, PauliEvolutionGate):
-                _check_evolution(operation)
+                _check_evolution(operation, tracker.allows_trotter_step)
+                if tracker.allows_trotter_step:
+                    # A fractional power would otherwise use the gate's matrix, the exact exponential.
+                    steps = _inline_circuit(operation.synthesis.synthesize(operation), tracker)
+                    append_circuit(result, steps, instruction.qubits, ())
+                    continue
             instruction = instruction.replace(operation=operation)
         result.append(instruction, copy=False)
     return result
@@ -183,7 +188,7 @@ def _inline_base_operation(operation: Any, tracker: ExpansionTracker) -> Any:
     return gate
 
 
-def _check_evolution(gate: PauliEvolutionGate) -> None:
+def _check_evolution(gate: PauliEvolutionGate, allows_trotter_step: bool) -> None:
     """Refuse a gate whose matrix, the exact exponential, differs from its synthesis without the user's choice."""
     operators = gate.operator if isinstance(gate.operator, list) else [gate.operator]
     terms = [term for operator in operators for term in SparseObservable(operator).simplify(0)]
@@ -196,7 +201,8 @@ def _check_evolution(gate: PauliEvolutionGate) -> None:
                 f"PauliEvolutionGate {gate.label[:80]!r} has an unbound time and a coefficient below {minimum:g}, "
                 "whose term Qiskit can drop; rescale the operator, or submit each point with assign_parameters"
             )
-    if type(gate.synthesis) is LieTrotter and gate.synthesis.reps <= 1 and not _do_terms_commute(terms):
+    is_trotter_step = type(gate.synthesis) is LieTrotter and gate.synthesis.reps <= 1
+    if is_trotter_step and not allows_trotter_step and not _do_terms_commute(terms):
         raise InvalidInputError(
             f"PauliEvolutionGate {gate.label[:80]!r} has terms that do not commute, so its default synthesis, one "
             "Trotter step, differs from its matrix. Pass synthesis=MatrixExponential() for the exact evolution, or "

@@ -12,7 +12,7 @@ from qlease.client.qiskit_matrices import MatrixOperation, match_matrix_operatio
 from qlease.compiler.gates.checked_synthesis import are_circuits_equivalent, build_standard_gates
 
 # `inverse()` and `decompose()` return operations with these name prefixes, a definition and no matrix.
-_EXPANSION_PREFIXES = ("isometry", "multiplexer")
+EXPANSION_PREFIXES = ("isometry", "multiplexer")
 
 
 class Expansion(NamedTuple):
@@ -23,7 +23,8 @@ class Expansion(NamedTuple):
 class ExpansionTracker:
     """Records the matrix operations of a traversal of a circuit. Unless `is_checked`, they keep their expansions."""
 
-    def __init__(self, is_checked: bool = True) -> None:
+    def __init__(self, is_checked: bool = True, allows_trotter_step: bool = False) -> None:
+        self.allows_trotter_step = allows_trotter_step
         self._is_checked = is_checked
         self._originals: Sequence[Expansion] = ()
         self._matrix_operations: dict[tuple[str, bytes], MatrixOperation] = {}
@@ -35,7 +36,7 @@ class ExpansionTracker:
             if matched.uses_multiplexers():
                 self._matrix_operations[matched.compute_key()] = matched
             return matched
-        if operation.name.startswith(_EXPANSION_PREFIXES):
+        if operation.name.startswith(EXPANSION_PREFIXES):
             self._has_named_expansion = True
             for original, expected in self._originals:
                 for is_inverse in (True, False) if operation.num_qubits == expected.num_qubits else ():

@@ -43,6 +43,7 @@ class TranslationPlugin(PassManagerStagePlugin):  # type: ignore[misc]
         stage = PassManagerStagePluginManager().get_passmanager_stage(
             "translation", "default", pass_manager_config, optimization_level
         )
+        stage.append(_ExpandAnnotatedOperations(pass_manager_config))
         stage.append(_CheckJumpOrder())
         if optimization_level in (2, 3):
             stage.append(_InlineTwoQubitGates())
@@ -65,6 +66,28 @@ class CliffordTTranslationPlugin(PassManagerStagePlugin):  # type: ignore[misc]
             hls_config=pass_manager_config.hls_config,
             qubits_initially_zero=pass_manager_config.qubits_initially_zero,
         ).translation
+
+
+class _ExpandAnnotatedOperations(TransformationPass):  # type: ignore[misc]
+    def __init__(self, config: PassManagerConfig) -> None:
+        from qlease.client.qiskit_source import build_target
+
+        super().__init__()
+        self._synthesis = generate_preset_pass_manager(
+            optimization_level=0, target=build_target(), hls_config=config.hls_config, qubits_initially_zero=False
+        ).translation
+
+    def run(self, dag: DAGCircuit) -> DAGCircuit:
+        from qlease.client.qiskit_annotated import expand_annotated_operation
+
+        if "annotated" not in dag.count_ops():
+            return dag
+        for node in dag.control_flow_op_nodes():
+            dag.substitute_node(node, control_flow.map_blocks(self.run, node.op))
+        for node in dag.op_nodes(AnnotatedOperation):
+            if (expanded := expand_annotated_operation(node.op, self._synthesis)) is not None:
+                dag.substitute_node_with_dag(node, circuit_to_dag(expanded))
+        return dag
 
 
 class _CheckJumpOrder(AnalysisPass):  # type: ignore[misc]
