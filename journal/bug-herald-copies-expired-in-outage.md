@@ -6,7 +6,7 @@ Found by the simulator, in seeds 6003473, 7001043, 7006904, 7007656 and 7016161.
 5 s after its revocation, so an outage just after a cancellation had the same effect.
 
 **Fix.** A shard's copies age only while further copies arrive for it, by at most 100 ms for each arrival. Its devices stop in an outage, and so does that clock.
-A new leader asks for the heralds of every run that a worker has left open.
+A leader that is new or was paused asks for the heralds of every run that a worker has left open. The first version covered only a new one, as an independent model showed.
 
 **Not done.** Keeping each copy until the shard has listed it needs acknowledgements to the relays, and a bound for those that never come.
 

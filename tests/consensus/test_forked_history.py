@@ -82,13 +82,15 @@ def test_replica_from_before_the_backup_catches_up():
     assert command in group["c"].machine.commands
 
 
-LONGER_ABANDONED_LOG = pytest.mark.xfail(
-    reason="a vote request lacks the time of its last entry", raises=AssertionError, strict=True
+NEWER_ABANDONED_LOG = pytest.mark.xfail(
+    reason="its request equals that of a candidate of this history", raises=AssertionError, strict=True
 )
 
 
-@pytest.mark.parametrize("index_offset", [-1, 0, pytest.param(1, marks=LONGER_ABANDONED_LOG)])
-def test_abandoned_candidate_is_recognized_although_it_has_stored_no_later_commit(index_offset):
+@pytest.mark.parametrize(
+    ("index_offset", "time_offset_ns"), [(-1, 1), (0, 1), (1, -1), pytest.param(1, 1, marks=NEWER_ABANDONED_LOG)]
+)
+def test_abandoned_candidate_is_recognized_although_it_has_stored_no_later_commit(index_offset, time_offset_ns):
     group = Group(3).start()
     group.commit()
     group.wait_for_convergence()
@@ -97,6 +99,7 @@ def test_abandoned_candidate_is_recognized_although_it_has_stored_no_later_commi
     group.run_for(200)
     replica = group["b"].replica
     term, index = replica.term + 2, replica.log.commit_index + index_offset
-    request = VoteRequest(term, 1, True, False, term, index, False, shared_history)
+    time_ns = replica.history.summarize().commit_time_ns + time_offset_ns
+    request = VoteRequest(term, 1, True, False, term, index, False, shared_history, time_ns)
     replica.handle_message("a", encode_payload(Kind.CONSENSUS, request))
     assert replica.list_conflicting_peers() == ["a"]

@@ -10,6 +10,7 @@ from qlease.gateway.options import GatewayLimits
 from qlease.model.catalog_api import GetCredentials
 from qlease.model.errors import AuthenticationError, UnavailableError
 from qlease.model.layout import Layout
+from qlease.model.ledger_api import GetMinCredentialVersions, ListPrograms
 from qlease.model.testbed import BUILT_IN_TESTBEDS
 from qlease.model.tokens import hash_token
 from tests.gateway.fakes import FakeCluster
@@ -71,6 +72,29 @@ def test_gateway_that_is_cut_off_from_the_catalog_learns_of_a_revocation_from_th
         assert (await cache.authenticator.authenticate("Bearer bob-token")).user.name == "bob"
 
     asyncio.run(run_scenario(TokenCache()))
+
+
+def test_silence_of_a_shard_is_not_cached_as_the_absence_of_a_revocation():
+    async def run_scenario(cache):
+        await cache.authenticate_alice()
+        for request_type in (GetCredentials, GetMinCredentialVersions):
+            cache.cluster.fail_requests(request_type, UnavailableError("no leader"))
+        cache.cluster.min_credential_versions["alice"] = 1
+        assert await cache.authenticate_alice(2) == "alice"
+        del cache.cluster.interceptors[GetMinCredentialVersions]
+        with pytest.raises(UnavailableError, match="token or role has changed"):
+            await cache.authenticate_alice(0.01)
+
+    asyncio.run(run_scenario(TokenCache()))
+
+
+def test_read_that_outlasts_its_token_returns_nothing(gateway):
+    async def revoke_token(request):
+        gateway.cluster.token_hashes["alice"] = None
+        await asyncio.sleep(GatewayLimits().token_refresh_s + 0.05)
+
+    gateway.cluster.interceptors[ListPrograms] = revoke_token
+    assert gateway.alice.get("/v1/programs").status_code == 401
 
 
 def test_grace_period_ends():

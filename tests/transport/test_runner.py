@@ -250,7 +250,12 @@ def test_node_that_is_always_due_still_receives():
 def drop_inbound_packets(tcp_socket):
     """Attach the socket filter `ret #0`, so that the peer sees silence as in a partition."""
     program = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))
-    tcp_socket.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(program)))
+    try:
+        tcp_socket.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(program)))
+    except PermissionError:
+        if os.geteuid() == 0:
+            raise
+        pytest.skip("this kernel lets only root attach a filter to a TCP socket")
     try:
         yield
     finally:

@@ -152,14 +152,17 @@ def test_heralds_are_listed_within_the_limit_if_no_replica_reaches_the_relays_wi
     assert_first_epoch_is_listed(cluster, job)
 
 
+@pytest.mark.parametrize("is_paused", [False, True])
 @pytest.mark.parametrize("is_cancelled", [False, True])
-def test_heralds_of_a_restarted_worker_are_listed_after_a_long_outage(is_cancelled):
+def test_heralds_of_a_restarted_worker_are_listed_after_a_long_outage(is_cancelled, is_paused):
     cluster, auditor, job = start_program()
     restart_worker(cluster, WORKER)
     if is_cancelled:
         cluster.cancel(job)
         cluster.simulator.run_for(100 * MILLISECOND)
-    restarts = [crash_worker(cluster, name) for name in cluster.groups[1]]
+    restarts = []
+    for name in cluster.groups[1]:
+        cluster.simulator.pause_node(name, 20 * SECOND) if is_paused else restarts.append(crash_worker(cluster, name))
     cluster.simulator.run_for(20 * SECOND)
     for restart in restarts:
         restart()

@@ -50,8 +50,11 @@ class HistoryFilter:
 
         In one history, that holds only for a minority with overwritten entries, which must not lead either.
         """
-        term, index = self._member.log.get_entry_id(self._member.log.commit_index)
-        return isinstance(message, VoteRequest) and message.last_term > term and message.last_index <= index
+        if not isinstance(message, VoteRequest):
+            return False
+        commit = self._member.log.get_position(self._member.log.commit_index)
+        is_older = message.last_time_ns is not None and message.last_time_ns < commit.time_ns
+        return message.last_term > commit.term and (message.last_index <= commit.index or is_older)
 
     def _record_conflict(self, sender: str) -> None:
         member, now_ns = self._member, self._member.environment.read_clock()

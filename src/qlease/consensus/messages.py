@@ -34,6 +34,7 @@ class VoteRequest(Message, frozen=True, tag=0):
     last_index: int
     overrides_priority: bool = False
     history: History = History()
+    last_time_ns: int | None = None
 
 
 class VoteReply(Message, frozen=True, tag=1):

@@ -46,7 +46,11 @@ def _require_token(gateway: Gateway, handler: Handler) -> RequestHandler:
         with convert_uncommitted_refusal(request):
             gateway.rate_limiter.count_request(identity.user.name)
         with ExitStack() as resources:
-            return await handler(Call(gateway, request, identity, resources, connection.history))
+            response = await handler(call := Call(gateway, request, identity, resources, connection.history))
+            # A read may have waited for the end of a partition in which its token was revoked.
+            if request.method == "GET" and not response.prepared:
+                await call.revalidate()
+            return response
 
     return handle_call
 

@@ -49,7 +49,8 @@ class Authenticator:
         self._refresh: _Refresh | None = None
         self._min_versions: dict[str, int] = {}
         self._shard_query: asyncio.Task[None] | None = None
-        self._shards_queried_at = float("-inf")
+        # The start of the last query that every shard answered.
+        self._shards_answered_at = float("-inf")
 
     async def authenticate(self, authorization: str | None) -> Identity:
         """Return the identity of an `Authorization` header, or raise `AuthenticationError`."""
@@ -103,15 +104,21 @@ class Authenticator:
 
     async def _check_shard_revocations(self, identity: Identity) -> None:
         """The catalog may still answer other gateways. Every shard stores a revocation before it is acknowledged."""
-        if self._shard_query is None or self._read_clock() - self._shards_queried_at >= self._limits.token_refresh_s:
-            self._shard_query = asyncio.create_task(self._update_min_versions())
-            self._shards_queried_at = self._read_clock()
-        await asyncio.shield(self._shard_query)
+        # A query that began before this call may miss a shard that has since answered the caller.
+        for _ in range(1 if self._shard_query is None or self._shard_query.done() else 2):
+            if self._read_clock() - self._shards_answered_at >= self._limits.token_refresh_s:
+                if self._shard_query is None or self._shard_query.done():
+                    self._shard_query = asyncio.create_task(self._update_min_versions())
+                await asyncio.shield(self._shard_query)
         if identity.credential_version < self._min_versions.get(identity.user.name, 0):
             raise UnavailableError("the user's token or role has changed, and this gateway cannot reach the catalog")
 
     async def _update_min_versions(self) -> None:
-        for versions in await self._backend.fetch_min_credential_versions(self._limits.token_refresh_timeout_s):
+        started_at = self._read_clock()
+        answers = await self._backend.fetch_min_credential_versions(self._limits.token_refresh_timeout_s)
+        if None not in answers:
+            self._shards_answered_at = started_at
+        for versions in filter(None, answers):
             for user, version in versions.items():
                 self._min_versions[user] = max(version, self._min_versions.get(user, 0))
 

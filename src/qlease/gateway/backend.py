@@ -122,13 +122,13 @@ class Backend:
         """Return once every shard has committed `request`. After one shard's error, the other calls continue."""
         await asyncio.gather(*(self.call(group, request, NoneType) for group in self.shard_replicas))
 
-    async def fetch_min_credential_versions(self, timeout_s: float) -> list[dict[str, int]]:
-        """Return the versions of each shard, or no version for one that does not answer within `timeout_s`."""
+    async def fetch_min_credential_versions(self, timeout_s: float) -> list[dict[str, int] | None]:
+        """Return the versions of each shard, or None for one that does not answer within `timeout_s`."""
 
         async def fetch_versions(replicas: list[str]) -> Any:
             with contextlib.suppress(QleaseError):
                 return await self.client.call(replicas, GetMinCredentialVersions(), dict[str, int], timeout_s=timeout_s)
-            return {}
+            return None
 
         return list(await asyncio.gather(*map(fetch_versions, self.shard_replicas)))
 

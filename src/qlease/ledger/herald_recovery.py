@@ -40,6 +40,8 @@ class HeraldRecovery:
         self._min_age_us = (sweep_ns - QUERY_LEAD_NS) // 1000
         self._retention_us = compute_retention_ns(state.layout.testbed) // 1000
         self._query_due_us = 0
+        # The log time since which this leader has queried without interruption.
+        self._active_since_us = term.time_ns // 1000
         self._shard = state.next_run % state.layout.shard_count
         self._replicas = state.layout.list_ledger_replicas(self._shard)
         # By worker, the workers of the ends of its links.
@@ -54,6 +56,8 @@ class HeraldRecovery:
     def send_queries(self, now_us: int, silent_workers: Set[int]) -> None:
         """Ask for the overdue heralds, if a query is due at log time `now_us`."""
         if now_us >= self._query_due_us:
+            if now_us - self._query_due_us > QUERY_LEAD_NS // 1000:
+                self._active_since_us = now_us
             self._query_due_us = now_us + QUERY_INTERVAL_NS // 1000
             self.query_holders(now_us, self._min_age_us, silent_workers)
 
@@ -111,11 +115,11 @@ class HeraldRecovery:
         """Return the workers that may have old unreported heralds. A restarted one never closes its revoked runs."""
         workers, late_workers = self._state.record.workers, set[int]()
         lagging_workers = {index for index, worker in workers.items() if worker.complete_us < before_us}
-        # An outage before this term may have left no time to ask for the heralds of a revoked run.
-        is_term_new = self._term.time_ns // 1000 >= now_us - self._retention_us
+        # An outage may have left no time to ask for the heralds of a revoked run.
+        has_resumed = self._active_since_us >= now_us - self._retention_us
         for program in self._state.record.programs.values():
             for run in reversed(program.runs.values()):
-                if (revoked_us := run.revoked_us or now_us) < now_us - self._retention_us and not is_term_new:
+                if (revoked_us := run.revoked_us or now_us) < now_us - self._retention_us and not has_resumed:
                     break
                 if revoked_us < now_us - QUERY_LEAD_NS // 1000:
                     late_workers.update(run.open_workers)
