@@ -3,11 +3,8 @@
 None of these durations is physical, so `time_scale` does not stretch them. See journal/declared-time.md.
 """
 
-from qlease.ledger.finality import compute_timeouts
 from qlease.model.node import MICROSECOND, MILLISECOND
-from qlease.model.pacing import MAX_HOLD_NS, MAX_REPORT_INTERVAL_NS
 from qlease.model.settings import POOLING_TICK_DIVISOR, Settings
-from qlease.model.testbed import Testbed
 
 # A host with a long round trip is also one on which packets are expensive.
 FRAME_INTERVAL_SHARE = 2
@@ -24,8 +21,6 @@ MIN_STALL_ALLOWANCE_NS = 25 * MILLISECOND
 MAX_STALL_NS = 35 * MILLISECOND
 MAX_MIN_LEAD_NS = 70 * MILLISECOND
 MAX_MEASURED_LOOKAHEAD_NS = 140 * MILLISECOND
-# A path that nothing else makes usable may take all but this much of the shards' timeout for reports.
-MIN_REPORT_MARGIN_NS = 50 * MILLISECOND
 # A path that needs more than `MAX_MIN_LEAD_NS` gets all but this much of the longest lookahead.
 MIN_BUFFER_NS = 10 * MILLISECOND
 # In each update, the stall that is allowed for rises by at most this much, so that links can keep up, or decays.
@@ -39,13 +34,6 @@ LOOKAHEAD_HOP_COUNT = 32
 def compute_min_tick_ns(settings: Settings) -> int:
     """Pools run without lookahead, so there every wait for a turn delays a reservation."""
     return round(settings.worker_tick_us * MICROSECOND) // (POOLING_TICK_DIVISOR if settings.is_pooling else 1)
-
-
-def compute_max_lookahead_ns(testbed: Testbed, settings: Settings) -> int:
-    """Return the longest lookahead whose reports still reach a shard before it revokes the worker's runs."""
-    round_trip_ns = 2 * max(processor.one_way_delay_ns for processor in testbed.processors)
-    lag_ns = testbed.scale_host_duration(MAX_REPORT_INTERVAL_NS + MAX_HOLD_NS + MIN_REPORT_MARGIN_NS) + round_trip_ns
-    return compute_timeouts(testbed, settings).sweep_ns - lag_ns
 
 
 class Pacing:

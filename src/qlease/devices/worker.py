@@ -13,7 +13,7 @@ from qlease.devices.feed_forward import FeedForward
 from qlease.devices.frame_tracker import FrameTracker
 from qlease.devices.host import DeviceHost, Run
 from qlease.devices.messages import Frame
-from qlease.devices.pacing import Pacing, compute_max_lookahead_ns
+from qlease.devices.pacing import Pacing
 from qlease.devices.policy import choose_policy
 from qlease.devices.pooling.source import PoolSource
 from qlease.devices.relay_client import RelayClient
@@ -22,7 +22,7 @@ from qlease.devices.timeline import Timeline
 from qlease.devices.turns import compute_turn_interval_ns
 from qlease.devices.wiring import Wiring
 from qlease.devices.witness import HeraldWitness
-from qlease.ledger.finality import compute_min_lookahead_ns, compute_timeouts
+from qlease.ledger.finality import compute_max_lookahead_ns, compute_min_lookahead_ns, compute_timeouts
 from qlease.model.herald_copies import HeraldStore
 from qlease.model.layout import Layout, get_node_index, get_worker_name
 from qlease.model.ledger_api import GetWorkerStatus, WorkerStatus

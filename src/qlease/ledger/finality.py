@@ -35,6 +35,8 @@ REPORT_MARGIN_NS: Final = 150 * MILLISECOND
 CATCH_UP_NS: Final = 100 * MILLISECOND
 # Reports wait for the lookahead, so a longer one than this would use up `REPORT_MARGIN_NS` or a pair's time limit.
 MAX_CONFIGURED_LOOKAHEAD_NS: Final = 200 * MILLISECOND
+# A path that nothing else makes usable may take all but this much of the shards' timeout for reports.
+MIN_REPORT_MARGIN_NS = 50 * MILLISECOND
 
 
 class ShardTimeouts(NamedTuple):
@@ -95,3 +97,10 @@ def compute_timeouts(testbed: Testbed, settings: Settings) -> ShardTimeouts:
         scale_duration(settings.worker_timeout_ms * MILLISECOND),
         compute_lease_duration_ns(testbed, settings),
     )
+
+
+def compute_max_lookahead_ns(testbed: Testbed, settings: Settings) -> int:
+    """Return the longest lookahead whose reports still reach a shard before it revokes the worker's runs."""
+    round_trip_ns = 2 * max(processor.one_way_delay_ns for processor in testbed.processors)
+    lag_ns = testbed.scale_host_duration(MAX_REPORT_INTERVAL_NS + MAX_HOLD_NS + MIN_REPORT_MARGIN_NS) + round_trip_ns
+    return compute_timeouts(testbed, settings).sweep_ns - lag_ns

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from qlease.devices.pacing import compute_max_lookahead_ns
+from qlease.ledger.finality import compute_max_lookahead_ns
 from qlease.model.node import MILLISECOND
 from qlease.model.pooling import compute_margin_ns
 from qlease.model.program import Placement
