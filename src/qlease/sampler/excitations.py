@@ -12,6 +12,7 @@ from qlease.model.circuit import view_int32
 from qlease.model.results import SamplingJob
 from qlease.sampler.channels import Errors
 from qlease.sampler.operations import Floats, Integers, Operations
+from qlease.sampler.placements import MovedJob
 
 
 class Excitations(NamedTuple):
@@ -65,6 +66,9 @@ def compute_initialization_times(job: SamplingJob, operations: Operations, proce
     np.minimum.at(first_rows, qubits, rows)
     is_leading = ~operations.is_conditional
     is_leading[rows[first_rows[qubits] != rows]] = False
+    if isinstance(job, MovedJob):
+        # A part starts once, so all its operations count for its first processor.
+        processors = job.qubit_processors[0, np.where(operands < 0, operands[:, :1], operands)]
     # A processor whose operations all have predecessors starts with the program.
     leading_processors = processors[is_leading]
     processor_starts_ns = np.full(len(job.processor_specs), starts_ns.min())

@@ -11,18 +11,37 @@ import msgspec
 from qlease.ledger.blob_client import ShardCaller, iterate_batches, upload_output
 from qlease.ledger.blob_store import PROGRAM_BLOB
 from qlease.model.blobs import PackedBlob, pack_blob
-from qlease.model.ledger_api import MAX_INLINE_COUNTS_BYTES, CommitCounts, ReadBlob, ReadResults, SamplingClaim
+from qlease.model.ledger_api import (
+    MAX_INLINE_COUNTS_BYTES,
+    CommitCounts,
+    ReadBlob,
+    ReadPairs,
+    ReadResults,
+    SamplingClaim,
+)
 from qlease.model.program import Counts
+
+# A `ReadPairs` past every final pair returns the last page, which lists the leases.
+_LAST_PAIR_PAGE_START = 1 << 53
 
 
 class _PageEnd(msgspec.Struct):
     next_start: int
+    epoch: int = 0
+
+
+class _PageLeases(msgspec.Struct):
+    """The `EpochLease` rows of a `PairPage`, whose module would load NumPy into the sampler node."""
+
+    leases: list[tuple[int, int, int, int | None]]
 
 
 class FetchedJob(msgspec.Struct):
     program_id: str
     source: PackedBlob
     pages: list[msgspec.Raw]
+    # By epoch. It is empty if all results have one epoch.
+    revocation_times_us: dict[int, int] = {}
 
 
 class SamplingOutputs(msgspec.Struct):
@@ -39,12 +58,17 @@ async def fetch_job(client: ShardCaller, replicas: Sequence[str], claim: Samplin
     pieces = [
         piece async for batch in iterate_batches(client, replicas, request, claim.source) for piece in batch.pieces
     ]
-    pages, start = [claim.first_page], msgspec.msgpack.decode(claim.first_page, type=_PageEnd).next_start
-    while start < claim.result_count:
-        page_request = ReadResults(claim.program_id, claim.user, start, is_continuation=True)
+    pages = [claim.first_page]
+    first = last = msgspec.msgpack.decode(claim.first_page, type=_PageEnd)
+    while last.next_start < claim.result_count:
+        page_request = ReadResults(claim.program_id, claim.user, last.next_start, is_continuation=True)
         pages.append(await client.call(replicas, page_request, msgspec.Raw))
-        start = msgspec.msgpack.decode(pages[-1], type=_PageEnd).next_start
-    return msgspec.msgpack.encode(FetchedJob(claim.program_id, PackedBlob(claim.source.blob, pieces), pages))
+        last = msgspec.msgpack.decode(pages[-1], type=_PageEnd)
+    job = FetchedJob(claim.program_id, PackedBlob(claim.source.blob, pieces), pages)
+    if last.epoch != first.epoch:
+        pairs = await client.call(replicas, ReadPairs(claim.program_id, claim.user, _LAST_PAIR_PAGE_START), _PageLeases)
+        job.revocation_times_us = {epoch: revoked_us for epoch, _, _, revoked_us in pairs.leases if revoked_us}
+    return msgspec.msgpack.encode(job)
 
 
 def encode_outputs(

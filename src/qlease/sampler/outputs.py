@@ -12,6 +12,7 @@ from qlease.model.results import SamplingJob
 from qlease.sampler.job_source import FetchedJob, encode_outputs
 from qlease.sampler.noise import NoiseModel
 from qlease.sampler.parities import encode_parities, pack_parities, sample_with_stim
+from qlease.sampler.placements import add_placements
 from qlease.sampler.plan import (
     APPROXIMATION_NOTE,
     MAX_COUNTS_BYTES,
@@ -31,8 +32,13 @@ def sample_encoded_job(payload: bytes) -> bytes:
 
 def decode_job(payload: bytes) -> SamplingJob:
     fetched = msgspec.msgpack.decode(payload, type=FetchedJob)
-    pages = (msgspec.msgpack.decode(page, type=ResultPage) for page in fetched.pages)
-    return build_sampling_job(fetched.program_id, decode_source(fetched.source), map(summarize_results, pages))
+    summaries, epoch_processors = [], {}
+    for encoded_page in fetched.pages:
+        page = msgspec.msgpack.decode(encoded_page, type=ResultPage)
+        summaries.append(summarize_results(page))
+        epoch_processors[page.epoch] = page.qubit_processors
+    job = build_sampling_job(fetched.program_id, decode_source(fetched.source), summaries)
+    return add_placements(job, summaries, epoch_processors, fetched.revocation_times_us)
 
 
 def sample_outputs(job: SamplingJob) -> bytes:

@@ -25,6 +25,7 @@ from qlease.sampler.channels import (
 from qlease.sampler.coherence import find_phase_sensitive_operands
 from qlease.sampler.excitations import Excitations, compute_initialization_times
 from qlease.sampler.operations import Bits, Flags, Floats, Integers
+from qlease.sampler.placements import MovedJob
 from qlease.sampler.sites import ErrorLocator
 
 _Y_ERROR = np.array([[True, True]])
@@ -94,7 +95,7 @@ class DataQubitNoise:
         is_excited = np.isin(preceding_errors, declared_errors)
         times_ns = self._compute_times(job, uses)
         self.excitations = self._find_excitations(job, uses, times_ns, is_excited, preceding_errors)
-        waits = self._find_waits(uses, times_ns, is_excited)
+        waits = self._find_waits(job, uses, times_ns, is_excited)
         terminal_waits = waits.select_waits(is_terminal[waits.ends])
         self._terminal_decays = np.zeros((len(terminals), waits.t1_durations.shape[1]))
         self._terminal_decays[terminals.searchsorted(terminal_waits.ends)] = (
@@ -176,29 +177,35 @@ class DataQubitNoise:
         if (is_first := uses.is_first[indices]).any():
             initial_times_ns = compute_initialization_times(job, self._operations, self._processors[:, :, 0])
             starts_ns[is_first] = initial_times_ns[uses.qubits[indices[is_first]]]
-        rows, sides = uses.operations[ends], uses.sides[ends]
-        waits_ns = np.maximum(times_ns[ends] - starts_ns, 0)
-        return Excitations(errors[indices], ends, waits_ns * self._relaxation_rates[self._processors[rows, sides]])
+        t1_durations, _ = self._compute_durations(job, uses, ends, starts_ns, times_ns[ends])
+        return Excitations(errors[indices], ends, t1_durations)
 
-    def _find_waits(self, uses: _Uses, times_ns: Integers, is_excited: Flags) -> _Waits:
+    def _find_waits(self, job: SamplingJob, uses: _Uses, times_ns: Integers, is_excited: Flags) -> _Waits:
         """Return the waits after which a qubit is still measured or interacts."""
         operations = self._operations
         # Relaxation does not commute with a declared X error, so a wait also ends at an identity before one.
         is_end = ~uses.is_idle | np.roll(is_excited & ~uses.is_first, -1)
-        ends, sides, qubits = uses.operations[is_end], uses.sides[is_end], uses.qubits[is_end]
+        ends, qubits = uses.operations[is_end], uses.qubits[is_end]
         times_ns = times_ns[is_end]
         is_observed = (operations.gates == Gate.MEASURE) | operations.is_two_qubit_gate
         last_uses = np.full(operations.qubit_count, -1)
         np.maximum.at(last_uses, qubits, np.where(is_observed[ends], ends, -1))
         is_reset = ((operations.gates == Gate.RESET) & ~operations.is_conditional)[ends]
         waits = np.flatnonzero(~uses.is_initialized[is_end] & ~is_reset & (ends <= last_uses[qubits]))
-        waits_ns, processors = (
-            np.maximum(times_ns[waits] - times_ns[waits - 1], 0),
-            self._processors[ends, sides][waits],
-        )
-        decoherence_rates = np.maximum(self._decoherence_rates, self._relaxation_rates / 2)
-        durations = (waits_ns * rates[processors] for rates in (self._relaxation_rates, decoherence_rates))
+        end_uses = np.flatnonzero(is_end)[waits]
+        durations = self._compute_durations(job, uses, end_uses, times_ns[waits - 1], times_ns[waits])
         return _Waits(ends[waits], qubits[waits], *durations)
+
+    def _compute_durations(
+        self, job: SamplingJob, uses: _Uses, end_uses: Integers, starts_ns: Integers, ends_ns: Integers
+    ) -> list[Floats]:
+        """Return the durations of the waits before `end_uses`, in units of T1 and in units of T2."""
+        ends_ns = np.maximum(ends_ns, starts_ns)
+        rate_tables = (self._relaxation_rates, np.maximum(self._decoherence_rates, self._relaxation_rates / 2))
+        if isinstance(job, MovedJob):
+            return [job.integrate_rates(rates, uses.qubits[end_uses], starts_ns, ends_ns) for rates in rate_tables]
+        processors = self._processors[uses.operations[end_uses], uses.sides[end_uses]]
+        return [(ends_ns - starts_ns) * rates[processors] for rates in rate_tables]
 
     def _add_unobservable_dephasing(self, waits: _Waits) -> _Waits:
         """Return `waits` with T2 lowered to T1 wherever that changes no measured bit."""

@@ -1,0 +1,69 @@
+"""A wait that spans re-placements relaxes at the rates of each processor in turn. All times are virtual."""
+
+import math
+from types import NoneType
+
+import pytest
+
+from qlease.model.catalog_api import SetDrained
+from qlease.model.node import SECOND
+from qlease.model.program import Submission
+from qlease.model.testbed import ProcessorOverride
+from tests.verify.harness import build_line_testbed, create_cluster
+
+HEADER = 'OPENQASM 3; include "stdgates.inc"; qubit q; qubit r; bit c;'
+BIT_FLIP = "\n#pragma braket noise bit_flip(1) q\n"
+# `q` has no operation for 6 s, while `r` commits results in every epoch.
+IDLE_WAIT = "for int i in [1:120] { delay[50ms] r; id r; } cz r, q;"
+
+
+def run_moved_program(body, key, lifetimes_s):
+    """Run `body` on each processor in turn, moving it every 2 s. Return P(1), and the time on each processor."""
+    overrides = tuple(ProcessorOverride(index, **{key: 1e3 * s}) for index, s in enumerate(lifetimes_s) if s)
+    cluster = create_cluster(build_line_testbed(len(lifetimes_s), processor_overrides=overrides))
+
+    def set_drained(processor, is_drained):
+        cluster.call(cluster.groups[0], SetDrained(is_drained, processor), NoneType)
+
+    for processor in range(1, len(lifetimes_s)):
+        set_drained(processor, True)
+    job = cluster.submit(Submission(f"{HEADER}{body} c = measure q;", shots=20_000, partition=(0, 0), optimize=False))
+    assert cluster.simulator.wait_until(lambda: job.status, 10 * SECOND)
+    for processor in range(1, len(lifetimes_s)):
+        move_ns = cluster.time_ns + 2 * SECOND
+        set_drained(processor, False)
+        cluster.simulator.run_for(move_ns - cluster.time_ns)
+        set_drained(processor - 1, True)
+    assert cluster.run_until_done()
+    assert {result.processors[0] for result in cluster.read_results(job)} == set(range(len(lifetimes_s)))
+    assert job.status.sampling_note is None
+    times_s = [2] * (len(lifetimes_s) - 1)
+    return job.status.counts.get("1", 0) / 20_000, [*times_s, job.status.physical_time_s - sum(times_s)]
+
+
+def compute_survival(times_s, lifetimes_s):
+    return math.exp(-sum(time_s / s for time_s, s in zip(times_s, lifetimes_s, strict=True) if s))
+
+
+@pytest.mark.parametrize("lifetimes_s", [(None, 5), (2, None), (None, 2, None), (8, 3, 20)])
+@pytest.mark.parametrize("excitation", ["x q;", BIT_FLIP, f"reset q;{BIT_FLIP}"], ids=["gate", "initial", "reset"])
+def test_decay_uses_the_t1_of_each_placement(excitation, lifetimes_s):
+    probability, times_s = run_moved_program(excitation + IDLE_WAIT, "t1_ms", lifetimes_s)
+    assert probability == pytest.approx(compute_survival(times_s, lifetimes_s), abs=0.02)
+
+
+@pytest.mark.parametrize("lifetimes_s", [(2, None), (None, 2, None)])
+def test_dephasing_uses_the_t2_of_each_placement(lifetimes_s):
+    probability, times_s = run_moved_program(f"h q; {IDLE_WAIT} h q;", "t2_ms", lifetimes_s)
+    assert probability == pytest.approx((1 - compute_survival(times_s, lifetimes_s)) / 2, abs=0.02)
+
+
+@pytest.mark.parametrize("lifetimes_s", [(None, 4), (2, None)])
+def test_an_interrupted_delay_relaxes_on_both_processors(lifetimes_s):
+    probability, times_s = run_moved_program("x q; delay[3s] q;", "t1_ms", lifetimes_s)
+    assert probability == pytest.approx(compute_survival(times_s, lifetimes_s), abs=0.02)
+
+
+def test_a_repeated_leading_delay_does_not_postpone_an_initial_excitation():
+    probability, times_s = run_moved_program(f"{BIT_FLIP}id r; delay[3s] q;", "t1_ms", (5, 5))
+    assert probability == pytest.approx(compute_survival(times_s, (5, 5)), abs=0.02)
