@@ -175,3 +175,24 @@ def test_physical_time_resolves_link_rates_that_the_commit_hides():
 def test_settings_of_another_type_are_refused():
     with pytest.raises(qlease.InvalidInputError, match=r"must be a qlease\.Settings, not dict"):
         qlease.VirtualCluster(TESTBED, settings={"corrections": "wait"}).submit(CHAIN)
+
+
+@pytest.mark.parametrize("is_workload", [False, True])
+def test_submission_seed_gives_reproducible_and_independent_shot_noise(is_workload):
+    source = f"{HEADER}qreg q[1];\ncreg c[1];\nh q[0];\nmeasure q -> c;\n"
+
+    def sample_trials(seed):
+        workload = Workload("one", TESTBED, [WorkloadJob(0.0, "alice", Submission(source, seed=seed))])
+        subject, options = (workload, {}) if is_workload else (source, {"seed": seed})
+        options |= {"testbed": TESTBED, "seeds": 4, "shots": 1000, "process_count": 1}
+        functions = {"one_count": lambda counts: counts["1"]}
+        return run_sweep(subject, {"link_rate": [500]}, functions=functions, **options).trials["one_count"].tolist()
+
+    samples = sample_trials(7)
+    assert len(set(samples)) > 2
+    assert samples == sample_trials(7) != sample_trials(8)
+
+
+def test_duplicate_trial_seeds_are_refused():
+    with pytest.raises(qlease.InvalidInputError, match="seeds has 3 more than once"):
+        sweep_chain({"link_rate": [500]}, seeds=[3, 4, 3])

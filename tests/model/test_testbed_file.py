@@ -69,6 +69,8 @@ def test_written_file_reads_back(load_text, tmp_path):
         ("readout_error = 0.6", "<= 0.5"),
         ("success_probability = 0", "success_probability"),
         ("success_probability = 1e-320", "mean generation time"),
+        ("attempt_period_us = 0.0004\nsuccess_probability = 0.5", "clock resolution"),
+        ("attempt_period_us = 1e-300\ntime_scale = 1e-300", "clock resolution"),
         ("processor_count = 1000000000000", "<= 4096"),
         ("seed = 'one'", "Expected `int`"),
         ("seed = 100000000000000000000000000", "seed"),

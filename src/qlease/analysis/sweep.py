@@ -1,9 +1,11 @@
 """Runs a circuit or a workload at every combination of some parameters' values, with several seeds each."""
 
 import asyncio
+import hashlib
 import itertools
 import math
 import statistics
+from collections import Counter
 from collections.abc import Callable, Coroutine, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Literal, Unpack
@@ -25,6 +27,7 @@ from qlease.client.platforms import is_linux
 from qlease.client.sources import CircuitInput
 from qlease.client.submissions import SubmissionOptions, build_submission
 from qlease.cluster.options import count_usable_cores
+from qlease.compiler.limits import MAX_SEED
 from qlease.model.errors import InvalidInputError, LimitExceededError
 from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec
@@ -57,9 +60,10 @@ def run_sweep(
 
     `fixed_values` has parameters with one value at every point, and no column in the result.
     `functions` adds metrics by name: each maps a program's counts to a number, such as an energy. `options` apply to
-    every submission; without `functions`, `shots` defaults to 0. The simulator
-    runs trials in `process_count` processes, and the `cluster` engine one at a time. A trial fails if a program is
-    unfinished `timeout_s` after the last arrival. `on_progress` receives the finished and the total trial count.
+    every submission; without `functions`, `shots` defaults to 0. A submission's `seed` is mixed with each trial's.
+    The simulator runs trials in `process_count` processes, and the `cluster` engine one at a time. A trial fails if a
+    program is unfinished `timeout_s` after the last arrival. `on_progress` receives the finished and the total trial
+    count.
     """
     if engine not in ("simulator", "cluster"):
         raise InvalidInputError(f"engine must be simulator or cluster, not {engine!r}")
@@ -67,6 +71,8 @@ def run_sweep(
         raise InvalidInputError(f"timeout_s must be positive and finite, not {timeout_s}")
     seed_list = range(1, seeds + 1) if isinstance(seeds, int) else [int(seed) for seed in seeds]
     points = _list_points(parameters, len(seed_list))
+    if duplicates := [seed for seed, count in Counter(seed_list).items() if count > 1]:
+        raise InvalidInputError(f"seeds has {duplicates[0]} more than once; the intervals need independent trials")
     functions = dict(functions or {})
     _check_function_names(functions, points[0])
     spec, jobs = _resolve_subject(subject, testbed, options if functions else {"shots": 0, **options})
@@ -74,7 +80,13 @@ def run_sweep(
     # Keys depend on each other, as `link_rate` does on `success_probability`, so all are applied together.
     configurations = [build_configuration(spec, settings, fixed | point) for point in points]
     trials = [
-        Trial(configuration.testbed, configuration.settings, point_jobs, seed, timeout_s)
+        Trial(
+            configuration.testbed,
+            configuration.settings,
+            [_mix_trial_seed(job, seed) for job in point_jobs],
+            seed,
+            timeout_s,
+        )
         for configuration in configurations
         for point_jobs in [_apply_submission_fields(jobs, configuration)]
         for seed in seed_list
@@ -140,6 +152,16 @@ def _resolve_subject(
 def _apply_submission_fields(jobs: list[WorkloadJob], configuration: PointConfiguration) -> list[WorkloadJob]:
     replace = msgspec.structs.replace
     return [replace(job, submission=replace(job.submission, **configuration.submission_fields)) for job in jobs]
+
+
+def _mix_trial_seed(job: WorkloadJob, trial_seed: int) -> WorkloadJob:
+    """Derive the sampling seed of one trial. Trials with equal sampling seeds would have identical shot noise."""
+    seed = job.submission.seed
+    # An out-of-range seed is left for the compiler to refuse.
+    if seed is None or not 0 <= seed <= MAX_SEED:
+        return job
+    mixed_seed = int.from_bytes(hashlib.sha256(f"{seed}/{trial_seed}".encode()).digest()) % (MAX_SEED + 1)
+    return msgspec.structs.replace(job, submission=msgspec.structs.replace(job.submission, seed=mixed_seed))
 
 
 def _run_trials(

@@ -4,7 +4,7 @@ import itertools
 import math
 import random
 from collections.abc import Sequence
-from typing import Annotated, Any, NamedTuple
+from typing import Annotated, Any, Final, NamedTuple
 
 import msgspec
 from msgspec import Meta
@@ -21,6 +21,16 @@ Fidelity = Annotated[float, Meta(ge=0.25, le=1)]
 # The upper limits are those of a gate or a measurement whose output is uniformly random.
 OneQubitError = Annotated[float, Meta(ge=0, le=0.5)]
 TwoQubitError = Annotated[float, Meta(ge=0, le=0.75)]
+
+# Scaled durations saturate instead of being refused, because stored clusters may have larger ones.
+# Result pages encode the coherence time as a uint64.
+_MAX_COHERENCE_NS: Final = 2**64 - 1
+# The ledger adds two lifetimes and a round trip to int64 timestamps in microseconds.
+_MAX_LIFETIME_NS: Final = (2**62 - 2**53) * MICROSECOND
+# The scheduler stores sums of two delays in int64 arrays. This is 73 years.
+_MAX_DELAY_NS: Final = 2**61
+# Rounding an attempt period by this relative error leaves `success_probability` unchanged, so that 1 remains 1.
+_PERIOD_TOLERANCE: Final = 1e-4
 
 
 def build_grid_links(row_count: int, column_count: int) -> tuple[tuple[int, int], ...]:
@@ -113,7 +123,11 @@ class ProcessorSpec(NamedTuple):
 
 
 class LinkSpec(NamedTuple):
-    """One link, with `ends` in ascending order. Durations include `time_scale`."""
+    """One link, with `ends` in ascending order. Durations include `time_scale`.
+
+    `success_probability` compensates for the rounding of `attempt_period_ns`, so that the pair rate is as declared.
+    `is_rate_capped` is true if that rate exceeds one pair per nanosecond, which `validate_testbed` refuses.
+    """
 
     ends: tuple[int, int]
     delay_ns: int
@@ -121,6 +135,7 @@ class LinkSpec(NamedTuple):
     success_probability: float
     memory_loss_probability: float
     initial_fidelity: float
+    is_rate_capped: bool = False
 
     @property
     def mean_generation_ns(self) -> float:
@@ -135,8 +150,8 @@ class Testbed:
 
     def __init__(self, spec: TestbedSpec) -> None:
         self.spec = spec
-        self.lifetime_ns = self.scale(spec.pair_lifetime_ms * MILLISECOND)
-        self.coherence_ns = self.scale(spec.memory_coherence_ms * MILLISECOND)
+        self.lifetime_ns = min(self.scale(spec.pair_lifetime_ms * MILLISECOND), _MAX_LIFETIME_NS)
+        self.coherence_ns = min(max(1, self.scale(spec.memory_coherence_ms * MILLISECOND)), _MAX_COHERENCE_NS)
         self.processors = self._build_processors()
         self.has_qubit_noise = any(any(processor.noise) for processor in self.processors)
         self.links = self._build_links()
@@ -162,6 +177,9 @@ class Testbed:
         """Return the declared time of a message from one processor through a coordinator to another."""
         return self.processors[source].one_way_delay_ns + self.processors[destination].one_way_delay_ns
 
+    def _scale_delay(self, duration_ns: float) -> int:
+        return min(self.scale(duration_ns), _MAX_DELAY_NS)
+
     def _build_processors(self) -> list[ProcessorSpec]:
         spec = self.spec
         low, high = spec.coordinator_round_trip_ms
@@ -177,10 +195,10 @@ class Testbed:
                 ProcessorSpec(
                     values["communication_qubits"],
                     values["data_qubits"],
-                    self.scale(values["coordinator_round_trip_ms"] * MILLISECOND / 2),
+                    self._scale_delay(values["coordinator_round_trip_ms"] * MILLISECOND / 2),
                     values["swap_success_probability"],
-                    self.scale(values["gate_duration_us"] * MICROSECOND),
-                    self.scale(values["measurement_duration_us"] * MICROSECOND),
+                    self._scale_delay(values["gate_duration_us"] * MICROSECOND),
+                    self._scale_delay(values["measurement_duration_us"] * MICROSECOND),
                     self._build_noise(values),
                 )
             )
@@ -197,17 +215,32 @@ class Testbed:
         links = []
         for ends in self.spec.links:
             values = msgspec.structs.asdict(self.spec) | msgspec.to_builtins(overrides.get(frozenset(ends), {}))
+            period_ns, probability = _round_attempt_period(
+                values["attempt_period_us"] * MICROSECOND * self.spec.time_scale, values["success_probability"]
+            )
             links.append(
                 LinkSpec(
                     (min(ends), max(ends)),
-                    self.scale(values["link_delay_us"] * MICROSECOND),
-                    max(1, self.scale(values["attempt_period_us"] * MICROSECOND)),
-                    values["success_probability"],
+                    self._scale_delay(values["link_delay_us"] * MICROSECOND),
+                    period_ns,
+                    min(probability, 1.0),
                     values["memory_loss_probability"],
                     values["initial_fidelity"],
+                    is_rate_capped=probability > 1 + _PERIOD_TOLERANCE,
                 )
             )
         return links
+
+
+def _round_attempt_period(declared_ns: float, success_probability: float) -> tuple[int, float]:
+    """Return a positive integer period in ns, and the mean number of pairs in it at the declared rate."""
+    period_ns = max(1, round(declared_ns))
+    if math.isclose(period_ns, declared_ns, rel_tol=_PERIOD_TOLERANCE):
+        return period_ns, success_probability
+    pairs_per_ns = success_probability / declared_ns if declared_ns else math.inf
+    if period_ns * pairs_per_ns > 1:
+        period_ns = max(1, math.floor(declared_ns))
+    return period_ns, period_ns * pairs_per_ns
 
 
 BUILT_IN_TESTBEDS = {

@@ -55,6 +55,11 @@ def validate_testbed(spec: TestbedSpec, location: str = "testbed") -> None:
         if processor.noise.relaxation_rate > 2 * processor.noise.decoherence_rate * (1 + 1e-9):
             raise InvalidInputError(f"{location}: t2_ms of processor {index} exceeds twice its t1_ms")
     for link in testbed.links:
+        if link.is_rate_capped:
+            raise InvalidInputError(
+                f"{location}: link {list(link.ends)} has a mean generation time below the clock resolution of 1 ns; "
+                "increase attempt_period_us or time_scale"
+            )
         if link.mean_generation_ns > MAX_GENERATION_NS:
             raise InvalidInputError(
                 f"{location}: link {list(link.ends)} has a mean generation time above {MAX_GENERATION_NS / 1e9:g} s"
