@@ -8,6 +8,8 @@ from qlease.model.node import SECOND
 
 # At ten pings per second, a loss of 1% in each direction affects four of a relay's pings within this time.
 LOSS_WINDOW_NS: Final = 20 * SECOND
+# A relay that stays overdue for this share of the window is down.
+_OUTAGE_WINDOW_SHARE: Final = 0.25
 
 
 class LossMonitor:
@@ -21,6 +23,7 @@ class LossMonitor:
         self._window_ns = window_ns
         self._loss_times_ns: dict[str, deque[int]] = {relay: deque() for relay in relays}
         self._overdue_relays: Set[str] = frozenset()
+        self._outage_cutoff_ns = 0
 
     @property
     def is_suspicious(self) -> bool:
@@ -29,6 +32,7 @@ class LossMonitor:
 
     def record_overdue_relays(self, relays: Set[str], now_ns: int) -> None:
         new_relays, self._overdue_relays = relays - self._overdue_relays, relays
+        self._outage_cutoff_ns = now_ns - round(_OUTAGE_WINDOW_SHARE * self._window_ns)
         for relay, times_ns in self._loss_times_ns.items():
             if relay in new_relays and len(new_relays) < len(self._loss_times_ns):
                 times_ns.append(now_ns)
@@ -36,6 +40,10 @@ class LossMonitor:
                 times_ns.popleft()
 
     def count_losses(self) -> int:
-        """Return the recent losses on the best path. A relay that has been overdue throughout is no path."""
+        """Return the recent losses on the best path. A relay that is down is no path."""
         items = self._loss_times_ns.items()
-        return min((len(times) for relay, times in items if times or relay not in self._overdue_relays), default=0)
+        return min((len(times) for relay, times in items if not self._is_down(relay)), default=0)
+
+    def _is_down(self, relay: str) -> bool:
+        times_ns = self._loss_times_ns[relay]
+        return relay in self._overdue_relays and (not times_ns or times_ns[-1] < self._outage_cutoff_ns)
