@@ -15,13 +15,14 @@ from qlease.client.sources import CircuitInput
 from qlease.client.submissions import Bindings, SubmissionOptions, build_batch_submission, build_submission
 from qlease.cluster.options import ClusterOptions, build_local_config
 from qlease.compiler.pipeline import compile_batch
-from qlease.model.batch import BatchStatus, build_batch_status
+from qlease.model.batch import MAX_PROGRAMS, BatchStatus, build_batch_status
+from qlease.model.catalog_api import AdmitBatch, BatchMember
 from qlease.model.node import SECOND
-from qlease.model.program import FINAL_STATES, ProgramStatus, Submission
+from qlease.model.program import FINAL_STATES, CompiledProgram, ProgramStatus, Submission, derive_program_id
 from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec
 from qlease.model.testbed_file import load_testbed
-from qlease.verify.simulated_cluster import SimulatedCluster
+from qlease.verify.simulated_cluster import READ_TIMEOUT_NS, SimulatedCluster
 from qlease.verify.simulated_job import SimulatedJob
 
 TestbedInput = str | os.PathLike[str] | TestbedSpec
@@ -30,6 +31,7 @@ TestbedInput = str | os.PathLike[str] | TestbedSpec
 WARM_UP_NS = SECOND
 # The shards are those of an embedded cluster on this many cores, so that it does not depend on the machine.
 _SIMULATED_CORE_COUNT = 11
+_USER_NAME = "researcher"
 
 
 class VirtualJob(ProgramHandle):
@@ -132,8 +134,11 @@ class VirtualCluster(Runner):
         **options: Unpack[SubmissionOptions],
     ) -> VirtualBatch:
         submission, cluster = self._prepare_run(build_batch_submission(circuit, bindings, **options))
-        for program in compile_batch(submission, cluster.testbed, corrections=cluster.layout.settings.correction_mode):
-            cluster.submit(program)
+        settings = cluster.layout.settings
+        max_count = max(1, min(MAX_PROGRAMS, settings.max_running_programs + settings.max_queued_programs // 2))
+        programs = compile_batch(submission, cluster.testbed, max_count, settings.correction_mode)
+        timeout_ns = max(READ_TIMEOUT_NS, cluster.testbed.scale(READ_TIMEOUT_NS))
+        cluster.client.run_task(_submit_programs(cluster, programs), timeout_ns)
         self._finish_run(cluster)
         return VirtualBatch(cluster, submission)
 
@@ -148,6 +153,18 @@ class VirtualCluster(Runner):
                 raise job.refusal
             if job.status is None or job.status.state not in FINAL_STATES:
                 raise TimeoutError(f"the program is unfinished after timeout_s={self._timeout_s:g} of virtual time")
+
+
+async def _submit_programs(cluster: SimulatedCluster, programs: list[CompiledProgram]) -> None:
+    """Admit all of `programs` or none, under the IDs that `cluster` gives its first jobs, and then submit them."""
+    demands = list(dict.fromkeys(program.demand for program in programs))
+    members = [
+        BatchMember(derive_program_id(_USER_NAME, str(index)), demands.index(program.demand), memory_bytes=0)
+        for index, program in enumerate(programs)
+    ]
+    await cluster.client.call(cluster.groups[0], AdmitBatch(members, _USER_NAME, demands), type(None))
+    for program in programs:
+        cluster.submit(program, _USER_NAME)
 
 
 def simulate_program(
