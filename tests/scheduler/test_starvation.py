@@ -87,3 +87,47 @@ def test_link_hold_refuses_only_the_deadlines_that_would_extend_the_wait():
         scheduler.admit_program("carol", replace(tight, deadline_s=5.0))
     run_for(scheduler, 5.25)
     assert scheduler.admit_program("carol", replace(tight, deadline_s=5.0)).is_running
+
+
+@pytest.mark.parametrize("duration_s", [0.01, 10])
+@pytest.mark.parametrize(("held_counts", "qubit_count"), [([9], 8), ([2] * 8, 1)], ids=["one holder", "eight holders"])
+def test_long_program_yields_data_qubits_to_a_user_who_needs_fewer(held_counts, qubit_count, duration_s):
+    scheduler = Scheduler(build_line_spec(2, data_qubits=16))
+    holders = [
+        scheduler.admit_program(f"user-{index}", build_idle_demand(10_000, (0,), count))
+        for index, count in enumerate(held_counts)
+    ]
+    program = scheduler.admit_program("bob", build_idle_demand(duration_s, (0,), qubit_count))
+    assert not program.is_running
+    run_for(scheduler, 0.5 if duration_s < 1 else 15)
+    assert program.is_running and not program.preemption_count
+    scheduler.finish_programs(program)
+    assert all(holder.is_running for holder in holders)
+    assert sum(holder.preemption_count for holder in holders) == 1
+
+
+def test_long_programs_of_two_users_yield_to_one_program():
+    scheduler = Scheduler(build_line_spec(2, data_qubits=16))
+    for index in range(2):
+        scheduler.admit_program(f"user-{index}", build_idle_demand(10_000, (index,), 16))
+    program = scheduler.admit_program("bob", build_idle_demand(0.01, (0, 1), 1))
+    run_for(scheduler, 0.5)
+    assert program.is_running
+
+
+@pytest.mark.parametrize(("holder_s", "claimant_s"), [(20, 0.01), (10_000, 5000)])
+def test_slightly_larger_holder_continues_if_it_ends_soon_or_the_claimant_is_long(holder_s, claimant_s):
+    scheduler = Scheduler(build_line_spec(2, data_qubits=16))
+    holder = scheduler.admit_program("ada", build_idle_demand(holder_s, (0,), 9))
+    scheduler.admit_program("bob", build_idle_demand(claimant_s, (0,), 8))
+    run_for(scheduler, 15)
+    assert not holder.preemption_count
+
+
+@pytest.mark.xfail(reason="only a user who holds more data qubits is preempted", raises=AssertionError, strict=True)
+def test_short_program_starts_although_a_long_one_holds_fewer_data_qubits_than_it_needs():
+    scheduler = Scheduler(build_line_spec(2, data_qubits=16))
+    scheduler.admit_program("ada", build_idle_demand(10_000, (0,), 8))
+    program = scheduler.admit_program("bob", build_idle_demand(0.01, (0,), 9))
+    run_for(scheduler, 100)
+    assert program.has_started
