@@ -41,3 +41,6 @@ original gate, the export gets equal input in both cases, so it runs the gates. 
 For the same reason, some refusals are false. A vector that the user computed with `Statevector` is taken as written. The sum of errors counts a `while_loop` once.
 
 **Tests.** `tests/client/test_qiskit_ambiguity.py`, with the seeded `test_amplification_is_exact_or_refused`, and the refusals and expected failures in `tests/client/test_qiskit_matrices.py`.
+
+A single `cx` can cause the refusal (`test_distribution_followed_by_one_cx_is_accepted`, an expected failure). Accepting gates that connect fewer qubits than the state has would be unsound:
+the transpiled inverse of 51 of 154 wrongly synthesized product states connects only some of their qubits, with as few as 4 `cx` for 5 qubits.

@@ -10,6 +10,6 @@
 
 **Failed attempt.** An evolution's cached `definition` is outdated after a change of its `synthesis`, so the stage calls the synthesis.
 
-**Cost.** The expansion uses no ancillas, and its `cx` count as [possibly derived](bug-derived-gates-beside-a-replaced-gate.md). An annotated operation with a matrix keeps the symptoms, and so does a fractional power with unbound parameters.
+**Cost.** The expansion uses no ancillas and drops an evolution's barriers. Its `cx` count as [possibly derived](bug-derived-gates-beside-a-replaced-gate.md). An annotated operation with a matrix keeps the symptoms, and so does a fractional power with unbound parameters.
 
 **Tests.** `tests/client/test_qiskit_translation.py`, with two expected failures.

@@ -103,3 +103,12 @@ def test_annotated_evolution_uses_its_synthesis_instead_of_a_cached_definition()
     gate.definition, gate.synthesis = TROTTER_STEP.definition, SuzukiTrotter(reps=2)
     transpiled = transpile_for_backend(build_circuit(build_circuit(gate).to_gate().inverse(annotated=True)))
     assert Operator(transpiled).equiv(gate.synthesis.synthesize(gate).inverse())
+
+
+def test_annotated_control_of_an_evolution_with_barriers():
+    actual, expected = (
+        PauliEvolutionGate(TROTTER_STEP.operator, 0.7, synthesis=SuzukiTrotter(reps=2, insert_barriers=has_barriers))
+        for has_barriers in (True, False)
+    )
+    transpiled = transpile_for_backend(build_circuit(build_circuit(actual).to_gate().control(1, annotated=True)))
+    assert Operator(transpiled).equiv(expected.definition.control(1, annotated=False))

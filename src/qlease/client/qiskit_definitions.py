@@ -31,6 +31,7 @@ from qiskit.circuit.library import (
 )
 from qiskit.quantum_info import Operator, SparseObservable, SparsePauliOp
 from qiskit.synthesis import LieTrotter, MatrixExponential
+from qiskit.transpiler.passes import RemoveBarriers
 
 from qlease.client.qiskit_base_gates import find_base_bindings, redefine_base_gate
 from qlease.client.qiskit_blocks import append_circuit
@@ -80,7 +81,8 @@ def _inline_circuit(
                 if tracker.allows_trotter_step:
                     # A fractional power would otherwise use the gate's matrix, the exact exponential.
                     steps = _inline_circuit(operation.synthesis.synthesize(operation), tracker)
-                    append_circuit(result, steps, instruction.qubits, ())
+                    # Qiskit cannot add a control to a barrier.
+                    append_circuit(result, RemoveBarriers()(steps), instruction.qubits, ())
                     continue
             instruction = instruction.replace(operation=operation)
         result.append(instruction, copy=False)
