@@ -94,6 +94,41 @@ def test_id_of_a_batch_opens_the_whole_batch(gateway, page):
     assert download_text(page, PROGRAM_ID, "counts.csv") == 'point,outcome,count\n0,"0",4\n1,"1",4\n'
 
 
+def test_batch_larger_than_a_string_opens_and_downloads(gateway, page):
+    """The page's limit for JSON text is lowered from 512 MiB to 6 MB, and the batch has 10 MB."""
+    page.add_init_script(
+        """const parse = JSON.parse;
+        JSON.parse = (text) => {
+          if (text.length > 6e6) throw new RangeError("Invalid string length");
+          return parse(text);
+        };"""
+    )
+    outcomes = [f"{point:0100000b}" for point in range(100)]
+    tables = [{outcome: 1} for outcome in outcomes]
+    for index, first in enumerate((0, 50)):
+        fields = {"points": PointRange(first, 50, 100), "point_counts": tables[first : first + 50], **COMPLETED}
+        gateway.cluster.add_program(derive_member_id(PROGRAM_ID, index), name='é},],"counts":[', **fields)
+    page.goto(f"{gateway.url}/#token=alice-token")
+    expect(page.locator("#health")).to_have_text("Healthy")
+    page.goto(f"{gateway.url}/#program={PROGRAM_ID}")
+    expect(page.locator("#details")).to_contain_text("100 in 2 programs")
+    rows = download_text(page, PROGRAM_ID, "counts.csv").splitlines()
+    assert rows[1:] == [f'{point},"{outcome}",1' for point, outcome in enumerate(outcomes)]
+    assert json.loads(download_text(page, PROGRAM_ID, "batch.json"))["counts"] == tables
+
+
+def test_opening_and_polling_a_batch_share_one_request(gateway, page):
+    events = []
+    page.route("**/v1/batches/*", lambda route: None)
+    page.on("request", lambda request: "/v1/batches/" in request.url and events.append("sent"))
+    page.on("requestfailed", lambda request: "/v1/batches/" in request.url and events.append("timeout"))
+    page.goto(f"{gateway.url}/#token=alice-token")
+    expect(page.locator("#health")).to_have_text("Healthy")
+    with page.expect_event("requestfailed", lambda request: "/v1/batches/" in request.url):
+        page.goto(f"{gateway.url}/#program={PROGRAM_ID}")
+    assert events[:2] == ["sent", "timeout"]
+
+
 def test_deleted_program_does_not_open_again(gateway, page):
     gateway.cluster.add_program(PROGRAM_ID, **COMPLETED)
     page.goto(f"{gateway.url}/#token=alice-token")

@@ -1,5 +1,6 @@
 // The facts, counts and downloads of a subject: a program, or a batch, which alone has `programs`.
 
+import { buildBlob, parseBatch, readSegments } from "./blobs.js";
 import { createHtml, createMeter, createTable, formatCount, formatPercent, sumValues } from "./dom.js";
 import { createStageBadge, describePoints } from "./programs.js";
 
@@ -7,9 +8,16 @@ const MAX_OUTCOME_COUNT = 32;
 
 export const isFinal = (subject) => !["queued", "running"].includes(subject.state);
 
+/** Returns the batch with only the first point's `counts`. The blob `body` keeps the others for the downloads. */
+async function summarizeBatch(body) {
+  const values = parseBatch(body);
+  const batch = (await values.next()).value;
+  return { ...batch, counts: (await values.next()).value, body };
+}
+
 /** A batch has the ID of its first program, and can outlive it. */
 export async function fetchSubject(id, fetchJson) {
-  const fetchBatch = () => fetchJson(`v1/batches/${id}`);
+  const fetchBatch = () => fetchJson(`v1/batches/${id}`, summarizeBatch);
   try {
     const program = await fetchJson(`v1/programs/${id}`);
     return program.points?.first === 0 ? fetchBatch() : program;
@@ -67,7 +75,7 @@ const getFirstPoint = (subject) => subject.points?.first ?? 0;
 
 const joinSamplingNotes = (subject) => [...new Set((subject.programs ?? [subject]).map((item) => item.sampling_note))].filter(Boolean).join("; ");
 
-/** Returns one table of counts for each point. */
+/** Returns one table of counts for each point of a program, or for the first point of a batch. */
 const listCountTables = (subject) => subject.point_counts ?? [subject.counts ?? []].flat();
 
 const rankOutcomes = (counts) => Object.entries(counts).sort(([a, countA], [b, countB]) => countB - countA || (a < b ? -1 : 1));
@@ -105,29 +113,39 @@ export function createDetails(subject) {
   return [createHtml("dl", {}, ...facts), createHtml("p", { class: "downloads" }, "Download", ...buttons), ...createCounts(subject)];
 }
 
+async function* readCountTables(subject) {
+  if (!subject.programs) return yield* listCountTables(subject);
+  const values = parseBatch(subject.body);
+  await values.next();
+  yield* values;
+}
+
 /** An outcome has only digits and spaces, so only the note needs escaping. */
-function formatCountsCsv(subject) {
+async function* formatCountsCsv(subject) {
   const note = joinSamplingNotes(subject);
   const noteCell = note && `,"${note.replaceAll('"', '""')}"`;
-  const rows = listCountTables(subject).flatMap((counts, index) =>
-    rankOutcomes(counts).map(([outcome, count]) => `${hasPoints(subject) ? `${getFirstPoint(subject) + index},` : ""}"${outcome}",${count}${noteCell}\n`),
-  );
-  return `${hasPoints(subject) ? "point," : ""}outcome,count${note && ",sampling_note"}\n${rows.join("")}`;
+  yield `${hasPoints(subject) ? "point," : ""}outcome,count${note && ",sampling_note"}\n`;
+  let point = getFirstPoint(subject);
+  for await (const counts of readCountTables(subject)) {
+    const pointCell = hasPoints(subject) ? `${point++},` : "";
+    yield rankOutcomes(counts).map(([outcome, count]) => `${pointCell}"${outcome}",${count}${noteCell}\n`).join("");
+  }
 }
 
 /** Returns the blob of a download. A batch has the lines of each program in turn, with its ID as `program`. */
 export async function buildDownload(subject, name, fetchBlob) {
   if (listOutputs(subject).includes(name)) return fetchBlob(`v1/programs/${subject.id}/outputs/${encodeURIComponent(name)}`);
-  if (name === "counts.csv") return new Blob([formatCountsCsv(subject)]);
-  if (name.endsWith(".json")) return new Blob([JSON.stringify(subject)]);
+  if (name === "counts.csv") return buildBlob(formatCountsCsv(subject));
+  if (name.endsWith(".json")) return subject.body ?? new Blob([JSON.stringify(subject)]);
   const fetchLines = ({ id }) => fetchBlob(`v1/programs/${id}/${name.split(".")[0]}`);
   if (!subject.programs) return fetchLines(subject);
   const storedCount = sumValues(subject.programs.map((program) => program.points.count));
   if (storedCount < subject.point_count) throw new Error(`the batch has only ${describeShare(storedCount, subject.point_count)} points`);
   const blobs = [];
   for (const program of subject.programs) {
-    const text = await (await fetchLines(program)).text();
-    blobs.push(new Blob([text.replace(/^\{/gm, `{"program":"${program.id}",`)]));
+    for await (const text of readSegments(await fetchLines(program), "\n")) {
+      blobs.push(new Blob([text.replace(/^\{/gm, `{"program":"${program.id}",`)]));
+    }
   }
   return new Blob(blobs);
 }

@@ -32,14 +32,16 @@ async function requestUrl(url, timeoutMs, { token, signal } = {}) {
     restartTimeout();
     const headers = token ? { Authorization: `Bearer ${token}` } : {};
     const response = await fetch(url, { headers, cache: "no-store", signal: controller.signal });
-    const reader = response.body.getReader();
-    const chunks = [];
-    for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
-      chunks.push(chunk.value);
+    const transform = (chunk, stream) => {
       restartTimeout();
-    }
-    if (response.ok) return new Blob(chunks);
-    const body = await parseJson(new Blob(chunks)).catch(() => null);
+      stream.enqueue(chunk);
+    };
+    // Chromium cannot read a blob of 600 MB that is constructed from an array of chunks, but can one from a stream.
+    const blob = await new Response(response.body.pipeThrough(new TransformStream({ transform }))).blob().catch((error) => {
+      throw controller.signal.reason ?? error;
+    });
+    if (response.ok) return blob;
+    const body = await parseJson(blob).catch(() => null);
     throw new ResponseError(response.status, body?.error?.message ?? `HTTP ${response.status}`);
   } finally {
     clearTimeout(timer);
@@ -87,8 +89,8 @@ export class Gateways {
   }
 
   /** `session` has the `token`, and the `signal` that aborts its requests. */
-  async fetchJson(path, session) {
-    return parseJson(await requestUrl(this.currentUrl + path, REQUEST_TIMEOUT_MS, session));
+  async fetchJson(path, session, parseBody = parseJson) {
+    return parseBody(await requestUrl(this.currentUrl + path, REQUEST_TIMEOUT_MS, session));
   }
 
   /** A download that stalls, breaks or meets an overload starts again, on the gateway that is current then. */

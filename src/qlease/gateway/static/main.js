@@ -31,6 +31,7 @@ const getFilter = () => getElement("program-filter").value.trim();
 class Session {
   history = new History();
   programLists = [];
+  subjectRequests = new Map();
   controller = new AbortController();
   signal = this.controller.signal;
 
@@ -62,8 +63,8 @@ class Session {
     this.render(errorField);
   }
 
-  fetchJson(path) {
-    return gateways.fetchJson(path, this);
+  fetchJson(path, parseBody) {
+    return gateways.fetchJson(path, this, parseBody);
   }
 
   /** Throws unless a gateway answers and `group`, or by default every group, has a leader. */
@@ -99,13 +100,22 @@ class Session {
     this.programLists = await Promise.all(requests);
   }
 
+  /** A click and a poll share one request, because two copies of a large batch can fill the browser's blob storage. */
+  fetchSubject(id) {
+    if (!this.subjectRequests.has(id)) {
+      const request = details.fetchSubject(id, (path, parseBody) => this.fetchJson(path, parseBody));
+      this.subjectRequests.set(id, request.finally(() => this.subjectRequests.delete(id)));
+    }
+    return this.subjectRequests.get(id);
+  }
+
   async refreshDetails() {
     const id = readFragment("program");
     if (id === null || (id === this.details?.id && details.isFinal(this.details))) return;
     if (!programs.PROGRAM_ID_PATTERN.test(id)) throw new ResponseError(404, "a program ID has 24 hexadecimal digits");
     this.requireLeader("catalog");
     try {
-      const subject = await details.fetchSubject(id, (path) => this.fetchJson(path));
+      const subject = await this.fetchSubject(id);
       if (id === readFragment("program")) this.details = subject;
     } catch (error) {
       if (id !== readFragment("program")) return;
