@@ -12,6 +12,8 @@ SEEDS = {
     "a wall-clock jump before a restart of all": 6_003_236,
     "a unanimous election with a slow disk": 6_004_485,
     "a restart of all, after which no replica reaches a worker": 7_010_015,
+    "late pairs, not examined": 8_100_537,
+    "an unlisted pair, not examined": 8_200_024,
 }
 
 
