@@ -1,4 +1,4 @@
-# Long programs kept other users' programs from starting
+# Long programs keep other users' programs from starting (open)
 
 Found by an independent model, testing isolation between users.
 
@@ -7,14 +7,10 @@ So did a Bell circuit behind eight users with one processor each.
 
 **Cause.** Only the largest holder was preempted, and only with a quarter of the used data qubits and twice the claimant's. Duration did not count.
 
-**Fix.** If that frees too few data qubits, programs yield that still need `max_backlog_s` and four times the claimant's time.
-Their users must hold more per weight than the claimant would, so they cannot preempt it in turn. Both cases complete on real processes.
+**Failed attempts.** Waiving the thresholds for the largest holder alone left the Bell circuit queued. Then programs yielded if they still needed `max_backlog_s` and four times the claimant's time,
+and their users held more than the claimant would. Both cases completed, but an independent model showed a worse one, so that was undone: a program of 50 s yielded to one of 1 s, and then waited behind a queued one of 10 hours.
 
-**Failed attempt.** Waiving the thresholds for the largest holder alone left the Bell circuit queued, although one holder could yield.
+A fix must let such a victim keep its precedence. It must also judge the remaining time by the critical path, because the share of operations makes a long program look nearly finished after a wide first layer.
+The estimate's `queue_wait_s` does not allow for preemption.
 
-**Cost.** Such programs are now suspended more often, and repeat the step in progress each time.
-
-**Open.** A program waits for long programs whose users each hold no more than it needs. Preempting those would let a user with wide
-programs roll back every smaller user. The estimate's `queue_wait_s` does not allow for preemption.
-
-**Tests.** `test_long_program*` and the expected failure in `tests/scheduler/test_starvation.py`.
+**Tests.** The expected failures in `tests/scheduler/test_starvation.py`.

@@ -7,7 +7,7 @@ import pytest
 from qlease.gateway.authentication import Authenticator
 from qlease.gateway.backend import Backend
 from qlease.gateway.options import GatewayLimits
-from qlease.model.catalog_api import GetCredentials
+from qlease.model.catalog_api import GetCredentials, User
 from qlease.model.errors import AuthenticationError, UnavailableError
 from qlease.model.layout import Layout
 from qlease.model.ledger_api import GetMinCredentialVersions, ListPrograms
@@ -95,6 +95,15 @@ def test_read_that_outlasts_its_token_returns_nothing(gateway):
 
     gateway.cluster.interceptors[ListPrograms] = revoke_token
     assert gateway.alice.get("/v1/programs").status_code == 401
+
+
+def test_read_that_outlasts_its_admin_role_returns_nothing(gateway):
+    async def demote_admin(request):
+        gateway.cluster.users["admin"] = User("admin")
+        await asyncio.sleep(GatewayLimits().token_refresh_s + 0.05)
+
+    gateway.cluster.interceptors[ListPrograms] = demote_admin
+    assert gateway.admin.get("/v1/programs").status_code == 503
 
 
 def test_grace_period_ends():

@@ -37,6 +37,12 @@ def test_operation_waits_for_its_qubits_and_measured_bits_only():
     assert end_times_ms == pytest.approx([100, 100, 0, 100, 30, 100], abs=2)
 
 
+def test_qubit_that_finishes_an_execution_early_waits_in_the_next():
+    program = compile_source("qubit q; qubit a; x q; cx q, a; delay[100ms] a; bit c = measure a;", executions=10)
+    end_times_ms = np.frombuffer(forecast_job(program, TESTBED).executed_times_ns, np.int64) / MILLISECOND
+    assert end_times_ms == pytest.approx([0, 100, 200, 200], abs=2)
+
+
 @pytest.mark.xfail(reason="the choice of exact relaxation ignores deadline_s", raises=AssertionError, strict=True)
 def test_plan_fits_a_deadline_that_twirled_sampling_can_meet():
     statements = "qubit[200] q; qubit a; x q; for int i in [0:199] delay[100ms] q[i]; cx q, a; bit c = measure a;"

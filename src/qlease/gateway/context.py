@@ -28,6 +28,7 @@ from qlease.model.errors import (
     InvalidInputError,
     NotFoundError,
     PermissionDeniedError,
+    UnavailableError,
 )
 from qlease.model.layout import Layout
 from qlease.model.program import FIRST_ATTEMPT_HEADER
@@ -160,10 +161,13 @@ class Call:
         return decode_body(await self.read_body(self.gateway.limits.max_body_bytes), body_type)
 
     async def revalidate(self) -> None:
-        """Raise if the client has disconnected or its token was revoked since the request began."""
+        """Raise if the client has disconnected or lost its token or its admin role since the request began."""
         if self.request.transport is None:
             raise ConnectionResetError("the client disconnected")
-        self.identity = await self.gateway.authenticator.authenticate(self.request.headers.get(hdrs.AUTHORIZATION))
+        identity = await self.gateway.authenticator.authenticate(self.request.headers.get(hdrs.AUTHORIZATION))
+        if self.user.role == "admin" and identity.user.role != "admin":
+            raise UnavailableError(f"user {self.user.name} lost the admin role during this request; send it again")
+        self.identity = identity
 
 
 def _is_first_attempt(request: web.Request) -> bool:

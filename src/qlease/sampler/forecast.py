@@ -50,7 +50,7 @@ def forecast_job(program: CompiledProgram, testbed: Testbed) -> SamplingJob:
     durations_ns = _list_durations_ns(program, testbed, processors.tolist(), round(generation_ns + relay_ns))
     return msgspec.structs.replace(
         job,
-        executed_times_ns=_compute_end_times_ns(program.graph, durations_ns).tobytes(),
+        executed_times_ns=_compute_end_times_ns(program.graph, durations_ns, program.executions > 1).tobytes(),
         processors=processors[operation_parts].tobytes(),
         processor_specs=specs,
     )
@@ -68,13 +68,20 @@ def _list_durations_ns(program: CompiledProgram, testbed: Testbed, processors: l
     return durations_ns
 
 
-def _compute_end_times_ns(graph: ProgramGraph, durations_ns: Integers) -> Integers:
-    """Return when each operation of one execution ends, if it starts as soon as its predecessors have ended."""
+def _compute_end_times_ns(graph: ProgramGraph, durations_ns: Integers, is_repeated: bool) -> Integers:
+    """Return when each operation of one execution ends, if it starts as soon as its predecessors have ended.
+
+    If `is_repeated`, that is the second execution, in which each qubit starts when it has finished the first.
+    """
     count = len(durations_ns)
     sources = np.repeat(np.arange(count), np.diff(view_int32(graph.successor_starts)))
     targets = sources + view_int32(graph.successor_steps)
-    sources, targets = sources[targets < count], targets[targets < count]
+    if is_repeated:
+        sources, targets = (np.concatenate([indices, indices + count]) for indices in (sources, targets))
+        durations_ns = np.tile(durations_ns, 2)
+    sources, targets = sources[is_inside := targets < len(durations_ns)], targets[is_inside]
     end_times_ns: list[int] = durations_ns.tolist()
     for source, target, duration_ns in zip(sources.data, targets.data, durations_ns[targets].data, strict=True):
         end_times_ns[target] = max(end_times_ns[target], end_times_ns[source] + duration_ns)
-    return np.array(end_times_ns, dtype=np.int64)
+    last_times_ns = np.array(end_times_ns[-count:], dtype=np.int64)
+    return last_times_ns - int((last_times_ns - durations_ns[:count]).min(initial=max(end_times_ns, default=0)))

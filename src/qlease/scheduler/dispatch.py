@@ -294,9 +294,9 @@ class Dispatcher:
         program, network = claim.program, self.network
         if program.plan is None or program.blocker is None:
             return False
-        free = self._get_free_qubits(program)
-        if not (candidates := self._preemptor.list_candidates(claim, program.blocker, free)):
+        if not (candidates := self._preemptor.list_candidates(claim, program.blocker)):
             return False
+        free = self._get_free_qubits(program)
         if program.blocker.resource != "data qubits" and not describe_qubit_shortage(program.demand, free):
             victims, available = candidates[:1], free
         else:

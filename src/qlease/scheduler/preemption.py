@@ -9,16 +9,12 @@ from typing import NamedTuple
 from qlease.scheduler.deadline_guard import DeadlineGuard
 from qlease.scheduler.footprint import Footprint
 from qlease.scheduler.network import IntArray, Network
-from qlease.scheduler.planner import describe_qubit_shortage
 from qlease.scheduler.table import Blocker, ProgramTable, ScheduledProgram
 
 # A user loses programs only while they hold this share of the resource, and per unit of weight this multiple of what
 # the other user would then hold. So two users never take a resource back and forth.
 MIN_HOLDER_SHARE = 0.25
 MIN_HOLDING_RATIO = 2.0
-# The exception is a long program, which still needs `max_backlog_s` and this multiple of the claimant's time. It yields
-# data qubits whenever its user holds more per unit of weight than the other user would.
-MIN_DURATION_RATIO = 4.0
 # A short program preempts at once, and any other after this wait.
 PREEMPTION_WAIT_S = 2.0
 # The time for which a program runs before it yields to a short program, and to any other.
@@ -41,7 +37,6 @@ class Preemptor:
         self._deadlines = deadlines
         self._table = table
         self._time_scale = network.testbed.spec.time_scale
-        self._max_backlog_s = network.model.settings.max_backlog_s * self._time_scale
 
     def is_due(self, claim: PreemptionClaim) -> bool:
         if claim.now_s < claim.program.next_claim_at_s:
@@ -49,19 +44,13 @@ class Preemptor:
         waited_s = claim.now_s - claim.program.waiting_since_s
         return claim.is_short or waited_s >= PREEMPTION_WAIT_S * self._time_scale
 
-    def list_candidates(
-        self, claim: PreemptionClaim, blocker: Blocker, free_data_qubits: IntArray
-    ) -> list[ScheduledProgram]:
+    def list_candidates(self, claim: PreemptionClaim, blocker: Blocker) -> list[ScheduledProgram]:
         """Return the programs that may yield the resource of `blocker`, in the order in which they do."""
         table, demand, resource = self._table, claim.program.demand, blocker.device
         if blocker.resource == "data qubits":
             processors = list(demand.pinned_processors) if demand.pinned_processors else slice(None)
             holdings = {user: float(load.data_qubits[processors].sum()) for user, load in table.user_loads.items()}
-            programs = self._list_programs_of_holder(claim, holdings, sum(demand.qubit_counts), lambda footprint: True)
-            free = add_data_qubits(free_data_qubits, programs)
-            if programs and not describe_qubit_shortage(demand, free):
-                return programs
-            return list(dict.fromkeys(programs + self._list_long_programs(claim, holdings)))
+            return self._list_programs_of_holder(claim, holdings, sum(demand.qubit_counts), lambda footprint: True)
         if resource is None:
             return self._list_programs_of_holder(claim, dict(table.running_counts), 1, lambda footprint: True)
         holdings = {user: float(load.program_counts[resource]) for user, load in table.user_loads.items()}
@@ -85,22 +74,7 @@ class Preemptor:
             and is_user(program.plan.footprint)
             and self._is_preemptible(program, claim)
         ]
-        return sorted(programs, key=_rank_candidate)
-
-    def _list_long_programs(self, claim: PreemptionClaim, holdings: dict[str, float]) -> list[ScheduledProgram]:
-        get_user, claimant = self._table.get_user, claim.program.user
-        claimed = (holdings.get(claimant, 0) + sum(claim.program.demand.qubit_counts)) / get_user(claimant).weight
-        if not (holders := {user for user, count in holdings.items() if count / get_user(user).weight > claimed}):
-            return []
-        min_remaining_s = max(self._max_backlog_s, MIN_DURATION_RATIO * claim.program.remaining_s)
-        programs = [
-            program
-            for program in self._table.list_running()
-            if program.user in holders
-            and program.remaining_s > min_remaining_s
-            and self._is_preemptible(program, claim)
-        ]
-        return sorted(programs, key=_rank_candidate)
+        return sorted(programs, key=lambda program: (program.demand.deadline_s is not None, -program.admitted_at_s))
 
     def _is_preemptible(self, program: ScheduledProgram, claim: PreemptionClaim) -> bool:
         if program.is_repeating_step(claim.now_s):
@@ -108,10 +82,6 @@ class Preemptor:
         since_s = program.started_at_s if claim.is_short else program.slice_started_at_s
         slice_s = get_time_slice_s(claim.is_short) * self._time_scale
         return claim.now_s - since_s >= slice_s and self._deadlines.can_suspend(program, claim.program, slice_s)
-
-
-def _rank_candidate(program: ScheduledProgram) -> tuple[bool, float]:
-    return program.demand.deadline_s is not None, -program.admitted_at_s
 
 
 def get_time_slice_s(is_claimant_short: bool) -> float:
