@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from qlease.compiler.pipeline import compile_submission
+from qlease.compiler.pipeline import _compile_point, compile_submission
 from qlease.model import testbed as testbeds
 from qlease.model.node import MILLISECOND
 from qlease.model.program import Submission
@@ -37,8 +37,12 @@ def test_operation_waits_for_its_qubits_and_measured_bits_only():
     assert end_times_ms == pytest.approx([100, 100, 0, 100, 30, 100], abs=2)
 
 
-def test_qubit_that_finishes_an_execution_early_waits_in_the_next():
-    program = compile_source("qubit q; qubit a; x q; cx q, a; delay[100ms] a; bit c = measure a;", executions=10)
+@pytest.mark.parametrize(
+    ("gate", "options"), [("x", {"executions": 10}), ("input float t; rx(t)", {"bindings": {"t": (1.0, 2.0, 3.0)}})]
+)
+def test_qubit_that_finishes_an_execution_early_waits_in_the_next(gate, options):
+    source = f"{QASM3} qubit q; qubit a; {gate} q; cx q, a; delay[100ms] a; bit c = measure a;"
+    program = _compile_point(Submission(source, processor_count=1, **options), TESTBED, "frame")
     end_times_ms = np.frombuffer(forecast_job(program, TESTBED).executed_times_ns, np.int64) / MILLISECOND
     assert end_times_ms == pytest.approx([0, 100, 200, 200], abs=2)
 
