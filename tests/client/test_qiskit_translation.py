@@ -4,7 +4,7 @@ import io
 
 import pytest
 from qiskit import QuantumCircuit, qasm3, qpy, transpile
-from qiskit.circuit import Parameter
+from qiskit.circuit import AnnotatedOperation, Parameter, PowerModifier
 from qiskit.circuit.library import PauliEvolutionGate, RXXGate, UnitaryGate, real_amplitudes
 from qiskit.quantum_info import Operator, SparsePauliOp
 from qiskit.synthesis import SuzukiTrotter
@@ -33,6 +33,12 @@ def build_circuit(*operations):
 
 def transpile_for_backend(circuit, optimization_level=2):
     return transpile(circuit, QleaseBackend(testbed="small"), optimization_level=optimization_level)
+
+
+def test_root_of_an_evolution_follows_its_synthesis_without_transpile():
+    gate = PauliEvolutionGate(SparsePauliOp(["XX", "ZI"], [0.9, 0.8]), 2.5, synthesis=SuzukiTrotter(reps=2))
+    exported = qasm3.loads(export_circuit(build_circuit(AnnotatedOperation(gate, PowerModifier(0.5)))))
+    assert Operator(exported).equiv(Operator(gate.definition).power(0.5))
 
 
 @pytest.mark.filterwarnings("ignore:Providing `coupling_map`")

@@ -158,8 +158,8 @@ def test_audit_finds_an_end_that_ignores_the_delay_of_an_offer(monkeypatch):
         cluster.run_until_done(60 * SECOND)
         return [violation.promise for violation in auditor.audit_after_recovery().violations]
 
-    # A run delays only 3 to 13 offers, and the defect does not show in each of them.
-    assert any("timing" in list_violated_promises(seed) for seed in range(3))
+    # Seed 0 uses no delayed offer before its herald, so the defect has no effect there.
+    assert all("timing" in list_violated_promises(seed) for seed in (1, 2))
 
 
 def test_audit_finds_a_generator_that_reports_no_offered_pair(monkeypatch):

@@ -176,7 +176,9 @@ def _inline_annotated_operation(operation: AnnotatedOperation, tracker: Expansio
             and modifier.power % 1
             and not _inline_operation(base_operation, ExpansionTracker()).parameters
         ):
-            matrix = Operator(AnnotatedOperation(base_operation, modifiers))
+            # An evolution's own matrix is the exact exponential, whatever its synthesis is.
+            synthesized = _inline_base_operation(base_operation, ExpansionTracker(allows_trotter_step=True))
+            matrix = Operator(AnnotatedOperation(synthesized, modifiers))
             base_operation, modifiers = _inline_base_operation(UnitaryGate(matrix), tracker), []
     return AnnotatedOperation(base_operation, modifiers)
 
