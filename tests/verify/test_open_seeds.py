@@ -14,6 +14,7 @@ SEEDS = {
     "a restart of all, after which no replica reaches a worker": 7_010_015,
     "late pairs, not examined": 8_100_537,
     "an unlisted pair, not examined": 8_200_024,
+    "unlisted pairs after a kill, not examined": 9_000_460,
 }
 
 
