@@ -11,9 +11,6 @@ times of their last commits. Choosing the later commit automatically was rejecte
 A history that has only its leader's first, empty entry is not known to be committed after a reboot, so the abandoned one can still win against it. It has acknowledged nothing.
 
 One run of the test showed a second cause. A commit is stored only with the next entry of the same process, so an idle catalog that had only rebooted knew of no commit after the fork, and won the election with its higher term.
-A candidate whose last entry has a later term than a committed entry, but no higher index or an earlier time, is now of another history too.
-
-**Still open.** Such a candidate is not recognized if its last entry has a later term, index and time than all that the current history has committed; see the expected failure in `tests/consensus/test_forked_history.py`.
-The request would need the starts of its uncommitted terms.
+A candidate whose last entry has a later term than a committed entry that it lacks is now of another history too; see also [uncommitted entries](bug-abandoned-uncommitted-entries.md).
 
 Test: `test_second_forced_recovery_refuses_beside_a_replica_of_the_abandoned_history`.

@@ -1,12 +1,12 @@
 """A restore or a forced recovery abandons a history, of which a replica may return later."""
 
+import contextlib
 from unittest.mock import patch
 
 import pytest
 
-from qlease.consensus.encoding import StorageError
-from qlease.consensus.messages import VoteRequest
-from qlease.model.node import Kind, encode_payload
+from qlease.consensus.encoding import ForeignHistoryError, StorageError
+from qlease.consensus.messages import Append, VoteRequest
 from tests.consensus.harness import Group
 
 
@@ -82,24 +82,52 @@ def test_replica_from_before_the_backup_catches_up():
     assert command in group["c"].machine.commands
 
 
-NEWER_ABANDONED_LOG = pytest.mark.xfail(
-    reason="its request equals that of a candidate of this history", raises=AssertionError, strict=True
-)
+def write_uncommitted_entries(group, restart_count, entry_count):
+    """Let `a` lead `restart_count` terms without a commit, and store `entry_count` entries in the last."""
+    group.drop_filter = lambda sender, _, message: isinstance(message, Append)
+    for _ in range(restart_count):
+        group.crash()
+        log = group.start()["a"].replica.log
+        group.wait_until(lambda log=log, index=log.last_index: log.durable_index > index)
+    for _ in range(entry_count):
+        log.append(log.get_entry(log.last_index))
+    group["a"].run(log.write)
+    group.run_for(20)
+    group.crash()
+    group.drop_filter = lambda *_: False
 
 
-@pytest.mark.parametrize(
-    ("index_offset", "time_offset_ns"), [(-1, 1), (0, 1), (1, -1), pytest.param(1, 1, marks=NEWER_ABANDONED_LOG)]
-)
-def test_abandoned_candidate_is_recognized_although_it_has_stored_no_later_commit(index_offset, time_offset_ns):
-    group = Group(3).start()
-    group.commit()
+@pytest.mark.parametrize("is_cold_start", [False, True])
+@pytest.mark.parametrize("is_abandoned_log_newer", [False, True])
+@pytest.mark.parametrize(("abandoned_term_count", "new_term_count"), [(1, 1), (3, 1), (1, 3), (3, 2)])
+@pytest.mark.parametrize("entry_count", [2, 50])
+def test_abandoned_log_without_a_later_commit_changes_nothing(
+    entry_count, abandoned_term_count, new_term_count, is_abandoned_log_newer, is_cold_start
+):
+    group = Group(3, preferred_leader="a").start()
+    group.commit(2)
     group.wait_for_convergence()
-    shared_history = group["a"].replica.history.summarize()
-    group.commit(5)
-    group.run_for(200)
-    replica = group["b"].replica
-    term, index = replica.term + 2, replica.log.commit_index + index_offset
-    time_ns = replica.history.summarize().commit_time_ns + time_offset_ns
-    request = VoteRequest(term, 1, True, False, term, index, False, shared_history, time_ns)
-    replica.handle_message("a", encode_payload(Kind.CONSENSUS, request))
-    assert replica.list_conflicting_peers() == ["a"]
+    group.crash()
+    backup, branches = group.disks, {}
+    for is_abandoned in (not is_abandoned_log_newer, is_abandoned_log_newer):
+        group.disks, group.leaders = {name: disk.clone() for name, disk in backup.items()}, {}
+        group.run_for(60_000)
+        if is_abandoned:
+            write_uncommitted_entries(group, abandoned_term_count, entry_count)
+        for _ in range(0 if is_abandoned else new_term_count):
+            command = group.start().commit(3)
+            group.wait_for_convergence()
+            group.crash()
+        branches[is_abandoned] = group.disks
+    group.disks, group.leaders = branches[False], {}
+    if is_cold_start:
+        group.start("b", "c")
+    else:
+        group.start().wait_for_convergence()
+        group.crash("a")
+    with contextlib.suppress(ForeignHistoryError):
+        group.start("a", disk=branches[True]["a"]).run_for(3000)
+    group.crash("a")
+    del group.disks["a"]
+    group.start("a").check_final_state()
+    assert command in group["a"].machine.commands

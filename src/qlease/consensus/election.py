@@ -279,7 +279,6 @@ class Election:
             log.last_index,
             overrides_priority,
             member.history.summarize(),
-            log.get_position(log.last_index).time_ns,
         )
         self.grants, self._replied_peers, self._resend_ns = {}, set(), member.environment.read_clock() + self._step_ns
         for peer in member.peers:

@@ -66,12 +66,13 @@ class Vote(msgspec.Struct, frozen=True, array_like=True):
 class TimeGap(msgspec.Struct, frozen=True, array_like=True):
     """The log time between two terms. A wall clock may have caused it, so it proves no passage of time.
 
-    `end_index` is that of the later term's first entry, or 0 if the snapshot's writer did not store it.
+    `end_index` and `end_term` are those of the later term's first entry, or 0 if the snapshot does not store them.
     """
 
     end_ns: int
     duration_ns: int
     end_index: int = 0
+    end_term: int = 0
 
 
 class Position(msgspec.Struct, frozen=True, array_like=True):

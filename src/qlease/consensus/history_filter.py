@@ -4,6 +4,7 @@ import logging
 from typing import Final
 
 from qlease.consensus.encoding import ForeignHistoryError
+from qlease.consensus.history import has_other_uncommitted_entry
 from qlease.consensus.member import Member
 from qlease.consensus.messages import Append, HistoryConflict, Message, VoteRequest
 from qlease.model.node import SECOND
@@ -53,8 +54,9 @@ class HistoryFilter:
         if not isinstance(message, VoteRequest):
             return False
         commit = self._member.log.get_position(self._member.log.commit_index)
-        is_older = message.last_time_ns is not None and message.last_time_ns < commit.time_ns
-        return message.last_term > commit.term and (message.last_index <= commit.index or is_older)
+        return message.last_term > commit.term and (
+            message.last_index <= commit.index or has_other_uncommitted_entry(message.history, commit)
+        )
 
     def _record_conflict(self, sender: str) -> None:
         member, now_ns = self._member, self._member.environment.read_clock()

@@ -3,6 +3,8 @@
 from collections.abc import Collection
 from typing import Final
 
+import msgspec
+
 from qlease.consensus.encoding import TimeGap
 from qlease.consensus.messages import VoteReply
 from qlease.model.node import CLOCK_DRIFT_DIVISOR, SECOND, Environment
@@ -21,7 +23,7 @@ def add_gap(gaps: tuple[TimeGap, ...], gap: TimeGap) -> tuple[TimeGap, ...]:
         return gaps
     index = min(range(MAX_GAP_COUNT), key=lambda index: gaps[index].duration_ns)
     shortest, successor = gaps[index : index + 2]
-    joined = TimeGap(successor.end_ns, shortest.duration_ns + successor.duration_ns, successor.end_index)
+    joined = msgspec.structs.replace(successor, duration_ns=shortest.duration_ns + successor.duration_ns)
     return (*gaps[:index], joined, *gaps[index + 2 :])
 
 

@@ -14,11 +14,12 @@ class Message(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class History(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """The sender's last committed entry. `term_starts` encodes the index and time of some first entries of terms."""
+    """The sender's last committed entry. `term_starts` encodes the positions of some first entries of terms."""
 
     commit_index: int = 0
     commit_time_ns: int = 0
     term_starts: bytes = b""
+    commit_term: int = 0
 
 
 class VoteRequest(Message, frozen=True, tag=0):
@@ -34,7 +35,6 @@ class VoteRequest(Message, frozen=True, tag=0):
     last_index: int
     overrides_priority: bool = False
     history: History = History()
-    last_time_ns: int | None = None
 
 
 class VoteReply(Message, frozen=True, tag=1):

@@ -88,7 +88,8 @@ class Applier:
     def _complete_commands(self, index: int, entry: Entry) -> list[bytes]:
         if entry.term != self._term:
             self._term, self._fragments = entry.term, []
-            self.time_gaps = add_gap(self.time_gaps, TimeGap(entry.time_ns, entry.time_ns - self._time_ns, index))
+            gap = TimeGap(entry.time_ns, entry.time_ns - self._time_ns, index, entry.term)
+            self.time_gaps = add_gap(self.time_gaps, gap)
         self._time_ns = entry.time_ns
         commands = entry.commands[:-1] if entry.is_partial else entry.commands
         if commands and self._fragments:
