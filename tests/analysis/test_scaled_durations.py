@@ -56,7 +56,6 @@ def test_saturated_link_with_subnanosecond_attempts_has_the_declared_rate():
     assert len(pairs) / np.ptp(pairs.heralded_at) == pytest.approx(400, rel=0.15)
 
 
-@pytest.mark.xfail(strict=True, raises=OverflowError, reason="journal/bug-logged-report-timeout-overflows.md")
 def test_ledger_applies_a_logged_report_timeout_above_int64(monkeypatch):
     # The magnitude that release 0.5.0 logs for `pair_lifetime_ms = 1e12` with `time_scale = 10000`.
     monkeypatch.setattr(leasing, "StartTerm", lambda _, **fields: StartTerm(10**19, **fields))

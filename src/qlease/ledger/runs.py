@@ -33,6 +33,8 @@ MAX_STARTS_PER_SWEEP = 8
 RESTART_DELAY_DIVISOR = 3
 # A program of at most this many operations is never deferred by the limit on runs.
 MAX_EXEMPT_OPERATION_COUNT = 256
+# Releases up to 0.5.0 logged larger values, whose sum with a lifetime and a timestamp overflows int64.
+_MAX_REPORT_TIMEOUT_US = 2**62
 
 
 class RunController:
@@ -147,7 +149,8 @@ class RunController:
                 self._roll_back(program)
 
     def _set_timeouts(self) -> None:
-        self._report_timeout_us = self._record.report_timeout_us or self._scale_to_us(REPORT_TIMEOUT_NS)
+        report_timeout_us = self._record.report_timeout_us or self._scale_to_us(REPORT_TIMEOUT_NS)
+        self._report_timeout_us = min(report_timeout_us, _MAX_REPORT_TIMEOUT_US)
         self._joiner.attempts.timeout_us = self._testbed.lifetime_ns // 1000 + self._report_timeout_us
         # A leader that starts its term also proposes a `Sweep` with each batch.
         has_sweeps = self._record.report_timeout_us is not None
