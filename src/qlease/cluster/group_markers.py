@@ -18,7 +18,7 @@ from qlease.consensus.file_system import sync_path
 from qlease.transport.client import AsyncRequestClient
 
 MARKER_DIRECTORY: Final = "founded-groups"
-# deploy.yml writes this marker after it has started every coordinator, because all groups then elect leaders.
+# deploy.yml writes this marker once every replica has marked its group on its own host.
 ALL_GROUPS_MARKER: Final = "all"
 POLL_INTERVAL_S: Final = 0.1
 WITNESS_POLL_INTERVAL_S: Final = 1.0

@@ -108,9 +108,29 @@
         enabled: true
         state: started
 
-    # With all coordinators running, every group elects a leader. `cluster init` must then never found one again.
+    # With all coordinators running, every group elects a leader. systemd reports a start even if the process exits.
+    # Running nodes of release 0.5.0 or earlier write no markers, so only a later release's plan can fail here.
+    - name: Wait until the replicas of a new plan have data
+      ansible.builtin.command:
+        argv:
+          - /opt/qlease/bin/python
+          - -m
+          - qlease.cluster.marker_check
+          - /etc/qlease
+          - "{{ inventory_hostname }}"
+          - "{{ qlease_start_timeout_s | default(60) }}"
+      when:
+        - inventory_hostname in groups['coordinators']
+        - groups['coordinators'] is subset(ansible_play_hosts)
+        - (playbook_dir ~ '/founded-groups/all') is not exists
+      register: marker_check
+      changed_when: false
+      failed_when: marker_check.rc != 0 and (playbook_dir ~ '/records-starts') is exists
+
+    # `cluster init` must never found one of these groups again.
     - name: Mark the groups as founded in the plan
-      when: groups['coordinators'] is subset(ansible_play_hosts)
+      when: >-
+        groups['coordinators'] | map('extract', hostvars) | map(attribute='marker_check.rc', default=1) | list is subset([0])
       delegate_to: localhost
       become: false
       run_once: true
