@@ -22,3 +22,6 @@ The readings below come from each seed's terms, leaders and holders of copies. N
 The limit of 1.04 s has room for one timeout and one election. Most of these cases need more steps, or slower ones. Seeds 8100537, 8200024 and 9000460 also break P5, and were not examined.
 
 Test: `tests/verify/test_open_seeds.py`.
+
+Seed 8100537 is late only by its timestamps. A restarted majority took log time from wall clocks that were 1.4 s behind the survivor's estimate, and the survivor then led.
+Its full disk was a wrong guess. Letting followers step their estimates back was not tried, because leases rely on them. Seeds 8200024 and 9000460 have a worker whose heralds are all behind a partition or lost.

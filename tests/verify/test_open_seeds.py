@@ -12,9 +12,9 @@ SEEDS = {
     "a wall-clock jump before a restart of all": 6_003_236,
     "a unanimous election with a slow disk": 6_004_485,
     "a restart of all, after which no replica reaches a worker": 7_010_015,
-    "late pairs, not examined": 8_100_537,
-    "an unlisted pair, not examined": 8_200_024,
-    "unlisted pairs after a kill, not examined": 9_000_460,
+    "a step of log time after a majority restarted with slow wall clocks": 8_100_537,
+    "two workers that a partition cuts off": 8_200_024,
+    "a worker killed with two relays, whose third is cut off": 9_000_460,
 }
 
 
