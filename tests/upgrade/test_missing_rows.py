@@ -85,6 +85,17 @@ def test_listing_is_served_in_chunks_after_the_conversion(history, monkeypatch):
     assert asyncio.run(row_exchange.fetch_row_listing(Client(), "ledger-0-c0")) == listing
 
 
+def delete_row_from_majority(history):
+    """Return the directory and names of the replicas. Only the first has not listed its rows yet."""
+    nodes, names = history.directory / "nodes", history.layout.list_ledger_replicas(0)
+    for coordinator in (0, 1):
+        change_database(history, coordinator, COVER_EVERY_ROW)
+        change_database(history, coordinator, DELETE_OLDEST_PROGRAM)
+    for name in names[1:]:
+        row_exchange.write_row_listing(nodes / name, read_row_listing(nodes / name))
+    return nodes, names
+
+
 @pytest.mark.parametrize("is_running", [False, True], ids=["late peer", "slow peer"])
 def test_replica_waits_for_the_listing_of_the_only_complete_peer(history, is_running):
     """The other peer has started empty if the complete one is late, and lacks the row too if that is only slow."""
@@ -101,12 +112,7 @@ def test_replica_waits_for_the_listing_of_the_only_complete_peer(history, is_run
                 return summarize_log(StoredPositions(nodes / names[1]), "verified", request.indices)
             return row_exchange.read_listing_chunk(nodes / replicas[0], request.offset)
 
-    nodes, names = history.directory / "nodes", history.layout.list_ledger_replicas(0)
-    for coordinator in (0, 1):
-        change_database(history, coordinator, COVER_EVERY_ROW)
-        change_database(history, coordinator, DELETE_OLDEST_PROGRAM)
-    for name in names[1:]:
-        row_exchange.write_row_listing(nodes / name, read_row_listing(nodes / name))
+    nodes, names = delete_row_from_majority(history)
     if not is_running:
         (nodes / names[1] / row_exchange.LISTING_FILE).write_bytes(b"")
     cluster = open_cluster(history.directory)
@@ -225,12 +231,7 @@ def test_replica_waits_for_a_complete_peer_that_is_silent_during_its_conversion(
                 return summarize_log(StoredPositions(nodes / replicas[0]), "verified", request.indices)
             return row_exchange.read_listing_chunk(nodes / replicas[0], request.offset)
 
-    nodes, names = history.directory / "nodes", history.layout.list_ledger_replicas(0)
-    for coordinator in (0, 1):
-        change_database(history, coordinator, COVER_EVERY_ROW)
-        change_database(history, coordinator, DELETE_OLDEST_PROGRAM)
-    for name in names[1:]:
-        row_exchange.write_row_listing(nodes / name, read_row_listing(nodes / name))
+    nodes, names = delete_row_from_majority(history)
     cluster = open_cluster(history.directory)
     checker, log = IdentityChecker(cluster.directory, cluster.config), StoredPositions(nodes / names[0])
     asyncio.run(LogVerifier(checker, names[0], nodes / names[0], names[1:], log, print).wait_for_verdict(Client()))
