@@ -67,3 +67,23 @@ def test_equally_slow_links_cause_no_election(size, slow_down):
     slow_down(group, group.names)
     run_load(group, 10_000)
     assert len(group.leaders) == 1
+
+
+@pytest.mark.parametrize("stall_ms", [400, 700])
+def test_connections_that_congestion_delays_unequally_cause_no_election(stall_ms):
+    group = start_group(5)
+    delays_ns = {}
+    group.compute_link_delay = lambda sender, destination, _: delays_ns.get(destination, 0) if sender == "a" else 0
+    for delay_ms in range(0, 1000, 10):
+        delays_ns["c"] = delay_ms * MILLISECOND
+        run_load(group, 20)
+    # During each stall, `d` and `e` receive only parts of a message, which they answer like a heartbeat.
+    for _ in range(20):
+        group.drop_filter = lambda sender, destination, _: sender == "a" and destination in "de"
+        for _ in range(stall_ms // 20):
+            for process in (group["d"], group["e"]):
+                process.run(lambda process=process: process.replica.handle_partial_message("a"))
+            run_load(group, 20)
+        group.drop_filter = None
+        run_load(group, 200)
+    assert len(group.leaders) == 1

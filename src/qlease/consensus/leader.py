@@ -270,10 +270,12 @@ class Leader:
         if now_ns - self._blocked_since_ns < max_wait_ns:
             return False
         self._was_elected_slow |= index <= self.first_index
-        names = {item.peer for item in holders}
+        names, reached_names = {item.peer for item in holders}, {member.name}
         if log.durable_index >= index:
             names.add(member.name)
-        has_majority = any(member.has_quorum(names | ({*item.campaigners} - {member.name})) for item in holders)
+            # A follower that still answers probes its peers because its appends are late. `LinkProber` judges that.
+            reached_names |= {peer for peer, item in self._progress.items() if now_ns - item.contact_ns < max_wait_ns}
+        has_majority = any(member.has_quorum(names | ({*item.campaigners} - reached_names)) for item in holders)
         return has_majority and not self._was_elected_slow
 
     def _has_fast_link(self, progress: PeerProgress, now_ns: int) -> bool:
