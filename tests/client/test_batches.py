@@ -281,3 +281,12 @@ def test_commands_run_save_and_repeat_a_batch(client, tmp_path, monkeypatch, cap
 def test_batch_needs_bindings():
     with pytest.raises(qlease.InvalidInputError, match="needs bindings"):
         qlease.VirtualCluster(SMALL).submit_batch(Submission(SOURCE))
+
+
+@pytest.mark.cluster
+def test_record_keeps_the_batch_id_after_the_first_program_is_deleted(client, tmp_path):
+    batch = client.submit_batch(SOURCE, BINDINGS, **OPTIONS)
+    batch.result()
+    batch.jobs[0].delete()
+    client.get_batch(batch.id).fetch_record().save(tmp_path)
+    assert qlease.load_record(tmp_path).status.id == batch.id

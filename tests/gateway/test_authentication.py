@@ -1,6 +1,7 @@
 """The token cache, on a manual clock. Changes are made in the catalog only, as another gateway would make them."""
 
 import asyncio
+import time
 
 import pytest
 
@@ -162,3 +163,27 @@ def test_token_that_is_issued_during_a_refresh_is_accepted():
         assert (await first, (await second).user.name) == ("alice", "bob")
 
     asyncio.run(run_scenario(TokenCache()))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without the catalog, each read waits for every shard")
+def test_read_does_not_wait_for_an_unrelated_shard_while_the_catalog_is_down(gateway):
+    async def get_versions(request, replicas):
+        if replicas not in read_replicas:
+            timeouts.append(replicas)
+            raise UnavailableError("timed out")
+        return {}
+
+    async def get_program(request, replicas):
+        read_replicas.append(replicas)
+        return await get_stored_program(request, replicas)
+
+    cluster, read_replicas, timeouts = gateway.cluster, [], []
+    path = gateway.alice.post("/v1/programs", json={"source": "H 0\nM 0"}).headers["Location"]
+    get_stored_program, cluster._get_program = cluster._get_program, get_program
+    gateway.alice.get(path).raise_for_status()
+    cluster._get_min_credential_versions = get_versions
+    cluster.fail_requests(GetCredentials, UnavailableError("no leader"))
+    time.sleep(GatewayLimits().token_refresh_s)
+    for _ in range(20):
+        gateway.alice.get(path).raise_for_status()
+    assert len(timeouts) < 20

@@ -185,3 +185,13 @@ def test_long_poll_waits_for_one_program_at_a_time(gateway, cluster, executor):
     assert len(set(list_polled_ids())) == 1
     complete_programs(cluster)
     assert len(poll.result().json()["counts"]) == 7
+
+
+def test_retry_needs_memory_only_for_the_missing_programs(gateway, cluster):
+    async def get_memory_limit(request, replicas):
+        return 100_000
+
+    submit_first_program_only(gateway)
+    cluster._get_memory_limit = get_memory_limit
+    assert submit_batch(gateway).status_code == 201
+    assert [member.program_id for member in cluster.list_requests(AdmitBatch)[-1].members] == MEMBER_IDS[1:]

@@ -151,3 +151,23 @@ def test_request_that_is_read_after_a_stall_counts_from_the_start_of_the_stall()
     monitor = StallMonitor(lambda: next(times))
     arrivals = [monitor.get_earliest_arrival() for _ in range(11)]
     assert arrivals == [0.1] * 9 + [31.5, 31.7]
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize("route", ["estimates", "programs", "batches"])
+@pytest.mark.parametrize("is_retry", [False, True])
+def test_token_that_is_revoked_during_the_upload_is_refused(cluster, connect, route, is_retry):
+    admin, url = connect(cluster.admin_token)[0], urlsplit(cluster.urls[0])
+    name = f"{route}-{is_retry}"
+    token = admin.post("/v1/users", json={"name": name}).json()["token"]
+    batch = {"source": "OPENQASM 3; input float a; qubit q; U(a, 0, 0) q;", "bindings": {"a": [0, 1]}}
+    body = json.dumps(batch if route == "batches" else BELL)
+    if is_retry:
+        connect(token)[0].post(f"/v1/{route}", content=body, headers={"Idempotency-Key": "a"}).raise_for_status()
+    headers = f"Host: localhost\r\nIdempotency-Key: a\r\nAuthorization: Bearer {token}\r\nContent-Length: {len(body)}"
+    with socket.create_connection((url.hostname, url.port), TIMEOUT_S) as connection:
+        connection.sendall(f"POST /v1/{route} HTTP/1.1\r\n{headers}\r\n\r\n{body[:-1]}".encode())
+        connect(token)[0].get("/v1/me").raise_for_status()
+        admin.delete(f"/v1/users/{name}/token").raise_for_status()
+        connection.sendall(body[-1:].encode())
+        assert int(connection.recv(4096).split()[1]) == 401

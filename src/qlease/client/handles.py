@@ -165,7 +165,7 @@ class BatchHandle(Handle[BatchStatus]):
         from qlease.client.record import BatchRecord
 
         self.wait() if wait else self.get_status()
-        return BatchRecord([job.fetch_record(wait=wait) for job in self.jobs], self.submission)
+        return BatchRecord([job.fetch_record(wait=wait) for job in self.jobs], self.submission, self.id)
 
     def _slice_submission(self, program: ProgramStatus) -> Submission | None:
         """Return the submission that runs only the points of `program`. Point i is sampled with `seed + i`."""

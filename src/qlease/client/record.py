@@ -81,6 +81,7 @@ class _Manifest(_Version):
 class _BatchManifest(_Version):
     program_count: int
     submission: Submission | None
+    batch_id: str | None = None
 
 
 ManifestType = TypeVar("ManifestType", bound=_Version)
@@ -189,10 +190,11 @@ class BatchRecord(_SavedRecord):
 
     programs: list[ProgramRecord]
     submission: Submission | None
+    batch_id: str | None = None
 
     @functools.cached_property
     def status(self) -> BatchStatus:  # type: ignore[override]
-        return build_batch_status([program.status for program in self.programs])
+        return build_batch_status([program.status for program in self.programs], self.batch_id)
 
     @functools.cached_property
     def count_table(self) -> pa.Table:
@@ -214,7 +216,9 @@ class BatchRecord(_SavedRecord):
             for name, write_file in program._list_writers(table_format, has_manifest).items():
                 writers[f"{get_member_name(index)}/{name}"] = write_file
         if has_manifest:
-            manifest = msgspec.json.encode(_BatchManifest(RECORD_VERSION, len(self.programs), self.submission))
+            manifest = msgspec.json.encode(
+                _BatchManifest(RECORD_VERSION, len(self.programs), self.submission, self.batch_id)
+            )
             writers[BATCH_MANIFEST_NAME] = functools.partial(Path.write_bytes, data=manifest)
         return writers
 
@@ -239,7 +243,7 @@ def load_record(directory: str | os.PathLike[str]) -> ProgramRecord | BatchRecor
             return _load_program(Path(directory))
         manifest = _read_manifest(Path(directory, BATCH_MANIFEST_NAME), _BatchManifest)
         programs = [_load_program(Path(directory, get_member_name(index))) for index in range(manifest.program_count)]
-        return BatchRecord(programs, manifest.submission)
+        return BatchRecord(programs, manifest.submission, manifest.batch_id)
     except InvalidInputError:
         raise
     except (OSError, ValueError, msgspec.DecodeError, pa.ArrowException) as error:

@@ -77,7 +77,7 @@ class BatchSubmitter:
         attempts = _list_attempts(attempt, len(members.ids))
         await self._collect_members(members, attempts[1:], map(submitter.find_program, attempts[1:]))
         if uncreated_ids := set(members.list_uncreated_ids()):
-            compiled = await submitter.compile_batch(attempt.request, len(attempts))
+            compiled = await submitter.compile_batch(attempt.request, len(attempts), is_accepted=True)
             rows = [row for row in zip(attempts, compiled, strict=True) if row[0].program_id in uncreated_ids]
             attempts, compiled = [row[0] for row in rows], [row[1] for row in rows]
             await submitter.admit_batch(attempts, compiled)

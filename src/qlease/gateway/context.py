@@ -137,10 +137,16 @@ class Call:
 
         return await read_body(self.request, max_bytes, self.gateway.limits.read_timeout_s, admit_chunk)
 
+    async def read_submission_body(self) -> bytes:
+        """Authenticate again after the upload: an estimate or a retry commits nothing that would check the token."""
+        body = await self.read_body(self.gateway.limits.max_submission_bytes)
+        self.identity = await self.gateway.authenticator.authenticate(self.request.headers.get(hdrs.AUTHORIZATION))
+        return body
+
     async def read_submission(self) -> SubmissionRequest:
         key = self.get_idempotency_key()
         with convert_uncommitted_refusal(self.request):
-            body = await self.read_body(self.gateway.limits.max_submission_bytes)
+            body = await self.read_submission_body()
         if len(body) > SMALL_BODY_BYTES:
             # The caller decodes the body for its digest in this turn.
             await self.gateway.turns.wait_for_turn(self.user)

@@ -36,8 +36,10 @@ async def submit_program(call: Call) -> web.StreamResponse:
 
 
 async def estimate_program(call: Call) -> web.Response:
-    body = await call.read_body(call.gateway.limits.max_submission_bytes)
-    return build_json_response(await call.gateway.submitter.estimate_program(call.user, body))
+    body = await call.read_submission_body()
+    estimate = await call.gateway.submitter.estimate_program(call.user, body)
+    await call.revalidate()
+    return build_json_response(estimate)
 
 
 async def get_program(call: Call) -> web.StreamResponse:

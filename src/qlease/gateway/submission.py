@@ -195,10 +195,13 @@ class Submitter:
         estimate = await self._backend.call_catalog(EstimateProgram(demand, user.name), Estimate)
         return msgspec.structs.asdict(estimate) | {"operation_count": demand.operation_count}
 
-    async def compile_batch(self, request: SubmissionRequest, max_program_count: int) -> list[CompileResponse]:
+    async def compile_batch(
+        self, request: SubmissionRequest, max_program_count: int, is_accepted: bool = False
+    ) -> list[CompileResponse]:
+        """With `is_accepted`, the whole batch has passed the memory limit, and admission checks only what it lacks."""
         user, body = request.identity.user, request.body
         await self._backend.call_catalog(CheckAdmission(user.name), NoneType)
-        max_memory_bytes = await self._backend.call_catalog(GetMemoryLimit(), int | None)
+        max_memory_bytes = None if is_accepted else await self._backend.call_catalog(GetMemoryLimit(), int | None)
         async with self._queue.hold_slot(user, len(body)):
             payload = await self._encode_request(body, max_program_count, max_memory_bytes)
             return msgspec.msgpack.decode(await self._run_compiler(payload), type=list[CompileResponse])
