@@ -19,3 +19,4 @@ A route thus needs about the sum of its round trips and half of the longest, or 
 Open: the rule is approximate, so a program up to about 30% below the limit can still fail, and one just above it might have finished slowly. Placement does not avoid a slow path.
 
 Test: `test_program_on_an_unusable_path_is_refused_with_a_time_scale_that_works` in `tests/devices/test_unequal_workers.py`.
+The refusal itself is the expected failure `test_latency_between_workers_makes_no_route_unusable`.

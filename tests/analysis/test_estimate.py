@@ -1,11 +1,16 @@
+from statistics import mean
+
 import pytest
 
+from qlease.analysis.virtual import start_simulation
 from qlease.compiler.pipeline import compile_submission
 from qlease.model.catalog_api import Estimate, EstimateProgram
 from qlease.model.program import Submission
 from qlease.model.settings import Settings
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.analysis.circuits import HEADER, TESTBED
+from tests.verify.harness import build_line_testbed
+from tests.verify.test_lone_programs import build_chains
 
 
 def estimate_local_program_s(lease_window):
@@ -18,3 +23,20 @@ def test_lease_window_bounds_the_estimate_of_a_local_program():
     duration_s = estimate_local_program_s(25)
     assert duration_s > 99 * TESTBED.coordinator_round_trip_ms[1] / 1e3
     assert duration_s == pytest.approx(2 * estimate_local_program_s(50), rel=0.02)
+
+
+EXPONENTIAL_MODEL = pytest.mark.xfail(
+    reason="the route model takes generation times as exponential", raises=AssertionError, strict=True
+)
+
+
+@pytest.mark.parametrize("probability", [0.05, pytest.param(1, marks=EXPONENTIAL_MODEL)])
+def test_estimate_has_the_fidelity_of_a_multi_hop_route(probability):
+    fields = {"success_probability": probability, "attempt_period_us": 4000 * probability, "memory_coherence_ms": 100}
+    cluster = start_simulation(build_line_testbed(4, coordinator_round_trip_ms=(1, 1), **fields), None, 1)
+    program = compile_submission(build_chains((0, 3), 200, shots=0, optimize=False), cluster.testbed)
+    estimate = cluster.call(cluster.groups[0], EstimateProgram(program.demand), Estimate)
+    job = cluster.submit(program)
+    assert cluster.run_until_done()
+    fidelity = mean(result.fidelity for result in cluster.read_results(job) if result.pairs)
+    assert estimate.mean_remote_fidelity == pytest.approx(fidelity, abs=0.03)

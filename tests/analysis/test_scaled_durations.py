@@ -61,3 +61,13 @@ def test_ledger_applies_a_logged_report_timeout_above_int64(monkeypatch):
     monkeypatch.setattr(leasing, "StartTerm", lambda _, **fields: StartTerm(10**19, **fields))
     job = qlease.VirtualCluster("small").submit(SOURCE, partition=[0, 1], ideal=True, shots=10, seed=1)
     assert job.result().counts == {"11": 10}
+
+
+@pytest.mark.xfail(reason="reports date remote operations in whole microseconds", raises=AssertionError, strict=True)
+def test_physical_time_of_a_few_microseconds_is_proportional_to_time_scale():
+    def measure_unscaled_time_s(time_scale):
+        spec = parse_testbed({"processor_count": 2, "success_probability": 1, "time_scale": time_scale})
+        job = qlease.VirtualCluster(spec).submit(SOURCE, partition=[0, 1], optimize=False, shots=0, seed=1)
+        return job.last_status.physical_time_s / time_scale
+
+    assert measure_unscaled_time_s(1e-4) == pytest.approx(measure_unscaled_time_s(1), rel=0.1)

@@ -262,3 +262,10 @@ def test_contended_routes_with_one_slow_hop_cause_no_rollback():
 def test_contended_routes_with_several_slow_hops_cause_no_rollback():
     testbed, ends = TestbedSpec(9, build_grid_links(3, 3)), [(0, 8), (5, 0), (6, 2), (8, 3)]
     assert not any(count_rollbacks_of_contended_routes(testbed, ends, 24, seed) for seed in range(1, 7))
+
+
+@pytest.mark.xfail(reason="the time limit of P5 bounds the lookahead", raises=AssertionError, strict=True)
+def test_latency_between_workers_makes_no_route_unusable():
+    job = run_at_time_scale("reserve-ahead", 130, 1)
+    assert job.refusal is None
+    assert job.status.state == "completed"

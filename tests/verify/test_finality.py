@@ -114,3 +114,20 @@ def test_audit_shows_the_gap_and_the_log_lines_around_late_pairs(tmp_path, capsy
     with pytest.raises(SystemExit):
         main(["audit", "--data-dir", str(tmp_path), "--processes", "1"])
     assert str(interval) in capsys.readouterr().out
+
+
+def test_audit_names_the_replicas_whose_logs_it_lacks(tmp_path):
+    cluster, auditor, _ = start_program({})
+    paused_at = (START_UNIX_NS + cluster.time_ns) / SECOND
+    for name in cluster.groups[1]:
+        cluster.simulator.pause_node(name, 2 * SECOND)
+    assert auditor.audit_after_recovery().is_clean
+    directory = write_data_directory(cluster, tmp_path)
+    directory.logs.mkdir(exist_ok=True)
+    for name, started_at in ((LEADER, START_UNIX_NS / SECOND), (SUCCESSOR, paused_at + 100)):
+        directory.get_log_file(name).write_text(json.dumps({"time": started_at, "message": "started"}))
+
+    (interval,) = audit_cluster(tmp_path, process_count=1).late_intervals
+    assert interval.unlogged_replicas == [name for name in cluster.groups[1] if name != LEADER]
+    assert f"lacks the starts and exits of {SUCCESSOR}, ledger-0-c2" in str(interval)
+    assert "--outage" in str(interval)

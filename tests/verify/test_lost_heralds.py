@@ -3,7 +3,9 @@
 import pytest
 
 from qlease.devices.trace import HeraldTrace
+from qlease.model.ledger_api import CancelProgram
 from qlease.model.node import MILLISECOND, SECOND
+from qlease.model.program import ProgramStatus
 from qlease.verify.lines import decode_trace
 from qlease.verify.simulated_audit import SimulatedAuditor
 from tests.verify.harness import (
@@ -122,3 +124,45 @@ def test_copies_of_heralds_outlast_a_long_pair_lifetime(inject_fault, lifetime_m
     cluster.simulator.run_for(lifetime_ms * MILLISECOND + 2 * SECOND)
     end_fault()
     assert auditor.audit_after_recovery().violations == []
+
+
+def cancel_with_unreported_heralds(cluster):
+    """Cancel a program whose workers are cut off. Return its job and the function that ends the partition."""
+    cluster.run_until(SECOND)
+    job = submit_mirror_program(cluster, (1, 2) * 4, gate_count=400)
+    assert cluster.simulator.wait_until(lambda: list_heralds(cluster), 5 * SECOND)
+    workers = cluster.layout.list_workers()
+    end_partition = cluster.simulator.partition_network(workers, sorted(cluster.simulator.hosts.keys() - workers))
+    cluster.call(cluster.groups[1], CancelProgram(job.id, None), ProgramStatus)
+    return job, end_partition
+
+
+def list_unlisted_heralds(cluster, job):
+    traced_ids = {record.pair_id for record, _ in list_heralds(cluster)}
+    return sorted(traced_ids - {pair.id for pair in cluster.read_pairs(job)})
+
+
+@pytest.mark.parametrize(("coordinator_count", "is_crash"), [(3, True), (3, False), (1, False)])
+def test_heralds_of_a_cancelled_program_are_listed_after_a_long_outage(coordinator_count, is_crash):
+    cluster, outage_ns = create_cluster(worker_count=1, coordinator_count=coordinator_count), 130 * SECOND
+    job, end_partition = cancel_with_unreported_heralds(cluster)
+    cluster.simulator.run_for(SECOND // 10)
+    assert list_unlisted_heralds(cluster, job)
+    for name in cluster.groups[1]:
+        if is_crash:
+            cluster.crash_node(name)
+            cluster.simulator.schedule(cluster.time_ns + outage_ns, cluster.start_node, name)
+        else:
+            cluster.simulator.pause_node(name, outage_ns)
+    cluster.simulator.run_for(outage_ns)
+    end_partition()
+    cluster.simulator.run_for(10 * SECOND)
+    assert list_unlisted_heralds(cluster, job) == []
+
+
+def test_small_time_scale_does_not_shorten_the_wait_for_unreported_heralds():
+    cluster = create_cluster(build_line_testbed(4, time_scale=0.001), worker_count=1)
+    job, _ = cancel_with_unreported_heralds(cluster)
+    assert list_unlisted_heralds(cluster, job)
+    cluster.simulator.run_for(900 * MILLISECOND)
+    assert list_unlisted_heralds(cluster, job) == []

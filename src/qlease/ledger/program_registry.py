@@ -40,7 +40,6 @@ class ProgramRegistry:
         self._archive = archive
         self._joiner = joiner
         self._linger_us = testbed.scale(LINGER_NS) // 1000
-        self._open_worker_linger_us = testbed.scale(OPEN_WORKER_LINGER_NS) // 1000
         self.programs = {key: self._build_program(program) for key, program in record.programs.items()}
         joiner.runs.update((run, program) for program in self.programs.values() for run in program.record.runs)
         for run, program in sorted(joiner.runs.items()):
@@ -116,10 +115,10 @@ class ProgramRegistry:
     def archive_if_closed(self, program: Program, now_us: int) -> None:
         """Archive `program` if it is finished, no herald of it can still arrive, and its final states are dated."""
         record = program.record
-        if record.finished_us is None or (linger_us := now_us - record.finished_us) <= self._linger_us:
+        if record.finished_us is None or now_us - record.finished_us <= self._linger_us:
             return
         has_open_worker = any(run.open_workers for run in record.runs.values())
-        is_closed = not has_open_worker or linger_us > self._open_worker_linger_us
+        is_closed = not has_open_worker or now_us > self._compute_herald_deadline_us(record.finished_us)
         if is_closed and not program.has_unconfirmed_states:
             self._archive_program(program)
 
@@ -137,6 +136,14 @@ class ProgramRegistry:
         self._blobs.delete_records(f"pairs/{command.program_id}", command.pair_starts[:-1])
         for stored in command.blobs.values():
             self._blobs.delete_blob(stored)
+
+    def _compute_herald_deadline_us(self, finished_us: int) -> int:
+        """Return the log time until which open workers can report the heralds of a program that has finished.
+
+        Logs up to format 4 replay with a timeout that a `time_scale` below 1 shortens, and without `resumed_us`.
+        """
+        scale_duration = self._testbed.scale_host_duration if self._record.has_herald_numbers else self._testbed.scale
+        return max(finished_us, self._record.resumed_us) + scale_duration(OPEN_WORKER_LINGER_NS) // 1000
 
     def _find_archival_error(self, program_id: str, seen_archived_count: int) -> QleaseError | None:
         count = self._record.archived_count - seen_archived_count

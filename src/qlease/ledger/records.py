@@ -170,7 +170,7 @@ class ShardRecord(msgspec.Struct):
     `report_timeout_us` is that of the last `StartTerm`. `finalized_us` is the time of the last entry that left a
     final state unconfirmed. `refusals` has the time of each recently refused program ID, oldest first.
     While `run_limit` runs are live, a placed program waits for its run. `changes` is for `Format4SetRetention`.
-    `has_herald_numbers` is that of the last `StartTerm`.
+    `has_herald_numbers` is that of the last `StartTerm`. `resumed_us` is the time of the first sweep after an outage.
     """
 
     format_version: int = SNAPSHOT_VERSION
@@ -195,3 +195,4 @@ class ShardRecord(msgspec.Struct):
     run_limit: int | None = None
     retention_version: int = 0
     has_herald_numbers: bool = False
+    resumed_us: int = 0

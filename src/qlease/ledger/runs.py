@@ -24,6 +24,8 @@ from qlease.model.program import ProgramState
 from qlease.model.testbed import Testbed
 
 SWEEP_INTERVAL_NS = 25 * MILLISECOND
+# A leader sweeps every `MAX_REPORT_INTERVAL_NS` while it holds a program, so a gap of this length is an outage.
+MIN_OUTAGE_NS = 5 * SECOND
 POOL_JOIN_INTERVAL_NS = 10 * MILLISECOND
 # A run without progress has lost a message. The timeout doubles each time, in case the run is only slow.
 STALL_TIMEOUT_NS = 5 * SECOND
@@ -229,6 +231,8 @@ class RunController:
                 self.finish_program(program, "completed")
 
     def _sweep_programs(self, now_us: int, early_timeout_us: int | None) -> None:
+        if self._record.has_herald_numbers and now_us - self._record.swept_us > MIN_OUTAGE_NS // 1000:
+            self._record.resumed_us = now_us
         self._record.swept_us, oldest_us = now_us, now_us - (early_timeout_us or self._report_timeout_us)
         late_workers = {index for index, worker in self._record.workers.items() if worker.complete_us < oldest_us}
         attempt_timeout_us = early_timeout_us or self._joiner.attempts.timeout_us

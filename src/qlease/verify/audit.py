@@ -38,6 +38,7 @@ from qlease.verify.audit_records import (
     has_node_stopped,
     read_client_records,
     read_consensus_events,
+    read_first_start_time,
     read_isolations,
     read_outages,
 )
@@ -174,8 +175,10 @@ class _Auditor:
     def _add_late_intervals(self, shard: int, tasks: list[_ProgramTask]) -> None:
         shard_tasks = [task for task in tasks if self._layout.get_shard(task.program_id) == shard]
         programs = list(self._executor.map(_read_final_times, shard_tasks))
-        events = read_consensus_events(self._cluster.directory, self._layout.list_ledger_replicas(shard))
-        self._report.late_intervals += build_late_intervals(shard, programs, events)
+        directory, replicas = self._cluster.directory, self._layout.list_ledger_replicas(shard)
+        events = read_consensus_events(directory, replicas)
+        first_start_times = {name: read_first_start_time(directory, name) for name in replicas}
+        self._report.late_intervals += build_late_intervals(shard, programs, events, first_start_times)
 
     def _export_replicas(self, names: list[str], committed_only: bool) -> dict[str, ReplicaExport]:
         """Return the exports of the readable ledger replicas among `names`, and report the damaged replicas."""

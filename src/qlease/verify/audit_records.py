@@ -101,6 +101,12 @@ def read_start_time(directory: ClusterDirectory, name: str) -> float:
     return max(line.time for line in _read_log(directory.get_log_file(name)) if line.message == "started")
 
 
+def read_first_start_time(directory: ClusterDirectory, name: str) -> float:
+    """Return the Unix time of the replica's earliest recorded start, or infinity if it has none."""
+    lines = _read_replica_logs(directory, name)
+    return min((line.time for line in lines if line.message == "started"), default=math.inf)
+
+
 def has_node_stopped(directory: ClusterDirectory, name: str) -> bool:
     """Return whether the node's log shows that its last process ended on request."""
     messages = [line.message for line in _read_log(directory.get_log_file(name))]
@@ -122,8 +128,7 @@ def _list_process_changes(
     sign of life before the start: a commit of the shard, or a line of the process.
     """
     exits = [line for line in _read_log(directory.get_log_file("supervisor")) if line.node_name == name]
-    paths = directory.get_log_file(name), directory.get_node_directory(name) / PROCESS_EVENTS_FILE
-    lines = [line for path in paths for line in _read_log(path)]
+    lines = _read_replica_logs(directory, name)
     # A process logs about its storage before it has started, but about elections and stalls only afterwards.
     alive_times = sorted(line.time for line in lines if line.message == "started" or line.logger == _REPLICA_LOGGER)
     ended_at = None
@@ -145,6 +150,11 @@ def _list_process_changes(
 def _find_last_time(times: Sequence[float], before: float) -> float:
     index = bisect.bisect_left(times, before)
     return times[index - 1] if index else -math.inf
+
+
+def _read_replica_logs(directory: ClusterDirectory, name: str) -> list[_LogLine]:
+    paths = directory.get_log_file(name), directory.get_node_directory(name) / PROCESS_EVENTS_FILE
+    return [line for path in paths for line in _read_log(path)]
 
 
 def _read_log(path: Path) -> Iterator[_LogLine]:

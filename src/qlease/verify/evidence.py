@@ -38,7 +38,8 @@ class LateInterval(msgspec.Struct):
     """Overlapping lives of one shard's pairs that were final too late. Times are Unix seconds of log time.
 
     `longest_gap` is the longest period within it in which no pair of the shard became final. `events` are the lines of
-    the replicas' logs about elections and stalls around it.
+    the replicas' logs about elections and stalls around it. `unlogged_replicas` have no recorded start before it, so
+    no outage that involves them can be inferred.
     """
 
     shard: int
@@ -49,6 +50,7 @@ class LateInterval(msgspec.Struct):
     program_ids: list[str]
     longest_gap: tuple[float, float]
     events: list[str]
+    unlogged_replicas: list[str]
 
     def __str__(self) -> str:
         states = ", ".join(f"{count:,} {state}" for state, count in self.state_counts.items())
@@ -58,6 +60,11 @@ class LateInterval(msgspec.Struct):
             f"programs {', '.join(self.program_ids)}",
             f"no pair of the shard became final for {gap_end - gap_start:.3f} s from {gap_start:.3f}",
         ]
+        if self.unlogged_replicas:
+            lines.append(
+                f"the data directory lacks the starts and exits of {', '.join(self.unlogged_replicas)} for this time; "
+                f"if a majority was down, audit the data and logs of all replicas, or give --outage START..END"
+            )
         return "\n    ".join(lines + self.events)
 
 

@@ -1,7 +1,7 @@
 """Groups a shard's violations of P5 by time, with what is needed to find their cause."""
 
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from itertools import pairwise
 from typing import Final, NamedTuple
 
@@ -27,7 +27,10 @@ def collect_final_times(program: StoredProgram, context: ShardContext) -> FinalT
 
 
 def build_late_intervals(
-    shard: int, programs: Sequence[FinalTimes], events: Sequence[tuple[float, str]]
+    shard: int,
+    programs: Sequence[FinalTimes],
+    events: Sequence[tuple[float, str]],
+    first_start_times: Mapping[str, float],
 ) -> Iterator[LateInterval]:
     times = sorted({time for program in programs for time in program.times})
     for group in _group_overlapping([item for program in programs for item in program.late_pairs]):
@@ -42,6 +45,7 @@ def build_late_intervals(
             sorted({get_program_id(pair.id) for pair, _ in group}),
             max(gaps, key=lambda gap: gap[1] - gap[0]),
             [f"{time:.3f} {text}" for time, text in events if start - EVENT_MARGIN_S <= time <= end + EVENT_MARGIN_S],
+            [name for name, time in first_start_times.items() if time > start],
         )
 
 
