@@ -25,12 +25,7 @@ def test_lease_window_bounds_the_estimate_of_a_local_program():
     assert duration_s == pytest.approx(2 * estimate_local_program_s(50), rel=0.02)
 
 
-EXPONENTIAL_MODEL = pytest.mark.xfail(
-    reason="the route model takes generation times as exponential", raises=AssertionError, strict=True
-)
-
-
-@pytest.mark.parametrize("probability", [0.05, pytest.param(1, marks=EXPONENTIAL_MODEL)])
+@pytest.mark.parametrize("probability", [0.05, 0.5, 1])
 def test_estimate_has_the_fidelity_of_a_multi_hop_route(probability):
     fields = {"success_probability": probability, "attempt_period_us": 4000 * probability, "memory_coherence_ms": 100}
     cluster = start_simulation(build_line_testbed(4, coordinator_round_trip_ms=(1, 1), **fields), None, 1)
@@ -39,4 +34,4 @@ def test_estimate_has_the_fidelity_of_a_multi_hop_route(probability):
     job = cluster.submit(program)
     assert cluster.run_until_done()
     fidelity = mean(result.fidelity for result in cluster.read_results(job) if result.pairs)
-    assert estimate.mean_remote_fidelity == pytest.approx(fidelity, abs=0.03)
+    assert estimate.mean_remote_fidelity == pytest.approx(fidelity, abs=0.015)

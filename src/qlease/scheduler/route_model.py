@@ -146,7 +146,7 @@ class RouteModel:
             # A frame needs the bits of both ends, so either end waits for the bit of the slower one.
             first, last = testbed.processors[route[0]], testbed.processors[route[-1]]
             correction_ns += abs(first.one_way_delay_ns - last.one_way_delay_ns) // 2
-        half_waits_ns = _list_half_waits_ns(generation_ns, completion_ns, max(window_ns, 0), timing.propagation_ns)
+        half_waits_ns = _list_half_waits_ns(specs, completion_ns, max(window_ns, 0), timing.propagation_ns)
         slot_waits_ns = [wait_ns * attempt_count for wait_ns in half_waits_ns]
         if needs_claim:
             # A claimed slot serves no other route during the whole attempt.
@@ -217,7 +217,9 @@ class RouteModel:
             rest_ns = sum(generation_ns[1:]) + 2 * sum(spec.delay_ns for spec in specs[1:])
         else:
             first_ns = max(1 / sum(1 / time for time in generation_ns), min(spec.attempt_period_ns for spec in specs))
-            rest_ns = sum(time / rank for rank, time in enumerate(sorted(generation_ns, reverse=True), 1)) - first_ns
+            slowest_ns, *faster_ns = sorted(generation_ns, reverse=True)
+            excess_ns = _compute_spread(specs) * sum(time / rank for rank, time in enumerate(faster_ns, 2))
+            rest_ns = slowest_ns + excess_ns - first_ns
         return first_ns + min(max(rest_ns, 0), window_ns)
 
     def _compute_fidelity(self, route: Route, specs: Sequence[LinkSpec], half_waits_ns: Sequence[float]) -> float:
@@ -227,15 +229,21 @@ class RouteModel:
         return compute_pair_fidelity(fidelities, storage_ns + sum(half_waits_ns), self.testbed.coherence_ns)
 
 
+def _compute_spread(specs: Sequence[LinkSpec]) -> float:
+    """Return the mean gap between two hops' heralds, in mean generation times. It is exact for two equal links."""
+    probability = min(1.0, *(spec.attempt_period_ns / spec.mean_generation_ns for spec in specs))
+    return 2 * (1 - probability) / (2 - probability)
+
+
 def _list_half_waits_ns(
-    generation_ns: Sequence[float], completion_ns: float, window_ns: int, propagation_ns: int
+    specs: Sequence[LinkSpec], completion_ns: float, window_ns: int, propagation_ns: int
 ) -> list[float]:
-    """A swapping processor stores one half for about one generation time. Both ends wait for the last hop."""
-    if len(generation_ns) == 1:
+    """A swapping processor stores one half until its other hop heralds. Both ends wait for the last hop."""
+    if len(specs) == 1:
         return [0.0, 0.0]
-    mean_ns = sum(generation_ns) / len(generation_ns)
+    mean_ns = sum(spec.mean_generation_ns for spec in specs) / len(specs)
     end_ns = min(max(completion_ns - mean_ns, 0), window_ns) + propagation_ns / 2
-    return [end_ns, *[min(mean_ns, window_ns / 2)] * (len(generation_ns) - 1), end_ns]
+    return [end_ns, *[min(mean_ns * _compute_spread(specs), window_ns / 2)] * (len(specs) - 1), end_ns]
 
 
 def _compute_failure(link: LinkSpec, duration_ns: int) -> float:
