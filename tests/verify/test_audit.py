@@ -2,7 +2,9 @@
 
 import dataclasses
 import math
+import os
 import shutil
+from unittest.mock import patch
 
 import msgspec
 import pytest
@@ -10,6 +12,7 @@ from msgspec.structs import replace
 
 from qlease.cli.main import main
 from qlease.cluster.directory import ClusterDirectory
+from qlease.cluster.trace_file import TraceWriter
 from qlease.devices.trace import CorrectionTrace, HeraldTrace, MeasurementTrace
 from qlease.model.errors import InvalidInputError
 from qlease.model.node import MILLISECOND, SECOND
@@ -69,6 +72,19 @@ class Case:
 @pytest.fixture
 def case(cluster):
     return Case(cluster)
+
+
+def test_trace_that_a_full_disk_ended_is_never_complete(cluster, tmp_path):
+    directory = write_data_directory(cluster, tmp_path)
+    path = max(directory.nodes.glob("worker-*/*.trace-v1"), key=lambda path: path.stat().st_size)
+    path.unlink()
+    with patch("time.time_ns", return_value=int(path.stem)):
+        writer = TraceWriter(path.parent)
+    with open("/dev/full", "wb") as full_disk:
+        os.dup2(full_disk.fileno(), writer._file.fileno())
+    writer.close()
+    report = audit_cluster(tmp_path, process_count=1, has_complete_traces=True)
+    assert report.violations == [] and report.counts["pairs_with_lost_traces"] > 0
 
 
 @pytest.mark.parametrize("offset", [0, 1000, 1013])

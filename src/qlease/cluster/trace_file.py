@@ -15,6 +15,8 @@ from qlease.consensus.file_system import sync_path
 from qlease.transport.framing import HEADER, FrameDecoder, encode_frame, encode_frames
 
 TRACE_SUFFIX: Final = ".trace-v1"
+# A full disk has no room for a record, so the name shows that the worker has outlived its trace.
+ABANDONED_SUFFIX: Final = f".abandoned{TRACE_SUFFIX}"
 READ_CHUNK_BYTES: Final = 1 << 20
 SYNC_INTERVAL_S: Final = 1.0
 # The last record of a process that exited cleanly.
@@ -30,7 +32,7 @@ logger = logging.getLogger(__name__)
 class TraceWriter:
     """After `flush`, records survive the death of the process, and about `sync_interval_s` later a power loss.
 
-    A disk error ends the trace and not the worker. The file then lacks `END_RECORD`, as after a crash.
+    A disk error ends the trace and not the worker. The file then lacks `END_RECORD`, and gets `ABANDONED_SUFFIX`.
     """
 
     def __init__(self, directory: Path, sync_interval_s: float = SYNC_INTERVAL_S) -> None:
@@ -88,6 +90,8 @@ class TraceWriter:
     def _abandon_trace(self, error: OSError) -> None:
         self._has_failed = True
         logger.error("cannot write %s (%s); this worker records no trace until it restarts", self._path, error.strerror)
+        with contextlib.suppress(OSError):
+            self._path.rename(self._path.with_suffix(ABANDONED_SUFFIX))
 
     def _sync_periodically(self, interval_s: float) -> None:
         while not self._closing.wait(interval_s):

@@ -23,7 +23,7 @@ from qlease.cluster.handle import ClusterHandle
 from qlease.cluster.launcher import open_cluster
 from qlease.cluster.options import count_usable_cores
 from qlease.cluster.trace_file import (
-    TRACE_SUFFIX,
+    ABANDONED_SUFFIX,
     is_trace_closed,
     list_trace_files,
     read_trace_records,
@@ -211,6 +211,7 @@ class _Auditor:
                 is_running = path == paths[-1] and worker in self._running_nodes and self._cluster.config.is_local
                 unreported_from_ns = started_ns - self._testbed.scale(REPORT_DELAY_NS) if is_running else 0
                 is_complete = has_complete_traces or is_running or is_trace_closed(path)
+                is_complete &= not path.name.endswith(ABANDONED_SUFFIX)
                 sources.append(
                     _TraceSource(path, len(sources), get_node_index(worker), is_complete, unreported_from_ns)
                 )
@@ -218,7 +219,7 @@ class _Auditor:
             self._executor.submit(_split_trace_file, source, self._work_directory, self._testbed) for source in sources
         ]
         for source, future in zip(sources, futures, strict=True):
-            created_at = int(source.path.name.removesuffix(TRACE_SUFFIX)) / SECOND
+            created_at = int(source.path.name.partition(".")[0]) / SECOND
             extent = TraceExtent(source.worker, created_at, source.is_complete, {})
             self._trace_extents.append(extent)
             try:
