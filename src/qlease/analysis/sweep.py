@@ -112,7 +112,9 @@ def _check_function_names(functions: Mapping[str, CountsFunction], parameter_nam
 def _apply_functions(result: TrialResult, functions: Mapping[str, CountsFunction]) -> TrialResult:
     """Replace the counts by each function's mean over the programs. It runs here, so it need not be picklable."""
     if functions and result.outcome == "completed" and not result.counts:
-        raise InvalidInputError("functions need counts, but the circuit measures nothing, is too large or has shots=0")
+        raise InvalidInputError(
+            "functions need counts, but the circuit measures nothing, is too large, or has shots=0 or several bindings"
+        )
     values = {
         name: statistics.fmean(float(function(counts)) for counts in result.counts)
         for name, function in functions.items()
