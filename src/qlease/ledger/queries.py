@@ -171,6 +171,7 @@ class LedgerQueries:
             msgspec.Raw(msgspec.msgpack.encode(self.read_results(record.program_id, None, 0))),
             None if demand.deadline_s is None else compute_sampling_time_s(program) - waited_s,
             demand.deadline_s or 0.0,
+            record.submitted_us,
         )
 
     def load_circuit(self, program_id: str) -> StoredCircuit:

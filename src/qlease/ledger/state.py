@@ -242,6 +242,8 @@ class LedgerState:
         return None
 
     def _change_program(self, program: Program, command: commands.Command) -> None:
+        if getattr(command, "submitted_us", None) not in (None, program.record.submitted_us):
+            return
         match command:
             case commands.Evict():
                 self._registry.evict_program(program)

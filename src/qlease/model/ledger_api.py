@@ -187,10 +187,11 @@ class HasTombstone(LedgerRequest, frozen=True):
 
 
 class FailProgram(LedgerRequest, frozen=True):
-    """-> None."""
+    """-> None. A sampler passes its claim's `submitted_us`."""
 
     program_id: str
     reason: str
+    submitted_us: int | None = None
 
 
 class SetRetention(LedgerRequest, frozen=True, tag="SetRetention5"):
@@ -214,6 +215,7 @@ class SamplingClaim(msgspec.Struct, frozen=True):
     """`source` and `first_page` answer the first `ReadBlob` of the program and its first `ReadResults`.
 
     `remaining_s` is the time until the program's deadline, which was `deadline_s` at its submission.
+    `submitted_us` distinguishes it from a program that reuses its ID after a forced recovery has lost it.
     """
 
     program_id: str
@@ -227,6 +229,7 @@ class SamplingClaim(msgspec.Struct, frozen=True):
     first_page: msgspec.Raw
     remaining_s: float | None = None
     deadline_s: float = 0.0
+    submitted_us: int | None = None
 
 
 class RenewSamplingClaim(LedgerRequest, frozen=True):
@@ -240,12 +243,14 @@ class CommitCounts(LedgerRequest, frozen=True):
     """-> None. The first counts to commit are final. `WriteBlob` must have stored each of `outputs`.
 
     `reduction` is the number of shots and the note, if the sampler drew fewer than were planned.
+    `submitted_us` is that of the claim.
     """
 
     program_id: str
     counts: Counts | None
     outputs: dict[str, Blob] = {}
     reduction: tuple[int, str] | None = None
+    submitted_us: int | None = None
 
 
 class GetShardStatus(LedgerRequest, frozen=True):

@@ -88,4 +88,5 @@ async def commit_outputs(client: ShardCaller, replicas: Sequence[str], claim: Sa
     for packed in outputs.blobs.values():
         await upload_output(client, replicas, claim.program_id, claim.user, packed)
     blobs = {name: packed.blob for name, packed in outputs.blobs.items()}
-    await client.call(replicas, CommitCounts(claim.program_id, outputs.counts, blobs, outputs.reduction), NoneType)
+    request = CommitCounts(claim.program_id, outputs.counts, blobs, outputs.reduction, claim.submitted_us)
+    await client.call(replicas, request, NoneType)

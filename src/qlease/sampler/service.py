@@ -163,7 +163,7 @@ class _Claim:
             )
         except QleaseError as error:
             logger.error("sampling of program %s failed: %s", self._program_id, error)
-            request = FailProgram(self._program_id, f"sampling failed: {error}")
+            request = FailProgram(self._program_id, f"sampling failed: {error}", self._claim.submitted_us)
             commit = partial(self._client.call, self._replicas, request, NoneType, REQUEST_TIMEOUT_S)
         if self._claim.sampling_class == "short":
             end_claim()
