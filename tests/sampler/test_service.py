@@ -159,7 +159,9 @@ def test_jobs_of_every_shard_are_sampled_in_a_real_pool():
     shards = FakeShards(0, 1, 2, 2)
     sampler = service.run_sampler(create_layout(shard_count=3), shards, 1)
     asyncio.run(run_until(sampler, lambda: len(shards.outcomes) == 4))
-    assert shards.outcomes == {str(index): CommitCounts(str(index), COUNTS) for index in range(4)}
+    assert shards.outcomes == {
+        str(index): CommitCounts(str(index), COUNTS, submitted_us=build_claim().submitted_us) for index in range(4)
+    }
 
 
 def test_claims_are_renewed_and_one_user_holds_no_more_long_jobs_than_the_cores():
@@ -213,7 +215,11 @@ def test_job_that_exceeds_its_time_limit_fails_the_program(monkeypatch):
     shards, pool = FakeShards(), FakeProcesses()
     pool.endless_ids = {shards.add_job(0, "heavy", 30)}
     serve_until(shards, pool, lambda: shards.outcomes)
-    assert shards.outcomes == {"0": FailProgram("0", "sampling failed: the job exceeded its time limit of 0.01 s")}
+    assert shards.outcomes == {
+        "0": FailProgram(
+            "0", "sampling failed: the job exceeded its time limit of 0.01 s", submitted_us=build_claim().submitted_us
+        )
+    }
 
 
 def test_job_is_aborted_when_its_counts_are_no_longer_needed():
@@ -229,7 +235,7 @@ def test_unavailable_shard_and_crashed_process_are_retried():
     for request_type in (ClaimSamplingJob, CommitCounts):
         shards.errors[request_type].extend([UnavailableError("no leader")] * 3)
     serve_until(shards, pool, lambda: shards.outcomes)
-    assert shards.outcomes == {"0": CommitCounts("0", COUNTS)}
+    assert shards.outcomes == {"0": CommitCounts("0", COUNTS, submitted_us=build_claim().submitted_us)}
     assert pool.run_count == 3
 
 
@@ -237,7 +243,9 @@ def test_unavailable_shard_and_crashed_process_are_retried():
 def test_repeated_crash_or_deterministic_error_fails_the_program(errors):
     shards, pool = FakeShards(0), FakeProcesses(*errors)
     serve_until(shards, pool, lambda: shards.outcomes)
-    assert shards.outcomes == {"0": FailProgram("0", f"sampling failed: {errors[0]}")}
+    assert shards.outcomes == {
+        "0": FailProgram("0", f"sampling failed: {errors[0]}", submitted_us=build_claim().submitted_us)
+    }
     assert pool.run_count == len(errors)
 
 
