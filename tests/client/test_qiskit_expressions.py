@@ -14,6 +14,7 @@ from qlease.client.bindings import export_with_bindings
 from qlease.client.qiskit_backend import CircuitSweep, _build_submissions
 from qlease.client.sources import load_source
 from qlease.compiler.source import parse_source
+from qlease.model.errors import InvalidInputError
 from tests.client.test_qiskit_control_flow import build_custom_rotation, list_outcomes
 
 A, B, C = map(Parameter, "abc")
@@ -94,3 +95,12 @@ def test_integer_in_a_duration_keeps_its_width(is_box):
     source = load_source(circuit)
     assert parse_source(source) == parse_source(source.replace("~uint[2](1)", "2"))
     assert "~uint[2](1)" in source
+
+
+@pytest.mark.parametrize("dtype", [np.complex64, np.complex128])
+@pytest.mark.parametrize("build_bindings", [lambda values: {"a": values}, lambda values: values[:, None]])
+def test_complex_binding_is_refused_unless_it_is_real(build_bindings, dtype):
+    circuit = build_rotations([A])
+    with pytest.raises(InvalidInputError, match="at point 1"):
+        compute_angles(circuit, build_bindings(np.array([1, 2 + 1j], dtype)))
+    assert compute_angles(circuit, build_bindings(np.array([1, 2], dtype))).tolist() == [1, 2]

@@ -5,6 +5,7 @@ import math
 import os
 import re
 from collections.abc import Iterable, Mapping, Set
+from numbers import Complex
 from pathlib import Path
 from typing import Any
 
@@ -56,7 +57,7 @@ def order_parameter_values(circuit: Any, bindings: Any) -> Columns:
             columns[str(key)] = _convert_column(str(key), values)
             continue
         try:
-            rows = np.asarray(values, dtype=np.float64).reshape(len(values), len(key))
+            rows = np.asarray(values, dtype=object).reshape(len(values), len(key))
         except (TypeError, ValueError):
             raise InvalidInputError(f"bindings must have one row of {len(key)} numbers for each point") from None
         columns |= {str(item): _convert_column(str(item), column) for item, column in zip(key, rows.T, strict=True)}
@@ -76,12 +77,19 @@ def _convert_column(name: str, values: Iterable[Any]) -> tuple[float, ...]:
     column = []
     for point, value in enumerate(values):
         try:
-            column.append(float(value))
+            column.append(_convert_real_number(value))
         except (TypeError, ValueError, OverflowError):
             column.append(math.nan)
         if not math.isfinite(column[-1]):
             raise InvalidInputError(f"bindings: {name} is {value!r:.40} at point {point}, which is no finite number")
     return tuple(column)
+
+
+def _convert_real_number(value: Any) -> float:
+    """Return NaN for a value with an imaginary part, which `float` would discard from a NumPy scalar."""
+    if isinstance(value, Complex):
+        value = math.nan if value.imag else value.real
+    return float(value)
 
 
 def _list_indexed_values(name: str, values: Mapping[Any, Any]) -> list[Any]:
