@@ -6,7 +6,6 @@ Found by an independent model, testing [the forecast's fix](bug-forecast-seriali
 
 **Fix.** A repeated program is forecast by its second execution. **Cost.** That pass takes twice as long.
 
-**Still open.** Another independent model showed circuits whose qubits wait only in the first execution, which the earlier forecast covered, or only from the third on. Deadlines of 30 s took 30.5 to 64.5 s.
-The sampler should estimate again from the recorded times. `test_forecast_has_a_wait_that_the_second_execution_lacks` is expected to fail.
+Waits in other executions needed [a second estimate](bug-recorded-waits-exceeded-forecast.md).
 
 **Test.** `test_qubit_that_finishes_an_execution_early_waits_in_the_next` in `tests/sampler/test_forecast.py`.

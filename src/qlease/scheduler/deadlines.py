@@ -72,6 +72,7 @@ class DeadlineChecker:
                 f"lease window {estimate_lease_time_s(network, demand):.3g} s, "
                 f"workers {estimate_host_time_s(network, demand, footprint):.3g} s, "
                 f"sampling {demand.sampling_cost_s:.3g} s, failover {network.model.failover_ns / SECOND:.3g} s)"
+                f"{self._describe_sampling_remedy(demand, 1, needed_s - deadline_s)}"
             )
         if count == 1:
             return
@@ -85,6 +86,7 @@ class DeadlineChecker:
             raise ProgramRefusedError(
                 f"deadline_s = {deadline_s:g} cannot be met: on an idle testbed the {count} programs of the batch "
                 f"need {needed_s:.3g} s with a safety margin"
+                f"{self._describe_sampling_remedy(demand, count, needed_s - deadline_s)}"
             )
         if wait_s > (max_wait_s := self._guard.sampling.compute_max_wait_s(demand)):
             raise ProgramRefusedError(
@@ -254,6 +256,16 @@ class DeadlineChecker:
         if not can_wait or wait_s > slack_s or not self._queue.is_next_in_turn(program.user):
             detail = f"{blocker.message}, and the program would not start in time for its deadline"
             raise build_refusal(blocker.resource, detail, wait_s)
+
+    def _describe_sampling_remedy(self, demand: Demand, program_count: int, excess_s: float) -> str:
+        """Return the suffix of a refusal, which is empty unless the time reserved for sampling covers `excess_s`."""
+        reserved_s = self._guard.sampling.compute_batch_wait_s(demand, program_count + 1)
+        if reserved_s < excess_s:
+            return ""
+        remedy = f"; {reserved_s:.3g} s of that is reserved for sampling, so raise deadline_s or request fewer shots"
+        if any(spec.noise.relaxation_rate for spec in self._network.testbed.processors):
+            remedy += " (exact relaxation can dominate the sampling cost, and is planned regardless of deadline_s)"
+        return remedy
 
     def _estimate_remaining_s(self, program: ScheduledProgram) -> float:
         assert program.plan is not None
