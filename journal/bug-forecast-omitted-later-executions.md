@@ -6,6 +6,7 @@ Found by an independent model, testing [the forecast's fix](bug-forecast-seriali
 
 **Fix.** A repeated program is forecast by its second execution. **Cost.** That pass takes twice as long.
 
-Waits in other executions needed [a second estimate](bug-recorded-waits-exceeded-forecast.md).
+**Still open.** Another independent model showed circuits whose qubits wait only in the first execution, which the earlier forecast covered, or only from the third on. Deadlines of 30 s took 30.5 to 64.5 s.
+[A second estimate](bug-recorded-waits-exceeded-forecast.md) was tried and undone. `test_forecast_has_a_wait_that_the_second_execution_lacks` is expected to fail.
 
 **Test.** `test_qubit_that_finishes_an_execution_early_waits_in_the_next` in `tests/sampler/test_forecast.py`.

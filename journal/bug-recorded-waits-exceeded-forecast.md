@@ -1,4 +1,4 @@
-# Waits that the forecast lacked made sampling miss a deadline
+# Waits that the forecast lacked made sampling miss a deadline (open)
 
 Found by an independent model, testing [the forecast of later executions](bug-forecast-omitted-later-executions.md).
 
@@ -6,13 +6,10 @@ Found by an independent model, testing [the forecast of later executions](bug-fo
 
 **Cause.** The cost of exact relaxation grows with the waits, and was estimated only from a forecast of one execution. No forecast covers contention or faults.
 
-**Fix.** The sampler derives a budget from the deadline, and `replan_relaxation` applies the planner's cost model to the recorded times. The costliest components are twirled,
-and `sampling_note` says so. Both programs now take under 2 s. A program without a deadline, or past it, is sampled as planned.
+**Undone attempt.** The sampler estimated again from the recorded times, and twirled the costliest components to fit the deadline. Both programs then took under 2 s.
+But counts that were accepted as exact became approximate, by up to 0.5 in a probability, and a late result does less harm than that.
+Twirling at submission to fit `deadline_s` was rejected for the same reason, so that refusal stays, and now names sampling and the remedies.
 
-**Rejected.** A budget of half the remaining time lets each program of a batch use the time of the others. Twirling at submission to fit `deadline_s` would change a distribution
-where a refusal is still possible, so that refusal stays, and now names sampling and the remedies.
+A fix needs an upper bound on the waits at admission, which would refuse many deadlines that are met today.
 
-**Cost.** A job with a deadline and T1 builds its noise model once more, and repeats its trial runs. Its counts can be approximate although the submission had no such note.
-Many simultaneous jobs that each exceed their plan by less than a tenth of their remaining time can still make each other late.
-
-**Tests.** `tests/sampler/test_replanning.py`.
+**Tests.** `test_forecast_has_a_wait_that_the_second_execution_lacks` is expected to fail. `tests/sampler/test_deadline_refusals.py` covers the refusal.

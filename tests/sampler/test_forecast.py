@@ -5,6 +5,7 @@ import pytest
 
 from qlease.compiler.pipeline import _compile_point, compile_submission
 from qlease.model import testbed as testbeds
+from qlease.model.circuit import Gate
 from qlease.model.node import MILLISECOND
 from qlease.model.program import Submission
 from qlease.sampler.forecast import forecast_job
@@ -45,3 +46,15 @@ def test_qubit_that_finishes_an_execution_early_waits_in_the_next(gate, options)
     program = _compile_point(Submission(source, processor_count=1, **options), TESTBED, "frame")
     end_times_ms = np.frombuffer(forecast_job(program, TESTBED).executed_times_ns, np.int64) / MILLISECOND
     assert end_times_ms == pytest.approx([0, 100, 200, 200], abs=2)
+
+
+@pytest.mark.xfail(reason="only the second execution is forecast", raises=AssertionError, strict=True)
+@pytest.mark.parametrize(
+    "body",
+    ["x q; delay[100ms] a; cx q, a; delay[100ms] q;", "x q; cx q, a; cx a, b; delay[100ms] b;"],
+    ids=["first", "third"],
+)
+def test_forecast_has_a_wait_that_the_second_execution_lacks(body):
+    program = compile_source(f"qubit q; qubit a; qubit b; {body} bit c = measure a;", executions=3)
+    end_times_ms = np.frombuffer(forecast_job(program, TESTBED).executed_times_ns, np.int64) / MILLISECOND
+    assert end_times_ms[program.circuit.gates.index(Gate.CX)] - end_times_ms[0] > 30

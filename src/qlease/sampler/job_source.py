@@ -20,16 +20,9 @@ from qlease.model.ledger_api import (
     SamplingClaim,
 )
 from qlease.model.program import Counts
-from qlease.model.sampling_urgency import URGENT_SHARE
 
 # A `ReadPairs` past every final pair returns the last page, which lists the leases.
 _LAST_PAIR_PAGE_START = 1 << 53
-# A job within its budget meets its deadline even if it takes this multiple of its estimate.
-_ESTIMATE_MARGIN = 1.5
-# Other deadlines were admitted by the planned cost. So a job gets at most this multiple of it, or this share of the
-# time until its deadline if that is more.
-_MAX_COST_FACTOR = 2.0
-_MAX_UNPLANNED_SHARE = 0.1
 
 
 class _PageEnd(msgspec.Struct):
@@ -49,8 +42,6 @@ class FetchedJob(msgspec.Struct):
     pages: list[msgspec.Raw]
     # By epoch. It is empty if all results have one epoch.
     revocation_times_us: dict[int, int] = {}
-    # The estimated CPU time that the deadline allows, or None if there is no deadline left to meet.
-    budget_s: float | None = None
 
 
 class SamplingOutputs(msgspec.Struct):
@@ -73,18 +64,11 @@ async def fetch_job(client: ShardCaller, replicas: Sequence[str], claim: Samplin
         page_request = ReadResults(claim.program_id, claim.user, last.next_start, is_continuation=True)
         pages.append(await client.call(replicas, page_request, msgspec.Raw))
         last = msgspec.msgpack.decode(pages[-1], type=_PageEnd)
-    job = FetchedJob(claim.program_id, PackedBlob(claim.source.blob, pieces), pages, budget_s=_compute_budget_s(claim))
+    job = FetchedJob(claim.program_id, PackedBlob(claim.source.blob, pieces), pages)
     if last.epoch != first.epoch:
         pairs = await client.call(replicas, ReadPairs(claim.program_id, claim.user, _LAST_PAIR_PAGE_START), _PageLeases)
         job.revocation_times_us = {epoch: revoked_us for epoch, _, _, revoked_us in pairs.leases if revoked_us}
     return msgspec.msgpack.encode(job)
-
-
-def _compute_budget_s(claim: SamplingClaim) -> float | None:
-    if claim.remaining_s is None or claim.remaining_s <= 0:
-        return None
-    allowed_s = max(_MAX_COST_FACTOR * claim.cost_s, _MAX_UNPLANNED_SHARE * claim.remaining_s)
-    return max(claim.cost_s, min(allowed_s, claim.remaining_s * URGENT_SHARE / _ESTIMATE_MARGIN))
 
 
 def encode_outputs(

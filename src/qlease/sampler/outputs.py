@@ -20,8 +20,6 @@ from qlease.sampler.plan import (
     compute_counts_bytes,
     compute_parity_bytes,
     join_notes,
-    replan_relaxation,
-    twirl_relaxation,
 )
 from qlease.sampler.sampling import KeyCounter, iterate_batches, sample_counts, sample_points
 from qlease.sampler.stim_export import format_stim_circuit
@@ -33,7 +31,6 @@ def sample_encoded_job(payload: bytes) -> bytes:
 
 
 def decode_job(payload: bytes) -> SamplingJob:
-    """Return the job of an encoded `FetchedJob`, with a plan that fits its `budget_s`."""
     fetched = msgspec.msgpack.decode(payload, type=FetchedJob)
     summaries, epoch_processors = [], {}
     for encoded_page in fetched.pages:
@@ -41,8 +38,7 @@ def decode_job(payload: bytes) -> SamplingJob:
         summaries.append(summarize_results(page))
         epoch_processors[page.epoch] = page.qubit_processors
     job = build_sampling_job(fetched.program_id, decode_source(fetched.source), summaries)
-    job = add_placements(job, summaries, epoch_processors, fetched.revocation_times_us)
-    return job if fetched.budget_s is None else replan_relaxation(job, fetched.budget_s)
+    return add_placements(job, summaries, epoch_processors, fetched.revocation_times_us)
 
 
 def sample_outputs(job: SamplingJob) -> bytes:
@@ -51,9 +47,13 @@ def sample_outputs(job: SamplingJob) -> bytes:
         return _sample_job(job)
     except LimitExceededError as error:
         reason = error.message
-        if not (job.is_relaxation_exact and NoiseModel(twirled := twirl_relaxation(job)).is_twirled):
+        if not (job.is_relaxation_exact and NoiseModel(twirled := _twirl_relaxation(job)).is_twirled):
             return encode_outputs(None, reduction=(0, f"too large to sample: {reason}"))
     return sample_outputs(twirled)
+
+
+def _twirl_relaxation(job: SamplingJob) -> SamplingJob:
+    return msgspec.structs.replace(job, is_relaxation_exact=False, methods=())
 
 
 def _sample_job(job: SamplingJob) -> bytes:

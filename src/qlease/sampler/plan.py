@@ -42,8 +42,6 @@ _MIN_LONG_BUDGET_SHOTS = 2
 # Exact relaxation is not planned for a component, which takes trial runs, unless the budget has this much for each
 # operation of a shot, counting at most `DEFAULT_SHOTS`.
 _MIN_EXACT_OPERATION_S = 1e-7
-# A sampler keeps planned exact relaxation that costs at most this multiple of the twirl.
-_MIN_TWIRL_SPEEDUP = 1.5
 
 
 class SamplingPlan(msgspec.Struct, frozen=True):
@@ -238,35 +236,6 @@ def plan_sampling(forecast: SamplingJob, executions: int, shots: int | None) -> 
     cost_s, methods = estimator.estimate_cost_s(max_shots), estimator.choose_methods(max_shots)
     limit_s = 2 * max(budget_s, cost_s) if shots is None else None
     return SamplingPlan(max_shots, cost_s, note, methods, limit_s, is_exact, twirled_qubits)
-
-
-def replan_relaxation(job: SamplingJob, budget_s: float) -> SamplingJob:
-    """Return `job`, with its costliest components twirled if its recorded waits make it exceed `budget_s`.
-
-    The plan assumed the waits of one execution without contention or faults. `budget_s` covers all points.
-    """
-    has_relaxation = not job.ideal and any(spec.noise.relaxation_rate for spec in job.processor_specs)
-    if not (job.shots and job.is_relaxation_exact and has_relaxation):
-        return job
-    circuit, shots, noisy_circuit = job.circuit, job.shots, NoisyCircuit(job)
-    if not any(component.is_damping.any() for component in noisy_circuit.components):
-        return job
-    point_count = circuit.points.count if circuit.points else 1
-    executions, budget_s = job.executions // point_count, budget_s / point_count
-    estimator = CostEstimator(circuit, noisy_circuit, shots, executions)
-    if (cost_s := estimator.estimate_cost_s(shots)) > budget_s:
-        twirled_estimator = CostEstimator(circuit, NoisyCircuit(twirl_relaxation(job)), shots, executions)
-        twirled_cost_s = twirled_estimator.estimate_cost_s(shots)
-        if cost_s > _MIN_TWIRL_SPEEDUP * twirled_cost_s:
-            exact_plan = _plan_exact_relaxation(job, executions, shots, budget_s, twirled_cost_s)
-            estimator, qubits = exact_plan or (twirled_estimator, ())
-            job = msgspec.structs.replace(job, is_relaxation_exact=exact_plan is not None, twirled_qubits=qubits)
-    return msgspec.structs.replace(job, methods=estimator.choose_methods(shots))
-
-
-def twirl_relaxation(job: SamplingJob) -> SamplingJob:
-    """Return `job` with all relaxation between gates twirled."""
-    return msgspec.structs.replace(job, is_relaxation_exact=False, methods=())
 
 
 def join_notes(*notes: str | None) -> str:
