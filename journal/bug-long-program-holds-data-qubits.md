@@ -1,4 +1,4 @@
-# Long programs kept other users' programs from starting
+# Long programs keep other users' programs from starting (open)
 
 Found by an independent model, testing isolation between users.
 
@@ -7,19 +7,13 @@ So did a Bell circuit behind eight users with one processor each.
 
 **Cause.** Only the largest holder was preempted, and only with a quarter of the used data qubits and twice the claimant's. Duration did not count.
 
-**Fix.** A claimant of at most `max_backlog_s` preempts programs that still need more than that and four times its duration. The remaining time is at least the planned duration less the time run.
-A long victim gets `resume_at_s`: its qubit hold precedes all others and binds later preemptions, it keeps its share of the running limit, and soft limits do not delay it.
-It then runs for as long as it was suspended before it yields by duration again.
+**Failed attempts.** Waiving the thresholds for the largest holder alone left the Bell circuit queued. Then programs yielded if they still needed `max_backlog_s` and four times the claimant's time,
+and their users held more than the claimant would. Both cases completed, but an independent model showed a worse one, so that was undone: a program of 50 s yielded to one of 1 s, and then waited behind a queued one of 10 hours.
 
-**Failed attempts.**
+A third attempt, 311305d, held the victim's data qubits until it resumed. Another independent model stranded victims all the same, so that was undone too: a second victim was placed anew on the held qubits,
+a new catalog leader did not know the hold, and a program on a slow link passed as a short one.
 
-- Waiving the thresholds for the largest holder alone left the Bell circuit queued.
-- Without precedence for the victim, a program of 50 s yielded to one of 1 s, and then waited behind one of 10 hours. The share of operations also made a program look nearly finished after a wide first layer.
-- With precedence only under the new rule, random workloads slowed a long program 14-fold. Victims of the rule by share lost their data qubits, and waiting victims preempted third programs.
+A fix must store the victim's precedence and placement in the catalog's log. It must also judge the remaining time by the critical path, because the share of operations makes a long program look nearly finished after a wide first layer.
+The estimate's `queue_wait_s` does not allow for preemption.
 
-**Cost.** Under streams of short programs, long ones take about twice as long. Each suspension counts a rollback and discards the step in progress.
-
-**Still open.** A program of more than `max_backlog_s`, or of the same user, waits as before. A new catalog leader does not know `resume_at_s`, so a victim then has only the precedence of any suspended program.
-The estimate's `queue_wait_s` ignores preemption: it was 1,800,000 s for a program that completed within seconds. `test_estimated_queue_wait_allows_for_preemption` is expected to fail.
-
-**Tests.** `tests/scheduler/test_long_programs.py` and `tests/scheduler/test_starvation.py`.
+**Tests.** The expected failures in `tests/scheduler/test_starvation.py`.

@@ -22,7 +22,6 @@ from qlease.scheduler.network import IntArray, Network
 from qlease.scheduler.planner import Plan, Steps, describe_qubit_shortage, is_costly_to_plan, plan_program
 from qlease.scheduler.policy import PlacementPolicy
 from qlease.scheduler.preemption import (
-    TIME_SLICE_S,
     PreemptionClaim,
     Preemptor,
     add_data_qubits,
@@ -107,8 +106,6 @@ class Dispatcher:
         self.queue.remove_program(program, is_starting=True)
         self._qubit_hold.release_hold(program)
         self.link_hold.record_start(program)
-        if program.resume_at_s is not None:
-            program.resume_at_s, program.protected_until_s = None, now_s + (now_s - program.suspended_at_s)
         program.start_acknowledged_count = program.acknowledged_count or 0
         program.delay_allowance_ns = self.allowances.compute_allowance_ns(program, plan.footprint)
         program.is_light = self._goes_first(program)
@@ -186,7 +183,7 @@ class Dispatcher:
             if (
                 count_blocker is None
                 or program.plan is None
-                or self._ignores_soft_limits(program)
+                or self.is_interactive(program)
                 or self._can_bypass_with(count_blocker, program, program.plan.footprint)
             ):
                 if not (yield from self._try_start(program, now_s)):
@@ -241,9 +238,6 @@ class Dispatcher:
         """Return whether `program` is short and one of few such that its user runs. Soft limits do not apply to it."""
         return self.table.short_running_counts[program.user] < MAX_INTERACTIVE_COUNT and self.table.is_short(program)
 
-    def _ignores_soft_limits(self, program: ScheduledProgram) -> bool:
-        return program.resume_at_s is not None or self.is_interactive(program)
-
     def can_bypass(self, count_blocker: Blocker | None, user: str, program: ScheduledProgram | None = None) -> bool:
         """Return whether `count_blocker` is the saturation of the links, and `user` is light even with `program`."""
         return count_blocker is not None and count_blocker.resource == "link" and self._is_user_light(user, program)
@@ -296,19 +290,11 @@ class Dispatcher:
         return True
 
     def _preempt_programs(self, claim: PreemptionClaim) -> Steps[bool]:
-        """Start the claim's program in place of programs of a user who holds much of what it lacks, or of long ones."""
-        if claim.program.plan is None or (blocker := claim.program.blocker) is None:
-            return False
-        if (yield from self._replace_programs(claim, self._preemptor.list_candidates(claim, blocker))):
-            return True
-        if blocker.resource != "data qubits" or claim.program.demand.deadline_s is not None:
-            return False
-        return (yield from self._replace_programs(claim, self._preemptor.list_long_programs(claim)))
-
-    def _replace_programs(self, claim: PreemptionClaim, candidates: list[ScheduledProgram]) -> Steps[bool]:
-        """Start the claim's program in place of some `candidates`. Long ones get their data qubits back after it."""
+        """Start the claim's program in place of programs of a user who holds much of what it lacks."""
         program, network = claim.program, self.network
-        if not candidates or program.blocker is None:
+        if program.plan is None or program.blocker is None:
+            return False
+        if not (candidates := self._preemptor.list_candidates(claim, program.blocker)):
             return False
         free = self._get_free_qubits(program)
         if program.blocker.resource != "data qubits" and not describe_qubit_shortage(program.demand, free):
@@ -327,19 +313,9 @@ class Dispatcher:
         is_current = network is self.network and self.table.is_waiting(program) and set(victims) <= set(candidates)
         if not is_current or not victims or check_data_qubits(plan.footprint, add_data_qubits(free, victims)):
             return False
-        unheld = add_data_qubits(network.data_qubits - self.table.running_load.data_qubits, victims)
-        self._qubit_hold.subtract_qubits(
-            unheld, program, is_interactive=self.is_interactive(program), is_preempting=True
-        )
-        if check_data_qubits(plan.footprint, unheld) or self.deadlines.check_start(program, plan.footprint):
+        if self.deadlines.check_start(program, plan.footprint):
             return False
-        long_duration_s = self._preemptor.compute_long_duration_s(plan.footprint.duration_s)
-        is_temporary = program.demand.deadline_s is None and check_data_qubits(plan.footprint, free) is not None
-        # Other waiting programs of a similar duration may share the suspension.
-        backfill_s = 0.0 if claim.is_short else TIME_SLICE_S * self._time_scale
         for victim in victims:
-            if is_temporary and victim.duration_s > long_duration_s:
-                victim.resume_at_s = claim.now_s + plan.footprint.duration_s + backfill_s
             # After a short program the victim continues its time slice, and its data qubits stay held.
             self._preempt_program(victim, program.blocker, claim.now_s, -math.inf if claim.is_short else claim.now_s)
         self.start_program(program, plan, claim.now_s)
@@ -455,9 +431,8 @@ class Dispatcher:
         if program.demand.deadline_s is not None and not self.deadlines.is_reserved(program):
             # It may not yield to the reserved programs, so it must leave them their share of the running limit.
             starting_count += len(self.batches.list_waiting_footprints())
-        if not (is_exempt := self._ignores_soft_limits(program)):
-            starting_count += self._qubit_hold.count_resuming_programs()
-        count_blocker = self.capacity.check_running_count(starting_count, ignores_soft_limits=is_exempt)
+        is_interactive = self.is_interactive(program)
+        count_blocker = self.capacity.check_running_count(starting_count, ignores_soft_limits=is_interactive)
         if self._can_bypass_with(count_blocker, program, footprint):
             count_blocker = None
         # A deadline may be admitted to wait for the running count alone, so that must not hide another blocker.
@@ -465,7 +440,7 @@ class Dispatcher:
             return count_blocker
         return (
             check_data_qubits(footprint, self._get_free_qubits(program))
-            or (None if is_exempt else self.capacity.check_hot_resources(footprint))
+            or (None if is_interactive else self.capacity.check_hot_resources(footprint))
             or self.deadlines.check_start(program, footprint)
             or count_blocker
         )

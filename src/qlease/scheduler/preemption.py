@@ -3,7 +3,6 @@
 A suspended program later resumes from its committed results.
 """
 
-import math
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -16,9 +15,6 @@ from qlease.scheduler.table import Blocker, ProgramTable, ScheduledProgram
 # the other user would then hold. So two users never take a resource back and forth.
 MIN_HOLDER_SHARE = 0.25
 MIN_HOLDING_RATIO = 2.0
-# Whatever their users hold, a program of at most `max_backlog_s` takes the data qubits of programs that still need
-# more than that, and this multiple of its duration.
-MIN_DURATION_RATIO = 4.0
 # A short program preempts at once, and any other after this wait.
 PREEMPTION_WAIT_S = 2.0
 # The time for which a program runs before it yields to a short program, and to any other.
@@ -41,13 +37,9 @@ class Preemptor:
         self._deadlines = deadlines
         self._table = table
         self._time_scale = network.testbed.spec.time_scale
-        self._max_backlog_s = network.model.settings.max_backlog_s * self._time_scale
 
     def is_due(self, claim: PreemptionClaim) -> bool:
         if claim.now_s < claim.program.next_claim_at_s:
-            return False
-        # Its hold returns its data qubits, unless a deadline has taken them.
-        if claim.program.resume_at_s is not None and claim.now_s < claim.program.resume_at_s + self._max_backlog_s:
             return False
         waited_s = claim.now_s - claim.program.waiting_since_s
         return claim.is_short or waited_s >= PREEMPTION_WAIT_S * self._time_scale
@@ -82,29 +74,7 @@ class Preemptor:
             and is_user(program.plan.footprint)
             and self._is_preemptible(program, claim)
         ]
-        return sorted(programs, key=_rank_candidate)
-
-    def compute_long_duration_s(self, claimant_s: float) -> float:
-        """Return the duration beyond which a program is long beside a claimant that needs `claimant_s`."""
-        if claimant_s > self._max_backlog_s:
-            return math.inf
-        return max(self._max_backlog_s, MIN_DURATION_RATIO * claimant_s)
-
-    def list_long_programs(self, claim: PreemptionClaim) -> list[ScheduledProgram]:
-        """Return the other users' programs that may yield data qubits for the duration of the claim's program."""
-        claimant, now_s = claim.program, claim.now_s
-        if (min_remaining_s := self.compute_long_duration_s(duration_s := claimant.duration_s)) == math.inf:
-            return []
-        programs = [
-            program
-            for program in self._table.list_running()
-            if program.user != claimant.user
-            and now_s >= program.protected_until_s
-            and _estimate_remaining_s(program, now_s) > min_remaining_s
-            and self._is_preemptible(program, claim)
-            and self._deadlines.can_suspend(program, claimant, MIN_DURATION_RATIO * duration_s)
-        ]
-        return sorted(programs, key=_rank_candidate)
+        return sorted(programs, key=lambda program: (program.demand.deadline_s is not None, -program.admitted_at_s))
 
     def _is_preemptible(self, program: ScheduledProgram, claim: PreemptionClaim) -> bool:
         if program.is_repeating_step(claim.now_s):
@@ -112,15 +82,6 @@ class Preemptor:
         since_s = program.started_at_s if claim.is_short else program.slice_started_at_s
         slice_s = get_time_slice_s(claim.is_short) * self._time_scale
         return claim.now_s - since_s >= slice_s and self._deadlines.can_suspend(program, claim.program, slice_s)
-
-
-def _rank_candidate(program: ScheduledProgram) -> tuple[bool, float]:
-    return program.demand.deadline_s is not None, -program.admitted_at_s
-
-
-def _estimate_remaining_s(program: ScheduledProgram, now_s: float) -> float:
-    """`remaining_s` follows the share of operations, so it is too low if the quick operations come first."""
-    return max(program.remaining_s, program.duration_s - program.run_time_s - (now_s - program.started_at_s))
 
 
 def get_time_slice_s(is_claimant_short: bool) -> float:
@@ -131,7 +92,6 @@ def record_preemption(program: ScheduledProgram, now_s: float) -> None:
     """A suspension discards the step in progress. So after a run without a commit, the next may take twice as long."""
     program.preemption_count += 1
     program.suspended_at_s = now_s
-    program.run_time_s += now_s - program.started_at_s
     if not program.has_committed:
         program.commit_timeout_s = max(program.commit_timeout_s, 2 * (now_s - program.started_at_s))
 

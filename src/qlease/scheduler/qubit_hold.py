@@ -19,8 +19,7 @@ BACKFILL_FACTOR = 4.0
 class QubitHold:
     """`indexes` numbers the programs that have a hold, in order of precedence. Arrays have a row for each.
 
-    A program keeps its hold until it starts, whatever else it waits for meanwhile. The hold of a program with
-    `resume_at_s` precedes all others, and admits only the programs that do not delay its resumption.
+    A program keeps its hold until it starts, whatever else it waits for meanwhile.
     """
 
     def __init__(
@@ -50,14 +49,10 @@ class QubitHold:
                 busy_s[processors] = np.maximum(busy_s[processors], other.remaining_s)
                 has_long_program[processors] |= not table.is_short(other)
         served_waits_s = np.full(network.processor_count, np.inf)
-        for program in sorted(programs, key=lambda program: (program.resume_at_s or np.inf, program.waiting_since_s)):
+        for program in sorted(programs, key=lambda program: program.waiting_since_s):
             if program.plan is None:
                 continue
             processors, counts = program.plan.footprint.processors, program.plan.footprint.qubit_counts
-            if program.resume_at_s is not None:
-                wait_s = BACKFILL_FACTOR * max(program.resume_at_s - now_s, 0.0)
-                self._add_hold(program, wait_s, self._is_displaced_only_by_short(program, processors))
-                continue
             unheld = network.data_qubits.copy()
             self.subtract_qubits(unheld, program, is_interactive=False)
             lacking = processors[free[processors] < counts]
@@ -71,23 +66,11 @@ class QubitHold:
         if (index := self.indexes.pop(program, None)) is not None:
             self._qubit_counts[index] = 0
 
-    def count_resuming_programs(self) -> int:
-        """Return the number of holders with `resume_at_s`."""
-        return sum(program.resume_at_s is not None for program in self.indexes)
-
-    def subtract_qubits(
-        self,
-        free_data_qubits: IntArray,
-        program: ScheduledProgram,
-        *,
-        is_interactive: bool,
-        is_preempting: bool = False,
-    ) -> None:
+    def subtract_qubits(self, free_data_qubits: IntArray, program: ScheduledProgram, *, is_interactive: bool) -> None:
         """Take from `free_data_qubits` what `program` must leave to the holds that precede its own.
 
         The short programs that waited when a holder was suspended pass. So does a later interactive one, unless its
         user's short programs could otherwise overlap for ever.
-        If `is_preempting`, only holders with `resume_at_s` count.
         """
         if not self.indexes:
             return
@@ -95,11 +78,9 @@ class QubitHold:
         applies[self.indexes.get(program, len(applies)) :] = False
         if self._table.is_short(program):
             applies &= self._suspension_times_s < program.admitted_at_s
-        is_binding = applies & self._is_resuming & (self._awaits_only_short | (not is_interactive))
-        applies &= ~self._is_resuming & (not is_preempting)
         if is_interactive:
             applies &= self._awaits_only_short & (program.user in self._table.short_running_counts)
-        free_data_qubits -= self._qubit_counts[applies | is_binding].sum(axis=0)
+        free_data_qubits -= self._qubit_counts[applies].sum(axis=0)
 
     def _clear_holds(self) -> None:
         self.indexes = {}
@@ -107,7 +88,6 @@ class QubitHold:
         self._waits_s: FloatArray = np.zeros(0)
         self._suspension_times_s: FloatArray = np.zeros(0)
         self._awaits_only_short = np.zeros(0, np.bool_)
-        self._is_resuming = np.zeros(0, np.bool_)
 
     def _add_hold(self, program: ScheduledProgram, wait_s: float, awaits_only_short: bool) -> None:
         assert program.plan is not None
@@ -118,22 +98,9 @@ class QubitHold:
         self._waits_s = np.append(self._waits_s, wait_s)
         self._suspension_times_s = np.append(self._suspension_times_s, program.suspended_at_s)
         self._awaits_only_short = np.append(self._awaits_only_short, awaits_only_short)
-        self._is_resuming = np.append(self._is_resuming, program.resume_at_s is not None)
-
-    def _is_displaced_only_by_short(self, program: ScheduledProgram, processors: IntArray) -> bool:
-        displacing = [
-            other
-            for other in self._table.list_running()
-            if other.plan is not None
-            and other.started_at_s >= program.suspended_at_s
-            and np.isin(other.plan.footprint.processors, processors).any()
-        ]
-        return bool(displacing) and all(map(self._table.is_short, displacing))
 
     def _is_overdue(self, program: ScheduledProgram, free_data_qubits: IntArray, now_s: float) -> bool:
         """Return whether `program` has waited long and lacks data qubits. Its blocker names only one of its needs."""
-        if program.resume_at_s is not None:
-            return True
         fair_share = self._table.get_user(program.user).weight / len(self._table.active_counts)
         wait_s = max(WAIT_PER_FAIR_SHARE_S * self._compute_qubit_share(program) / fair_share, MIN_WAIT_S)
         if now_s - program.waiting_since_s <= wait_s * self._network.testbed.spec.time_scale:

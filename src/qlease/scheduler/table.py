@@ -41,8 +41,6 @@ class ScheduledProgram:
     A suspension for a short program sets `waiting_since_s` to minus infinity, and does not end the time slice.
     `acknowledged_count` is None until its shard reports it, and was `start_acknowledged_count` at its last start.
     A run that has committed nothing is not preempted within `commit_timeout_s`.
-    `run_time_s` sums its earlier runs. While it is suspended for a much shorter program, `resume_at_s` is when it
-    should resume. It does not yield to another such before `protected_until_s`.
     `LinkHold` maintains `deadline_blocked_at_s` and `link_hold_until_s`.
     It `is_light` if its present run started on overloaded links, as that of a light user.
     The programs of a `sequence` share that list, and take over the plan of its first in turn; see `batch_planner`.
@@ -69,9 +67,6 @@ class ScheduledProgram:
     start_acknowledged_count: int = 0
     commit_timeout_s: float = 0.0
     preemption_count: int = 0
-    run_time_s: float = 0.0
-    resume_at_s: float | None = None
-    protected_until_s: float = 0.0
     deadline_blocked_at_s: float = math.inf
     link_hold_until_s: float = 0.0
     proposal: ProposedPlan | None = None
@@ -94,13 +89,9 @@ class ScheduledProgram:
         return (self.acknowledged_count or 0) > self.start_acknowledged_count
 
     @property
-    def duration_s(self) -> float:
-        return self.plan.footprint.duration_s if self.plan else 0.0
-
-    @property
     def remaining_s(self) -> float:
         """The time that it still needs alone on the testbed."""
-        return self.remaining_fraction * self.duration_s
+        return self.remaining_fraction * self.plan.footprint.duration_s if self.plan else 0.0
 
     def is_repeating_step(self, now_s: float) -> bool:
         return not self.has_committed and now_s - self.started_at_s < self.commit_timeout_s
