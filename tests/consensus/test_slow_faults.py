@@ -187,3 +187,9 @@ def test_leader_that_cannot_store_records_hands_over_once_to_one_that_can(names,
     assert measure_commits(group, 15_000) < 200 * MILLISECOND
     assert group.find_leader().name in expected_leaders
     assert group.find_leader().replica.term <= term + 2
+
+
+def test_group_with_a_long_election_timeout_elects_soon_after_its_last_start():
+    group = Group(3, preferred_leader="a", election_timeout_ns=1500 * SECOND).start("a")
+    group.run_for(500)
+    assert group.start("b", "c").run_until(group.find_leader, 2000)

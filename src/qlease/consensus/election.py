@@ -27,6 +27,8 @@ _PRIORITY_FACTOR: Final = 5
 _VOTER_SILENCE_FACTOR: Final = 5
 # The election timeout divided by this is the step between two ranks.
 _RANK_STEP_DIVISOR: Final = 6
+# The first rank asks before its peers have started, so a large `time_scale` must not delay its next pre-vote.
+_MAX_RETRY_NS: Final = SECOND
 # A group without a leader is diagnosed from the replies of this long, and the log repeats the result this often.
 _DIAGNOSIS_NS: Final = 3 * SECOND
 _WARNING_INTERVAL_NS: Final = 30 * SECOND
@@ -253,7 +255,8 @@ class Election:
             is_pre_vote=True,
             overrides_priority=now_ns - self._blocked_since_ns >= _PRIORITY_FACTOR * member.election_timeout_ns,
         )
-        self._deadline_ns = now_ns + member.heartbeat_interval_ns + self._draw_rank_delay()
+        delay_ns = member.heartbeat_interval_ns + self._draw_rank_delay()
+        self._deadline_ns = now_ns + (min(delay_ns, _MAX_RETRY_NS) if self._ranking[0] == member.name else delay_ns)
         if self._has_enough_grants(self.grants):
             self.start_vote()
 
