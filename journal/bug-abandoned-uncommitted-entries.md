@@ -14,5 +14,6 @@ This replaces a comparison with the time of the candidate's last entry, which mi
 **Failed attempt.** The first test waited for `is_leader`, which needs a commit, so it failed with and without the fix.
 
 **Cost.** About one byte per listed term in each append, and an optional last field in a snapshot's time gaps.
+The node protocol is at version 8, after an independent model showed that the previous build could not decode these messages.
 
 **Test.** `test_abandoned_log_without_a_later_commit_changes_nothing` in `tests/consensus/test_forked_history.py`. Without the fix, replicas apply different entries in 16 of its 32 cases, and a healthy one exits in 3.

@@ -11,6 +11,7 @@ import yaml
 
 from qlease.cluster.config import list_replicas
 from qlease.cluster.group_markers import ALL_GROUPS_MARKER, MARKER_DIRECTORY
+from qlease.cluster.identity import get_cluster_id
 from qlease.cluster.launcher import open_cluster
 from tests.cluster.test_deployment import remove_voter_records, run_host, write_plan  # noqa: F401
 
@@ -45,13 +46,15 @@ def test_plan_is_marked_as_founded_only_once_its_replicas_have_data(tmp_path):
     (config_directory / MARKER_DIRECTORY).mkdir(exist_ok=True)
     for group in ("catalog", "ledger-0"):
         (config_directory / MARKER_DIRECTORY / f"0123456789abcdef-{group}").touch()
+    cluster = open_cluster(config_directory)
+    (catalog_marker := config_directory / MARKER_DIRECTORY / f"{get_cluster_id(cluster.config)}-catalog").touch()
     result, is_marked = run_final_tasks(tmp_path, config_directory)
+    catalog_marker.unlink()
     assert not is_marked
     assert result.returncode and "have stored no data of this plan" in result.stdout
     with contextlib.ExitStack() as stack:
         for host in hosts:
             stack.enter_context(run_host(tmp_path / "hosts", host))
-        cluster = open_cluster(config_directory)
         cluster.wait_until_ready(list_replicas(cluster.layout))
         result, is_marked = run_final_tasks(tmp_path, config_directory)
     assert (result.returncode, is_marked) == (0, True), result.stdout

@@ -3,10 +3,12 @@
 import contextlib
 from unittest.mock import patch
 
+import msgspec
 import pytest
 
 from qlease.consensus.encoding import ForeignHistoryError, StorageError
 from qlease.consensus.messages import Append, VoteRequest
+from qlease.model.node import Kind, encode_payload
 from tests.consensus.harness import Group
 
 
@@ -131,3 +133,29 @@ def test_abandoned_log_without_a_later_commit_changes_nothing(
     del group.disks["a"]
     group.start("a").check_final_state()
     assert command in group["a"].machine.commands
+
+
+@pytest.mark.parametrize("time_offset_ns", [-1, 1])
+@pytest.mark.parametrize(
+    ("start_offset", "last_offset", "has_conflict"),
+    [(None, -1, True), (None, 0, True), (-1, 1, True), (0, 1, True), (1, 1, False)],
+)
+def test_candidate_of_a_later_term_conflicts_only_if_it_lacks_the_last_commit(
+    start_offset, last_offset, has_conflict, time_offset_ns
+):
+    """The offsets of that term's first and last entry are relative to the voter's commit index."""
+    group = Group(3).start()
+    group.commit()
+    group.wait_for_convergence()
+    history = group["a"].replica.history.summarize()
+    group.commit(5)
+    group.run_for(200)
+    replica = group["b"].replica
+    term, commit = replica.term + 2, replica.log.get_position(replica.log.commit_index)
+    if start_offset is not None:
+        start = (commit.index + start_offset, commit.time_ns + time_offset_ns, term)
+        starts = msgspec.msgpack.encode([*msgspec.msgpack.decode(history.term_starts), start])
+        history = msgspec.structs.replace(history, term_starts=starts)
+    request = VoteRequest(term, 1, True, False, term, commit.index + last_offset, False, history)
+    replica.handle_message("a", encode_payload(Kind.CONSENSUS, request))
+    assert replica.list_conflicting_peers() == ["a"] * has_conflict
