@@ -163,6 +163,52 @@ def test_forced_replica_that_has_lost_rows_is_filled_from_an_intact_peer(group):
     group.start("c").check_final_state()
 
 
+def corrupt_snapshots(group, names):
+    """Corrupt them after the log was compacted, and let the replicas notice."""
+    while any((group.root / name / "log-000000000001").exists() for name in names):
+        group.commit(20)
+    group.wait_for_convergence()
+    group.reboot()
+    for name in names:
+        (group.root / name / "snapshot").write_bytes(FILE_HEADER + bytes(64))
+    assert not group.start(*names).run_until(group.find_leader, 1000)
+    group.crash()
+
+
+def test_forced_majority_without_snapshots_waits_for_the_intact_peer(group):
+    corrupt_snapshots(group, "ab")
+    log = group.start("c")["c"].replica.log
+    group.crash()
+    for name in "ab":
+        request_force_recovery(group.root / name, log.last_index, log.commit_index)
+    assert not group.start("a", "b").run_until(lambda: group["a"].replica.log.last_index, 3000)
+    group.start("c").check_final_state()
+
+
+def force_group_without_snapshots(group):
+    """Return the number of records that `a` had stored."""
+    corrupt_snapshots(group, "abc")
+    row_count = count_rows(group.root / "a" / RECORDS_FILE)
+    group.start(force_recovery=True)
+    return row_count
+
+
+def count_rows(path):
+    with contextlib.closing(sqlite3.connect(path)) as connection:
+        return connection.execute("SELECT count(*) FROM records").fetchone()[0]
+
+
+def test_forced_recovery_without_any_snapshot_keeps_a_copy_of_the_records(group):
+    assert force_group_without_snapshots(group) == count_rows(group.root / "a" / f"salvaged-{RECORDS_FILE}") > 0
+
+
+@pytest.mark.xfail(
+    reason="records cannot be served without the state that covers them", raises=AssertionError, strict=True
+)
+def test_forced_recovery_without_any_snapshot_serves_the_records(group):
+    assert force_group_without_snapshots(group) == count_rows(group.root / "a" / RECORDS_FILE)
+
+
 def test_forced_recovery_accepts_a_database_that_never_had_a_row(tmp_path, monkeypatch):
     monkeypatch.setattr("qlease.consensus.records.RecordStore.put_rows", lambda *_: None)
     with DiskGroup(tmp_path / "group") as group:

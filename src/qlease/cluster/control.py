@@ -40,6 +40,7 @@ class ControlCommand(msgspec.Struct, frozen=True):
     forces_recovery: bool = False
     # For a forced recovery: how far the log of a running, undamaged peer reaches.
     intact_peer_index: int = 0
+    peer_commit_index: int = 0
 
 
 class ProcessStatus(msgspec.Struct, frozen=True):

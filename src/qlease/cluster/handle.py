@@ -190,9 +190,13 @@ class ClusterHandle:
             IdentityChecker(self.directory, self.config).check_replica(name)
         send_command(self.directory, ControlCommand("start-node", name))
 
-    def restart_node(self, name: str, forces_recovery: bool = False, intact_peer_index: int = 0) -> None:
+    def restart_node(
+        self, name: str, forces_recovery: bool = False, intact_peer_index: int = 0, peer_commit_index: int = 0
+    ) -> None:
         """Stop and start a node in one command, so that it runs again even if the caller is killed."""
-        send_command(self.directory, ControlCommand("restart-node", name, forces_recovery, intact_peer_index))
+        send_command(
+            self.directory, ControlCommand("restart-node", name, forces_recovery, intact_peer_index, peer_commit_index)
+        )
 
     def stop_node(self, name: str) -> None:
         """Stop a node and wait for its exit. It stays down until `start_node`."""

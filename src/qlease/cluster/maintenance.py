@@ -94,7 +94,7 @@ def force_recovery(
     for get_names in (attrgetter("first_names"), attrgetter("later_names")):
         for order in orders:
             for name in get_names(order):
-                cluster.restart_node(name, True, order.intact_index)
+                cluster.restart_node(name, True, order.intact_index, order.commit_index)
         wait_until_salvaged(cluster, [name for order in orders for name in order.first_names])
     return [name for order in orders for name in (*order.first_names, *order.later_names)]
 

@@ -16,12 +16,13 @@ START_TIMEOUT_S: Final = 10.0
 class RecoveryOrder(NamedTuple):
     """The local replicas of one group to force first and then, or the replica of another host that must precede them.
 
-    The log of a running replica without damage reaches `intact_index`.
+    The log of a running replica without damage reaches `intact_index`, and one has committed `commit_index`.
     """
 
     first_names: list[str]
     later_names: list[str]
     intact_index: int = 0
+    commit_index: int = 0
     preceding_name: str | None = None
 
 
@@ -74,7 +75,10 @@ def order_group_recovery(
     if candidates and names and not first_names:
         return RecoveryOrder([], [], preceding_name=candidates[0])
     intact_index = max(map(_get_intact_index, statuses.values()), default=0)
-    return RecoveryOrder(first_names, [name for name in names if name not in first_names], intact_index)
+    commit_index = max(
+        (item.storage.commit_index for item in statuses.values() if item.storage and _get_intact_index(item)), default=0
+    )
+    return RecoveryOrder(first_names, [name for name in names if name not in first_names], intact_index, commit_index)
 
 
 def wait_until_salvaged(cluster: ClusterHandle, names: Collection[str]) -> None:

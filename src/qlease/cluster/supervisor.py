@@ -228,16 +228,18 @@ class Supervisor:
                 self._stop_nodes([node])
             try:
                 if command.forces_recovery:
-                    self._request_force_recovery(node.name, command.intact_peer_index)
+                    self._request_force_recovery(node.name, command)
             finally:
                 if node.pid is None:
                     self._start_node(node)
 
-    def _request_force_recovery(self, name: str, intact_peer_index: int) -> None:
+    def _request_force_recovery(self, name: str, command: ControlCommand) -> None:
         from qlease.consensus.disk_storage import request_force_recovery
 
         try:
-            request_force_recovery(self._directory.get_node_directory(name), intact_peer_index)
+            request_force_recovery(
+                self._directory.get_node_directory(name), command.intact_peer_index, command.peer_commit_index
+            )
         except (OSError, StorageError) as error:
             raise QleaseError(f"cannot force the recovery of {name}: {error}") from None
 

@@ -147,7 +147,8 @@ class DiskStorage(Storage):
     def _recover_state(self, limits: Limits, force_recovery: bool, voter_record: VoterRecord | None) -> None:
         (scrubbed_table, reader, writer), files = self._tables, self._file_systems[0]
         if force_recovery:
-            content = read_replaceable_content(files, _FORCE_RECOVERY_FILE)
+            content, _, commit_index = read_replaceable_content(files, _FORCE_RECOVERY_FILE).partition(b" ")
+            self.peer_commit_index = int(commit_index) if commit_index.isdigit() else 0
             damaged_database = self._directory / (DAMAGED_PREFIX + RECORDS_FILE)
             salvage_replica(files, damaged_database, writer, int(content) if content.isdigit() else 0)
             files.remove_file(_FORCE_RECOVERY_FILE)
@@ -244,11 +245,13 @@ class DiskStorage(Storage):
             (self._directory / CORRUPTION_MARKER_FILE).touch()
 
 
-def request_force_recovery(directory: str | Path, intact_peer_index: int = 0) -> None:
+def request_force_recovery(directory: str | Path, intact_peer_index: int = 0, peer_commit_index: int = 0) -> None:
     """Set `force_recovery` for the next start, only, of the stopped replica in `directory`. This may lose data."""
     descriptor = _lock_directory(Path(directory))
     try:
-        (Path(directory) / _FORCE_RECOVERY_FILE).write_text(str(intact_peer_index or ""))
+        (Path(directory) / _FORCE_RECOVERY_FILE).write_text(
+            f"{intact_peer_index} {peer_commit_index}" if intact_peer_index else ""
+        )
         os.fsync(descriptor)
     except OSError:
         # An empty file would force the replica without `intact_peer_index`.

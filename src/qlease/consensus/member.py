@@ -105,7 +105,7 @@ class Member:
         # After a forced recovery, the entries before the detached ones may exist nowhere.
         if log_end < detached.end and (not self.storage.force_recovery or detached.list_extensions(log_end)):
             return False
-        return self.is_voter or log_end[1] >= self.storage.known_commit_index
+        return log_end[1] >= (self.storage.peer_commit_index if self.is_voter else self.storage.known_commit_index)
 
     def may_commit(self, index: int) -> bool:
         """Return whether counting copies can commit the entry at `index`: only one of the current term."""

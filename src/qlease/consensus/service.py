@@ -242,6 +242,7 @@ class ReplicatedService:
             best_end,
             tuple(replica.list_conflicting_peers()),
             log.get_position(log.commit_index).time_ns / SECOND,
+            log.commit_index,
         )
 
     def _report_leadership(self) -> None:

@@ -20,6 +20,7 @@ class StorageStatus(msgspec.Struct, frozen=True):
     # The peers that have committed other entries, and the log time of this replica's last commit in Unix seconds.
     conflicting_peers: tuple[str, ...] = ()
     committed_at: float = 0.0
+    commit_index: int = 0
 
 
 def is_unwritable(status: StorageStatus | None) -> bool:
@@ -75,7 +76,12 @@ def describe_storage_outage(
             f"machine, `qlease cluster down` and `qlease cluster up`). If the errors persist, {recovery}"
         )
     elif has_lost_entries:
-        messages.append(f"every copy is damaged, and no log reaches committed entry {commit_index}: {recovery}")
+        state = (
+            "damaged"
+            if all(disk.last_index < disk.known_commit_index for disk in disks.values())
+            else "damaged or behind"
+        )
+        messages.append(f"every copy is {state}, and no log reaches committed entry {commit_index}: {recovery}")
     return "; ".join(messages)
 
 
