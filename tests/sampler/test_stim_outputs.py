@@ -108,3 +108,23 @@ def test_example_decodes_a_better_link_to_fewer_logical_errors():
     example = runpy.run_path(Path(__file__).parents[2] / "examples" / "surface_code.py")
     poor, good = (example["measure_logical_error_rate"](3, fidelity, 20_000) for fidelity in (0.86, 0.99))
     assert good < min(0.01, poor / 3)
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "M !0 !1",
+        "MPAD 1 0\nM !0\nMPAD 1\nCX rec[-1] 1 rec[-2] 2 rec[-3] 3\nM 1 !2 3\nMPAD 0 1",
+        "MPAD 1\nMPAD(1) 1 0\nCX rec[-1] 0 rec[-2] 1\nM(1) !0 1",
+        "H 0\nMX !0\nHERALDED_ERASE(0) 1\nMR !1\nMPP !X0*Z1\nMZZ !1 2",
+        pytest.param(
+            "M 0\nMPAD(1) 0",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a noisy MPAD is exported first"),
+        ),
+    ],
+)
+def test_export_has_the_inverted_and_constant_records_of_its_source(source):
+    job = build_job(parse_source(f"{source}\nDETECTOR rec[-1]\nDETECTOR rec[-2]\n"), 10)
+    _, exported = check_export(job)
+    measurements = stim.Circuit(source).compile_sampler().sample(4)
+    assert exported.compile_sampler().sample(4).tolist() == measurements.tolist()

@@ -34,6 +34,12 @@ class _Writer:
         self._qubits = np.stack([noise.operations.first_qubits, noise.operations.second_qubits], axis=1).tolist()
         self._bits: defaultdict[int, _Parity] = defaultdict(frozenset)
         self._record_count = 0
+        self._register_size = sum(size for _, size in circuit.registers)
+        self._inverted_clbits = {
+            clbit
+            for clbit, condition in circuit.computed_bits
+            if condition.operator == "equals" and tuple(condition.clbits) == (clbit,) and not condition.value_bits[0]
+        }
         # By row: the lines that follow it, each with the herald bit that it writes or -1, and a measurement's error.
         self._noise_lines: defaultdict[int, list[tuple[str, int]]] = defaultdict(list)
         self._flip_probabilities: defaultdict[int, float] = defaultdict(float)
@@ -61,6 +67,7 @@ class _Writer:
     def _iterate_operation_lines(self) -> Iterator[str]:
         operations = self._operations
         columns = (operations.gates.tolist(), operations.clbits.tolist(), operations.condition_indices.tolist())
+        constant_clbits = self._find_constant_clbits()
         for row, (name, gate, clbit, condition_index) in enumerate(
             zip(list_stim_names(operations), *columns, strict=True)
         ):
@@ -73,18 +80,35 @@ class _Writer:
                 for record in sorted(self._convert_condition(operations.conditions[condition_index])):
                     yield f"{name} {first}" if record == _ONE else f"C{name} rec[{record - self._record_count}] {first}"
             elif gate == Gate.MEASURE:
+                yield from self._iterate_padding(constant_clbits, clbit)
                 probability = self._flip_probabilities.get(row)
-                yield f"M({float(probability)!r}) {first}" if probability else f"M {first}"
+                target = f"!{first}" if clbit in self._inverted_clbits else first
+                yield f"M({float(probability)!r}) {target}" if probability else f"M {target}"
                 self._add_record(clbit)
             else:
                 yield f"{name} {first}" if second < 0 else f"{name} {first} {second}"
             for line, herald_clbit in self._noise_lines.get(row, ()):
-                yield line
                 if herald_clbit >= 0:
+                    yield from self._iterate_padding(constant_clbits, herald_clbit)
                     self._add_record(herald_clbit)
+                yield line
+        yield from self._iterate_padding(constant_clbits, self._register_size - 1)
+
+    def _find_constant_clbits(self) -> list[int]:
+        """Return the register bits that no measurement or herald writes, in descending order."""
+        written_clbits = set(self._operations.clbits[self._operations.gates == Gate.MEASURE].tolist())
+        written_clbits.update(clbit for lines in self._noise_lines.values() for _, clbit in lines)
+        return [clbit for clbit in reversed(range(self._register_size)) if clbit not in written_clbits]
+
+    def _iterate_padding(self, constant_clbits: list[int], last_clbit: int) -> Iterator[str]:
+        """Pop the `constant_clbits` up to `last_clbit`, unless that is a scratch bit, and yield an `MPAD` for each."""
+        while constant_clbits and constant_clbits[-1] <= last_clbit < self._register_size:
+            yield f"MPAD {int(constant_clbits.pop() in self._inverted_clbits)}"
+            self._record_count += 1
 
     def _add_record(self, clbit: int) -> None:
-        self._bits[clbit] = frozenset([self._record_count])
+        """An inverted record has the final value of `clbit`, so until `computed_bits` the bit is its complement."""
+        self._bits[clbit] = frozenset([self._record_count, *([_ONE] if clbit in self._inverted_clbits else [])])
         self._record_count += 1
 
     def _convert_condition(self, condition: Condition) -> _Parity:
@@ -135,8 +159,10 @@ class _Writer:
             elif self._operations.gates[flipped_row] == Gate.MEASURE:
                 self._flip_probabilities[flipped_row] = probability
             else:
-                line = _format_herald(dict(distributions[key]), list(qubits), probability)
-                self._noise_lines[row].append((line, int(self._operations.clbits[flipped_row])))
+                clbit = int(self._operations.clbits[flipped_row])
+                is_inverted = clbit in self._inverted_clbits
+                line = _format_herald(dict(distributions[key]), list(qubits), probability, is_inverted)
+                self._noise_lines[row].append((line, clbit))
 
 
 def _sum_outcomes(channels: Channels, table: int, masks: list[int]) -> tuple[tuple[int, float], ...]:
@@ -147,11 +173,14 @@ def _sum_outcomes(channels: Channels, table: int, masks: list[int]) -> tuple[tup
     return tuple(shares.items())
 
 
-def _format_herald(shares: dict[int, float], qubits: list[int], probability: float) -> str:
+def _format_herald(shares: dict[int, float], qubits: list[int], probability: float, is_inverted: bool) -> str:
+    """Only an `MPAD`, which has no `qubits`, can be inverted."""
     if len(qubits) > 1:
         raise InvalidInputError("in Stim, a heralded error acts on one qubit")
     arguments = ", ".join(repr(probability * shares.get(pauli, 0)) for pauli in (0, 1, 3, 2))
-    return f"HERALDED_PAULI_CHANNEL_1({arguments}) {qubits[0]}" if qubits else f"MPAD({probability!r}) 0"
+    return (
+        f"HERALDED_PAULI_CHANNEL_1({arguments}) {qubits[0]}" if qubits else f"MPAD({probability!r}) {int(is_inverted)}"
+    )
 
 
 @functools.lru_cache(maxsize=1024)
