@@ -57,7 +57,9 @@ def order_parameter_values(circuit: Any, bindings: Any) -> Columns:
             columns[str(key)] = _convert_column(str(key), values)
             continue
         try:
-            rows = np.asarray(values, dtype=object).reshape(len(values), len(key))
+            # `np.ma` also keeps the masks of a list of rows. A masked value becomes None, which is refused.
+            masked_rows: Any = np.ma.asarray(values, dtype=object)
+            rows = np.array(masked_rows.tolist(), dtype=object).reshape(len(values), len(key))
         except (TypeError, ValueError):
             raise InvalidInputError(f"bindings must have one row of {len(key)} numbers for each point") from None
         columns |= {str(item): _convert_column(str(item), column) for item, column in zip(key, rows.T, strict=True)}
@@ -72,7 +74,7 @@ def order_parameter_values(circuit: Any, bindings: Any) -> Columns:
 def _convert_column(name: str, values: Iterable[Any]) -> tuple[float, ...]:
     if isinstance(values, Mapping):
         values = _list_indexed_values(name, values)
-    if isinstance(values, str | bytes | Set) or not isinstance(values, Iterable):
+    if isinstance(values, str | bytes | Set) or not isinstance(values, Iterable) or getattr(values, "ndim", 1) == 0:
         raise InvalidInputError(f"bindings: {name} must have a list of numbers, one for each point")
     column = []
     for point, value in enumerate(values):
