@@ -13,7 +13,7 @@ from qlease.client.client import Client
 from qlease.client.handles import BatchHandle, ProgramHandle, Runner
 from qlease.client.local_cluster import LocalCluster
 from qlease.client.record import BatchRecord, Engine, ProgramRecord, Provenance, load_record
-from qlease.client.record_layout import MANIFEST_NAME, list_record_files
+from qlease.client.record_layout import is_member_directory
 from qlease.client.stim_outputs import decode_detection_events
 from qlease.model.errors import InvalidInputError
 from qlease.model.program import PARITIES_OUTPUT, Submission
@@ -65,7 +65,7 @@ def load_rerun_record(directory: str | os.PathLike[str]) -> Record:
     provenance = get_provenance(record)
     if isinstance(record, BatchRecord) or provenance.engine != "simulator" or provenance.batch_submission:
         return record
-    if f"{path.name}/{MANIFEST_NAME}" in list_record_files(path.parent):
+    if is_member_directory(path):
         batch = load_record(path.parent)
         if record.status in [program.status for program in _list_programs(batch)]:
             provenance = msgspec.structs.replace(provenance, batch_submission=get_submission(batch))

@@ -93,6 +93,8 @@ def export_program(
     )
     sizes = f"{result_count:,} results, {pair_count:,} pairs"
     print(f"Wrote {sizes} and {record.count_table.num_rows:,} outcomes to {output_directory}")
+    if record.status.state != "completed":
+        print(f"warning: the export is incomplete: {_describe_progress(record)}", file=sys.stderr)
     if record.status.error:
         print(f"warning: {record.status.error}", file=sys.stderr)
     if names := programs[0].stim_outputs:
@@ -101,6 +103,18 @@ def export_program(
         print(
             f"warning: {program} lacks this run's {PARITIES_OUTPUT}; `qlease rerun` samples it again", file=sys.stderr
         )
+
+
+def _describe_progress(record: "ProgramRecord | BatchRecord") -> str:
+    from qlease.client.record import BatchRecord
+
+    if isinstance(record, BatchRecord):
+        point_count = sum(len(program.status.point_counts or ()) for program in record.programs)
+        progress = f"{point_count:,} of {record.status.point_count:,} points have counts"
+    else:
+        status = record.status
+        progress = f"{status.acknowledged_operation_count:,} of {status.operation_count:,} operations have results"
+    return f"the state is {record.status.state}, and {progress}"
 
 
 def _read_record(program: str, url: str | None, includes_batch: bool = False) -> "ProgramRecord | BatchRecord":

@@ -48,7 +48,7 @@ def run_program(
     """
     from qlease.cli.submission import interrupt_on_termination, open_runner, read_submission, report_run, run_submission
     from qlease.client.handles import check_completion
-    from qlease.client.record_layout import check_record_directory
+    from qlease.client.record_layout import check_outside_batch, check_record_directory
 
     submission = read_submission(
         circuit,
@@ -65,6 +65,7 @@ def run_program(
         name=name,
     )
     if output_directory is not None:
+        check_outside_batch(output_directory)
         check_record_directory(
             output_directory, submission, [circuit, bindings, partition], is_batch=bindings is not None
         )
@@ -86,19 +87,22 @@ def rerun_program(
     from qlease.cli.submission import interrupt_on_termination, run_submission
     from qlease.client.handles import check_completion
     from qlease.client.record import BatchRecord
-    from qlease.client.record_layout import check_record_directory
+    from qlease.client.record_layout import check_outside_batch, check_record_directory
 
     if url and engine == "simulator":
         raise typer.BadParameter("--url and --engine simulator exclude each other")
     saved = rerun.load_rerun_record(directory)
     plan = rerun.plan_rerun(saved, "cluster" if url else engine)
     if output_directory is not None:
+        # Only the simulator repeats a program with its ID and points, so that it can replace itself in its batch.
+        if plan.point is None:
+            check_outside_batch(output_directory)
         check_record_directory(output_directory, rerun.get_submission(saved), is_batch=isinstance(saved, BatchRecord))
     with ExitStack() as stack:
         stack.enter_context(interrupt_on_termination())
         client = stack.enter_context(options.connect(url)) if url else None
         runner = stack.enter_context(rerun.open_runner(saved, engine, client))
-        handle = run_submission(runner, plan.submission, client is not None)
+        handle = run_submission(runner, plan.submission, client is not None, allows_batch=plan.is_batch)
         repeated = plan.fetch_record(handle)
     if output_directory is not None:
         repeated.save(output_directory)

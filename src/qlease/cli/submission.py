@@ -112,13 +112,18 @@ def interrupt_on_termination() -> Iterator[None]:
 
 
 def run_submission(
-    runner: Runner, submission: Submission, is_remote: bool, admission_timeout_s: float = 0.0
+    runner: Runner,
+    submission: Submission,
+    is_remote: bool,
+    admission_timeout_s: float = 0.0,
+    *,
+    allows_batch: bool = True,
 ) -> ProgramHandle | BatchHandle:
     """Return the handle in its final state, with a progress bar if stderr is a terminal. Ctrl-C cancels it.
 
     `is_remote` says that `runner` outlives this command, so that a submission under way must be cancelled too.
     """
-    group = SubmissionGroup()
+    group = SubmissionGroup(allows_batch=allows_batch)
     try:
         handle: Handle[Any] = group.submit_all(runner, [submission], admission_timeout_s)[0]
         _wait_with_progress(handle) if sys.stderr.isatty() else handle.wait()

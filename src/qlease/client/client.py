@@ -139,9 +139,9 @@ class Client(Runner):
         submission = build_batch_submission(circuit, bindings, **options)
         return self._send_batch(submission, AdmissionBackoff(admission_timeout_s), idempotency_key)
 
-    def send_submission(self, submission: Submission, admission: AdmissionBackoff) -> Job | Batch:
-        """Submit a program, or with `bindings` a batch, and retry overload for as long as `admission` allows."""
-        return (self._send_batch if submission.bindings else self._send_program)(submission, admission, None)
+    def send_submission(self, submission: Submission, admission: AdmissionBackoff, is_batch: bool) -> Job | Batch:
+        """Submit a program or a batch, and retry overload for as long as `admission` allows."""
+        return (self._send_batch if is_batch else self._send_program)(submission, admission, None)
 
     def _send_program(self, submission: Submission, admission: AdmissionBackoff, key: str | None) -> Job:
         sent, status = self._post_submission("/v1/programs", submission, ProgramStatus, admission, key)

@@ -5,9 +5,10 @@ import functools
 import os
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal, TypeVar
+from typing import TYPE_CHECKING, Any, Literal, Self, TypeVar
 
 import msgspec
 import numpy as np
@@ -19,6 +20,7 @@ from qlease.client.record_layout import (
     BATCH_MANIFEST_NAME,
     MANIFEST_NAME,
     STIM_OUTPUT_NAMES,
+    check_outside_batch,
     get_member_name,
     is_record_file,
     list_record_files,
@@ -77,6 +79,10 @@ class _Manifest(_Version):
     testbed: TestbedSpec
     provenance: Provenance | None = None
 
+    @property
+    def status(self) -> ProgramStatus:
+        return self.program
+
 
 class _BatchManifest(_Version):
     program_count: int
@@ -96,6 +102,13 @@ class _SavedRecord(ABC):
     def _list_writers(self, table_format: str, has_manifest: bool) -> FileWriters:
         """A manifest comes last, so an interrupted save never loads as a record."""
 
+    @abstractmethod
+    def _merge_manifests(self, directory: Path, manifests: list[_Manifest]) -> Self:
+        """Return this record with the submissions that `manifests`, which are in `directory`, have of the same run.
+
+        Raise `InvalidInputError` if replacing them would remove part of this run's submission or corrupt a batch.
+        """
+
     def export_tables(self, output_directory: str | os.PathLike[str], table_format: str = "parquet") -> list[Path]:
         """Write the results, pairs and counts as `parquet`, `csv` or `json`, and any Stim outputs. Return the paths.
 
@@ -114,8 +127,13 @@ class _SavedRecord(ABC):
         return OutputDirectory(output_directory, record_names).write_files(writers, is_obsolete)
 
     def save(self, output_directory: str | os.PathLike[str]) -> None:
-        """Write what `load_record` reads, replacing an earlier record in `output_directory`."""
-        open_record_directory(output_directory).write_files(self._list_writers("parquet", True), is_record_file)
+        """Write what `load_record` reads, replacing an earlier record in `output_directory`.
+
+        A record that was downloaded by ID has no submission, and keeps that of an earlier record of the same run.
+        """
+        directory = Path(output_directory)
+        record = self._merge_manifests(directory, _read_program_manifests(directory))
+        open_record_directory(directory).write_files(record._list_writers("parquet", True), is_record_file)
 
 
 @dataclass(frozen=True, repr=False, eq=False)
@@ -170,6 +188,12 @@ class ProgramRecord(_SavedRecord):
             **{name: functools.partial(Path.write_bytes, data=content) for name, content in contents.items()},
         }
 
+    def _merge_manifests(self, directory: Path, manifests: list[_Manifest]) -> Self:
+        (record,) = _restore_provenance([self], directory, manifests)
+        if not any(_identify_run(item) == _identify_run(record) for item in manifests):
+            check_outside_batch(directory)
+        return dataclasses.replace(self, provenance=record.provenance)
+
     def with_provenance(
         self,
         engine: Engine,
@@ -222,6 +246,16 @@ class BatchRecord(_SavedRecord):
             writers[BATCH_MANIFEST_NAME] = functools.partial(Path.write_bytes, data=manifest)
         return writers
 
+    def _merge_manifests(self, directory: Path, manifests: list[_Manifest]) -> Self:
+        check_outside_batch(directory)
+        programs, submission = _restore_provenance(self.programs, directory, manifests), self.submission
+        if submission is None and programs != self.programs:
+            if BATCH_MANIFEST_NAME in list_record_files(directory):
+                submission = _read_manifest(directory / BATCH_MANIFEST_NAME, _BatchManifest).submission
+            elif (points := programs[0].status.points) and points.count == points.total:
+                submission = _get_submission(programs[0])
+        return dataclasses.replace(self, programs=programs, submission=submission)
+
 
 def build_record(
     status: ProgramStatus,
@@ -243,11 +277,65 @@ def load_record(directory: str | os.PathLike[str]) -> ProgramRecord | BatchRecor
             return _load_program(Path(directory))
         manifest = _read_manifest(Path(directory, BATCH_MANIFEST_NAME), _BatchManifest)
         programs = [_load_program(Path(directory, get_member_name(index))) for index in range(manifest.program_count)]
+        _check_point_ranges(programs, manifest.submission)
         return BatchRecord(programs, manifest.submission, manifest.batch_id)
     except InvalidInputError:
         raise
     except (OSError, ValueError, msgspec.DecodeError, pa.ArrowException) as error:
         raise InvalidInputError(f"{directory} is not a saved program: {error}") from error
+
+
+def _check_point_ranges(programs: list[ProgramRecord], submission: Submission | None) -> None:
+    """Raise `ValueError` unless `programs` have ascending, disjoint points of one batch. Deleted ones leave gaps."""
+    point_counts, next_point = set(map(len, ((submission and submission.bindings) or {}).values())), 0
+    for index, program in enumerate(programs):
+        points = program.status.points
+        if points is None or points.first < next_point or point_counts - {points.total}:
+            raise ValueError(f"the points of {get_member_name(index)} do not match the rest of the batch")
+        point_counts, next_point = {points.total}, points.first + points.count
+
+
+def _get_submission(program: ProgramRecord | _Manifest) -> Submission | None:
+    return program.provenance.submission if program.provenance else None
+
+
+def _identify_program(program: ProgramRecord | _Manifest) -> tuple[str, float]:
+    """After a deletion, an idempotency key gives its ID to another program."""
+    return program.status.id, program.status.submitted_at
+
+
+def _identify_run(program: ProgramRecord | _Manifest) -> tuple[object, ...]:
+    """Different runs of the simulator can have the same ID and submission time."""
+    return _identify_program(program), program.status.points, _get_submission(program)
+
+
+def _read_program_manifests(directory: Path) -> list[_Manifest]:
+    """Return the readable program manifests of the record in `directory`."""
+    manifests = []
+    for name in list_record_files(directory):
+        if Path(name).name == MANIFEST_NAME:
+            with suppress(InvalidInputError, msgspec.DecodeError):
+                manifests.append(_read_manifest(directory / name, _Manifest))
+    return manifests
+
+
+def _restore_provenance(
+    programs: list[ProgramRecord], directory: Path, manifests: list[_Manifest]
+) -> list[ProgramRecord]:
+    """Return `programs`, where each one without a submission has the provenance of its manifest, if that has one."""
+    saved = {_identify_program(item): item.provenance for item in manifests if _get_submission(item)}
+    restored = [
+        dataclasses.replace(program, provenance=saved.pop(key))
+        if (key := _identify_program(program)) in saved and _get_submission(program) is None
+        else program
+        for program in programs
+    ]
+    if saved and restored != programs:
+        raise InvalidInputError(
+            f"the new record lacks {len(saved)} of the programs that {directory} holds of this batch; "
+            "choose another output directory"
+        )
+    return restored
 
 
 def _load_program(directory: Path) -> ProgramRecord:

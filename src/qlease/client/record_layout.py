@@ -48,6 +48,18 @@ def list_record_files(directory: Path) -> list[str]:
     return _list_program(directory)
 
 
+def is_member_directory(directory: Path) -> bool:
+    """Return whether `directory` holds a program of the batch record in its parent directory."""
+    path = directory.resolve()
+    return f"{path.name}/{MANIFEST_NAME}" in list_record_files(path.parent)
+
+
+def check_outside_batch(directory: Path) -> None:
+    """Raise `InvalidInputError` if a new record in `directory` would replace a program of a batch record."""
+    if is_member_directory(directory):
+        raise InvalidInputError(f"{directory} is part of the record of a batch; choose another output directory")
+
+
 def list_saved_outputs(directory: Path, output_sizes: Mapping[str, int] | None) -> list[str]:
     """Return a program's Stim outputs if `directory` has all. Up to 0.5.0 it could have none, or another run's."""
     sizes = {name: size for name, size in (output_sizes or {}).items() if name in STIM_OUTPUT_NAMES}

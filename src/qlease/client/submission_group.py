@@ -20,7 +20,9 @@ _WAIT_SLICE_S = 0.2
 class SubmissionGroup:
     """Closing a connection withdraws no submission, so each request runs to its answer in a background thread."""
 
-    def __init__(self) -> None:
+    def __init__(self, *, allows_batch: bool = True) -> None:
+        """Without `allows_batch`, a submission with bindings runs as one program."""
+        self._allows_batch = allows_batch
         self._handles: dict[int, ProgramHandle | BatchHandle] = {}
         self._workers: list[futures.Future[None]] = []
         self._failures: list[str] = []
@@ -74,11 +76,12 @@ class SubmissionGroup:
     def _submit_one(
         self, runner: Runner, submission: Submission, admission_timeout_s: float
     ) -> ProgramHandle | BatchHandle:
+        is_batch = self._allows_batch and bool(submission.bindings)
         if not isinstance(runner, Client):
-            submit = runner.submit_batch if submission.bindings else runner.submit
+            submit = runner.submit_batch if is_batch else runner.submit
             return submit(submission, admission_timeout_s=admission_timeout_s)
         try:
-            return runner.send_submission(submission, AdmissionBackoff(admission_timeout_s, self._stop_event))
+            return runner.send_submission(submission, AdmissionBackoff(admission_timeout_s, self._stop_event), is_batch)
         except UnavailableError as error:
             self._failures.append(f"a submission may have been accepted: {error.message}")
             raise
