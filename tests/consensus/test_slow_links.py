@@ -87,3 +87,16 @@ def test_connections_that_congestion_delays_unequally_cause_no_election(stall_ms
         group.drop_filter = None
         run_load(group, 200)
     assert len(group.leaders) == 1
+
+
+@pytest.mark.xfail(reason="two slow followers of five cannot replace the leader", raises=AssertionError, strict=True)
+def test_leader_with_two_slow_links_hands_over_while_one_of_five_replicas_is_down():
+    group = start_group(5)
+    group.crash("c")
+    delays_ns = {}
+    group.compute_link_delay = lambda sender, destination, _: delays_ns.get(sender + destination, 0)
+    for delay_ms in range(0, 510, 10):
+        delays_ns.update(dict.fromkeys(("ad", "da", "ae", "ea"), delay_ms * MILLISECOND))
+        run_load(group, 100)
+    command = run_load(group, 10_000)
+    assert group.run_until(lambda: command in group.acknowledged, 50), "b, d and e are a majority with fast links"
