@@ -1,6 +1,7 @@
 import contextlib
 import os
 import socket
+import time
 
 import msgspec
 import pytest
@@ -8,7 +9,14 @@ import pytest
 from qlease.cluster.config import read_config, write_config
 from qlease.cluster.options import ClusterOptions, build_local_config, parse_setting_overrides, update_local_config
 from qlease.cluster.ports import PortBindings
-from qlease.cluster.trace_file import END_RECORD, TraceWriter, is_trace_closed, list_trace_files, read_trace_records
+from qlease.cluster.trace_file import (
+    ABANDONED_SUFFIX,
+    END_RECORD,
+    TraceWriter,
+    is_trace_closed,
+    list_trace_files,
+    read_trace_records,
+)
 from qlease.model.errors import InvalidInputError
 from qlease.model.testbed import BUILT_IN_TESTBEDS
 from qlease.transport.framing import encode_frame
@@ -116,6 +124,19 @@ def test_trace_reader_omits_a_torn_record(tmp_path):
     (path,) = list_trace_files(tmp_path)
     path.write_bytes(path.read_bytes()[: -len(encode_frame(END_RECORD)) - 1])
     assert list(read_trace_records(path)) == [b"first", b"second"]
+
+
+@pytest.mark.parametrize("is_running", [True, False])
+def test_trace_that_cannot_be_created_is_marked_when_the_disk_recovers(tmp_path, is_running):
+    directory = tmp_path / "worker-0"
+    with contextlib.closing(TraceWriter(directory, sync_interval_s=0.01 if is_running else 600)):
+        directory.mkdir()
+        deadline_s = time.monotonic() + 10
+        while is_running and not list_trace_files(directory):
+            assert time.monotonic() < deadline_s
+            time.sleep(0.01)
+    (path,) = list_trace_files(directory)
+    assert path.name.endswith(ABANDONED_SUFFIX)
 
 
 def test_full_disk_ends_the_trace_and_not_the_worker(tmp_path, caplog):

@@ -37,7 +37,7 @@ class TraceWriter:
 
     def __init__(self, directory: Path, sync_interval_s: float = SYNC_INTERVAL_S) -> None:
         self._path = directory / f"{time.time_ns()}{TRACE_SUFFIX}"
-        self._has_failed = self._is_turn_open = False
+        self._has_failed = self._is_marked_abandoned = self._is_turn_open = False
         self._records: list[bytes] = []
         self._first_record_ns = 0
         try:
@@ -75,7 +75,7 @@ class TraceWriter:
         self._sync_thread.join()
         self.append_record(END_RECORD)
         self.flush()
-        self._try_operation(os.fsync, self._file.fileno())
+        self._sync_trace()
         # Closing writes the buffer, which fails again after an error.
         with contextlib.suppress(OSError):
             self._file.close()
@@ -90,12 +90,26 @@ class TraceWriter:
     def _abandon_trace(self, error: OSError) -> None:
         self._has_failed = True
         logger.error("cannot write %s (%s); this worker records no trace until it restarts", self._path, error.strerror)
+        self._mark_abandoned()
+
+    def _mark_abandoned(self) -> None:
+        """Give the file `ABANDONED_SUFFIX`, or create an empty one with it. `_sync_trace` retries after an error."""
+        abandoned_path = self._path.with_suffix(ABANDONED_SUFFIX)
         with contextlib.suppress(OSError):
-            self._path.rename(self._path.with_suffix(ABANDONED_SUFFIX))
+            try:
+                self._path.rename(abandoned_path)
+            except FileNotFoundError:
+                abandoned_path.touch()
+            self._is_marked_abandoned = True
+
+    def _sync_trace(self) -> None:
+        self._try_operation(os.fsync, self._file.fileno())
+        if self._has_failed and not self._is_marked_abandoned:
+            self._mark_abandoned()
 
     def _sync_periodically(self, interval_s: float) -> None:
         while not self._closing.wait(interval_s):
-            self._try_operation(os.fsync, self._file.fileno())
+            self._sync_trace()
 
 
 def mark_lost_trace(directory: Path) -> None:
