@@ -7,6 +7,7 @@ from qlease.compiler.pipeline import compile_submission
 from qlease.model.catalog_api import Estimate, EstimateProgram
 from qlease.model.program import Submission
 from qlease.model.settings import Settings
+from qlease.model.testbed import LinkOverride
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.analysis.circuits import HEADER, TESTBED
 from tests.verify.harness import build_line_testbed
@@ -25,13 +26,33 @@ def test_lease_window_bounds_the_estimate_of_a_local_program():
     assert duration_s == pytest.approx(2 * estimate_local_program_s(50), rel=0.02)
 
 
-@pytest.mark.parametrize("probability", [0.05, 0.5, 1])
-def test_estimate_has_the_fidelity_of_a_multi_hop_route(probability):
-    fields = {"success_probability": probability, "attempt_period_us": 4000 * probability, "memory_coherence_ms": 100}
-    cluster = start_simulation(build_line_testbed(4, coordinator_round_trip_ms=(1, 1), **fields), None, 1)
+def measure_fidelities(settings=None, **fields):
+    """Return the estimated and the actual mean fidelity of a chain over three hops."""
+    cluster = start_simulation(build_line_testbed(4, coordinator_round_trip_ms=(1, 1), **fields), settings, 1)
     program = compile_submission(build_chains((0, 3), 200, shots=0, optimize=False), cluster.testbed)
     estimate = cluster.call(cluster.groups[0], EstimateProgram(program.demand), Estimate)
     job = cluster.submit(program)
     assert cluster.run_until_done()
     fidelity = mean(result.fidelity for result in cluster.read_results(job) if result.pairs)
-    assert estimate.mean_remote_fidelity == pytest.approx(fidelity, abs=0.015)
+    return estimate.mean_remote_fidelity, fidelity
+
+
+@pytest.mark.parametrize("probability", [0.05, 0.5, 1])
+def test_estimate_has_the_fidelity_of_a_multi_hop_route(probability):
+    fields = {"success_probability": probability, "attempt_period_us": 4000 * probability, "memory_coherence_ms": 100}
+    estimated, actual = measure_fidelities(**fields)
+    assert estimated == pytest.approx(actual, abs=0.015)
+
+
+@pytest.mark.parametrize("periods_ms", [(1, 15, 1), (15, 1, 1), (15, 1, 15), (2, 5, 10)])
+def test_estimate_has_the_fidelity_of_unequal_reliable_links(periods_ms):
+    links = tuple(LinkOverride((hop, hop + 1), attempt_period_us=1000 * periods_ms[hop]) for hop in range(3))
+    estimated, actual = measure_fidelities(success_probability=1, memory_coherence_ms=100, link_overrides=links)
+    assert estimated == pytest.approx(actual, abs=0.03)
+
+
+def test_estimate_has_storage_times_for_pools_of_reliable_links():
+    fields = {"success_probability": 1, "attempt_period_us": 10_000, "memory_coherence_ms": 100}
+    estimated, actual = measure_fidelities(Settings(policy="reserve-after-herald"), **fields)
+    # The simulated network has no latency, so pairs wait less in its pools than in real ones.
+    assert estimated <= actual

@@ -146,7 +146,8 @@ class RouteModel:
             # A frame needs the bits of both ends, so either end waits for the bit of the slower one.
             first, last = testbed.processors[route[0]], testbed.processors[route[-1]]
             correction_ns += abs(first.one_way_delay_ns - last.one_way_delay_ns) // 2
-        half_waits_ns = _list_half_waits_ns(specs, completion_ns, max(window_ns, 0), timing.propagation_ns)
+        spread = _compute_spread(specs, self.settings)
+        half_waits_ns = _list_half_waits_ns(specs, spread, completion_ns, max(window_ns, 0), timing.propagation_ns)
         slot_waits_ns = [wait_ns * attempt_count for wait_ns in half_waits_ns]
         if needs_claim:
             # A claimed slot serves no other route during the whole attempt.
@@ -218,7 +219,9 @@ class RouteModel:
         else:
             first_ns = max(1 / sum(1 / time for time in generation_ns), min(spec.attempt_period_ns for spec in specs))
             slowest_ns, *faster_ns = sorted(generation_ns, reverse=True)
-            excess_ns = _compute_spread(specs) * sum(time / rank for rank, time in enumerate(faster_ns, 2))
+            excess_ns = _compute_spread(specs, self.settings) * sum(
+                time / rank for rank, time in enumerate(faster_ns, 2)
+            )
             rest_ns = slowest_ns + excess_ns - first_ns
         return first_ns + min(max(rest_ns, 0), window_ns)
 
@@ -229,21 +232,27 @@ class RouteModel:
         return compute_pair_fidelity(fidelities, storage_ns + sum(half_waits_ns), self.testbed.coherence_ns)
 
 
-def _compute_spread(specs: Sequence[LinkSpec]) -> float:
+def _compute_spread(specs: Sequence[LinkSpec], settings: Settings) -> float:
     """Return the mean gap between two hops' heralds, in mean generation times. It is exact for two equal links."""
+    if settings.is_pooling:
+        # The pools of a route do not start generating together, however reliable their links are.
+        return 1.0
     probability = min(1.0, *(spec.attempt_period_ns / spec.mean_generation_ns for spec in specs))
     return 2 * (1 - probability) / (2 - probability)
 
 
 def _list_half_waits_ns(
-    specs: Sequence[LinkSpec], completion_ns: float, window_ns: int, propagation_ns: int
+    specs: Sequence[LinkSpec], spread: float, completion_ns: float, window_ns: int, propagation_ns: int
 ) -> list[float]:
     """A swapping processor stores one half until its other hop heralds. Both ends wait for the last hop."""
     if len(specs) == 1:
         return [0.0, 0.0]
     mean_ns = sum(spec.mean_generation_ns for spec in specs) / len(specs)
-    end_ns = min(max(completion_ns - mean_ns, 0), window_ns) + propagation_ns / 2
-    return [end_ns, *[min(mean_ns * _compute_spread(specs), window_ns / 2)] * (len(specs) - 1), end_ns]
+    # At `spread` 0 each hop heralds at its own generation time. At 1 the route's mean stands for every hop.
+    heralds_ns = [spread * mean_ns + (1 - spread) * spec.mean_generation_ns for spec in specs]
+    ends_ns = [min(max(completion_ns - heralds_ns[hop], 0), window_ns) + propagation_ns / 2 for hop in (0, -1)]
+    gaps_ns = [min(spread * mean_ns + abs(first - second), window_ns / 2) for first, second in pairwise(heralds_ns)]
+    return [ends_ns[0], *gaps_ns, ends_ns[1]]
 
 
 def _compute_failure(link: LinkSpec, duration_ns: int) -> float:
