@@ -245,3 +245,17 @@ def test_tightest_deadline_is_met_with_sequential_swaps_and_one_very_slow_hop():
         cluster.run_until(3 * SECOND)
         job = submit_with_tightest_deadline(cluster, build_submission(2, 1, 15, 1, 1))
         assert measure_lateness_s(cluster, job) <= 0
+
+
+@pytest.mark.parametrize(("deadline_s", "rollback_count"), [(28.0, 0), (60.0, 1)])
+def test_suspension_allows_for_a_long_delay_that_other_operations_have_overtaken(deadline_s, rollback_count):
+    cluster = SimulatedCluster(build_layout(build_line_testbed(2, data_qubits=4), coordinator_count=1))
+    cluster.wait_until_ready()
+    header = 'OPENQASM 3; include "stdgates.inc";'
+    source = f"{header} qubit[4] q; x q; delay[20s] q[1]; x q[1]; {'delay[1s] q[0]; x q[0];' * 20}"
+    job = cluster.submit(Submission(source, partition=(0,) * 4, pinned=True, shots=0, deadline_s=deadline_s))
+    short = Submission(f"{header} qubit q; x q;", partition=(0,), pinned=True, shots=0)
+    short_job = cluster.submit(short, "other", at_ns=cluster.time_ns + 10 * SECOND)
+    assert cluster.run_until_done(40 * SECOND)
+    assert measure_lateness_s(cluster, job) <= 0
+    assert job.status.rollback_count == rollback_count and short_job.status.state == "completed"

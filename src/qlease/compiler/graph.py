@@ -124,6 +124,7 @@ def build_graph(
         ),
         frame=frame.graph,
         leading_delays=np.column_stack((leading_delays, operations.delays_ns[leading_delays])).tobytes(),
+        rank_operations=b"" if deadline_s is None else bytes(pack_column(by_rank)),
         is_urgent=not frame.graph or bool((frame.roles & (Role.APPLIES_FRAME | Role.CORRECTS_AT_ONCE)).any()),
     )
     length, overlap = _measure_path(path, correction_ns, operations, times), None

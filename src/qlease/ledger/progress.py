@@ -19,6 +19,7 @@ from qlease.model.program import CompiledProgram
 
 FINISH_TIME_SHIFT: Final = 3
 COMMITTED_FLAG: Final = 4
+_SCAN_CHUNK_SIZE: Final = 4096
 
 
 def encode_states(finish_times_us: Table, is_remote: Mask, by_products: Table) -> Table:
@@ -40,6 +41,7 @@ class Progress:
         self.successor_steps = view_int32(program.graph.successor_steps)
         self.commits = CommitTable(record, self.total_count)
         self.states = self.commits.states
+        self._first_uncommitted_rank = 0
 
     @cached_property
     def predecessor_columns(self) -> tuple[NDArray[np.int32], NDArray[np.int32]]:
@@ -57,10 +59,27 @@ class Progress:
         executions, rank = divmod(rank_limit, self.operation_count)
         return executions * remote_counts[-1] + remote_counts[rank]
 
-    def compute_remaining_path_fraction(self) -> float:
-        """Return the share of the critical path of all executions that follows the committed operations."""
+    def find_first_uncommitted_rank(self) -> int:
+        """Return the lowest rank that a new run would execute, or `committed_count` without `rank_operations`."""
+        operations, committed_count = view_int32(self.graph.rank_operations), self._record.committed_count
+        if not len(operations) or committed_count == self.total_count:
+            return committed_count
+        # Commits are final, so each call continues the scan of the previous one.
+        while (start := self._first_uncommitted_rank) < committed_count:
+            ranks = np.arange(start, min(start + _SCAN_CHUNK_SIZE, committed_count))
+            offsets = ranks % self.operation_count
+            uncommitted_ranks = ranks[self.states[ranks - offsets + operations[offsets]] == 0]
+            if len(uncommitted_ranks):
+                self._first_uncommitted_rank = int(uncommitted_ranks[0])
+                break
+            self._first_uncommitted_rank += len(ranks)
+        return self._first_uncommitted_rank
+
+    def compute_remaining_path_fraction(self, rank: int | None = None) -> float:
+        """Return the share of all executions' critical path from `rank` on, by default the first uncommitted one."""
+        rank = self.find_first_uncommitted_rank() if rank is None else rank
         execution_path_ns = self.get_path_ns(0)
-        done_path_ns = execution_path_ns - self.get_path_ns(self._record.committed_count)
+        done_path_ns = execution_path_ns - self.get_path_ns(rank)
         return 1 - done_path_ns / max(execution_path_ns * (self.total_count // self.operation_count), 1)
 
     def get_path_ns(self, rank: int) -> int:

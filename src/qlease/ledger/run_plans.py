@@ -40,7 +40,7 @@ def _compute_deadline_lead_ns(program: Program, log_time_ns: int, testbed: Testb
         return 0
     least_ns, most_ns = map(testbed.scale, DEADLINE_LEAD_RANGE_NS)
     deadline_ns, elapsed_ns = round(demand.deadline_s * 1e9), log_time_ns - 1000 * record.submitted_us
-    path_fraction = progress.compute_remaining_path_fraction()
+    path_fraction = progress.compute_remaining_path_fraction(record.progress.committed_count)
     done_share = min(record.progress.committed_count / demand.operation_count, 1 - path_fraction)
     # This lease applies until the next renewal.
     renewal_ns = elapsed_ns + testbed.scale_host_duration(_MAX_RENEWAL_NS)

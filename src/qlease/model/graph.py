@@ -21,7 +21,8 @@ class ProgramGraph(msgspec.Struct, frozen=True):
     lower rank. The other columns are int32. The `predecessor_*` columns list the same edges by target, and are empty
     until `add_predecessors` fills them. Only the devices and the sampler interpret `frame`. With `is_urgent`, some
     operations wait for the bits of remote ones. `leading_delays` (int64) has an operation and its duration in
-    nanoseconds for each delay that has no predecessor in its execution.
+    nanoseconds for each delay that has no predecessor in its execution. `rank_operations` has the operation of each
+    rank. It is empty without a deadline, and up to ledger format 4.
     """
 
     successor_starts: bytes
@@ -35,6 +36,7 @@ class ProgramGraph(msgspec.Struct, frozen=True):
     predecessor_steps: bytes = b""
     is_urgent: bool = True
     leading_delays: bytes = b""
+    rank_operations: bytes = b""
 
 
 def add_predecessors(graph: ProgramGraph) -> ProgramGraph:

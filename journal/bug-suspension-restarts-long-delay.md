@@ -1,0 +1,14 @@
+# A suspension restarted a long delay, and made an admitted deadline late
+
+Found by an independent model, testing preemption.
+
+**Symptom.** A program had 70 delays of 1 s on one qubit, one of 70 s on another, and `deadline_s = 95`. Another user's program of 1 ms suspended it after 33 s, and it took 103 s.
+
+**Cause.** The shard read the remaining critical path at the rank `committed_count`, as if operations committed in the order of their ranks. That skipped the uncommitted long delay.
+
+**Fix.** The graph of a program with a deadline lists its operations by rank, and the shard reports the path from the first uncommitted one. The program now takes 70 s,
+and the other is refused with 429, because it would wait beyond `max_backlog_s`. The priority on links still follows the count, since it discards no work.
+
+**Cost.** 4 bytes for each operation of such a circuit in ledger format 5, and one scan of its states by each leader. A program that an earlier release accepted keeps the old measure.
+
+**Tests.** `test_suspension_allows_for_a_long_delay_that_other_operations_have_overtaken` and `tests/ledger/test_progress.py`.
