@@ -46,4 +46,20 @@ and from 60 to 315 us for `pinned`, and their resident memory from 38 MiB to bet
 At ac48d06, all five experiments passed in one run each on 32 idle cores, `failover` with two trials. The peak was 75,074/s, light users were slowed 1.65 times, and the worst recovery took 279 ms.
 `duplicate-consumption` audited 6.7 million pairs through 20 failovers at over 68,000 reservations/s, without a violation.
 
+## Near the release
+
+0.5.0 alternated in the same way with e003e84 for `adjacent`, and with 0816876 for the rest. The latter still had a preemption rule that was undone. No answer was wrong, and no program failed.
+
+| | 0.5.0 | 0.6.0 |
+|---|---|---|
+| `adjacent`, remote operations/s | 81,595; 81,439; 81,667 | 74,104; 74,129; 74,164 |
+| CPU time per operation, us | 210; 207; 191 | 264; 246; 246 |
+| `mixed`, remote operations/s | 50,306; 52,756; 53,122 | 48,058; 49,587; 50,076 |
+| CPU time per operation, us | 465; 420; 421 | 553; 539; 524 |
+| Admitted deadlines, all of them met | 82; 76; 80 | 76; 80; 71 |
+| `pinned`, remote operations/s | 6,553; 6,710; 6,972 | 6,130; 6,471; 6,233 |
+| CPU time per operation, us | 2,743; 2,593; 2,426 | 3,524; 3,334; 3,458 |
+| Recovery from a kill at peak goodput, ms | 158; 192; 142 | 164; 188; 163 |
+| Until the restarted replicas vote, s | 2.32; 1.59; 1.62 | 3.67; 3.58; 3.58 |
+
 [The record database's journal](bug-damaged-record-store.md#cost) has the disk space and the restart times with 100,000 programs.

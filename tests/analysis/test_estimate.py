@@ -56,3 +56,12 @@ def test_estimate_has_storage_times_for_pools_of_reliable_links():
     estimated, actual = measure_fidelities(Settings(policy="reserve-after-herald"), **fields)
     # The simulated network has no latency, so pairs wait less in its pools than in real ones.
     assert estimated <= actual
+
+
+@pytest.mark.xfail(
+    reason="the route model has no term for a pair's wait in its pool", raises=AssertionError, strict=True
+)
+def test_estimate_has_the_fidelity_of_pools():
+    fields = {"success_probability": 1, "attempt_period_us": 10_000, "memory_coherence_ms": 100}
+    estimated, actual = measure_fidelities(Settings(policy="reserve-after-herald"), **fields)
+    assert estimated == pytest.approx(actual, abs=0.03)

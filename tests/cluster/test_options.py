@@ -139,6 +139,14 @@ def test_trace_that_cannot_be_created_is_marked_when_the_disk_recovers(tmp_path,
     assert path.name.endswith(ABANDONED_SUFFIX)
 
 
+@pytest.mark.xfail(reason="only a file tells the audit of a lost trace", raises=AssertionError, strict=True)
+def test_trace_is_marked_if_the_disk_recovers_after_the_worker_has_exited(tmp_path):
+    TraceWriter(directory := tmp_path / "worker-0").close()
+    directory.mkdir()
+    TraceWriter(directory).close()
+    assert not all(map(is_trace_closed, list_trace_files(directory)))
+
+
 def test_full_disk_ends_the_trace_and_not_the_worker(tmp_path, caplog):
     writer = TraceWriter(tmp_path)
     writer.append_record(b"first")
