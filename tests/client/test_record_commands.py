@@ -47,6 +47,20 @@ def test_export_by_id_takes_no_submission_from_another_run(client, batch_record)
     assert qlease.load_record("saved").submission is None
 
 
+def test_export_does_not_remove_programs_from_an_earlier_export(batch_record):
+    run_command("export", batch_record.status.id, "-o", "saved")
+    expected = read_files()
+    run_command("export", batch_record.programs[1].status.id, "-o", "saved", status=2)
+    assert read_files() == expected
+
+
+def test_download_of_a_batch_does_not_replace_the_record_of_its_deleted_program(client, batch_record):
+    batch_record.programs[0].save("saved")
+    download = client.get_batch(batch_record.status.id).fetch_record()
+    with pytest.raises(qlease.InvalidInputError, match="lacks 1"):
+        dataclasses.replace(download, programs=download.programs[1:]).save("saved")
+
+
 def test_export_of_one_program_does_not_replace_its_batch(batch_record):
     batch_record.save("saved")
     expected = read_files()

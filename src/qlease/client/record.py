@@ -28,7 +28,7 @@ from qlease.client.record_layout import (
     open_record_directory,
 )
 from qlease.client.tables import PAIR_SCHEMA, RESULT_SCHEMA, TABLE_FORMATS, build_table, flatten_lists, write_table
-from qlease.model.batch import BatchStatus, build_batch_status
+from qlease.model.batch import BatchStatus, build_batch_status, find_member_ids
 from qlease.model.errors import InvalidInputError
 from qlease.model.program import ProgramStatus, Submission
 from qlease.model.results import OperationResult, PairRecord
@@ -246,9 +246,19 @@ class BatchRecord(_SavedRecord):
             writers[BATCH_MANIFEST_NAME] = functools.partial(Path.write_bytes, data=manifest)
         return writers
 
+    def _list_member_ids(self) -> list[str]:
+        """Return the IDs of all programs of a cluster's batch, including deleted ones."""
+        if self.batch_id is None or not self.programs:
+            return []
+        first = self.programs[0].status
+        return find_member_ids(self.batch_id, int(first.id, 16) - int(self.batch_id, 16), first.points)
+
     def _merge_manifests(self, directory: Path, manifests: list[_Manifest]) -> Self:
         check_outside_batch(directory)
-        programs, submission = _restore_provenance(self.programs, directory, manifests), self.submission
+        programs, submission = (
+            _restore_provenance(self.programs, directory, manifests, self._list_member_ids()),
+            self.submission,
+        )
         if submission is None and programs != self.programs:
             if BATCH_MANIFEST_NAME in list_record_files(directory):
                 submission = _read_manifest(directory / BATCH_MANIFEST_NAME, _BatchManifest).submission
@@ -300,7 +310,7 @@ def _get_submission(program: ProgramRecord | _Manifest) -> Submission | None:
 
 
 def _identify_program(program: ProgramRecord | _Manifest) -> tuple[str, float]:
-    """After a deletion, an idempotency key gives its ID to another program."""
+    """After a forced recovery, an idempotency key can give its ID to another program."""
     return program.status.id, program.status.submitted_at
 
 
@@ -320,7 +330,7 @@ def _read_program_manifests(directory: Path) -> list[_Manifest]:
 
 
 def _restore_provenance(
-    programs: list[ProgramRecord], directory: Path, manifests: list[_Manifest]
+    programs: list[ProgramRecord], directory: Path, manifests: list[_Manifest], member_ids: Iterable[str] = ()
 ) -> list[ProgramRecord]:
     """Return `programs`, where each one without a submission has the provenance of its manifest, if that has one."""
     saved = {_identify_program(item): item.provenance for item in manifests if _get_submission(item)}
@@ -330,9 +340,12 @@ def _restore_provenance(
         else program
         for program in programs
     ]
-    if saved and restored != programs:
+    saved_keys, new_keys = set(map(_identify_program, manifests)), set(map(_identify_program, programs))
+    is_download = not any(map(_get_submission, programs))
+    is_same_batch = saved_keys & new_keys or {item.status.id for item in manifests}.intersection(member_ids)
+    if is_download and is_same_batch and (missing_keys := saved_keys - new_keys):
         raise InvalidInputError(
-            f"the new record lacks {len(saved)} of the programs that {directory} holds of this batch; "
+            f"the new record lacks {len(missing_keys)} of the programs that {directory} holds of this batch; "
             "choose another output directory"
         )
     return restored
