@@ -12,3 +12,7 @@ and the other is refused with 429, because it would wait beyond `max_backlog_s`.
 **Cost.** 4 bytes for each operation of such a circuit in ledger format 5, and one scan of its states by each leader. A program that an earlier release accepted keeps the old measure.
 
 **Tests.** `test_suspension_allows_for_a_long_delay_that_other_operations_have_overtaken` and `tests/ledger/test_progress.py`.
+
+**Still open.** Another independent model showed a cost of this fix: a running delay counts as if it had to restart, so the deadline becomes urgent, and a program of 0.1 s waited 28.5 s for its idle link.
+The fix stays, because a missed deadline is worse. Deadlines were also still missed, by 6.2 and 1.7 s, with a link much faster than the default and with overlapping executions,
+because a share of the nominal path is applied to the placement's estimate. The first two cases are expected failures in `tests/verify/test_deadlines.py`.

@@ -103,7 +103,7 @@ def test_both_readout_errors_flip_only_the_record(ideal):
     expected = {"01": (1 - flip) ** 2, "00": flip * (1 - flip), "11": flip * (1 - flip), "10": flip**2}
     assert_probabilities(job.result().counts, expected)
     assert job.fetch_stim_circuit().approx_equals(
-        stim.Circuit(f"X 0\nM({flip}) 0 0\nDETECTOR rec[-2] rec[-1]"), atol=1e-9
+        stim.Circuit(f"X 0\nM({flip}) 0 !0\nDETECTOR rec[-2] rec[-1]"), atol=1e-9
     )
 
 
