@@ -9,8 +9,11 @@ Found by an independent model, testing the core.
 **Fix.** The command passes an index that an intact replica has committed, and a forced replica supports no shorter log. The intact log's last index was rejected for that:
 a stale, uncommitted tail would exclude the most recent log. Forcing the intact replicas first would not stop the race, and would give up logs that can be salvaged.
 
-**Cost.** If the intact replicas fail right after the command, the forced ones elect no leader until they restart.
+**Further testing.** Another independent model lost the shard again if the usable replica had a full disk or a truncated log, because the index came only from writable, undamaged ones. Every running log now counts.
+The first version also copied the records of a replica without a snapshot, which filled the disk, and did so only without an intact peer, however old that was. They are now always renamed.
 
-**Still open.** Without a usable snapshot on any replica, the group starts empty. Its rows were deleted then, and are now kept in `salvaged-records.sqlite`, which needs the disk space.
+**Cost.** A forced majority without a usable log waits until the peer that has one is forced too, which `cluster status` says. The renamed records keep their disk space, and a replica whose disk then has no room for a new database exits.
+
+**Still open.** Without a usable snapshot on any replica, the group starts empty. A restart forgets the peer's index; storing it needs a way to lower it if that peer is lost. Both have expected failures.
 
 **Tests.** `test_forced_majority_without_snapshots_waits_for_the_intact_peer` in `tests/consensus/test_damage.py`, and the two after it.

@@ -19,7 +19,7 @@ from qlease.cluster.admin_recovery import reset_admin_token
 from qlease.cluster.doctor import examine_cluster
 from qlease.cluster.launcher import open_cluster, start_cluster
 from qlease.cluster.maintenance import restart_cluster
-from qlease.cluster.recovery_order import RecoveryOrder, order_group_recovery
+from qlease.cluster.recovery_order import RecoveryOrder, can_recover_without, order_group_recovery
 from qlease.cluster.voter_records import get_record_path
 from qlease.consensus.damage import write_lost_index
 from qlease.consensus.disk_storage import request_force_recovery
@@ -43,6 +43,21 @@ def test_only_a_majority_of_failed_disks_is_an_outage(failed, remedy):
 def build_status(end, last_index=0):
     storage = StorageStatus(last_index, 0, False, False, best_end=end)
     return SimpleNamespace(is_leader=False, is_voter=False, storage=storage, free_disk_bytes=1 << 30)
+
+
+def test_forced_recovery_keeps_the_commits_of_a_truncated_log_beside_unusable_longer_ones():
+    statuses = {name: build_status((1, 90)) for name in "abc"}
+    statuses["c"].storage = StorageStatus(70, 80, False, False, best_end=(1, 80), commit_index=69)
+    assert order_group_recovery(statuses, [], "abc").commit_index == 69
+    assert not can_recover_without(statuses, ["c"], 1)
+
+
+def test_forced_majority_that_waits_for_a_log_names_its_replica():
+    disks = dict.fromkeys("ab", StorageStatus(0, 0, False, False, peer_commit_index=69))
+    disks["c"], voter_flags = StorageStatus(70, 69, False, False), {"a": True, "b": True}
+    assert "No running replica has it" in describe_group_outage("abc", voter_flags, "DIR", disks)
+    assert "on the host of c" in describe_group_outage("abc", voter_flags | {"c": False}, "DIR", disks)
+    assert describe_group_outage("abc", voter_flags | {"c": True}, "DIR", disks) is None
 
 
 def test_forced_recovery_begins_with_the_most_recent_log():
@@ -114,7 +129,7 @@ def test_forced_recovery_forces_the_groups_that_this_host_may_begin(monkeypatch,
     cluster = build_cluster(monkeypatch, tmp_path, groups, statuses, ["catalog-c0", "ledger-0-c0"])
     assert maintenance.force_recovery(cluster, preceding_names.append) == ["catalog-c0"]
     assert preceding_names == ["ledger-0-c1"]
-    cluster.restart_node.assert_called_once_with("catalog-c0", True, 9)
+    cluster.restart_node.assert_called_once_with("catalog-c0", True, 9, 0)
 
 
 @pytest.mark.cluster

@@ -175,13 +175,22 @@ def corrupt_snapshots(group, names):
     group.crash()
 
 
-def test_forced_majority_without_snapshots_waits_for_the_intact_peer(group):
+FORGOTTEN_INDEX = pytest.mark.xfail(reason="the peer's index is only in memory", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize(
+    ("start_count", "is_intact"), [(1, True), (1, False), pytest.param(2, True, marks=FORGOTTEN_INDEX)]
+)
+def test_forced_majority_without_snapshots_waits_for_the_intact_peer(group, start_count, is_intact):
     corrupt_snapshots(group, "ab")
-    log = group.start("c")["c"].replica.log
+    log, row_count = group.start("c")["c"].replica.log, count_rows(group.root / "a" / RECORDS_FILE)
     group.crash()
     for name in "ab":
-        request_force_recovery(group.root / name, log.last_index, log.commit_index)
-    assert not group.start("a", "b").run_until(lambda: group["a"].replica.log.last_index, 3000)
+        request_force_recovery(group.root / name, log.last_index * is_intact, log.commit_index)
+    for _ in range(start_count):
+        group.crash()
+        assert not group.start("a", "b").run_until(lambda: group["a"].replica.log.last_index, 3000)
+    assert count_rows(group.root / "a" / f"salvaged-{RECORDS_FILE}") == row_count
     group.start("c").check_final_state()
 
 

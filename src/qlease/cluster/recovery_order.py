@@ -16,7 +16,7 @@ START_TIMEOUT_S: Final = 10.0
 class RecoveryOrder(NamedTuple):
     """The local replicas of one group to force first and then, or the replica of another host that must precede them.
 
-    The log of a running replica without damage reaches `intact_index`, and one has committed `commit_index`.
+    The log of a running replica without damage reaches `intact_index`, and some log has committed `commit_index`.
     """
 
     first_names: list[str]
@@ -59,9 +59,13 @@ def list_unwritable_replicas(
 
 def can_recover_without(statuses: Mapping[str, ReplicaStatus], names: Collection[str], spare_count: int) -> bool:
     """Return whether the others have the most recent log. A majority can do without `spare_count` running replicas."""
-    ends = {name: item.storage.best_end for name, item in statuses.items() if item.storage}
-    best_end = max((end for name, end in ends.items() if name not in names), default=(0, 0))
-    return len(names) <= spare_count and all(end <= best_end for end in ends.values())
+    disks = {name: item.storage for name, item in statuses.items() if item.storage}
+    best_end = max((disk.best_end for name, disk in disks.items() if name not in names), default=(0, 0))
+    # `best_end` includes a log that was set aside, which may be unusable.
+    usable_index = max((disk.last_index for name, disk in disks.items() if name not in names), default=0)
+    return len(names) <= spare_count and all(
+        disk.best_end <= best_end and disk.commit_index <= usable_index for disk in disks.values()
+    )
 
 
 def order_group_recovery(
@@ -75,9 +79,7 @@ def order_group_recovery(
     if candidates and names and not first_names:
         return RecoveryOrder([], [], preceding_name=candidates[0])
     intact_index = max(map(_get_intact_index, statuses.values()), default=0)
-    commit_index = max(
-        (item.storage.commit_index for item in statuses.values() if item.storage and _get_intact_index(item)), default=0
-    )
+    commit_index = max((item.storage.commit_index for item in statuses.values() if item.storage), default=0)
     return RecoveryOrder(first_names, [name for name in names if name not in first_names], intact_index, commit_index)
 
 

@@ -14,11 +14,11 @@ from queue import SimpleQueue
 from typing import Final
 
 from qlease.consensus.damage import DAMAGED_PREFIX, set_aside
-from qlease.consensus.encoding import CorruptionError, StorageError
+from qlease.consensus.encoding import CorruptionError, StorageError, decode_snapshot
 from qlease.consensus.file_system import DiskFileSystem, sync_path
 from qlease.consensus.job_queue import NEVER, JobQueue
 from qlease.consensus.record_table import RecordTable
-from qlease.consensus.recovery import read_replaceable_content
+from qlease.consensus.recovery import SNAPSHOT_FILE, read_replaceable_content
 from qlease.consensus.salvage import salvage_replica
 from qlease.consensus.scrubber import Scrubber
 from qlease.consensus.storage import DEFAULT_LIMITS, Limits, Storage, StorageChannel
@@ -151,6 +151,11 @@ class DiskStorage(Storage):
             self.peer_commit_index = int(commit_index) if commit_index.isdigit() else 0
             damaged_database = self._directory / (DAMAGED_PREFIX + RECORDS_FILE)
             salvage_replica(files, damaged_database, writer, int(content) if content.isdigit() else 0)
+            if writer.get_covered_index() and decode_snapshot(read_replaceable_content(files, SNAPSHOT_FILE)) is None:
+                # The log cannot reach these rows, so they would be deleted. They may be the last copy.
+                _logger.warning("%s has no usable snapshot, so its records are set aside", self._directory)
+                self._replace_database()
+                scrubbed_table, reader, writer = self._tables
             files.remove_file(_FORCE_RECOVERY_FILE)
         log_channel, bulk_channel = map(StorageChannel, self._file_systems, (thread.submit for thread in self._threads))
         super().__init__(log_channel, bulk_channel, reader, writer, limits, force_recovery, voter_record)
@@ -201,8 +206,12 @@ class DiskStorage(Storage):
             with contextlib.suppress(CorruptionError):
                 self._connect_tables()
                 return
-            self._close_tables()
         _logger.error("%s; it is set aside and will be rebuilt", self._corruption or f"{RECORDS_FILE} is corrupt")
+        self._replace_database()
+
+    def _replace_database(self) -> None:
+        """Set the record database aside, and open an empty one."""
+        self._close_tables()
         files = self._file_systems[0]
         if names := [name for name in reversed(files.list_files()) if name.startswith(RECORDS_FILE)]:
             set_aside(files, names)
@@ -249,9 +258,7 @@ def request_force_recovery(directory: str | Path, intact_peer_index: int = 0, pe
     """Set `force_recovery` for the next start, only, of the stopped replica in `directory`. This may lose data."""
     descriptor = _lock_directory(Path(directory))
     try:
-        (Path(directory) / _FORCE_RECOVERY_FILE).write_text(
-            f"{intact_peer_index} {peer_commit_index}" if intact_peer_index else ""
-        )
+        (Path(directory) / _FORCE_RECOVERY_FILE).write_text(f"{intact_peer_index} {peer_commit_index}")
         os.fsync(descriptor)
     except OSError:
         # An empty file would force the replica without `intact_peer_index`.

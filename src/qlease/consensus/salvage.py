@@ -30,9 +30,6 @@ def salvage_replica(files: FileSystem, damaged_database: Path, table: RecordTabl
     restore_unread_log(files)
     snapshot, segments = _select_most_recent_log(files)
     index = snapshot.position.index if snapshot else 0
-    if snapshot is None and table.get_covered_index() and not (intact_peer_index or damaged_database.exists()):
-        # The replica discards the rows that its log does not reach, and these may be the last copy.
-        _copy_database(files, table, damaged_database)
     needs_rows = index > table.get_covered_index()
     if needs_rows and index <= intact_peer_index and not _has_every_row(damaged_database, index):
         _logger.warning("%s is damaged, so this replica is filled from an intact peer", damaged_database)
@@ -52,13 +49,6 @@ def salvage_replica(files: FileSystem, damaged_database: Path, table: RecordTabl
         raise CorruptionError(f"{damaged_database} has no readable record; restore a backup, or remove it to go on")
     table.write_rows([], index)
     _logger.warning("salvaged the readable records of %s; any others are lost", damaged_database)
-
-
-def _copy_database(files: FileSystem, table: RecordTable, path: Path) -> None:
-    (temporary_path := path.with_name("copy-of-records")).unlink(missing_ok=True)
-    with contextlib.closing(sqlite3.connect(temporary_path)) as connection:
-        table.connection.backup(connection)
-    files.rename_file(temporary_path.name, path.name)
 
 
 def _select_most_recent_log(files: FileSystem) -> tuple[Snapshot | None, MemoryDisk | None]:

@@ -243,6 +243,7 @@ class ReplicatedService:
             tuple(replica.list_conflicting_peers()),
             log.get_position(log.commit_index).time_ns / SECOND,
             log.commit_index,
+            storage.peer_commit_index,
         )
 
     def _report_leadership(self) -> None:

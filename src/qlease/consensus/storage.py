@@ -77,7 +77,7 @@ class Storage:
     DATA; see journal/restart-rule.md.
     """
 
-    # After a forced recovery: an index that an intact peer has committed, so that no leader may lack it.
+    # After a forced recovery: an index that a running peer has committed, so that no leader may lack it.
     peer_commit_index = 0
 
     def __init__(

@@ -21,6 +21,8 @@ class StorageStatus(msgspec.Struct, frozen=True):
     conflicting_peers: tuple[str, ...] = ()
     committed_at: float = 0.0
     commit_index: int = 0
+    # After a forced recovery, the replica supports no log that ends before this.
+    peer_commit_index: int = 0
 
 
 def is_unwritable(status: StorageStatus | None) -> bool:
@@ -85,6 +87,21 @@ def describe_storage_outage(
     return "; ".join(messages)
 
 
+def _describe_unfinished_recovery(
+    voter_flags: Mapping[str, bool], statuses: Mapping[str, StorageStatus | None]
+) -> str | None:
+    """Return the remedy if forced replicas wait for a log that no voter has."""
+    disks = {name: status for name in voter_flags if (status := statuses.get(name))}
+    index = max((disk.peer_commit_index for disk in disks.values()), default=0)
+    holders = [name for name in voter_flags if name not in disks or disks[name].last_index >= index]
+    if any(voter_flags[name] for name in holders):
+        return None
+    cause = f"the forced replicas lack committed entry {index}, and restarting them gives it up"
+    if holders:
+        return f"{cause}. To keep it, also run `qlease cluster force-recovery` on the host of {holders[0]}"
+    return f"{cause}. No running replica has it: start one that does, or restore a backup"
+
+
 def describe_group_outage(
     members: Sequence[str],
     voter_flags: Mapping[str, bool],
@@ -101,7 +118,7 @@ def describe_group_outage(
     voter_count = sum(is_voter for name, is_voter in voter_flags.items() if name not in unwritable)
     majority = len(members) // 2 + 1
     if voter_count >= majority:
-        return None
+        return _describe_unfinished_recovery(voter_flags, storage_statuses or {})
     if wait_reasons and (waiting_names := [name for name in missing if name in wait_reasons]):
         return f"{waiting_names[0]} waits: {wait_reasons[waiting_names[0]]}"
     if not missing:
