@@ -11,9 +11,10 @@ a stale, uncommitted tail would exclude the most recent log. Forcing the intact 
 
 **Further testing.** Another independent model lost the shard again if the usable replica had a full disk or a truncated log, because the index came only from writable, undamaged ones. Every running log now counts.
 The first version also copied the records of a replica without a snapshot, which filled the disk, and did so only without an intact peer, however old that was. They are now always renamed.
+A restart forgot the index, so it is now the name of an empty file. Repeating the command lowers it once no running replica reaches it.
 
 **Cost.** A forced majority without a usable log waits until the peer that has one is forced too, which `cluster status` says. The renamed records keep their disk space, and a replica whose disk then has no room for a new database exits.
 
-**Still open.** Without a usable snapshot on any replica, the group starts empty. A restart forgets the peer's index; storing it needs a way to lower it if that peer is lost. Both have expected failures.
+**Still open.** Without a usable snapshot on any replica, the group starts empty. That has an expected failure.
 
 **Tests.** `test_forced_majority_without_snapshots_waits_for_the_intact_peer` in `tests/consensus/test_damage.py`, and the two after it.

@@ -52,6 +52,13 @@ def test_forced_recovery_keeps_the_commits_of_a_truncated_log_beside_unusable_lo
     assert not can_recover_without(statuses, ["c"], 1)
 
 
+def test_voter_is_forced_again_only_if_no_running_log_has_its_peer_commit_index():
+    statuses = {"a": build_status((0, 0)), "c": build_status((1, 70), 70)}
+    statuses["a"].is_voter, statuses["a"].storage = True, StorageStatus(0, 0, False, False, peer_commit_index=69)
+    assert order_group_recovery(statuses, [], "ac")[:2] == (["c"], [])
+    assert order_group_recovery({"a": statuses["a"]}, [], "ac") == RecoveryOrder(["a"], [])
+
+
 def test_forced_majority_that_waits_for_a_log_names_its_replica():
     disks = dict.fromkeys("ab", StorageStatus(0, 0, False, False, peer_commit_index=69))
     disks["c"], voter_flags = StorageStatus(70, 69, False, False), {"a": True, "b": True}

@@ -175,12 +175,7 @@ def corrupt_snapshots(group, names):
     group.crash()
 
 
-FORGOTTEN_INDEX = pytest.mark.xfail(reason="the peer's index is only in memory", raises=AssertionError, strict=True)
-
-
-@pytest.mark.parametrize(
-    ("start_count", "is_intact"), [(1, True), (1, False), pytest.param(2, True, marks=FORGOTTEN_INDEX)]
-)
+@pytest.mark.parametrize(("start_count", "is_intact"), [(1, True), (1, False), (2, True)])
 def test_forced_majority_without_snapshots_waits_for_the_intact_peer(group, start_count, is_intact):
     corrupt_snapshots(group, "ab")
     log, row_count = group.start("c")["c"].replica.log, count_rows(group.root / "a" / RECORDS_FILE)

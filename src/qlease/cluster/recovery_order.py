@@ -72,8 +72,15 @@ def order_group_recovery(
     statuses: Mapping[str, ReplicaStatus], waiting_names: Collection[str], local_names: Collection[str]
 ) -> RecoveryOrder:
     """`waiting_names` have data, but report no log while they wait for a peer. Theirs may be the most recent."""
-    ends = {name: item.storage.best_end for name, item in statuses.items() if item.storage and not item.is_voter}
-    names = [name for name, item in statuses.items() if not item.is_voter and name in local_names]
+    last_index = max((item.storage.last_index for item in statuses.values() if item.storage), default=0)
+    # A voter is forced again if it waits for a log that no running replica has.
+    unforced = {
+        name: item.storage
+        for name, item in statuses.items()
+        if not item.is_voter or (item.storage and item.storage.peer_commit_index > last_index)
+    }
+    ends = {name: storage.best_end for name, storage in unforced.items() if storage}
+    names = [name for name in unforced if name in local_names]
     candidates = [*waiting_names] or [name for name in ends if ends[name] == max(ends.values())]
     first_names = [name for name in candidates if name in local_names]
     if candidates and names and not first_names:

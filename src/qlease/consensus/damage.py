@@ -17,6 +17,8 @@ _LOST_INDEX_PREFIX: Final = "rebuilding-"
 _LOST_END_PATTERN: Final = re.compile(r"rebuilding-end-(\d+)-(\d+)")
 # This empty file says that the log was set aside after a read error, so that its length is unknown.
 _UNREAD_LOG_MARKER: Final = "rebuilding-unread"
+# The name of this empty file ends in an index that a peer had committed at the last forced recovery.
+_PEER_COMMIT_PREFIX: Final = "forced-at-"
 # The name of a damaged snapshot in releases up to 0.5.0.
 _OLD_DAMAGED_SNAPSHOT: Final = "snapshot.damaged"
 
@@ -62,11 +64,23 @@ def remove_damaged_files(files: FileSystem) -> None:
 
 
 def read_lost_index(files: FileSystem) -> int:
-    return max(_list_lost_indices(files), default=0)
+    return max(_list_indices(files, _LOST_INDEX_PREFIX), default=0)
 
 
 def write_lost_index(files: FileSystem, index: int) -> None:
     files.write_file(f"{_LOST_INDEX_PREFIX}{index}", 0, b"")
+
+
+def read_peer_commit_index(files: FileSystem) -> int:
+    return max(_list_indices(files, _PEER_COMMIT_PREFIX), default=0)
+
+
+def replace_peer_commit_index(files: FileSystem, index: int) -> None:
+    for name in files.list_files():
+        if name.startswith(_PEER_COMMIT_PREFIX):
+            files.remove_file(name)
+    if index:
+        files.write_file(f"{_PEER_COMMIT_PREFIX}{index}", 0, b"")
 
 
 def read_lost_end(files: FileSystem) -> EntryId:
@@ -101,6 +115,6 @@ def _is_log_file(name: str) -> bool:
     return name == SNAPSHOT_FILE or name.rstrip(string.digits) in (SEGMENT_PREFIX, DETACHED_PREFIX)
 
 
-def _list_lost_indices(files: FileSystem) -> list[int]:
-    suffixes = (name.removeprefix(_LOST_INDEX_PREFIX) for name in files.list_files())
+def _list_indices(files: FileSystem, prefix: str) -> list[int]:
+    suffixes = (name.removeprefix(prefix) for name in files.list_files())
     return [int(suffix) for suffix in suffixes if suffix.isdigit()]

@@ -13,7 +13,7 @@ from pathlib import Path
 from queue import SimpleQueue
 from typing import Final
 
-from qlease.consensus.damage import DAMAGED_PREFIX, set_aside
+from qlease.consensus.damage import DAMAGED_PREFIX, replace_peer_commit_index, set_aside
 from qlease.consensus.encoding import CorruptionError, StorageError, decode_snapshot
 from qlease.consensus.file_system import DiskFileSystem, sync_path
 from qlease.consensus.job_queue import NEVER, JobQueue
@@ -148,7 +148,7 @@ class DiskStorage(Storage):
         (scrubbed_table, reader, writer), files = self._tables, self._file_systems[0]
         if force_recovery:
             content, _, commit_index = read_replaceable_content(files, _FORCE_RECOVERY_FILE).partition(b" ")
-            self.peer_commit_index = int(commit_index) if commit_index.isdigit() else 0
+            replace_peer_commit_index(files, int(commit_index) if commit_index.isdigit() else 0)
             damaged_database = self._directory / (DAMAGED_PREFIX + RECORDS_FILE)
             salvage_replica(files, damaged_database, writer, int(content) if content.isdigit() else 0)
             if writer.get_covered_index() and decode_snapshot(read_replaceable_content(files, SNAPSHOT_FILE)) is None:

@@ -77,9 +77,6 @@ class Storage:
     DATA; see journal/restart-rule.md.
     """
 
-    # After a forced recovery: an index that a running peer has committed, so that no leader may lack it.
-    peer_commit_index = 0
-
     def __init__(
         self,
         log_channel: StorageChannel,
@@ -111,6 +108,8 @@ class Storage:
             damage.abandon_rebuild(files)
         self._is_rebuilding, self.has_unread_log = damage.is_rebuilding(files), damage.has_unread_log(files)
         self.lost_end = damage.read_lost_end(files)
+        # No leader may lack this index, which a running peer had committed at the last forced recovery.
+        self.peer_commit_index = damage.read_peer_commit_index(files)
 
     def start_voter_record(self) -> None:
         """Keep the voter record equal to the durable state from now on. Only a voter may call this."""

@@ -96,10 +96,13 @@ def _describe_unfinished_recovery(
     holders = [name for name in voter_flags if name not in disks or disks[name].last_index >= index]
     if any(voter_flags[name] for name in holders):
         return None
-    cause = f"the forced replicas lack committed entry {index}, and restarting them gives it up"
+    cause = f"the forced replicas lack committed entry {index}"
     if holders:
         return f"{cause}. To keep it, also run `qlease cluster force-recovery` on the host of {holders[0]}"
-    return f"{cause}. No running replica has it: start one that does, or restore a backup"
+    return (
+        f"{cause}. No running replica has it: start one that does, restore a backup, "
+        "or repeat `force-recovery` to give it up"
+    )
 
 
 def describe_group_outage(
