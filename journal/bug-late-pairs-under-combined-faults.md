@@ -25,3 +25,5 @@ Test: `tests/verify/test_open_seeds.py`.
 
 Seed 8100537 is late only by its timestamps. A restarted majority took log time from wall clocks that were 1.4 s behind the survivor's estimate, and the survivor then led.
 Its full disk was a wrong guess. Letting followers step their estimates back was not tried, because leases rely on them. Seeds 8200024 and 9000460 have a worker whose heralds are all behind a partition or lost.
+
+Of the 20,000 seeds from 10000000 on, 11 broke P5 at cef9b80, and none broke another promise: 10003628, 10004241, 10004850, 10006075, 10007673, 10008164, 10010461, 10014768, 10015482, 10018001 and 10019616. They were not traced.

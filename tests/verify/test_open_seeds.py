@@ -15,6 +15,7 @@ SEEDS = {
     "a step of log time after a majority restarted with slow wall clocks": 8_100_537,
     "two workers that a partition cuts off": 8_200_024,
     "a worker killed with two relays, whose third is cut off": 9_000_460,
+    "a full disk, and a slow one behind a partial partition": 10_006_075,
 }
 
 
