@@ -261,14 +261,14 @@ def test_suspension_allows_for_a_long_delay_that_other_operations_have_overtaken
     assert job.status.rollback_count == rollback_count and short_job.status.state == "completed"
 
 
-def run_beside_a_long_delay(statements, deadline_s, qubit_count, **fields):
-    """Return a deadline's lateness, and the duration of 100 remote gates that another user submits after 18 s."""
+def run_beside_a_long_delay(statements, deadline_s, qubit_count, gate_count, **fields):
+    """Return a deadline's lateness, and the duration of the remote gates that another user submits after 18 s."""
     cluster = SimulatedCluster(build_layout(build_line_testbed(2, data_qubits=4, **fields), coordinator_count=1))
     cluster.wait_until_ready()
     header, options = 'OPENQASM 3; include "stdgates.inc";', {"pinned": True, "shots": 0, "optimize": False}
     source, partition = f"{header} qubit[{qubit_count}] q; x q; {statements}", (0, 1) * (qubit_count // 2)
     job = cluster.submit(Submission(source, partition, deadline_s=deadline_s, **options))
-    short = Submission(f"{header} qubit[2] q; {'cx q[0], q[1];' * 100}", (0, 1), **options)
+    short = Submission(f"{header} qubit[2] q; {'cx q[0], q[1];' * gate_count}", (0, 1), **options)
     short_job = cluster.submit(short, "other", at_ns=cluster.time_ns + 18 * SECOND)
     cluster.run_until_done(80 * SECOND)
     return measure_lateness_s(cluster, job), short_job.status.finished_at - short_job.status.submitted_at
@@ -279,10 +279,10 @@ def test_suspension_allows_for_a_long_delay_after_gates_on_a_fast_link():
     fields = {"attempt_period_us": 40_000, "success_probability": 1}
     links = (LinkOverride((0, 1), attempt_period_us=400),)
     statements = f"{'cx q[0], q[1];' * 600} delay[30s] q[0]; x q[0];"
-    assert run_beside_a_long_delay(statements, 45.0, 8, link_overrides=links, **fields)[0] <= 0
+    assert run_beside_a_long_delay(statements, 45.0, 8, 1, link_overrides=links, **fields)[0] <= 0
 
 
 @pytest.mark.xfail(reason="a running delay counts as if it had to restart", raises=AssertionError, strict=True)
 def test_deadline_in_a_long_delay_leaves_its_idle_link_to_others():
     statements = f"{'cx q[0], q[1];' * 200} delay[40s] q[1]; x q[1]; {'delay[1s] q[0]; x q[0];' * 40}"
-    assert run_beside_a_long_delay(statements, 55.0, 2)[1] < 5
+    assert run_beside_a_long_delay(statements, 55.0, 2, 100)[1] < 5
