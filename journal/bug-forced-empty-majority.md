@@ -12,6 +12,7 @@ a stale, uncommitted tail would exclude the most recent log. Forcing the intact 
 **Further testing.** Another independent model lost the shard again if the usable replica had a full disk or a truncated log, because the index came only from writable, undamaged ones. Every running log now counts.
 The first version also copied the records of a replica without a snapshot, which filled the disk, and did so only without an intact peer, however old that was. They are now always renamed.
 A restart forgot the index, so it is now the name of an empty file. Repeating the command lowers it once no running replica reaches it.
+A third model showed that this file blocked an election in a later, shorter history, so a follower removes it once it has caught up.
 
 **Cost.** A forced majority without a usable log waits until the peer that has one is forced too, which `cluster status` says. The renamed records keep their disk space, and a replica whose disk then has no room for a new database exits.
 

@@ -61,6 +61,30 @@ def test_download_of_a_batch_does_not_replace_the_record_of_its_deleted_program(
         dataclasses.replace(download, programs=download.programs[1:]).save("saved")
 
 
+@pytest.mark.parametrize(
+    "method",
+    [
+        "save",
+        pytest.param(
+            "export_tables",
+            marks=pytest.mark.xfail(reason="tables name no run", raises=pytest.fail.Exception, strict=True),
+        ),
+    ],
+)
+def test_submitter_does_not_remove_the_copy_of_a_deleted_program(batch_record, method):
+    getattr(batch_record, method)("saved")
+    with pytest.raises(qlease.InvalidInputError, match="lacks 1"):
+        getattr(dataclasses.replace(batch_record, programs=batch_record.programs[:-1]), method)("saved")
+
+
+def test_download_replaces_a_batch_with_the_same_ids_from_another_cluster(client, batch_record):
+    download = client.get_batch(batch_record.status.id).fetch_record()
+    download.save("saved")
+    programs = [dataclasses.replace(item, status=replace(item.status, submitted_at=1.0)) for item in download.programs]
+    dataclasses.replace(download, programs=programs).save("saved")
+    assert qlease.load_record("saved").programs[0].status.submitted_at == 1
+
+
 def test_export_of_one_program_does_not_replace_its_batch(batch_record):
     batch_record.save("saved")
     expected = read_files()

@@ -189,6 +189,15 @@ def test_forced_majority_without_snapshots_waits_for_the_intact_peer(group, star
     group.start("c").check_final_state()
 
 
+def test_peer_commit_index_of_an_earlier_history_blocks_no_election(group):
+    group.reboot()
+    (group.root / "c" / "forced-at-1000000").touch()
+    group.start().commit()
+    group.crash(group.wait_for_convergence().name)
+    assert group.run_until(group.find_leader, 3000)
+    assert not list((group.root / "c").glob("forced-at-*"))
+
+
 def force_group_without_snapshots(group):
     """Return the number of records that `a` had stored."""
     corrupt_snapshots(group, "abc")

@@ -340,12 +340,16 @@ def _restore_provenance(
         else program
         for program in programs
     ]
-    saved_keys, new_keys = set(map(_identify_program, manifests)), set(map(_identify_program, programs))
-    is_download = not any(map(_get_submission, programs))
-    is_same_batch = saved_keys & new_keys or {item.status.id for item in manifests}.intersection(member_ids)
-    if is_download and is_same_batch and (missing_keys := saved_keys - new_keys):
+    saved_ids, new_ids = {item.status.id for item in manifests}, {program.status.id for program in programs}
+    if any(map(_get_submission, programs)):
+        runs = list(map(_identify_run, programs))
+        is_same_batch = any(_identify_run(item) in runs for item in manifests)
+    else:
+        has_same_program = not set(map(_identify_program, manifests)).isdisjoint(map(_identify_program, programs))
+        is_same_batch = has_same_program or not saved_ids.isdisjoint(member_ids)
+    if is_same_batch and (missing_ids := saved_ids - new_ids):
         raise InvalidInputError(
-            f"the new record lacks {len(missing_keys)} of the programs that {directory} holds of this batch; "
+            f"the new record lacks {len(missing_ids)} of the programs that {directory} holds of this batch; "
             "choose another output directory"
         )
     return restored

@@ -125,6 +125,11 @@ class Storage:
             _logger.info("the rebuild has ended, and the damaged files are removed")
             self.bulk_jobs.submit(lambda: damage.finish_rebuild(self._bulk_files))
 
+    def clear_peer_commit_index(self) -> None:
+        """Call this once the log holds a commit of the leader's term. A later recovery may shorten the history."""
+        self.peer_commit_index = 0
+        self.bulk_jobs.submit(lambda: damage.replace_peer_commit_index(self._bulk_files, 0))
+
     def release_damaged_files(self) -> None:
         """Make room for a transfer from a leader, if the files that it replaces would fill the disk."""
         if self._is_rebuilding and self.get_free_bytes() < _MIN_REBUILD_FREE_BYTES:
