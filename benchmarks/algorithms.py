@@ -21,11 +21,11 @@ from typing import NamedTuple
 os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
 import qlease
-from qlease.benchmark.algorithms import FAMILIES
 from qlease.client.sources import read_text_file
 from qlease.compiler.pipeline import compile_submission
 from qlease.model.program import Submission
 from qlease.model.testbed import Testbed, TestbedSpec
+from qlease.workloads.algorithms import FAMILIES
 
 PEER_PATH = Path(__file__).with_name("disqco_pairs.csv")
 SHOT_COUNT = 1000

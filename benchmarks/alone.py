@@ -13,11 +13,11 @@ import msgspec
 import numpy as np
 
 import qlease
-from qlease.benchmark.circuits import PartLayout, build_mirror_circuit
-from qlease.benchmark.generation import WorkloadOptions, generate_workload
 from qlease.cluster.launcher import start_cluster
 from qlease.cluster.options import ClusterOptions
 from qlease.model.program import Submission
+from qlease.workloads.circuits import PartLayout, build_mirror_circuit
+from qlease.workloads.generation import WorkloadOptions, generate_workload
 
 PROGRAM_COUNT = 4
 SEED = int(os.environ.get("SEED", "5"))

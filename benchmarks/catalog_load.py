@@ -19,26 +19,26 @@ from types import NoneType
 
 import msgspec
 
-from qlease.benchmark.generation import WorkloadOptions, generate_workload
 from qlease.catalog.service import CatalogService
-from qlease.cluster.node import GC_THRESHOLDS
+from qlease.cluster.node.main import GC_THRESHOLDS
 from qlease.compiler.pipeline import compile_submission
-from qlease.consensus.memory_storage import MemoryDisk, MemoryStorage
-from qlease.consensus.service import GetReplicaStatus, ReplicaStatus
 from qlease.gateway.options import GatewayLimits
-from qlease.gateway.submission import PRECHECK_DURATION_S
-from qlease.model import catalog_api, ledger_api
+from qlease.gateway.submission.programs import PRECHECK_DURATION_S
 from qlease.model.errors import ProgramRefusedError
-from qlease.model.layout import get_coordinator, get_node_index, get_role
-from qlease.model.node import MICROSECOND, MILLISECOND, SECOND
 from qlease.model.settings import Settings
 from qlease.model.testbed import BUILT_IN_TESTBEDS, Testbed
-from qlease.model.tokens import hash_token
-from qlease.transport.client import compute_probe_interval_ns
-from qlease.transport.requests import decode_request
-from qlease.verify.simulated_client import SimulatedClient
+from qlease.model.time_units import MICROSECOND, MILLISECOND, SECOND
+from qlease.protocol import catalog_api, ledger_api
+from qlease.protocol.layout import get_coordinator, get_node_index, get_role
+from qlease.protocol.tokens import hash_token
+from qlease.raft.service import GetReplicaStatus, ReplicaStatus
+from qlease.runtime.rpc.client import compute_probe_interval_ns
+from qlease.runtime.rpc.requests import decode_request
+from qlease.storage.memory_storage import MemoryDisk, MemoryStorage
 from qlease.verify.simulated_cluster import build_layout
-from qlease.verify.simulator import Simulator
+from qlease.verify.simulation.client import SimulatedClient
+from qlease.verify.simulation.simulator import Simulator
+from qlease.workloads.generation import WorkloadOptions, generate_workload
 
 SETTINGS = {
     "election_timeout_ms": 400,

@@ -15,15 +15,15 @@ from random import Random
 
 import msgspec
 
-from qlease.benchmark.generation import WorkloadOptions, generate_workload
-from qlease.cluster.inventory import Host
+from qlease.cluster.deployment.inventory import Host
+from qlease.cluster.deployment.planner import compute_default_goodput, plan_deployment
 from qlease.cluster.options import ClusterOptions
-from qlease.cluster.planner import compute_default_goodput, plan_deployment
 from qlease.compiler.pipeline import compile_submission
-from qlease.model.layout import get_role
-from qlease.model.node import MICROSECOND, MILLISECOND, SECOND
 from qlease.model.testbed import Testbed, TestbedSpec, build_grid_links
+from qlease.model.time_units import MICROSECOND, MILLISECOND, SECOND
+from qlease.protocol.layout import get_role
 from qlease.verify.simulated_cluster import SimulatedCluster
+from qlease.workloads.generation import WorkloadOptions, generate_workload
 
 OPERATION_COUNT = 100
 ROW_COUNT = 8

@@ -14,15 +14,15 @@ from scipy.optimize import linprog
 from scipy.sparse import csc_array
 from scipy.sparse.csgraph import dijkstra
 
-from qlease.benchmark.generation import WorkloadOptions, generate_workload
 from qlease.compiler.pipeline import compile_submission
 from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed
-from qlease.scheduler.embedding import EmbeddingProblem, solve_embedding
-from qlease.scheduler.footprint import FootprintBuilder
-from qlease.scheduler.network import Network
-from qlease.scheduler.route_model import RouteModel
-from qlease.scheduler.routing import find_route
+from qlease.scheduler.performance.footprint import FootprintBuilder
+from qlease.scheduler.performance.network import Network
+from qlease.scheduler.performance.route_model import RouteModel
+from qlease.scheduler.placement.embedding import EmbeddingProblem, solve_embedding
+from qlease.scheduler.placement.routing import find_route
+from qlease.workloads.generation import WorkloadOptions, generate_workload
 
 ROUND_COUNT = 60
 # Noise in the prices gives programs of one shape different placements.

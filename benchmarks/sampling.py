@@ -21,7 +21,7 @@ from qiskit_aer import AerSimulator
 
 from qlease.compiler.source import parse_source
 from qlease.model.results import SamplingJob
-from qlease.sampler.plan import plan_sampling
+from qlease.sampler.planning.plan import plan_sampling
 from qlease.sampler.sampling import sample_counts
 
 SHOTS = 1024

@@ -13,13 +13,13 @@ from collections import Counter
 from random import Random
 from statistics import median
 
-from qlease.benchmark.generation import WorkloadOptions, generate_workload
-from qlease.model.layout import get_role
-from qlease.model.ledger_api import GetShardStatus, ShardStatus
-from qlease.model.node import MICROSECOND, MILLISECOND, SECOND
 from qlease.model.settings import Settings
+from qlease.model.time_units import MICROSECOND, MILLISECOND, SECOND
+from qlease.protocol.layout import get_role
+from qlease.protocol.ledger_api import GetShardStatus, ShardStatus
 from qlease.verify.host_costs import assign_cores
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
+from qlease.workloads.generation import WorkloadOptions, generate_workload
 
 PROGRAM_COUNT = 200
 ONE_CORE_ROLES = {"coordinator_count": 5, "shard_count": 5, "relay_count": 2}

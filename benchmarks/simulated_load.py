@@ -9,13 +9,13 @@ import json
 import msgspec
 import numpy as np
 
-from qlease.benchmark.generation import FLOODING_USER, RECIPES, Phase, WorkloadOptions, generate_workload
-from qlease.model.node import SECOND
 from qlease.model.program import Submission
 from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec, build_grid_links
+from qlease.model.time_units import SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
-from qlease.verify.simulated_job import SimulatedJob
+from qlease.verify.simulation.job import SimulatedJob
+from qlease.workloads.generation import FLOODING_USER, RECIPES, Phase, WorkloadOptions, generate_workload
 
 BELL = Submission("H 0\nCX 0 1\nM 0 1", partition=(0, 1), shots=0)
 BELL_INTERVAL_S = 0.25

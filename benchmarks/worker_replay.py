@@ -16,7 +16,7 @@ from random import Random
 
 import simulated_goodput
 
-from qlease.cluster.node import GC_THRESHOLDS
+from qlease.cluster.node.main import GC_THRESHOLDS
 from qlease.devices.worker import Worker
 
 WORKER_NAME = "worker-5"

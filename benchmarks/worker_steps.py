@@ -9,11 +9,11 @@ import sys
 import time
 
 from qlease.devices.worker import Worker
-from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.program import Submission
 from qlease.model.testbed import TestbedSpec
+from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.verify.simulated_cluster import NodeTypes, SimulatedCluster, build_layout
-from qlease.verify.simulator import Core
+from qlease.verify.simulation.simulator import Core
 
 HEADER = 'OPENQASM 2.0;\ninclude "qelib1.inc";\n'
 PAIRS = list(itertools.combinations(range(96), 2))

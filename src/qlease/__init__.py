@@ -13,12 +13,12 @@ if TYPE_CHECKING:
     from qlease.client.job import Batch as Batch
     from qlease.client.job import Job as Job
     from qlease.client.local_cluster import LocalCluster as LocalCluster
-    from qlease.client.qiskit_backend import QleaseBackend as QleaseBackend
-    from qlease.client.qiskit_primitives import EstimatorV2 as EstimatorV2
-    from qlease.client.qiskit_primitives import SamplerV2 as SamplerV2
-    from qlease.client.record import BatchRecord as BatchRecord
-    from qlease.client.record import ProgramRecord as ProgramRecord
-    from qlease.client.record import load_record as load_record
+    from qlease.client.qiskit.backend import QleaseBackend as QleaseBackend
+    from qlease.client.qiskit.primitives import EstimatorV2 as EstimatorV2
+    from qlease.client.qiskit.primitives import SamplerV2 as SamplerV2
+    from qlease.client.records.record import BatchRecord as BatchRecord
+    from qlease.client.records.record import ProgramRecord as ProgramRecord
+    from qlease.client.records.record import load_record as load_record
     from qlease.model.batch import BatchStatus as BatchStatus
     from qlease.model.errors import AuthenticationError as AuthenticationError
     from qlease.model.errors import ConflictError as ConflictError
@@ -42,9 +42,9 @@ _EXPORTS = {
     "client.handles": ("ProgramFailedError",),
     "client.job": ("Batch", "Job"),
     "client.local_cluster": ("LocalCluster",),
-    "client.qiskit_backend": ("QleaseBackend",),
-    "client.qiskit_primitives": ("EstimatorV2", "SamplerV2"),
-    "client.record": ("BatchRecord", "ProgramRecord", "load_record"),
+    "client.qiskit.backend": ("QleaseBackend",),
+    "client.qiskit.primitives": ("EstimatorV2", "SamplerV2"),
+    "client.records.record": ("BatchRecord", "ProgramRecord", "load_record"),
     "model.batch": ("BatchStatus",),
     "model.errors": (
         "AuthenticationError",

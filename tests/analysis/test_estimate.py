@@ -4,10 +4,10 @@ import pytest
 
 from qlease.analysis.virtual import start_simulation
 from qlease.compiler.pipeline import compile_submission
-from qlease.model.catalog_api import Estimate, EstimateProgram
 from qlease.model.program import Submission
 from qlease.model.settings import Settings
 from qlease.model.testbed import LinkOverride
+from qlease.protocol.catalog_api import Estimate, EstimateProgram
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.analysis.circuits import HEADER, TESTBED
 from tests.verify.harness import build_line_testbed

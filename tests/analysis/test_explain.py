@@ -6,10 +6,10 @@ import pytest
 import qlease
 from qlease.analysis import explain_operation, explain_pair, explain_program, simulate_program
 from qlease.cli.main import main
-from qlease.client.record import build_record
-from qlease.model.node import SECOND
+from qlease.client.records.record import build_record
 from qlease.model.program import Submission
 from qlease.model.testbed import BUILT_IN_TESTBEDS
+from qlease.model.time_units import SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.analysis.circuits import HEADER, TESTBED, WAITING, build_chain
 from tests.analysis.conftest import GROVER

@@ -9,8 +9,8 @@ import pytest
 import qlease
 from qlease import analysis
 from qlease.cli.main import main
-from qlease.client.record import build_record
-from qlease.client.tables import PAIR_SCHEMA, RESULT_SCHEMA, write_table
+from qlease.client.records.record import build_record
+from qlease.client.records.tables import PAIR_SCHEMA, RESULT_SCHEMA, write_table
 
 
 def test_schemas_have_every_field():

@@ -7,8 +7,8 @@ import pytest
 
 import qlease
 from qlease.analysis.rerun import list_differences, rerun_record
-from qlease.client import record as record_module
-from qlease.client.output_directory import INDEX_NAME
+from qlease.client.records import record as record_module
+from qlease.client.records.output_directory import INDEX_NAME
 from tests.analysis.circuits import TESTBED
 from tests.analysis.test_studies import run_command
 

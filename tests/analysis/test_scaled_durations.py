@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 import qlease
-from qlease.ledger import leasing
-from qlease.ledger.commands import StartTerm
+from qlease.ledger.leader import leasing
+from qlease.ledger.state.commands import StartTerm
 from qlease.model.testbed import Testbed
 from qlease.model.testbed_file import parse_testbed
 from tests.analysis.circuits import HEADER

@@ -8,13 +8,13 @@ from scipy import stats
 import qlease
 from qlease.analysis import run_sweep
 from qlease.analysis.trial import Trial, simulate_trial
-from qlease.benchmark.workload import Workload, WorkloadJob
 from qlease.cli.main import main
 from qlease.model.errors import UnavailableError
 from qlease.model.program import Submission
 from qlease.model.settings import Settings
 from qlease.scheduler.policy import PlacementPolicy
-from qlease.verify.simulated_job import SimulatedJob
+from qlease.verify.simulation.job import SimulatedJob
+from qlease.workloads.workload import Workload, WorkloadJob
 from tests.analysis.circuits import HEADER, TESTBED, WAITING, build_chain
 from tests.analysis.test_studies import run_command
 

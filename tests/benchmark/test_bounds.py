@@ -6,12 +6,12 @@ import numpy as np
 import pytest
 from scipy import linalg, optimize
 
-from qlease.benchmark.bounds import TestbedCapacity, compute_bound
-from qlease.benchmark.profiles import profile_submission
-from qlease.benchmark.workload import ProgramProfile
 from qlease.model.errors import InvalidInputError
 from qlease.model.program import Submission
 from qlease.model.testbed import LinkOverride, Testbed, TestbedSpec, build_grid_links
+from qlease.workloads.bounds import TestbedCapacity, compute_bound
+from qlease.workloads.profiles import profile_submission
+from qlease.workloads.workload import ProgramProfile
 
 RING = {"processor_count": 6, "links": build_grid_links(1, 6)}
 

@@ -10,16 +10,16 @@ from msgspec.structs import replace
 from qlease.benchmark.checks import CheckSummary, check_outcomes, check_streams
 from qlease.benchmark.gateways import Endpoint
 from qlease.benchmark.load import JobOutcome
-from qlease.benchmark.profiles import attach_profiles
-from qlease.benchmark.workload import ProgramProfile, WorkloadJob
 from qlease.compiler.pipeline import compile_submission
 from qlease.compiler.source import parse_source
 from qlease.model.errors import OverloadedError
 from qlease.model.program import Submission
 from qlease.model.results import OperationResult, PairRecord
 from qlease.model.testbed import Testbed, TestbedSpec
-from qlease.verify.evidence import StoredProgram
-from qlease.verify.program_audit import check_lines
+from qlease.verify.audit.evidence import StoredProgram
+from qlease.verify.audit.program_audit import check_lines
+from qlease.workloads.profiles import attach_profiles
+from qlease.workloads.workload import ProgramProfile, WorkloadJob
 from tests.client.stub_gateway import DISCONNECT, Stream, StubGateway, build_status
 
 SOURCE = """OPENQASM 2.0; include "qelib1.inc"; qreg q[3]; creg c[1];

@@ -4,17 +4,17 @@ import asyncio
 
 import pytest
 
-from qlease.benchmark.bounds import TestbedCapacity, compute_bound
 from qlease.benchmark.checks import CheckSummary
 from qlease.benchmark.gateways import Endpoint
 from qlease.benchmark.load import JobOutcome, LoadOptions, Recording, drive_load
 from qlease.benchmark.monitor import CounterSample, ProcessSample
 from qlease.benchmark.report import Setup, Window, build_report
-from qlease.benchmark.workload import ProgramProfile, WorkloadJob
 from qlease.cli.bench_report import print_report
 from qlease.model.errors import OverloadedError
 from qlease.model.program import Submission
 from qlease.model.testbed import Testbed, TestbedSpec
+from qlease.workloads.bounds import TestbedCapacity, compute_bound
+from qlease.workloads.workload import ProgramProfile, WorkloadJob
 from tests.client.stub_gateway import build_error, build_status
 
 PROFILE = ProgramProfile(5000, 200, ((0, 1, 1000),), False, 200 * 0.017)

@@ -10,20 +10,20 @@ import stim
 from qiskit import qasm2
 from qiskit_aer import AerSimulator
 
-from qlease.benchmark import programs
-from qlease.benchmark.algorithms import FAMILIES
-from qlease.benchmark.bounds import TestbedCapacity, compute_bound
-from qlease.benchmark.circuits import PartLayout, build_mirror_circuit
-from qlease.benchmark.generation import FLOODING_USER, RECIPES, WorkloadOptions, generate_workload
-from qlease.benchmark.profiles import list_profiles, profile_submission
-from qlease.benchmark.topologies import TOPOLOGIES, apply_topology
-from qlease.benchmark.workload import read_workload, write_workload
 from qlease.compiler.source import parse_source
 from qlease.model.circuit import GATE_NAMES, view_int32
 from qlease.model.errors import InvalidInputError, LimitExceededError
 from qlease.model.program import Submission
 from qlease.model.testbed import BUILT_IN_TESTBEDS, Testbed, TestbedSpec
 from qlease.model.testbed_file import validate_testbed
+from qlease.workloads import programs
+from qlease.workloads.algorithms import FAMILIES
+from qlease.workloads.bounds import TestbedCapacity, compute_bound
+from qlease.workloads.circuits import PartLayout, build_mirror_circuit
+from qlease.workloads.generation import FLOODING_USER, RECIPES, WorkloadOptions, generate_workload
+from qlease.workloads.profiles import list_profiles, profile_submission
+from qlease.workloads.topologies import TOPOLOGIES, apply_topology
+from qlease.workloads.workload import read_workload, write_workload
 
 SMALL = {"min_operations": 400, "max_operations": 800}
 CHAIN = [(0, 1), (1, 2)]

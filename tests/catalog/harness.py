@@ -8,13 +8,14 @@ import msgspec
 
 from qlease.catalog.service import CatalogService
 from qlease.catalog.status import ClusterStatus
-from qlease.consensus.memory_storage import MemoryDisk, MemoryStorage
-from qlease.consensus.service import GetReplicaStatus, ReplicaStatus
-from qlease.model.assignment import assign_devices
-from qlease.model.catalog_api import AdmitProgram, GetClusterStatus
 from qlease.model.errors import NotFoundError, QleaseError
-from qlease.model.layout import Layout, get_node_index
-from qlease.model.ledger_api import (
+from qlease.model.settings import Settings
+from qlease.model.testbed import BUILT_IN_TESTBEDS, Testbed
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.assignment import assign_devices
+from qlease.protocol.catalog_api import AdmitProgram, GetClusterStatus
+from qlease.protocol.layout import Layout, get_node_index
+from qlease.protocol.ledger_api import (
     LATENCY_BUCKETS_MS,
     FailProgram,
     GetDemand,
@@ -27,12 +28,11 @@ from qlease.model.ledger_api import (
     ShardStatus,
     WorkerStatus,
 )
-from qlease.model.node import MILLISECOND, SECOND
-from qlease.model.settings import Settings
-from qlease.model.testbed import BUILT_IN_TESTBEDS, Testbed
-from qlease.transport.client import RequestClient
-from qlease.transport.requests import decode_request
-from qlease.verify.simulator import Simulator
+from qlease.raft.service import GetReplicaStatus, ReplicaStatus
+from qlease.runtime.rpc.client import RequestClient
+from qlease.runtime.rpc.requests import decode_request
+from qlease.storage.memory_storage import MemoryDisk, MemoryStorage
+from qlease.verify.simulation.simulator import Simulator
 from tests.scheduler.demands import build_demand
 
 ADMIN_TOKEN_HASH = b"admin"

@@ -2,9 +2,12 @@
 
 import pytest
 
-from qlease.catalog import decisions, leader
-from qlease.catalog.tasks import TaskQueue
-from qlease.model.catalog_api import (
+from qlease.catalog import leader
+from qlease.catalog.planning import decisions
+from qlease.catalog.planning.tasks import TaskQueue
+from qlease.model.errors import OverloadedError, ProgramRefusedError
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.catalog_api import (
     AdmitBatch,
     AdmitProgram,
     BatchMember,
@@ -15,9 +18,7 @@ from qlease.model.catalog_api import (
     RenewAdmissions,
     User,
 )
-from qlease.model.errors import OverloadedError, ProgramRefusedError
-from qlease.model.ledger_api import MemoryStatus, PlaceProgram
-from qlease.model.node import MILLISECOND, SECOND
+from qlease.protocol.ledger_api import MemoryStatus, PlaceProgram
 from tests.catalog.harness import CatalogCluster
 from tests.scheduler.demands import build_demand, build_line_spec
 

@@ -1,8 +1,8 @@
 import pytest
 
-from qlease.model.catalog_api import ListUnreachableShards, SetDrained
-from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.testbed import Testbed
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.catalog_api import ListUnreachableShards, SetDrained
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.catalog.harness import CatalogCluster
 from tests.scheduler.demands import build_demand, build_line_spec

@@ -2,13 +2,13 @@
 
 import pytest
 
-from qlease.catalog import delegation, standby
-from qlease.model.catalog_api import AdmitProgram, SetDrained
+from qlease.catalog.planning import delegation, standby
 from qlease.model.errors import ProgramRefusedError
-from qlease.model.ledger_api import PlaceProgram
-from qlease.model.node import SECOND
 from qlease.model.testbed import BUILT_IN_TESTBEDS
-from qlease.scheduler import dispatch
+from qlease.model.time_units import SECOND
+from qlease.protocol.catalog_api import AdmitProgram, SetDrained
+from qlease.protocol.ledger_api import PlaceProgram
+from qlease.scheduler.reservations import dispatch
 from tests.catalog.harness import CatalogCluster
 from tests.scheduler.demands import build_demand
 

@@ -3,10 +3,10 @@
 import pytest
 
 from qlease.compiler.pipeline import compile_submission
-from qlease.consensus.memory_storage import MemoryDisk
 from qlease.model.errors import OverloadedError
 from qlease.model.program import Submission
 from qlease.model.testbed import BUILT_IN_TESTBEDS, Testbed
+from qlease.storage.memory_storage import MemoryDisk
 from tests.catalog.harness import CatalogCluster
 from tests.scheduler.demands import build_demand
 

@@ -3,11 +3,11 @@
 import msgspec
 import pytest
 
-from qlease.catalog import upgrade
-from qlease.catalog.state import CatalogState
-from qlease.consensus.encoding import Entry, Position, Snapshot
-from qlease.consensus.memory_storage import MemoryDisk, MemoryStorage
-from qlease.model.catalog_api import Credentials, GetCredentials, SetToken, User
+from qlease.catalog.state.machine import CatalogState
+from qlease.migrations.catalog import upgrade
+from qlease.protocol.catalog_api import Credentials, GetCredentials, SetToken, User
+from qlease.storage.encoding import Entry, Position, Snapshot
+from qlease.storage.memory_storage import MemoryDisk, MemoryStorage
 from tests.catalog.harness import CatalogCluster
 
 

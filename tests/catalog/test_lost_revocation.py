@@ -2,9 +2,9 @@
 
 from types import NoneType
 
-from qlease.model.catalog_api import Credentials, GetCredentials
-from qlease.model.ledger_api import RevokeCredentials
-from qlease.model.node import SECOND
+from qlease.model.time_units import SECOND
+from qlease.protocol.catalog_api import Credentials, GetCredentials
+from qlease.protocol.ledger_api import RevokeCredentials
 from tests.catalog.test_retention import create_cluster
 
 

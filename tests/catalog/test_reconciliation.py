@@ -2,11 +2,11 @@ from types import NoneType
 
 import pytest
 
-from qlease.catalog.tasks import TaskQueue
-from qlease.model.catalog_api import AdmitProgram, CheckAdmission, Estimate, EstimateProgram, SetDrained
+from qlease.catalog.planning.tasks import TaskQueue
 from qlease.model.errors import OverloadedError
-from qlease.model.ledger_api import GetDemand, PlaceProgram
-from qlease.model.node import SECOND
+from qlease.model.time_units import SECOND
+from qlease.protocol.catalog_api import AdmitProgram, CheckAdmission, Estimate, EstimateProgram, SetDrained
+from qlease.protocol.ledger_api import GetDemand, PlaceProgram
 from tests.catalog.harness import CatalogCluster
 from tests.scheduler.demands import build_demand, list_chain_edges
 

@@ -5,9 +5,9 @@ from types import NoneType
 
 import pytest
 
-from qlease.ledger.commands import Format4SetRetention, encode_command
-from qlease.model.catalog_api import GetRetention, Retention, SetRetentionPeriod, find_shortest_period
-from qlease.model.node import MILLISECOND, SECOND
+from qlease.ledger.state.commands import Format4SetRetention, encode_command
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.catalog_api import GetRetention, Retention, SetRetentionPeriod, find_shortest_period
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.verify.harness import build_line_testbed
 

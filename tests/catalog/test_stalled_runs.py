@@ -1,6 +1,6 @@
 """A run that has lost a message is restarted before its program fails for a lack of progress."""
 
-from qlease.model.node import MILLISECOND, SECOND
+from qlease.model.time_units import MILLISECOND, SECOND
 from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program, wait_for_results
 
 

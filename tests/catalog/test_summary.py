@@ -1,5 +1,5 @@
-from qlease.model.node import SECOND
 from qlease.model.program import Submission
+from qlease.model.time_units import SECOND
 from tests.verify.harness import build_line_testbed, create_cluster
 
 

@@ -1,4 +1,4 @@
-from qlease.catalog.tasks import TaskQueue
+from qlease.catalog.planning.tasks import TaskQueue
 
 
 def test_wide_programs_of_one_user_delay_other_tasks_by_one_step_each():

@@ -1,9 +1,20 @@
 import msgspec
 import pytest
 
-from qlease.catalog import changes
-from qlease.catalog.state import CatalogEntry, CatalogState, PutProgram, encode_command
-from qlease.model.catalog_api import (
+from qlease.catalog.state import changes
+from qlease.catalog.state.machine import CatalogEntry, CatalogState, PutProgram, encode_command
+from qlease.model.errors import (
+    AuthenticationError,
+    ConflictError,
+    InvalidInputError,
+    NotFoundError,
+    PermissionDeniedError,
+    QleaseError,
+    SupersededError,
+    UnavailableError,
+)
+from qlease.model.program import Placement
+from qlease.protocol.catalog_api import (
     AdmitProgram,
     CreateUser,
     Credentials,
@@ -15,18 +26,7 @@ from qlease.model.catalog_api import (
     UpdateUser,
     User,
 )
-from qlease.model.errors import (
-    AuthenticationError,
-    ConflictError,
-    InvalidInputError,
-    NotFoundError,
-    PermissionDeniedError,
-    QleaseError,
-    SupersededError,
-    UnavailableError,
-)
-from qlease.model.ordering import GetChangeCount
-from qlease.model.program import Placement
+from qlease.protocol.ordering import GetChangeCount
 from tests.catalog.harness import ADMIN_TOKEN_HASH, CatalogCluster
 from tests.scheduler.demands import build_demand
 

@@ -5,7 +5,7 @@ import ssl
 import pytest
 
 import qlease
-from qlease.client.protocol import parse_urls, select_peer_urls
+from qlease.client.http.protocol import parse_urls, select_peer_urls
 from qlease.cluster.certificates import issue_certificates
 from qlease.cluster.directory import ClusterDirectory
 from tests.client.stub_gateway import DISCONNECT, PAUSE, Stream, build_error, build_status, encode_results

@@ -13,7 +13,7 @@ from qiskit import QuantumCircuit
 from qiskit.providers import JobStatus
 
 import qlease
-from qlease.client import connection
+from qlease.client.http import connection
 from tests.analysis.circuits import TESTBED
 from tests.client.stub_gateway import DISCONNECT, PAUSE, build_error, build_status
 from tests.client.test_failover import ACCEPTED, SOURCE, connect, list_keys

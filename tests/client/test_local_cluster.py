@@ -13,9 +13,9 @@ import stim
 from qiskit import QuantumCircuit
 
 import qlease
-from qlease.benchmark.algorithms import build_inverse_qft
 from qlease.model.errors import ConflictError
 from qlease.model.testbed import BUILT_IN_TESTBEDS
+from qlease.workloads.algorithms import build_inverse_qft
 from tests.client.test_interruptions import run_in_fork
 
 pytestmark = pytest.mark.cluster

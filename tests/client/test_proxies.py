@@ -10,7 +10,7 @@ from contextlib import suppress
 import pytest
 
 import qlease
-from qlease.client.proxies import find_proxy
+from qlease.client.http.proxies import find_proxy
 from tests.client.stub_gateway import build_status
 
 REMOTE_URL = "http://gateway.invalid:8000"

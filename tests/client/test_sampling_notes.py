@@ -11,7 +11,7 @@ from qlease.cli import output
 from qlease.cli.sweep import _print_summary
 from qlease.model.batch import build_batch_status
 from qlease.model.program import PointRange
-from qlease.sampler.plan import APPROXIMATION_NOTE
+from qlease.sampler.planning.plan import APPROXIMATION_NOTE
 from tests.client.stub_gateway import build_status
 from tests.client.test_failover import connect
 from tests.client.test_interruptions import build_circuit

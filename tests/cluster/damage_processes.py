@@ -11,12 +11,12 @@ from pathlib import Path
 from random import Random
 
 from qlease.cluster.launcher import start_cluster
-from qlease.consensus.disk_storage import RECORDS_FILE
-from qlease.consensus.encoding import CorruptionError
-from qlease.consensus.inspection import verify_replica
 from qlease.model.testbed import BUILT_IN_TESTBEDS
+from qlease.raft.inspection import verify_replica
+from qlease.storage.disk_storage import RECORDS_FILE
+from qlease.storage.encoding import CorruptionError
 from tests.cluster.harness import CIRCUIT, OPTIONS, connect, wait_until
-from tests.consensus.damage_sweep import damage_file
+from tests.storage.damage_sweep import damage_file
 
 QUBITS = " ".join(map(str, range(64)))
 # Its detection events are incompressible, so a few of these programs cause a snapshot.

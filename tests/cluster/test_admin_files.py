@@ -11,18 +11,18 @@ from cryptography import x509
 
 from qlease.cluster import certificates
 from qlease.cluster import directory as directory_module
-from qlease.cluster.backup import create_backup, restore_backup
+from qlease.cluster.backup.backups import create_backup, restore_backup
 from qlease.cluster.config import AddressBook, read_config
 from qlease.cluster.credentials import load_credentials
-from qlease.cluster.deployment import replace_host, write_deployment
+from qlease.cluster.deployment.files import replace_host, write_deployment
+from qlease.cluster.deployment.inventory import load_inventory
+from qlease.cluster.deployment.planner import plan_deployment
 from qlease.cluster.directory import ClusterDirectory, create_directory
-from qlease.cluster.inventory import load_inventory
 from qlease.cluster.launcher import start_cluster
 from qlease.cluster.options import ClusterOptions
-from qlease.cluster.planner import plan_deployment
 from qlease.cluster.voter_records import get_record_path
-from qlease.transport.framing import ProtocolError
-from qlease.transport.handshake import Handshake
+from qlease.runtime.network.framing import ProtocolError
+from qlease.runtime.network.handshake import Handshake
 from tests.cluster.harness import OPTIONS, SLOW_TESTBED, read_counts, run_circuit
 
 

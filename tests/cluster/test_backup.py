@@ -12,19 +12,19 @@ import sys
 
 import pytest
 
-from qlease.cluster import replica_copy
-from qlease.cluster.backup import create_backup, restore_backup
+from qlease.cluster.backup import replica_copy
+from qlease.cluster.backup.backups import create_backup, restore_backup
 from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.handle import ClusterHandle
 from qlease.cluster.launcher import open_cluster, start_cluster
-from qlease.consensus.detached_log import DetachedSegment, EntryRun
-from qlease.consensus.encoding import FILE_HEADER, Position, encode_frame
-from qlease.consensus.file_system import DiskFileSystem
-from qlease.consensus.recovery import read_log
-from qlease.consensus.service import ReplicaStatus
 from qlease.model.errors import InvalidInputError, QleaseError
-from qlease.verify.audit import audit_cluster
-from qlease.verify.audit_records import read_outages
+from qlease.raft.service import ReplicaStatus
+from qlease.storage.detached_log import DetachedSegment, EntryRun
+from qlease.storage.encoding import FILE_HEADER, Position, encode_frame
+from qlease.storage.file_system import DiskFileSystem
+from qlease.storage.recovery import read_log
+from qlease.verify.audit.audit_records import read_outages
+from qlease.verify.audit.directory_audit import audit_cluster
 from tests.cluster.harness import OPTIONS, QLEASE_COMMAND, read_counts, read_files, run_circuit, run_qlease, wait_until
 
 pytestmark = pytest.mark.cluster
@@ -210,7 +210,7 @@ def test_killed_restore_is_refused(tmp_path, program_id, rename_count):
     script = """
 import os, sys
 from pathlib import Path
-from qlease.cluster.backup import restore_backup
+from qlease.cluster.backup.backups import restore_backup
 rename, remaining = os.rename, iter(range(int(sys.argv[3])))
 os.rename = lambda *paths: os._exit(9) if next(remaining, None) is None else rename(*paths)
 restore_backup(Path(sys.argv[1]), Path(sys.argv[2]))

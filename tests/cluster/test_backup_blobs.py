@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 import stim
 
-from qlease.cluster.backup import create_backup, restore_backup
+from qlease.cluster.backup.backups import create_backup, restore_backup
 from qlease.cluster.launcher import start_cluster
 from tests.cluster.harness import OPTIONS, connect, wait_until
 

@@ -13,23 +13,26 @@ import msgspec
 import pytest
 
 from qlease.cli.cluster import print_cluster_status
-from qlease.cluster import deployment, handle, initialization, inventory, replica_copy
-from qlease.cluster.backup import create_backup, restore_backup
+from qlease.cluster import handle
+from qlease.cluster.backup import replica_copy
+from qlease.cluster.backup.backups import create_backup, restore_backup
+from qlease.cluster.backup.partial_restore import PENDING_FILE
 from qlease.cluster.config import Address, list_replicas, write_config
-from qlease.cluster.deployment import replace_host, write_deployment
+from qlease.cluster.deployment import files as deployment
+from qlease.cluster.deployment import initialization, inventory
+from qlease.cluster.deployment.files import replace_host, write_deployment
+from qlease.cluster.diagnostics.doctor import examine_cluster
 from qlease.cluster.directory import ClusterDirectory
-from qlease.cluster.doctor import examine_cluster
 from qlease.cluster.group_markers import MARKER_DIRECTORY
-from qlease.cluster.host_epochs import EPOCHS_FILE, MEMORY_COPY_SUFFIX
 from qlease.cluster.identity import IDENTITY_FILE
 from qlease.cluster.launcher import open_cluster
 from qlease.cluster.maintenance import force_recovery
-from qlease.cluster.partial_restore import PENDING_FILE
+from qlease.cluster.node.host_epochs import EPOCHS_FILE, MEMORY_COPY_SUFFIX
 from qlease.cluster.voter_records import get_record_path
 from qlease.model.errors import QleaseError
 from qlease.model.testbed_file import write_testbed
-from qlease.transport import handshake
-from qlease.verify.audit import audit_cluster
+from qlease.runtime.network import handshake
+from qlease.verify.audit.directory_audit import audit_cluster
 from tests.cluster.harness import (
     QLEASE_COMMAND,
     SLOW_TESTBED,
@@ -41,7 +44,7 @@ from tests.cluster.harness import (
     wait_until,
 )
 from tests.cluster.test_identity import replace_directory
-from tests.upgrade.test_histories import ARCHIVES, History
+from tests.migrations.test_histories import ARCHIVES, History
 
 pytestmark = pytest.mark.cluster
 

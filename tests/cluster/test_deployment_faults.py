@@ -7,16 +7,16 @@ import time
 import pytest
 
 from qlease.cluster.admin_recovery import reset_admin_token
-from qlease.cluster.backup import create_backup, restore_backup
+from qlease.cluster.backup.backups import create_backup, restore_backup
 from qlease.cluster.config import list_replicas
-from qlease.cluster.control import SOCKET_NAME
 from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.group_markers import MARKER_DIRECTORY
 from qlease.cluster.launcher import open_cluster
 from qlease.cluster.maintenance import force_recovery
+from qlease.cluster.supervisor.control import SOCKET_NAME
 from qlease.cluster.voter_records import get_record_path
 from qlease.model.errors import ConflictError
-from qlease.verify.audit_records import read_outages
+from qlease.verify.audit.audit_records import read_outages
 from tests.cluster.harness import read_counts, read_files, run_circuit, run_qlease, wait_until
 from tests.cluster.test_deployment import (  # noqa: F401
     check_init_founds_no_group,

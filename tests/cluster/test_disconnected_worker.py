@@ -4,8 +4,8 @@ from random import Random
 
 import pytest
 
-from qlease.model.node import SECOND
-from qlease.model.ownership import Owner
+from qlease.model.time_units import SECOND
+from qlease.protocol.ownership import Owner
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.cluster.test_worker_failover import MOVE_LIMIT_NS, check_outcome, list_owners, start_program
 from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program, wait_for_results

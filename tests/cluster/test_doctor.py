@@ -5,9 +5,9 @@ from random import Random
 import msgspec
 import pytest
 
-from qlease.cluster.cost_model import REFERENCE_ITERATION_NS
-from qlease.cluster.doctor import collect_measurements, judge_measurements
-from qlease.cluster.probe import HostMeasurement, Latency
+from qlease.cluster.deployment.cost_model import REFERENCE_ITERATION_NS
+from qlease.cluster.diagnostics.doctor import collect_measurements, judge_measurements
+from qlease.cluster.diagnostics.probe import HostMeasurement, Latency
 from tests.cluster.test_planner import build_hosts, build_plan
 
 

@@ -5,7 +5,7 @@ import weakref
 
 import pytest
 
-from qlease.cluster import garbage
+from qlease.cluster.node import garbage
 
 
 class Cycle:

@@ -14,14 +14,14 @@ from unittest.mock import patch
 import psutil
 import pytest
 
-from qlease.cluster.backup import create_backup, restore_backup
+from qlease.cluster.backup.backups import create_backup, restore_backup
 from qlease.cluster.launcher import open_cluster, start_cluster
 from qlease.cluster.maintenance import restart_cluster
-from qlease.cluster.trace_file import list_trace_files, read_turns
+from qlease.cluster.node.trace_file import list_trace_files, read_turns
 from qlease.cluster.voter_records import get_record_path
 from qlease.model.errors import ConflictError, InvalidInputError
 from qlease.model.testbed_file import write_testbed
-from qlease.verify.audit import audit_cluster
+from qlease.verify.audit.directory_audit import audit_cluster
 from tests.cluster.harness import (
     CIRCUIT,
     OPTIONS,

@@ -1,7 +1,7 @@
 """What changes with dozens of shards and hundreds of processors. All times are virtual."""
 
-from qlease.consensus.reachability import FIXED_SAMPLE_SIZE, MAX_SUSPECT_COUNT
-from qlease.model.node import SECOND
+from qlease.model.time_units import SECOND
+from qlease.raft.reachability import FIXED_SAMPLE_SIZE, MAX_SUSPECT_COUNT
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program, wait_for_results
 

@@ -5,8 +5,8 @@ from pathlib import Path
 
 import pytest
 
-from qlease.cluster import migration
 from qlease.cluster.config import read_config, write_config
+from qlease.migrations.cluster import cluster_file as migration
 from qlease.model.errors import InvalidInputError
 
 RELEASED_FILE = Path(__file__).parent / "released_files" / "cluster-0.3.0.json"

@@ -7,9 +7,7 @@ import msgspec
 import pytest
 
 from qlease.cluster.config import read_config, write_config
-from qlease.cluster.options import ClusterOptions, build_local_config, parse_setting_overrides, update_local_config
-from qlease.cluster.ports import PortBindings
-from qlease.cluster.trace_file import (
+from qlease.cluster.node.trace_file import (
     ABANDONED_SUFFIX,
     END_RECORD,
     TraceWriter,
@@ -17,9 +15,11 @@ from qlease.cluster.trace_file import (
     list_trace_files,
     read_trace_records,
 )
+from qlease.cluster.options import ClusterOptions, build_local_config, parse_setting_overrides, update_local_config
+from qlease.cluster.supervisor.ports import PortBindings
 from qlease.model.errors import InvalidInputError
 from qlease.model.testbed import BUILT_IN_TESTBEDS
-from qlease.transport.framing import encode_frame
+from qlease.runtime.network.framing import encode_frame
 
 SMALL = BUILT_IN_TESTBEDS["small"]
 

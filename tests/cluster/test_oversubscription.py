@@ -4,7 +4,7 @@ from random import Random
 
 import pytest
 
-from qlease.model.node import MILLISECOND, SECOND
+from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.verify.harness import build_line_testbed
 

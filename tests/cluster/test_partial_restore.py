@@ -5,9 +5,9 @@ import shutil
 
 import pytest
 
+from qlease.cluster.backup.partial_restore import confirm_restore, mark_restore_pending, read_origin_report
 from qlease.cluster.config import list_replicas
 from qlease.cluster.options import build_local_config
-from qlease.cluster.partial_restore import confirm_restore, mark_restore_pending, read_origin_report
 from qlease.model.errors import UnavailableError
 from tests.cluster.harness import OPTIONS
 

@@ -2,17 +2,17 @@ import itertools
 
 import pytest
 
-from qlease.cluster.capacity import assess_capacity
 from qlease.cluster.config import AddressBook, list_node_names, read_config
-from qlease.cluster.cost_model import MAX_UTILIZATION, Cost, compute_max_goodput
-from qlease.cluster.deployment import replace_host, write_deployment
-from qlease.cluster.inventory import Host, load_inventory
+from qlease.cluster.deployment.capacity import assess_capacity
+from qlease.cluster.deployment.cost_model import MAX_UTILIZATION, Cost, compute_max_goodput
+from qlease.cluster.deployment.files import replace_host, write_deployment
+from qlease.cluster.deployment.inventory import Host, load_inventory
+from qlease.cluster.deployment.planner import plan_deployment
 from qlease.cluster.options import ClusterOptions
-from qlease.cluster.planner import plan_deployment
 from qlease.model.errors import InvalidInputError
-from qlease.model.layout import DEVICE_ROLES, get_coordinator, get_role
 from qlease.model.settings import Settings
 from qlease.model.testbed import BUILT_IN_TESTBEDS
+from qlease.protocol.layout import DEVICE_ROLES, get_coordinator, get_role
 
 
 def build_hosts(host_count, core_count=1):

@@ -10,10 +10,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from qlease.cluster import priorities
+from qlease.cluster.node import priorities
 from qlease.cluster.options import ClusterOptions, build_local_config
 from qlease.model.testbed import BUILT_IN_TESTBEDS
-from qlease.transport.process import SHORT_TIME_SLICE_NS
+from qlease.runtime.processes.controls import SHORT_TIME_SLICE_NS
 
 
 def build_config(worker_count=2, **overrides):
@@ -72,7 +72,7 @@ def test_a_session_niceness_is_retried_until_the_kernel_accepts_it(monkeypatch):
 
 def test_the_kernel_grants_a_short_time_slice_and_keeps_the_niceness():
     script = (
-        "import os; from qlease.transport.process import request_short_time_slice; niceness = os.nice(1);"
+        "import os; from qlease.runtime.processes.controls import request_short_time_slice; niceness = os.nice(1);"
         "request_short_time_slice(); assert os.nice(0) == niceness; print(open('/proc/self/sched').read())"
     )
     version = tuple(map(int, re.findall(r"\d+", platform.release())[:2]))

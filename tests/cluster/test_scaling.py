@@ -2,14 +2,14 @@
 
 import pytest
 
-from qlease.benchmark.generation import WorkloadOptions, generate_workload
-from qlease.cluster.inventory import Host
+from qlease.cluster.deployment.inventory import Host
+from qlease.cluster.deployment.planner import plan_deployment
 from qlease.cluster.options import ClusterOptions
-from qlease.cluster.planner import plan_deployment
-from qlease.model.layout import get_role
-from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.testbed import BUILT_IN_TESTBEDS
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.layout import get_role
 from qlease.verify.simulated_cluster import SimulatedCluster
+from qlease.workloads.generation import WorkloadOptions, generate_workload
 
 
 def run_deployment(testbed_name, host_count, goodput):

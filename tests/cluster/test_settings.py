@@ -4,11 +4,11 @@ import pytest
 from msgspec.structs import replace
 
 from qlease.model.errors import OverloadedError
-from qlease.model.node import MILLISECOND
 from qlease.model.program import Submission
 from qlease.model.settings import Settings
-from qlease.scheduler.concurrency import ConcurrencyController
-from qlease.scheduler.conditions import Conditions
+from qlease.model.time_units import MILLISECOND
+from qlease.scheduler.admission.conditions import Conditions
+from qlease.scheduler.reservations.concurrency import ConcurrencyController
 from tests.scheduler.demands import build_network
 from tests.scheduler.test_concurrency import build_sample, run_overloaded_hosts
 from tests.verify.harness import build_line_testbed, create_cluster

@@ -6,9 +6,9 @@ from types import SimpleNamespace
 import pytest
 
 from qlease.cluster.handle import ClusterHandle
-from qlease.consensus.disk_storage import DiskStorage
 from qlease.model.errors import QleaseError
-from tests.consensus.test_disk_storage import FIXTURE_DIRECTORY
+from qlease.storage.disk_storage import DiskStorage
+from tests.storage.test_disk_storage import FIXTURE_DIRECTORY
 from tests.verify.harness import create_cluster, write_data_directory
 
 

@@ -16,17 +16,17 @@ import pytest
 from qlease.cli.maintenance import force_cluster_recovery
 from qlease.cluster import maintenance
 from qlease.cluster.admin_recovery import reset_admin_token
-from qlease.cluster.doctor import examine_cluster
+from qlease.cluster.backup.recovery_order import RecoveryOrder, can_recover_without, order_group_recovery
+from qlease.cluster.diagnostics.doctor import examine_cluster
 from qlease.cluster.launcher import open_cluster, start_cluster
 from qlease.cluster.maintenance import restart_cluster
-from qlease.cluster.recovery_order import RecoveryOrder, can_recover_without, order_group_recovery
 from qlease.cluster.voter_records import get_record_path
-from qlease.consensus.damage import write_lost_index
-from qlease.consensus.disk_storage import request_force_recovery
-from qlease.consensus.file_system import DiskFileSystem
 from qlease.gateway.backend import Backend
 from qlease.model.errors import ConflictError, InvalidInputError, UnavailableError
-from qlease.model.outage import StorageStatus, describe_group_outage, describe_storage_outage
+from qlease.protocol.outage import StorageStatus, describe_group_outage, describe_storage_outage
+from qlease.storage.damage import write_lost_index
+from qlease.storage.disk_storage import request_force_recovery
+from qlease.storage.file_system import DiskFileSystem
 from tests.cluster.harness import OPTIONS, read_counts, read_error_message, run_circuit, run_qlease, wait_until
 
 

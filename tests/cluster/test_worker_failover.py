@@ -10,12 +10,13 @@ import pytest
 
 from qlease.cluster.launcher import start_cluster
 from qlease.ledger.finality import compute_timeouts
-from qlease.model.node import MILLISECOND, SECOND, Kind
 from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed
-from qlease.verify.audit import audit_cluster
-from qlease.verify.simulated_audit import SimulatedAuditor
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.node import Kind
+from qlease.verify.audit.directory_audit import audit_cluster
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
+from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.cluster.harness import CIRCUIT, OPTIONS, connect, wait_until
 from tests.verify.harness import build_line_testbed, submit_mirror_program, wait_for_results
 

@@ -5,10 +5,10 @@ import itertools
 import numpy as np
 import pytest
 
-from qlease.benchmark.circuits import PartLayout, build_mirror_circuit
 from qlease.compiler.pipeline import compile_submission
 from qlease.model.program import Submission
 from qlease.model.testbed import Testbed, TestbedSpec
+from qlease.workloads.circuits import PartLayout, build_mirror_circuit
 from tests.scheduler.demands import build_line_spec, list_chain_edges, list_complete_edges
 
 COMPLETE_SPEC = TestbedSpec(processor_count=6, links=tuple(list_complete_edges(6)))

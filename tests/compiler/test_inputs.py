@@ -10,7 +10,7 @@ from qiskit import QuantumCircuit
 from qiskit.circuit import ParameterVector
 from qiskit.circuit.library import get_standard_gate_name_mapping
 
-from qlease.client.qiskit_source import export_parameterized
+from qlease.client.qiskit.source import export_parameterized
 from qlease.compiler.source import parse_source
 from qlease.compiler.swept import StructuralInputError
 from qlease.model.circuit import view_int32

@@ -15,8 +15,8 @@ from qlease.compiler.payload import decode_compile_response, encode_compile_requ
 from qlease.compiler.pipeline import compile_payload, compile_submission, parse_source
 from qlease.model.errors import InvalidInputError, LimitExceededError, ProgramRefusedError
 from qlease.model.program import Submission
-from qlease.model.program_codec import decode_source, encode_program
 from qlease.model.testbed import ProcessorOverride, Testbed, TestbedSpec
+from qlease.protocol.program_codec import decode_source, encode_program
 
 GHZ = "H 0\nCX 0 1 1 2 2 3\nM 0 1 2 3"
 SPEC = TestbedSpec(

@@ -10,7 +10,7 @@ from qlease.compiler.qasm.predicates import build_constant_predicate, combine_tr
 from qlease.compiler.source import parse_source
 from qlease.model.errors import LimitExceededError
 from qlease.model.results import SamplingJob
-from qlease.sampler.conditions import evaluate_condition
+from qlease.sampler.circuit.conditions import evaluate_condition
 from qlease.sampler.sampling import sample_counts
 from tests.compiler.reference import QASM3
 from tests.sampler.circuits import assert_probabilities

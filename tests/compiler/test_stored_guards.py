@@ -7,7 +7,7 @@ from qlease.model.errors import InvalidInputError
 from qlease.model.program import Submission
 from qlease.model.results import SamplingJob
 from qlease.sampler.sampling import sample_counts
-from qlease.verify.simulated_audit import SimulatedAuditor
+from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.compiler.reference import QASM3
 from tests.verify.harness import create_cluster
 

@@ -5,9 +5,9 @@ from random import Random
 
 import pytest
 
-from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.testbed import LinkOverride, ProcessorOverride, TestbedSpec, build_grid_links
-from qlease.verify.simulated_audit import SimulatedAuditor
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.devices.test_random_mixes import set_path_delays
 from tests.verify.test_lone_programs import build_chains, start_cluster
 

@@ -5,8 +5,8 @@ from statistics import mean
 
 import pytest
 
-from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.testbed import TestbedSpec, build_grid_links
+from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.verify.circuits import generate_mirror_program
 from tests.devices.test_slots import count_claimed_slots
 from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program

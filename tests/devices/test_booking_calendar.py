@@ -2,8 +2,8 @@ import pytest
 
 from qlease.devices.calendar import Calendar, compute_period_ns, find_free_period
 from qlease.devices.throttle import MAX_STRETCH, Throttle
-from qlease.model.node import MICROSECOND
 from qlease.model.testbed import LinkOverride, ProcessorOverride, Testbed, TestbedSpec
+from qlease.model.time_units import MICROSECOND
 from qlease.model.timing import compute_route_timing
 from tests.verify.harness import build_line_testbed
 

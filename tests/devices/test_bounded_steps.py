@@ -3,8 +3,8 @@ import pytest
 from qlease.devices import frame_tracker, row_table, timeline
 from qlease.devices.timeline import CHUNK_LENGTH, Timeline
 from qlease.devices.turns import MAX_TURN_INTERVAL_NS, compute_turn_interval_ns
-from qlease.model.node import MILLISECOND, SECOND
-from qlease.verify.simulated_audit import SimulatedAuditor
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.verify.harness import create_cluster, submit_mirror_program, wait_for_results
 
 

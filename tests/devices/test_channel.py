@@ -8,8 +8,8 @@ from qlease.devices.events import EventQueue
 from qlease.devices.messages import Frame, Herald
 from qlease.devices.pacing import Pacing
 from qlease.devices.timeline import Timeline
-from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.settings import Settings
+from qlease.model.time_units import MILLISECOND, SECOND
 
 
 class Endpoint:

@@ -2,10 +2,10 @@
 
 import pytest
 
-from qlease.model.node import SECOND
 from qlease.model.program import Submission
 from qlease.model.testbed import LinkOverride, TestbedSpec
-from qlease.verify.simulated_audit import SimulatedAuditor
+from qlease.model.time_units import SECOND
+from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.verify.test_lone_programs import build_chains, start_cluster
 
 SETTINGS = [{}, {"claim_protocol": "wound-wait"}, {"swapping": "sequential"}, {"policy": "reserve-after-herald"}]

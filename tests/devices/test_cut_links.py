@@ -5,9 +5,9 @@ from random import Random
 
 import pytest
 
-from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.testbed import TestbedSpec
-from qlease.verify.simulated_audit import SimulatedAuditor
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.devices.test_restart_credits import check_credit_accounts
 from tests.devices.test_unequal_workers import create_cluster, delay_paths
 from tests.verify.harness import build_line_testbed, submit_mirror_program, wait_for_results

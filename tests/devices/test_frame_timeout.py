@@ -3,8 +3,8 @@
 import pytest
 
 from qlease.devices.execution import PartExecution
-from qlease.model.node import SECOND
 from qlease.model.program import Submission
+from qlease.model.time_units import SECOND
 from tests.verify.harness import build_line_testbed, create_cluster
 
 CONDITIONED_GATE = "if (m) cx q[0], q[1];"

@@ -3,7 +3,7 @@ from itertools import pairwise
 
 import pytest
 
-from qlease.model.node import MICROSECOND, SECOND
+from qlease.model.time_units import MICROSECOND, SECOND
 from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program
 
 

@@ -2,8 +2,8 @@
 
 import pytest
 
-from qlease.model.node import SECOND
-from qlease.verify.simulated_audit import SimulatedAuditor
+from qlease.model.time_units import SECOND
+from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.verify.harness import create_cluster
 from tests.verify.test_lone_programs import build_chains
 

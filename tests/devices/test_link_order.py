@@ -1,4 +1,4 @@
-from qlease.model.node import SECOND
+from qlease.model.time_units import SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.verify.harness import build_line_testbed
 from tests.verify.test_deadlines import build_submission

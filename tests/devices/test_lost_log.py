@@ -5,8 +5,8 @@ import contextlib
 import pytest
 
 from qlease.model.errors import NotFoundError
-from qlease.model.node import MILLISECOND, SECOND
-from qlease.verify.simulated_job import SimulatedJob
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.verify.simulation.job import SimulatedJob
 from tests.verify.harness import create_cluster, submit_mirror_program, wait_for_results
 
 REPLICA = "ledger-0-c0"

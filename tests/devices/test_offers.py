@@ -7,11 +7,11 @@ from qlease.devices.booking import BookingAgent
 from qlease.devices.messages import Offer
 from qlease.devices.offering_generator import OfferingGenerator
 from qlease.devices.offers import OfferMatcher
-from qlease.model.node import MILLISECOND, SECOND
-from qlease.verify.lines import decode_trace
-from qlease.verify.simulated_audit import SimulatedAuditor
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.verify.audit.lines import decode_trace
+from qlease.verify.audit.trace_checks import is_offered_use
 from qlease.verify.simulated_cluster import SimulatedCluster
-from qlease.verify.trace_checks import is_offered_use
+from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.devices.test_booking import (
     CROSSING_ENDS,
     assert_right_answers,

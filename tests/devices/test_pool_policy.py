@@ -4,12 +4,13 @@ import pytest
 
 from qlease.devices.worker import Worker
 from qlease.model.errors import OverloadedError, ProgramRefusedError
-from qlease.model.node import MILLISECOND, SECOND, Kind
 from qlease.model.program import Submission
 from qlease.model.testbed import ProcessorOverride, TestbedSpec, build_grid_links
-from qlease.verify.scenario import run_seed
-from qlease.verify.simulated_audit import SimulatedAuditor
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.node import Kind
 from qlease.verify.simulated_cluster import SimulatedCluster
+from qlease.verify.simulation.audit import SimulatedAuditor
+from qlease.verify.simulation.scenario import run_seed
 from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program, wait_for_results
 
 POLICY = "reserve-after-herald"

@@ -8,14 +8,14 @@ import pytest
 from msgspec.structs import replace
 
 from qlease.compiler.pipeline import compile_submission
-from qlease.model.catalog_api import Estimate, EstimateProgram
 from qlease.model.errors import ProgramRefusedError
-from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec, build_grid_links
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.catalog_api import Estimate, EstimateProgram
 from qlease.verify.circuits import generate_mirror_program
-from qlease.verify.simulated_audit import SimulatedAuditor
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
+from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.verify.test_lone_programs import draw_testbed
 
 # A program with a longer estimate, before `time_scale`, takes too much time to simulate, and is not submitted.

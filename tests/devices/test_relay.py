@@ -3,14 +3,14 @@ from random import Random
 
 import pytest
 
-from qlease.benchmark.generation import WorkloadOptions, generate_workload
 from qlease.devices.relay_clock import RelayClock
 from qlease.devices.trace import CorrectionTrace, MeasurementTrace
-from qlease.model.node import MICROSECOND, MILLISECOND, SECOND
 from qlease.model.settings import Settings
 from qlease.model.testbed import BUILT_IN_TESTBEDS
-from qlease.verify.simulated_audit import group_events
+from qlease.model.time_units import MICROSECOND, MILLISECOND, SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
+from qlease.verify.simulation.audit import group_events
+from qlease.workloads.generation import WorkloadOptions, generate_workload
 
 TESTBED = BUILT_IN_TESTBEDS["small"]
 

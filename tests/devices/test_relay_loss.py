@@ -3,7 +3,7 @@
 import pytest
 
 from qlease.devices.relay_loss import LOSS_WINDOW_NS, LossMonitor
-from qlease.model.node import SECOND
+from qlease.model.time_units import SECOND
 
 
 @pytest.mark.parametrize(("failed_relays", "expected_count"), [({"a"}, 6), (set(), 0)])

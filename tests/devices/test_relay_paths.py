@@ -2,11 +2,11 @@
 
 import pytest
 
-from qlease.model.node import SECOND
-from qlease.model.relay_choice import list_candidates
 from qlease.model.settings import Settings
-from qlease.verify.simulated_audit import SimulatedAuditor
+from qlease.model.time_units import SECOND
+from qlease.protocol.relay_choice import list_candidates
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
+from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.verify.harness import build_line_testbed, submit_mirror_program
 
 

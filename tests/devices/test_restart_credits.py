@@ -4,12 +4,12 @@ from random import Random
 
 import pytest
 
-from qlease.model.layout import Layout
-from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec
-from qlease.verify.simulated_audit import SimulatedAuditor
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.layout import Layout
 from qlease.verify.simulated_cluster import SimulatedCluster
+from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.verify.harness import submit_mirror_program
 
 LINKS = ((0, 1), (0, 2), (0, 3), (1, 2))

@@ -4,12 +4,12 @@ from random import Random
 
 import pytest
 
-from qlease.model.node import SECOND
 from qlease.model.program import Submission
 from qlease.model.settings import Settings
 from qlease.model.testbed import LinkOverride, Testbed, TestbedSpec, build_grid_links
-from qlease.scheduler.route_model import RouteModel
-from qlease.verify.simulated_audit import SimulatedAuditor
+from qlease.model.time_units import SECOND
+from qlease.scheduler.performance.route_model import RouteModel
+from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.devices.test_booking import PROTOCOLS, compute_consumed_share, list_processors
 from tests.verify.harness import build_line_testbed
 from tests.verify.test_lone_programs import build_chains, draw_case, run_lone_program, run_random_case, start_cluster

@@ -4,8 +4,8 @@ import pytest
 
 from qlease.devices.messages import SlotDemand
 from qlease.devices.slots import Port, SlotPool
-from qlease.model.node import MICROSECOND, MILLISECOND, SECOND
 from qlease.model.testbed import Testbed, TestbedSpec
+from qlease.model.time_units import MICROSECOND, MILLISECOND, SECOND
 from qlease.verify.circuits import generate_mirror_program
 from tests.verify.harness import create_cluster
 

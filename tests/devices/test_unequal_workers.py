@@ -6,11 +6,11 @@ import pytest
 
 from qlease.devices.open_attempts import OpenAttempts
 from qlease.model.errors import OverloadedError
-from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec, build_grid_links
-from qlease.verify.simulated_audit import SimulatedAuditor
+from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
+from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.verify.harness import build_line_testbed, submit_mirror_program
 from tests.verify.test_lone_programs import build_chains
 
@@ -155,7 +155,7 @@ def test_program_on_an_unusable_path_is_refused_with_a_time_scale_that_works(pol
 @pytest.mark.parametrize(("policy", "delay_ms"), [("reserve-ahead", 120), ("reserve-after-herald", 20)])
 def test_program_on_an_unusable_path_fails_with_a_time_scale_that_works(policy, delay_ms, monkeypatch):
     """A path can become slow after the admission."""
-    monkeypatch.setattr("qlease.scheduler.admission.check_route_latency", lambda *_: None)
+    monkeypatch.setattr("qlease.scheduler.admission.decision.check_route_latency", lambda *_: None)
     check_named_time_scale(run_at_time_scale(policy, delay_ms, 1).status.error, policy, delay_ms)
 
 

@@ -4,12 +4,12 @@ from dataclasses import replace
 
 import pytest
 
-from qlease.benchmark import generation
 from qlease.cluster.launcher import ClusterOptions
 from qlease.experiments import loaded_cluster
 from qlease.experiments.registry import run_experiment
 from qlease.experiments.results import ExperimentOptions
 from qlease.model.testbed import TestbedSpec, build_grid_links
+from qlease.workloads import generation
 
 pytestmark = pytest.mark.cluster
 

@@ -2,7 +2,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from qlease.gateway import stream_routes
+from qlease.gateway.routes import stream_routes
 from tests.gateway.browser import browser, page  # noqa: F401
 from tests.gateway.harness import RunningGateway
 

@@ -11,15 +11,15 @@ from qlease.catalog.status import ClusterStatus, LinkSummary, ProcessorSummary, 
 from qlease.compiler.payload import CompileRequest, encode_compile_request
 from qlease.compiler.pipeline import compile_payload
 from qlease.compiler.submission import decode_submission
-from qlease.ledger.pages import PAGE_ROW_COUNT
-from qlease.model.catalog_api import Credentials, Estimate, Retention, User
+from qlease.ledger.archive.pages import PAGE_ROW_COUNT
 from qlease.model.errors import ConflictError, NotFoundError, UnavailableError
-from qlease.model.ledger_api import LATENCY_BUCKETS_MS, StoredRefusal
 from qlease.model.program import FINAL_STATES, Placement, PointRange, ProgramStatus
-from qlease.model.program_codec import decode_summary
 from qlease.model.testbed import BUILT_IN_TESTBEDS
-from qlease.model.tokens import hash_token
-from qlease.transport.step_meter import LongestStep
+from qlease.protocol.catalog_api import Credentials, Estimate, Retention, User
+from qlease.protocol.ledger_api import LATENCY_BUCKETS_MS, StoredRefusal
+from qlease.protocol.program_codec import decode_summary
+from qlease.protocol.tokens import hash_token
+from qlease.runtime.step_meter import LongestStep
 
 OPERATION_COUNT = 10
 SOURCE = 'OPENQASM 2.0; include "qelib1.inc"; qreg q[2]; creg c[2];' + "cx q[0], q[1];" * 8 + "measure q -> c;"

@@ -13,8 +13,8 @@ import uvloop
 from qlease.gateway.context import Gateway
 from qlease.gateway.options import GatewayLimits, GatewayOptions
 from qlease.gateway.server import serve_http
-from qlease.model.layout import Layout
 from qlease.model.testbed import BUILT_IN_TESTBEDS
+from qlease.protocol.layout import Layout
 from tests.gateway.fakes import FakeCluster, FakePool
 
 TIMEOUT_S = 30

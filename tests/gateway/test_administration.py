@@ -7,10 +7,10 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from qlease.catalog.status import Refusal, UserSummary
-from qlease.model.catalog_api import GetClusterStatus, Retention, SetDrained
 from qlease.model.errors import UnavailableError
 from qlease.model.testbed import BUILT_IN_TESTBEDS, TestbedSpec
-from qlease.model.tokens import hash_token
+from qlease.protocol.catalog_api import GetClusterStatus, Retention, SetDrained
+from qlease.protocol.tokens import hash_token
 from tests.gateway.harness import ADVERTISED_URLS, assert_error, wait_until
 
 

@@ -5,15 +5,15 @@ import time
 
 import pytest
 
-from qlease.gateway.authentication import Authenticator
 from qlease.gateway.backend import Backend
+from qlease.gateway.middleware.authentication import Authenticator
 from qlease.gateway.options import GatewayLimits
-from qlease.model.catalog_api import GetCredentials, User
 from qlease.model.errors import AuthenticationError, UnavailableError
-from qlease.model.layout import Layout
-from qlease.model.ledger_api import GetMinCredentialVersions, ListPrograms
 from qlease.model.testbed import BUILT_IN_TESTBEDS
-from qlease.model.tokens import hash_token
+from qlease.protocol.catalog_api import GetCredentials, User
+from qlease.protocol.layout import Layout
+from qlease.protocol.ledger_api import GetMinCredentialVersions, ListPrograms
+from qlease.protocol.tokens import hash_token
 from tests.gateway.fakes import FakeCluster
 
 

@@ -7,10 +7,10 @@ import pytest
 
 from qlease.compiler.pipeline import compile_payload
 from qlease.model.batch import derive_member_id
-from qlease.model.catalog_api import AdmitBatch, AdmitProgram, RenewAdmissions
 from qlease.model.errors import OverloadedError, UnavailableError
-from qlease.model.ledger_api import CreateProgram, GetProgram
 from qlease.model.program import derive_program_id
+from qlease.protocol.catalog_api import AdmitBatch, AdmitProgram, RenewAdmissions
+from qlease.protocol.ledger_api import CreateProgram, GetProgram
 from tests.gateway.harness import assert_error, wait_until
 
 SOURCE = 'OPENQASM 3; include "stdgates.inc"; input float a; qubit[2] q; rx(a) q[0]; cx q[0], q[1];'
@@ -160,7 +160,7 @@ def test_admission_that_may_have_lapsed_is_decided_again(gateway, cluster, monke
             raise OverloadedError("quota: another program took the room", 1.0, "quota")
         await asyncio.sleep(0.1)
 
-    monkeypatch.setattr("qlease.gateway.submission.ADMISSION_LAPSE_S", 0.05, raising=False)
+    monkeypatch.setattr("qlease.gateway.submission.programs.ADMISSION_LAPSE_S", 0.05, raising=False)
     cluster.interceptors[request_type] = delay_and_then_refuse
     assert_error(gateway.alice.post(path, json=body), 429, "overloaded", "quota")
     assert not cluster.programs

@@ -13,9 +13,9 @@ import qlease
 from qlease.catalog.status import Refusal
 from qlease.cluster.launcher import start_cluster
 from qlease.cluster.options import ClusterOptions
-from qlease.model.catalog_api import GetClusterStatus, GetCredentials
 from qlease.model.errors import UnavailableError
 from qlease.model.testbed import BUILT_IN_TESTBEDS, TestbedSpec
+from qlease.protocol.catalog_api import GetClusterStatus, GetCredentials
 from tests.gateway.browser import download_text
 from tests.gateway.harness import PROGRAM_ID
 

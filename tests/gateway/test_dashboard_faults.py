@@ -13,10 +13,10 @@ import qlease
 from qlease.cluster.launcher import start_cluster
 from qlease.cluster.options import ClusterOptions
 from qlease.model.batch import derive_member_id
-from qlease.model.catalog_api import GetClusterStatus
-from qlease.model.ledger_api import ListPrograms, ReadResults
 from qlease.model.program import PointRange
 from qlease.model.testbed import BUILT_IN_TESTBEDS
+from qlease.protocol.catalog_api import GetClusterStatus
+from qlease.protocol.ledger_api import ListPrograms, ReadResults
 from tests.gateway.browser import download_text
 from tests.gateway.harness import PROGRAM_ID, wait_until
 from tests.gateway.test_dashboard import update_status

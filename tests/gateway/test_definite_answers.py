@@ -2,9 +2,9 @@
 
 import pytest
 
-from qlease.model.catalog_api import SetToken
 from qlease.model.errors import NotFoundError, SupersededError, UnavailableError
-from qlease.model.ledger_api import CancelProgram, DeleteProgram, RevokeCredentials
+from qlease.protocol.catalog_api import SetToken
+from qlease.protocol.ledger_api import CancelProgram, DeleteProgram, RevokeCredentials
 from tests.gateway.harness import PROGRAM_ID, PROGRAM_PATH, assert_error
 
 

@@ -8,10 +8,11 @@ import pytest
 
 from qlease.cluster.launcher import start_cluster
 from qlease.cluster.options import ClusterOptions
-from qlease.gateway import backend, turns
-from qlease.model.catalog_api import User
-from qlease.model.ledger_api import ListPrograms
+from qlease.gateway import backend
+from qlease.gateway.middleware import turns
 from qlease.model.testbed import BUILT_IN_TESTBEDS
+from qlease.protocol.catalog_api import User
+from qlease.protocol.ledger_api import ListPrograms
 from tests.gateway.harness import assert_error
 
 PROGRAM_ID = "0" * 24

@@ -2,12 +2,12 @@ import asyncio
 
 import pytest
 
-from qlease.gateway.compile_queue import CompileQueue
+from qlease.gateway.middleware.quotas import Quota, RateLimiter
 from qlease.gateway.options import GatewayLimits
-from qlease.gateway.quotas import Quota, RateLimiter
-from qlease.model.catalog_api import User
+from qlease.gateway.submission.compile_queue import CompileQueue
 from qlease.model.errors import OverloadedError
-from qlease.transport.pool import ChildExitedError
+from qlease.protocol.catalog_api import User
+from qlease.runtime.processes.pool import ChildExitedError
 
 
 def build_queue(slot_count, read_clock=lambda: 0.0, reserve_processes=lambda count: None, **limits):

@@ -7,7 +7,7 @@ import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
-from qlease.model.ledger_api import ListPrograms
+from qlease.protocol.ledger_api import ListPrograms
 from tests.gateway.harness import PROGRAM_ID, PROGRAM_PATH, assert_error, format_request, wait_until
 
 BODY = b'{"source": "circuit"}'

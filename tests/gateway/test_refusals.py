@@ -4,10 +4,10 @@ import threading
 
 import pytest
 
-from qlease.model.catalog_api import AdmitProgram
 from qlease.model.errors import LimitExceededError, OverloadedError
-from qlease.model.ledger_api import GetProgram, StoredRefusal
 from qlease.model.program import FIRST_ATTEMPT_HEADER, derive_program_id
+from qlease.protocol.catalog_api import AdmitProgram
+from qlease.protocol.ledger_api import GetProgram, StoredRefusal
 from tests.gateway.harness import assert_error, format_request, wait_until
 
 BODY = '{"source":"circuit"}'

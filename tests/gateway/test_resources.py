@@ -10,13 +10,13 @@ from random import Random
 
 import pytest
 
-from qlease.gateway import digests
-from qlease.model.catalog_api import AdmitBatch, AdmitProgram
+from qlease.gateway.submission import digests
 from qlease.model.errors import InvalidInputError, ProgramRefusedError, UnavailableError
-from qlease.model.ledger_api import CreateProgram, GetRefusal
-from qlease.model.program_codec import decode_summary
-from qlease.transport.client import AsyncRequestClient
-from qlease.transport.pool import ProcessPool
+from qlease.protocol.catalog_api import AdmitBatch, AdmitProgram
+from qlease.protocol.ledger_api import CreateProgram, GetRefusal
+from qlease.protocol.program_codec import decode_summary
+from qlease.runtime.processes.pool import ProcessPool
+from qlease.runtime.rpc.client import AsyncRequestClient
 from tests.gateway.harness import assert_error, format_request
 from tests.gateway.test_batches import BODY, use_real_compiler
 

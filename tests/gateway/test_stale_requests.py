@@ -14,7 +14,7 @@ import pytest
 from qlease.cluster.admin_recovery import reset_admin_token
 from qlease.cluster.launcher import start_cluster
 from qlease.cluster.options import ClusterOptions
-from qlease.gateway.stalls import MIN_STALL_S, StallMonitor
+from qlease.gateway.middleware.stalls import MIN_STALL_S, StallMonitor
 from qlease.model.testbed import BUILT_IN_TESTBEDS
 from tests.gateway.harness import TIMEOUT_S, assert_error, wait_until
 

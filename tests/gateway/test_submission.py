@@ -4,8 +4,8 @@ import threading
 
 import pytest
 
-from qlease.gateway import digests, submission
-from qlease.model.catalog_api import AdmitProgram, CheckAdmission
+from qlease.gateway.submission import digests
+from qlease.gateway.submission import programs as submission
 from qlease.model.errors import (
     AuthenticationError,
     InvalidInputError,
@@ -13,10 +13,11 @@ from qlease.model.errors import (
     ProgramRefusedError,
     UnavailableError,
 )
-from qlease.model.ledger_api import CreateProgram, GetProgram, GetRefusal, StoredRefusal
 from qlease.model.program import FIRST_ATTEMPT_HEADER, derive_program_id
-from qlease.model.tokens import hash_token
-from qlease.transport.pool import ChildExitedError, JobTimeoutError
+from qlease.protocol.catalog_api import AdmitProgram, CheckAdmission
+from qlease.protocol.ledger_api import CreateProgram, GetProgram, GetRefusal, StoredRefusal
+from qlease.protocol.tokens import hash_token
+from qlease.runtime.processes.pool import ChildExitedError, JobTimeoutError
 from tests.gateway.harness import assert_error, wait_until
 
 

@@ -3,12 +3,13 @@
 import pytest
 
 from qlease.compiler.pipeline import compile_submission
-from qlease.ledger import access, refusal_shares
-from qlease.model import ledger_api as api
+from qlease.ledger.leader import refusal_shares
+from qlease.ledger.state import access
 from qlease.model.errors import ConflictError, NotFoundError, StaleCredentialsError, UnavailableError
-from qlease.model.node import SECOND
 from qlease.model.program import Placement, ProgramStatus, Submission
-from qlease.model.program_codec import encode_program
+from qlease.model.time_units import SECOND
+from qlease.protocol import ledger_api as api
+from qlease.protocol.program_codec import encode_program
 from tests.verify.harness import build_line_testbed, create_cluster
 
 PLACEMENT = api.PlaceProgram("0a", 1, Placement((0, 1), (((0, 1),),)))

@@ -3,12 +3,12 @@ from types import NoneType
 import msgspec
 import pytest
 
-from qlease.ledger.pages import ResultPage, format_results
-from qlease.model import ledger_api as api
+from qlease.ledger.archive.pages import ResultPage, format_results
 from qlease.model.errors import ConflictError, NotFoundError
-from qlease.model.node import SECOND
 from qlease.model.program import ProgramStatus
-from qlease.model.program_codec import encode_program
+from qlease.model.time_units import SECOND
+from qlease.protocol import ledger_api as api
+from qlease.protocol.program_codec import encode_program
 from tests.verify.harness import create_cluster, submit_mirror_program
 
 

@@ -7,14 +7,15 @@ from statistics import median
 import msgspec
 
 from qlease.devices import open_report
-from qlease.ledger import batching
-from qlease.ledger.frontier import Frontier
-from qlease.model import ledger_api as api
-from qlease.model.node import MILLISECOND, SECOND, Kind
-from qlease.model.pacing import MAX_REPORT_INTERVAL_NS, choose_pacing
+from qlease.ledger.leader import batching
+from qlease.ledger.state.frontier import Frontier
 from qlease.model.program import ProgramStatus, Submission
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol import ledger_api as api
+from qlease.protocol.node import Kind
+from qlease.protocol.pacing import MAX_REPORT_INTERVAL_NS, choose_pacing
 from qlease.verify.circuits import generate_mirror_program
-from qlease.verify.simulated_audit import SimulatedAuditor
+from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.verify.harness import create_cluster, submit_mirror_program
 
 

@@ -7,17 +7,18 @@ import msgspec
 import pytest
 
 from qlease.compiler.pipeline import compile_submission
-from qlease.consensus.memory_storage import MemoryDisk
-from qlease.consensus.storage import Limits
-from qlease.ledger import blob_store, commands
+from qlease.ledger.archive import blob_store
 from qlease.ledger.blob_client import iterate_batches
-from qlease.model import ledger_api as api
-from qlease.model.blobs import BATCH_COST, PIECE_BYTES, PackedBlob, pack_blob
+from qlease.ledger.state import commands
 from qlease.model.errors import LimitExceededError, NotFoundError, UnavailableError
-from qlease.model.node import SECOND
 from qlease.model.program import ProgramStatus, Submission
-from qlease.model.program_codec import FIRST_PART_SECTION, encode_program
-from qlease.verify.replica_reader import decode_program, export_simulated_replica
+from qlease.model.time_units import SECOND
+from qlease.protocol import ledger_api as api
+from qlease.protocol.blobs import BATCH_COST, PIECE_BYTES, PackedBlob, pack_blob
+from qlease.protocol.program_codec import FIRST_PART_SECTION, encode_program
+from qlease.storage.memory_storage import MemoryDisk
+from qlease.storage.replica_storage import Limits
+from qlease.verify.audit.replica_reader import decode_program, export_simulated_replica
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.verify.harness import build_line_testbed, wait_for_results
 

@@ -1,11 +1,11 @@
 from types import SimpleNamespace
 
-from qlease.ledger.bulk_queues import READ_SLICE_NS, ReadQueue, WriteQueue
-from qlease.model.blobs import BATCH_COST
-from qlease.model.pacing import compute_lease_window
+from qlease.ledger.leader.bulk_queues import READ_SLICE_NS, ReadQueue, WriteQueue
 from qlease.model.program import Submission
 from qlease.model.settings import Settings
-from qlease.transport.requests import Reply
+from qlease.protocol.blobs import BATCH_COST
+from qlease.protocol.pacing import compute_lease_window
+from qlease.runtime.rpc.requests import Reply
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.analysis.circuits import HEADER, TESTBED
 

@@ -4,14 +4,14 @@ from random import Random
 
 import pytest
 
-from qlease.ledger import congestion
-from qlease.ledger.congestion import CongestionWindow
-from qlease.model.node import MILLISECOND, SECOND
+from qlease.ledger.leader import congestion
+from qlease.ledger.leader.congestion import CongestionWindow
 from qlease.model.testbed import Testbed
+from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.verify.circuits import generate_mirror_program
-from qlease.verify.simulated_audit import SimulatedAuditor
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
-from qlease.verify.simulated_gateway import SimulatedGateway
+from qlease.verify.simulation.audit import SimulatedAuditor
+from qlease.verify.simulation.gateway import SimulatedGateway
 from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program
 
 LEADER = "ledger-0-c0"

@@ -6,11 +6,12 @@ from random import Random
 
 import pytest
 
-from qlease.consensus import messages
-from qlease.ledger import history
-from qlease.ledger.state import LedgerState
-from qlease.model.node import MILLISECOND, SECOND, Kind
-from qlease.verify.simulated_audit import SimulatedAuditor
+from qlease.ledger.state import history
+from qlease.ledger.state.machine import LedgerState
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.node import Kind
+from qlease.raft import messages
+from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.verify.harness import create_cluster, submit_mirror_program
 
 LEADER, ADOPTER, REPLAYER = (f"ledger-0-c{index}" for index in range(3))

@@ -4,11 +4,11 @@ from types import NoneType
 
 from qlease.compiler.pipeline import compile_submission
 from qlease.ledger.service import MAX_COMMAND_BYTES
-from qlease.model import ledger_api as api
 from qlease.model.errors import ConflictError
-from qlease.model.node import SECOND
 from qlease.model.program import Placement, ProgramStatus, Submission
-from qlease.model.program_codec import encode_program
+from qlease.model.time_units import SECOND
+from qlease.protocol import ledger_api as api
+from qlease.protocol.program_codec import encode_program
 from tests.verify.harness import build_line_testbed, create_cluster
 
 PLACEMENT = api.PlaceProgram("0a", 1, Placement((0, 1), (((0, 1),),)))

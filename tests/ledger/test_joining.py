@@ -7,19 +7,20 @@ import numpy as np
 import pytest
 
 from qlease.compiler.pipeline import compile_submission
-from qlease.ledger import commands
-from qlease.ledger.attempts import AttemptTable
-from qlease.ledger.pages import build_sampling_job, iterate_pairs, iterate_results, summarize_results
-from qlease.ledger.queries import LedgerQueries
-from qlease.ledger.records import JoinRecord
-from qlease.ledger.resumption import StartingPoint
-from qlease.ledger.state import LedgerState
-from qlease.model import ledger_api as api
-from qlease.model.node import MILLISECOND
+from qlease.ledger.archive.pages import build_sampling_job, iterate_pairs, iterate_results, summarize_results
+from qlease.ledger.leader.queries import LedgerQueries
+from qlease.ledger.leader.resumption import StartingPoint
+from qlease.ledger.state import commands
+from qlease.ledger.state.attempts import AttemptTable
+from qlease.ledger.state.machine import LedgerState
+from qlease.ledger.state.records import JoinRecord
 from qlease.model.program import Placement, Submission
-from qlease.model.program_codec import encode_program
-from qlease.model.report_codec import encode_report, pack_report
-from qlease.model.reports import (
+from qlease.model.testbed import Testbed
+from qlease.model.time_units import MILLISECOND
+from qlease.protocol import ledger_api as api
+from qlease.protocol.program_codec import encode_program
+from qlease.protocol.report_codec import encode_report, pack_report
+from qlease.protocol.reports import (
     ATTEMPT_BITS,
     NUMBER_BITS,
     AbortReport,
@@ -31,7 +32,6 @@ from qlease.model.reports import (
     Report,
     SwapReport,
 )
-from qlease.model.testbed import Testbed
 from qlease.verify.simulated_cluster import build_layout
 from tests.verify.harness import build_line_testbed
 

@@ -5,10 +5,10 @@ import pytest
 
 from qlease.compiler.pipeline import compile_submission
 from qlease.ledger.memory import PROCESS_MEMORY, estimate_program_bytes
-from qlease.model import ledger_api as api
-from qlease.model.node import SECOND
 from qlease.model.program import Submission
-from qlease.model.program_codec import encode_program
+from qlease.model.time_units import SECOND
+from qlease.protocol import ledger_api as api
+from qlease.protocol.program_codec import encode_program
 from tests.ledger.test_access import PLACEMENT, Shard
 
 SOURCE = "qreg q[2];" + "h q;" * 10_000 + "cx q[0],q[1];"

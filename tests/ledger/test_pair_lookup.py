@@ -2,14 +2,15 @@
 
 import pytest
 
-from qlease.ledger.pages import PairPage, iterate_pairs
-from qlease.ledger.pair_lookup import describe_unlisted_pair, find_pair, list_revocations
-from qlease.model import ledger_api as api
+from qlease.ledger.archive.pages import PairPage, iterate_pairs
+from qlease.ledger.archive.pair_lookup import describe_unlisted_pair, find_pair, list_revocations
 from qlease.model.errors import NotFoundError
-from qlease.model.node import MILLISECOND, SECOND, Kind
-from qlease.verify.lines import decode_trace
-from qlease.verify.simulated_audit import SimulatedAuditor
-from qlease.verify.simulator import START_UNIX_NS
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol import ledger_api as api
+from qlease.protocol.node import Kind
+from qlease.verify.audit.lines import decode_trace
+from qlease.verify.simulation.audit import SimulatedAuditor
+from qlease.verify.simulation.simulator import START_UNIX_NS
 from tests.verify.harness import create_cluster, submit_mirror_program, wait_for_results
 
 

@@ -3,15 +3,15 @@
 import msgspec
 import pytest
 
-from qlease.ledger.attempts import AttemptTable
-from qlease.ledger.pooling import PoolLedger, fill_pools
-from qlease.ledger.records import JoinRecord, PoolRecord
-from qlease.model.node import MILLISECOND
-from qlease.model.pooling import compute_pool_timing
-from qlease.model.report_codec import pack_heralds
-from qlease.model.reports import ATTEMPT_BITS, HeraldReport, ReadyReport, compute_pool_sequence
+from qlease.ledger.state.attempts import AttemptTable
+from qlease.ledger.state.pooling import PoolLedger, fill_pools
+from qlease.ledger.state.records import JoinRecord, PoolRecord
 from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed
+from qlease.model.time_units import MILLISECOND
+from qlease.protocol.pooling import compute_pool_timing
+from qlease.protocol.report_codec import pack_heralds
+from qlease.protocol.reports import ATTEMPT_BITS, HeraldReport, ReadyReport, compute_pool_sequence
 from qlease.verify.simulated_cluster import build_layout
 from tests.verify.harness import build_line_testbed
 

@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from qlease.compiler.pipeline import compile_submission
-from qlease.ledger.progress import Progress
-from qlease.ledger.records import ProgressRecord
+from qlease.ledger.state.progress import Progress
+from qlease.ledger.state.records import ProgressRecord
 from qlease.model.circuit import view_int32
 from qlease.model.part_graph import decode_part_graph
 from qlease.model.program import Submission
@@ -15,7 +15,7 @@ from tests.verify.harness import build_line_testbed
 
 @pytest.mark.parametrize("deadline_s", [10.0, None])
 def test_first_uncommitted_rank_follows_commits_in_any_order(deadline_s, monkeypatch):
-    monkeypatch.setattr("qlease.ledger.progress._SCAN_CHUNK_SIZE", 4)
+    monkeypatch.setattr("qlease.ledger.state.progress._SCAN_CHUNK_SIZE", 4)
     source = "qreg q[3];" + "h q; cx q[0],q[1]; x q[1];" * 3
     submission = Submission(source, partition=(0,) * 3, shots=0, executions=3, optimize=False, deadline_s=deadline_s)
     program = compile_submission(submission, Testbed(build_line_testbed(2)))

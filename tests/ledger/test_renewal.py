@@ -7,10 +7,11 @@ import numpy as np
 import pytest
 
 from qlease.ledger.tables import REPORT_ROW
-from qlease.model import pacing
-from qlease.model.node import MILLISECOND, SECOND, Kind
-from qlease.model.report_codec import RowKind, decode_report
-from qlease.verify.simulated_audit import SimulatedAuditor
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol import pacing
+from qlease.protocol.node import Kind
+from qlease.protocol.report_codec import RowKind, decode_report
+from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.verify.harness import create_cluster, submit_mirror_program, wait_for_results
 
 

@@ -1,8 +1,8 @@
 """P5 holds after a restart of a whole shard, however long its log takes to replay. All times are virtual."""
 
-from qlease.consensus.replica import Replica
-from qlease.model.node import SECOND
-from qlease.verify.simulator import START_UNIX_NS
+from qlease.model.time_units import SECOND
+from qlease.raft.replica import Replica
+from qlease.verify.simulation.simulator import START_UNIX_NS
 from tests.verify.harness import create_cluster, submit_mirror_program
 
 REPLAY_NS = 2 * SECOND

@@ -2,10 +2,10 @@
 
 import pytest
 
-from qlease.ledger import batching
-from qlease.ledger.intake import ReportIntake
-from qlease.model.node import MILLISECOND, SECOND
-from qlease.verify.simulated_audit import SimulatedAuditor
+from qlease.ledger.leader import batching
+from qlease.ledger.state.intake import ReportIntake
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program, use_longest_report_interval
 
 LEADER, SUCCESSOR = "ledger-0-c0", "ledger-0-c1"

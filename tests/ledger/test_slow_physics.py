@@ -2,9 +2,10 @@
 
 import pytest
 
-from qlease.model.node import SECOND, Kind
 from qlease.model.program import Submission
 from qlease.model.testbed import ProcessorOverride
+from qlease.model.time_units import SECOND
+from qlease.protocol.node import Kind
 from tests.verify.harness import build_line_testbed, create_cluster
 
 SOURCE = 'OPENQASM 2.0; include "qelib1.inc"; qreg q[2]; h q[0];' + "cx q[0],q[1];" * 5

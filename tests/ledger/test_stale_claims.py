@@ -5,9 +5,9 @@ from types import NoneType
 import msgspec
 import pytest
 
-from qlease.model.ledger_api import FailProgram
 from qlease.model.program import Submission
-from qlease.sampler.job_source import commit_outputs, encode_outputs
+from qlease.protocol.ledger_api import FailProgram
+from qlease.sampler.service.job_source import commit_outputs, encode_outputs
 from qlease.verify import simulated_cluster
 from tests.ledger.test_blobs import create_cluster
 

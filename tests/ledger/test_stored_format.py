@@ -22,24 +22,25 @@ from unittest.mock import Mock
 import msgspec
 import pytest
 
-from qlease.catalog.state import CatalogState
-from qlease.consensus.disk_storage import RECORDS_FILE
-from qlease.consensus.encoding import Entry
-from qlease.consensus.inspection import load_replica
-from qlease.consensus.state_machine import Applier
-from qlease.ledger.pages import PairPage, ResultPage, format_pairs, format_results
-from qlease.ledger.queries import LedgerQueries
-from qlease.ledger.state import LedgerState
-from qlease.model import ledger_api as api
-from qlease.model import program_codec
-from qlease.model.catalog_api import User
+from qlease.catalog.state.machine import CatalogState
+from qlease.ledger.archive.pages import PairPage, ResultPage, format_pairs, format_results
+from qlease.ledger.leader.queries import LedgerQueries
+from qlease.ledger.state.machine import LedgerState
 from qlease.model.errors import QleaseError
-from qlease.model.layout import Layout
-from qlease.model.node import SECOND, Kind, encode_payload
 from qlease.model.program import ProgramStatus
 from qlease.model.settings import Settings
-from qlease.model.tokens import hash_token
-from qlease.verify.replica_reader import decode_program, export_replica
+from qlease.model.time_units import SECOND
+from qlease.protocol import ledger_api as api
+from qlease.protocol import program_codec
+from qlease.protocol.catalog_api import User
+from qlease.protocol.layout import Layout
+from qlease.protocol.node import Kind, encode_payload
+from qlease.protocol.tokens import hash_token
+from qlease.raft.inspection import load_replica
+from qlease.raft.state_machine import Applier
+from qlease.storage.disk_storage import RECORDS_FILE
+from qlease.storage.encoding import Entry
+from qlease.verify.audit.replica_reader import decode_program, export_replica
 from qlease.verify.simulated_cluster import SimulatedCluster
 
 

@@ -1,15 +1,15 @@
 """`submitted_at` is the cursor of a listing, so no two programs of a cluster may share it. All times are virtual."""
 
 from qlease.compiler.pipeline import compile_submission
-from qlease.consensus.memory_storage import MemoryStorage
-from qlease.ledger import commands
-from qlease.ledger.state import LedgerState
-from qlease.model.layout import Layout
-from qlease.model.ledger_api import CreateProgram
-from qlease.model.node import SECOND
+from qlease.ledger.state import commands
+from qlease.ledger.state.machine import LedgerState
 from qlease.model.program import Submission
-from qlease.model.program_codec import encode_program
 from qlease.model.testbed import Testbed
+from qlease.model.time_units import SECOND
+from qlease.protocol.layout import Layout
+from qlease.protocol.ledger_api import CreateProgram
+from qlease.protocol.program_codec import encode_program
+from qlease.storage.memory_storage import MemoryStorage
 from tests.verify.harness import build_line_testbed
 
 SHARD_COUNT = 3

@@ -5,11 +5,11 @@ from array import array
 import msgspec
 import pytest
 
-from qlease.gateway.stream_routes import _split_results
-from qlease.ledger.condition_bits import count_condition_bits, pack_condition_bits, unpack_condition_bits
-from qlease.ledger.pages import ResultPage, format_results
-from qlease.model.ledger_api import ReadResults
+from qlease.gateway.routes.stream_routes import _split_results
+from qlease.ledger.archive.condition_bits import count_condition_bits, pack_condition_bits, unpack_condition_bits
+from qlease.ledger.archive.pages import ResultPage, format_results
 from qlease.model.program import Submission
+from qlease.protocol.ledger_api import ReadResults
 from tests.verify.harness import create_cluster
 
 WIDTH, EXECUTIONS = 50_000, 12

@@ -1,8 +1,8 @@
 import msgspec
 
-from qlease.ledger import leasing
-from qlease.model.node import Kind
-from qlease.model.reports import Grant
+from qlease.ledger.leader import leasing
+from qlease.protocol.node import Kind
+from qlease.protocol.reports import Grant
 from tests.verify.harness import create_cluster, submit_mirror_program
 
 

@@ -3,9 +3,9 @@ import collections
 import msgspec
 import pytest
 
-from qlease.benchmark.topologies import apply_topology
-from qlease.model.assignment import assign_devices
 from qlease.model.testbed import BUILT_IN_TESTBEDS, Testbed, TestbedSpec
+from qlease.protocol.assignment import assign_devices
+from qlease.workloads.topologies import apply_topology
 
 
 def build_testbed(topology, seed=1):

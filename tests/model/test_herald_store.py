@@ -2,10 +2,11 @@
 
 from types import SimpleNamespace
 
-from qlease.model.herald_copies import HeraldCopy, HeraldQuery, HeraldStore
-from qlease.model.node import MILLISECOND, Kind, encode_payload
-from qlease.model.report_codec import ROW
-from qlease.model.reports import SeenHistory
+from qlease.model.time_units import MILLISECOND
+from qlease.protocol.herald_copies import HeraldCopy, HeraldQuery, HeraldStore
+from qlease.protocol.node import Kind, encode_payload
+from qlease.protocol.report_codec import ROW
+from qlease.protocol.reports import SeenHistory
 from tests.verify.harness import build_line_testbed
 
 

@@ -11,7 +11,7 @@ from qiskit_aer.noise import pauli_error
 
 from qlease.model.circuit import PARAMETER_COUNTS, Circuit, Condition, Gate, tabulate_noise, view_int32
 from qlease.model.results import SamplingJob
-from qlease.sampler.plan import plan_sampling
+from qlease.sampler.planning.plan import plan_sampling
 
 BRANCHING_METHODS = ("state vector", "sparse state vector", "matrix-product state", "linear matrix-product state")
 METHODS = ("stabilizer", *BRANCHING_METHODS)

@@ -12,11 +12,11 @@ import pytest
 
 from qlease.ledger.finality import SAMPLER_TAKEOVER_NS
 from qlease.model.errors import OverloadedError, ProgramRefusedError
-from qlease.model.ledger_api import SamplingClaim
-from qlease.model.node import SECOND
-from qlease.sampler import service
-from qlease.sampler.job_source import encode_outputs
-from qlease.scheduler.route_model import RouteModel
+from qlease.model.time_units import SECOND
+from qlease.protocol.ledger_api import SamplingClaim
+from qlease.sampler.service import node as service
+from qlease.sampler.service.job_source import encode_outputs
+from qlease.scheduler.performance.route_model import RouteModel
 from tests.sampler.test_service import COUNTS, FakeProcess, FakeProcesses, FakeShards, build_claim, create_layout
 from tests.scheduler.demands import build_demand
 from tests.scheduler.test_admission import Scheduler

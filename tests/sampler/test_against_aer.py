@@ -6,7 +6,7 @@ from unittest import mock
 import pytest
 
 from qlease.model.circuit import Condition, Gate, NoiseChannel
-from qlease.sampler import blocks
+from qlease.sampler.backends import blocks
 from qlease.sampler.sampling import sample_counts
 from tests.sampler.circuits import (
     BRANCHING_METHODS,

@@ -8,10 +8,10 @@ import pytest
 
 from qlease.model.circuit import Circuit, Gate, view_int32
 from qlease.model.results import SamplingJob
-from qlease.sampler.channels import BIT_FLIP, KIND_MASK, ROW_SHIFT, Errors
-from qlease.sampler.copies import remove_copies
-from qlease.sampler.noisy_circuit import NoisyCircuit
-from qlease.sampler.operations import load_operations
+from qlease.sampler.circuit.copies import remove_copies
+from qlease.sampler.circuit.noisy_circuit import NoisyCircuit
+from qlease.sampler.circuit.operations import load_operations
+from qlease.sampler.noise.channels import BIT_FLIP, KIND_MASK, ROW_SHIFT, Errors
 from qlease.sampler.sampling import sample_counts
 from tests.compiler.rewriting import (
     HEADER,

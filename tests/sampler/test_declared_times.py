@@ -7,10 +7,10 @@ import pytest
 
 from qlease.devices import open_report
 from qlease.devices.shard_session import ShardSession
-from qlease.ledger import history
-from qlease.ledger.declared_times import compute_epoch_offsets
-from qlease.model.node import MILLISECOND, SECOND
+from qlease.ledger.archive.declared_times import compute_epoch_offsets
+from qlease.ledger.state import history
 from qlease.model.program import Submission
+from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.sampler import outputs
 from tests.verify.harness import build_line_testbed, create_cluster
 

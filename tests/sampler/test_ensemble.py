@@ -9,8 +9,8 @@ from msgspec.structs import replace
 from qlease.analysis.virtual import VirtualCluster
 from qlease.model.circuit import Gate, Points
 from qlease.model.testbed import Testbed
-from qlease.sampler import ensemble
-from qlease.sampler.noisy_circuit import NoisyCircuit
+from qlease.sampler.backends import ensemble
+from qlease.sampler.circuit.noisy_circuit import NoisyCircuit
 from qlease.sampler.points import iterate_point_jobs
 from qlease.sampler.sampling import sample_counts, sample_points
 from tests.sampler.circuits import (

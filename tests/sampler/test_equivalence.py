@@ -12,7 +12,7 @@ from qiskit_aer import AerSimulator
 
 from qlease.analysis.virtual import VirtualCluster
 from qlease.model.testbed import ProcessorOverride, TestbedSpec
-from qlease.sampler.plan import APPROXIMATION_NOTE
+from qlease.sampler.planning.plan import APPROXIMATION_NOTE
 from tests.compiler.reference import QASM3
 from tests.sampler.circuits import assert_probabilities, assert_same_distribution
 

@@ -15,10 +15,11 @@ from qlease.compiler.source import parse_source
 from qlease.model.circuit import Gate
 from qlease.model.program import PARITIES_OUTPUT
 from qlease.model.testbed import TestbedSpec
-from qlease.sampler import fallback, meter, parities, sampling
-from qlease.sampler.job_source import SamplingOutputs
+from qlease.sampler import parities, sampling
+from qlease.sampler.backends import fallback, meter
 from qlease.sampler.outputs import sample_outputs
-from qlease.sampler.plan import APPROXIMATION_NOTE
+from qlease.sampler.planning.plan import APPROXIMATION_NOTE
+from qlease.sampler.service.job_source import SamplingOutputs
 from tests.compiler.reference import QASM3
 from tests.sampler.circuits import assert_probabilities, build_job, measure_qubits
 from tests.sampler.test_qubit_noise import build_scheduled_job
@@ -70,7 +71,7 @@ def test_reduced_shots_keep_the_costly_outcome():
 
 def test_counts_are_absent_if_no_method_fits(monkeypatch):
     monkeypatch.setattr(meter, "MAX_STATE_BYTES", 1000)
-    monkeypatch.setattr("qlease.sampler.costs.MAX_STATE_BYTES", 1000)
+    monkeypatch.setattr("qlease.sampler.planning.costs.MAX_STATE_BYTES", 1000)
     outputs = decode_outputs(build_sparse_job(1000, limit_s=10))
     assert outputs.counts is None
     assert outputs.reduction[0] == 0 and "too large to sample" in outputs.reduction[1]
@@ -132,7 +133,7 @@ def test_memory_does_not_grow_with_independent_state_vectors(monkeypatch):
 @pytest.mark.parametrize("max_counts_bytes", [0, 1 << 20])
 def test_memory_does_not_grow_with_the_bits_of_all_shots(monkeypatch, max_counts_bytes):
     monkeypatch.setattr("qlease.sampler.outputs.MAX_COUNTS_BYTES", max_counts_bytes)
-    monkeypatch.setattr("qlease.sampler.noisy_circuit._MAX_BATCH_BYTES", 1 << 20)
+    monkeypatch.setattr("qlease.sampler.circuit.noisy_circuit._MAX_BATCH_BYTES", 1 << 20)
     circuit = parse_source("H 0\nM 0\nDETECTOR rec[-1]\nMPAD" + " 0" * 500)
     assert measure_peak_bytes(build_job(circuit, 100_000, executions=2)) < 500 * 100_000 / 4
 

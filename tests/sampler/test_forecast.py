@@ -6,9 +6,9 @@ import pytest
 from qlease.compiler.pipeline import _compile_point, compile_submission
 from qlease.model import testbed as testbeds
 from qlease.model.circuit import Gate
-from qlease.model.node import MILLISECOND
 from qlease.model.program import Submission
-from qlease.sampler.forecast import forecast_job
+from qlease.model.time_units import MILLISECOND
+from qlease.sampler.planning.forecast import forecast_job
 from tests.compiler.reference import QASM3
 
 TESTBED = testbeds.Testbed(testbeds.TestbedSpec(t1_ms=10_000))

@@ -5,10 +5,10 @@ from types import NoneType
 
 import pytest
 
-from qlease.model.catalog_api import SetDrained
-from qlease.model.node import SECOND
 from qlease.model.program import Submission
 from qlease.model.testbed import ProcessorOverride
+from qlease.model.time_units import SECOND
+from qlease.protocol.catalog_api import SetDrained
 from tests.verify.harness import build_line_testbed, create_cluster
 
 HEADER = 'OPENQASM 3; include "stdgates.inc"; qubit q; qubit r; bit c;'

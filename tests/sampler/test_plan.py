@@ -8,7 +8,7 @@ import pytest
 
 from qlease.model.circuit import Gate
 from qlease.model.errors import ProgramRefusedError
-from qlease.sampler.plan import DEFAULT_SHOTS, EXPLICIT_BUDGET_S
+from qlease.sampler.planning.plan import DEFAULT_SHOTS, EXPLICIT_BUDGET_S
 from tests.sampler.circuits import (
     build_circuit,
     build_incrementer,
@@ -113,6 +113,7 @@ def test_note_names_the_limit_that_applied():
 
 def test_plan_and_service_import_no_simulator_library():
     program = (
-        "import sys, qlease.sampler.plan, qlease.sampler.service; print({'stim', 'qiskit', 'scipy'} & {*sys.modules})"
+        "import sys, qlease.sampler.planning.plan, qlease.sampler.service.node; "
+        "print({'stim', 'qiskit', 'scipy'} & {*sys.modules})"
     )
     assert subprocess.check_output([sys.executable, "-c", program], text=True).strip() == "set()"

@@ -10,12 +10,13 @@ from msgspec.structs import replace
 
 from qlease.model.circuit import Condition, Gate
 from qlease.model.errors import QleaseError
-from qlease.sampler import components, meter
-from qlease.sampler.job_source import SamplingOutputs
-from qlease.sampler.noisy_circuit import NoisyCircuit
+from qlease.sampler.backends import meter
+from qlease.sampler.circuit import components
+from qlease.sampler.circuit.noisy_circuit import NoisyCircuit
 from qlease.sampler.outputs import sample_outputs
-from qlease.sampler.plan import CostEstimator
+from qlease.sampler.planning.plan import CostEstimator
 from qlease.sampler.sampling import sample_counts
+from qlease.sampler.service.job_source import SamplingOutputs
 from tests.sampler.circuits import (
     METHODS,
     Operation,

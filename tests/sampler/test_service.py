@@ -9,19 +9,20 @@ from collections import defaultdict, deque
 import msgspec
 import pytest
 
-from qlease.ledger.queries import LedgerQueries
-from qlease.ledger.sampling_claims import SamplingClaims, SamplingEntry
+from qlease.ledger.leader.queries import LedgerQueries
+from qlease.ledger.leader.sampling_claims import SamplingClaims, SamplingEntry
 from qlease.model.errors import QleaseError, UnavailableError
-from qlease.model.layout import Layout, get_coordinator, get_node_index
-from qlease.model.ledger_api import ClaimSamplingJob, CommitCounts, FailProgram, RenewSamplingClaim
-from qlease.model.node import SECOND
 from qlease.model.program import Submission
-from qlease.model.sampling_filter import classify_sampling
 from qlease.model.testbed import BUILT_IN_TESTBEDS
 from qlease.model.testbed import TestbedSpec as Spec
-from qlease.sampler import service, time_sharing
-from qlease.sampler.job_source import encode_outputs
-from qlease.transport.pool import ChildExitedError
+from qlease.model.time_units import SECOND
+from qlease.protocol.layout import Layout, get_coordinator, get_node_index
+from qlease.protocol.ledger_api import ClaimSamplingJob, CommitCounts, FailProgram, RenewSamplingClaim
+from qlease.protocol.sampling_filter import classify_sampling
+from qlease.runtime.processes.pool import ChildExitedError
+from qlease.sampler.service import node as service
+from qlease.sampler.service import time_sharing
+from qlease.sampler.service.job_source import encode_outputs
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 
 COUNTS = {"1": 4}

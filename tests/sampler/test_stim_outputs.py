@@ -13,7 +13,7 @@ from qlease.compiler.source import parse_source
 from qlease.model.circuit import view_int32
 from qlease.model.errors import NotFoundError
 from qlease.model.testbed import BUILT_IN_TESTBEDS, Testbed
-from qlease.sampler.noise import NoiseModel
+from qlease.sampler.noise.run_noise import NoiseModel
 from qlease.sampler.parities import pack_parities, sample_with_stim
 from qlease.sampler.sampling import iterate_batches
 from qlease.sampler.stim_export import format_stim_circuit

@@ -5,10 +5,10 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from qlease.ledger.queries import LedgerQueries
-from qlease.model.ledger_api import ClaimSamplingJob, GetDemand, ProgramDemand, SamplingClaim
-from qlease.model.node import SECOND
-from qlease.sampler.time_sharing import SharedJob, TimeSharingPool
+from qlease.ledger.leader.queries import LedgerQueries
+from qlease.model.time_units import SECOND
+from qlease.protocol.ledger_api import ClaimSamplingJob, GetDemand, ProgramDemand, SamplingClaim
+from qlease.sampler.service.time_sharing import SharedJob, TimeSharingPool
 from qlease.verify.simulated_cluster import build_layout
 from tests.verify.harness import build_line_testbed
 from tests.verify.test_deadlines import build_submission

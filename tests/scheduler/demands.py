@@ -5,8 +5,8 @@ import itertools
 from qlease.model.program import Demand
 from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed, TestbedSpec
-from qlease.scheduler.network import Network
-from qlease.scheduler.route_model import RouteModel
+from qlease.scheduler.performance.network import Network
+from qlease.scheduler.performance.route_model import RouteModel
 
 
 def list_chain_edges(part_count):

@@ -5,16 +5,16 @@ from collections import Counter
 import msgspec
 import pytest
 
-from qlease.benchmark.topologies import apply_topology
-from qlease.model.catalog_api import User
 from qlease.model.errors import OverloadedError, ProgramRefusedError
-from qlease.model.node import MILLISECOND
 from qlease.model.testbed import BUILT_IN_TESTBEDS
-from qlease.scheduler.admission import Admission
-from qlease.scheduler.dispatch import Dispatcher
-from qlease.scheduler.network import Network
-from qlease.scheduler.planner import load_policy
-from qlease.scheduler.table import ProgramTable, ScheduledProgram
+from qlease.model.time_units import MILLISECOND
+from qlease.protocol.catalog_api import User
+from qlease.scheduler.admission.decision import Admission
+from qlease.scheduler.performance.network import Network
+from qlease.scheduler.placement.planner import load_policy
+from qlease.scheduler.reservations.dispatch import Dispatcher
+from qlease.scheduler.reservations.table import ProgramTable, ScheduledProgram
+from qlease.workloads.topologies import apply_topology
 from tests.scheduler.demands import (
     build_demand,
     build_line_spec,

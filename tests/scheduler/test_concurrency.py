@@ -2,8 +2,8 @@
 
 import pytest
 
-from qlease.model.node import MILLISECOND
-from qlease.scheduler.concurrency import ConcurrencyController, LoadSample
+from qlease.model.time_units import MILLISECOND
+from qlease.scheduler.reservations.concurrency import ConcurrencyController, LoadSample
 from tests.scheduler.demands import build_network
 
 

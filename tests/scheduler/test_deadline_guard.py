@@ -6,9 +6,9 @@ import sys
 import pytest
 from msgspec.structs import replace
 
-from qlease.model.catalog_api import User
 from qlease.model.errors import OverloadedError, ProgramRefusedError
-from qlease.model.node import SECOND
+from qlease.model.time_units import SECOND
+from qlease.protocol.catalog_api import User
 from tests.scheduler.demands import build_demand, build_line_spec
 from tests.scheduler.test_admission import BELL, Scheduler
 from tests.scheduler.test_batch_admission import admit_batch

@@ -4,11 +4,11 @@ from random import Random
 import numpy as np
 import pytest
 
-from qlease.benchmark.topologies import apply_topology
 from qlease.model.testbed import BUILT_IN_TESTBEDS, TestbedSpec, build_grid_links
-from qlease.scheduler.homes import MAX_HOME_HOP_COUNT, ShardHomes
-from qlease.scheduler.load import Load
-from qlease.scheduler.planner import load_policy, plan_program
+from qlease.scheduler.performance.load import Load
+from qlease.scheduler.placement.affinity import MAX_HOME_HOP_COUNT, ShardHomes
+from qlease.scheduler.placement.planner import load_policy, plan_program
+from qlease.workloads.topologies import apply_topology
 from tests.scheduler.demands import build_demand, build_network, list_chain_edges
 from tests.scheduler.steps import run_steps
 

@@ -2,8 +2,8 @@
 
 from msgspec.structs import replace
 
-from qlease.model.node import SECOND
 from qlease.model.testbed import TestbedSpec
+from qlease.model.time_units import SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.scheduler.demands import list_star_edges
 from tests.verify.test_deadlines import build_submission

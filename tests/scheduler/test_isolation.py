@@ -2,10 +2,10 @@
 
 import pytest
 
-from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.program import Submission
-from qlease.verify.simulated_audit import SimulatedAuditor
+from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
+from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.scheduler.demands import build_line_spec
 
 BELL = Submission("H 0\nCX 0 1\nM 0 1", partition=(0, 1), shots=0)

@@ -6,12 +6,12 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from qlease.benchmark.topologies import apply_topology
 from qlease.model.errors import InvalidInputError, ProgramRefusedError
 from qlease.model.testbed import BUILT_IN_TESTBEDS, LinkOverride, ProcessorOverride, TestbedSpec
-from qlease.scheduler.load import Load
-from qlease.scheduler.planner import load_policy, measure_placement, plan_on_idle_network, plan_program
+from qlease.scheduler.performance.load import Load
+from qlease.scheduler.placement.planner import load_policy, measure_placement, plan_on_idle_network, plan_program
 from qlease.scheduler.policy import PlacementPolicy
+from qlease.workloads.topologies import apply_topology
 from tests.scheduler.demands import (
     build_demand,
     build_line_spec,

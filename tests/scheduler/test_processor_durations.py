@@ -5,9 +5,9 @@ from msgspec.structs import replace
 
 from qlease.compiler.graph import repeat_demand
 from qlease.compiler.pipeline import compile_submission
-from qlease.model.catalog_api import Estimate, EstimateProgram
 from qlease.model.program import Submission
 from qlease.model.testbed import ProcessorOverride
+from qlease.protocol.catalog_api import Estimate, EstimateProgram
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.scheduler.demands import build_line_spec
 

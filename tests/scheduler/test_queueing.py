@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
-from qlease.scheduler.link_rate import LINK_CAPACITY
-from qlease.scheduler.load import Load
-from qlease.scheduler.planner import load_policy, plan_on_idle_network
-from qlease.scheduler.queueing import compute_link_prices
+from qlease.scheduler.performance.link_rate import LINK_CAPACITY
+from qlease.scheduler.performance.load import Load
+from qlease.scheduler.performance.queueing import compute_link_prices
+from qlease.scheduler.placement.planner import load_policy, plan_on_idle_network
 from tests.scheduler.demands import build_demand, build_line_spec, build_network
 from tests.scheduler.steps import run_steps
 
@@ -43,7 +43,7 @@ def test_queues_vanish_with_their_programs():
 
 
 def test_large_testbed_adjusts_a_kept_solution_until_enough_programs_change(monkeypatch):
-    monkeypatch.setattr("qlease.scheduler.load.MAX_FULL_SEARCH_SIZE", 2)
+    monkeypatch.setattr("qlease.scheduler.performance.load.MAX_FULL_SEARCH_SIZE", 2)
     load, kept = solve_contention(100)
     load.add_footprint(FOOTPRINT, 1.0)
     adjusted = load.estimate_contention()

@@ -2,9 +2,9 @@
 
 import pytest
 
-from qlease.model.catalog_api import User
 from qlease.model.testbed import TestbedSpec, build_grid_links
-from qlease.scheduler.allowance import OVERLOAD_ALLOWANCE_NS
+from qlease.protocol.catalog_api import User
+from qlease.scheduler.reservations.priority_offset import OVERLOAD_ALLOWANCE_NS
 from tests.scheduler.demands import build_demand, list_chain_edges
 from tests.scheduler.test_admission import Scheduler
 

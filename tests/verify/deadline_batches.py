@@ -11,13 +11,13 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from qlease.compiler.pipeline import compile_submission
-from qlease.model.catalog_api import AdmitBatch, BatchMember, CreateUser, SetDrained, User
 from qlease.model.errors import ProgramRefusedError
-from qlease.model.node import SECOND
 from qlease.model.program import Submission, derive_program_id
 from qlease.model.settings import Settings
 from qlease.model.testbed import LinkOverride, TestbedSpec, build_grid_links
-from qlease.model.tokens import hash_token
+from qlease.model.time_units import SECOND
+from qlease.protocol.catalog_api import AdmitBatch, BatchMember, CreateUser, SetDrained, User
+from qlease.protocol.tokens import hash_token
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 
 # A batch is submitted with each of these in turn, until one is admitted.

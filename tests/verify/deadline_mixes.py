@@ -10,12 +10,12 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from qlease.compiler.pipeline import compile_submission
-from qlease.model.catalog_api import Estimate, EstimateProgram
 from qlease.model.errors import ProgramRefusedError
-from qlease.model.node import SECOND
 from qlease.model.program import Submission
 from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec, build_grid_links
+from qlease.model.time_units import SECOND
+from qlease.protocol.catalog_api import Estimate, EstimateProgram
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 
 PROGRAM_COUNT = 12

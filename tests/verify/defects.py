@@ -4,17 +4,17 @@ import numpy as np
 from msgspec.structs import replace
 
 from qlease.compiler import frame
-from qlease.consensus.replica import Replica
 from qlease.devices.execution import PartExecution
 from qlease.devices.frame_tracker import FrameTracker
 from qlease.devices.generator import LinkGenerator
 from qlease.devices.shard_session import ShardSession
 from qlease.devices.teleportation import Teleporter
-from qlease.ledger.attempts import AttemptTable
-from qlease.ledger.intake import ReportIntake
-from qlease.ledger.leasing import LeaseService
-from qlease.ledger.progress import Progress
+from qlease.ledger.leader.leasing import LeaseService
+from qlease.ledger.state.attempts import AttemptTable
+from qlease.ledger.state.intake import ReportIntake
+from qlease.ledger.state.progress import Progress
 from qlease.model.part_graph import Role, decode_part_graph
+from qlease.raft.replica import Replica
 
 
 def acknowledge_before_quorum(monkeypatch):

@@ -9,16 +9,16 @@ import msgspec
 
 from qlease.cluster.config import ClusterConfig, write_config
 from qlease.cluster.directory import ClusterDirectory
-from qlease.cluster.ports import PortBindings
-from qlease.cluster.trace_file import TraceWriter
-from qlease.consensus.disk_storage import RECORDS_FILE
+from qlease.cluster.node.trace_file import TraceWriter
+from qlease.cluster.supervisor.ports import PortBindings
 from qlease.devices.trace import TraceRecord
-from qlease.model import pacing
 from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec
-from qlease.verify.audit_records import CLIENT_SUFFIX, append_records, get_audit_directory
+from qlease.protocol import pacing
+from qlease.storage.disk_storage import RECORDS_FILE
+from qlease.verify.audit.audit_records import CLIENT_SUFFIX, append_records, get_audit_directory
+from qlease.verify.audit.lines import decode_trace
 from qlease.verify.circuits import generate_mirror_program
-from qlease.verify.lines import decode_trace
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 
 # Programs last several times longer than by default, and a worker has next to no lead that could absorb a pause.

@@ -2,7 +2,7 @@
 
 import pytest
 
-from qlease.model.node import SECOND
+from qlease.model.time_units import SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.verify.harness import build_line_testbed, submit_mirror_program, wait_for_results
 

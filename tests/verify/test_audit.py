@@ -12,20 +12,20 @@ from msgspec.structs import replace
 
 from qlease.cli.main import main
 from qlease.cluster.directory import ClusterDirectory
-from qlease.cluster.trace_file import TraceWriter
+from qlease.cluster.node.trace_file import TraceWriter
 from qlease.devices.trace import CorrectionTrace, HeraldTrace, MeasurementTrace
 from qlease.model.errors import InvalidInputError
-from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.program import Submission
 from qlease.model.testbed import Testbed, TestbedSpec
+from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.verify import history
-from qlease.verify.audit import audit_cluster
-from qlease.verify.evidence import AuditReport, Outage, ShardContext, Violation
-from qlease.verify.pair_checks import ISOLATION_CAUSE, find_listing_fault, get_finalization_limit_s
-from qlease.verify.program_audit import ProgramEvidence, audit_program
-from qlease.verify.replica_reader import decode_program, export_simulated_replica
-from qlease.verify.simulated_audit import SimulatedAuditor, group_events
-from qlease.verify.trace_gaps import TraceExtent, list_untraced_periods
+from qlease.verify.audit.directory_audit import audit_cluster
+from qlease.verify.audit.evidence import AuditReport, Outage, ShardContext, Violation
+from qlease.verify.audit.pair_checks import ISOLATION_CAUSE, find_listing_fault, get_finalization_limit_s
+from qlease.verify.audit.program_audit import ProgramEvidence, audit_program
+from qlease.verify.audit.replica_reader import decode_program, export_simulated_replica
+from qlease.verify.audit.trace_gaps import TraceExtent, list_untraced_periods
+from qlease.verify.simulation.audit import SimulatedAuditor, group_events
 from tests.verify.harness import create_cluster, submit_mirror_program, wait_for_results, write_data_directory
 
 

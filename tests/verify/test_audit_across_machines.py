@@ -9,16 +9,22 @@ from msgspec.structs import replace
 
 from qlease.cli.main import main
 from qlease.cluster.config import read_config, write_config
-from qlease.cluster.trace_file import END_RECORD, TraceWriter, is_trace_closed, list_trace_files, read_trace_records
+from qlease.cluster.node.trace_file import (
+    END_RECORD,
+    TraceWriter,
+    is_trace_closed,
+    list_trace_files,
+    read_trace_records,
+)
 from qlease.devices.trace import CorrectionTrace, HeraldTrace, MeasurementTrace, TraceRecord
-from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.settings import Settings
-from qlease.transport.framing import encode_frame
-from qlease.verify import clock_bounds
-from qlease.verify.audit import audit_cluster
-from qlease.verify.lines import decode_trace
-from qlease.verify.simulated_audit import SimulatedAuditor
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.runtime.network.framing import encode_frame
+from qlease.verify.audit import clock_bounds
+from qlease.verify.audit.directory_audit import audit_cluster
+from qlease.verify.audit.lines import decode_trace
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
+from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program, write_data_directory
 
 

@@ -5,11 +5,11 @@ from types import NoneType
 import pytest
 from msgspec.structs import replace
 
-from qlease.model.catalog_api import SetDrained
-from qlease.model.node import SECOND
 from qlease.model.program import Submission
 from qlease.model.settings import Settings
 from qlease.model.testbed import LinkOverride, TestbedSpec, build_grid_links
+from qlease.model.time_units import SECOND
+from qlease.protocol.catalog_api import SetDrained
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.verify.deadline_batches import compute_admitted_share, measure_duration_s, run_batches, submit_batch
 

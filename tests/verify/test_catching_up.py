@@ -4,16 +4,16 @@ import contextlib
 
 import pytest
 
-from qlease.consensus.detached_log import DetachedLog, EntryRun
-from qlease.consensus.disk_storage import DiskStorage
-from qlease.consensus.encoding import Entry
-from qlease.consensus.file_system import DiskFileSystem
-from qlease.consensus.job_queue import JobQueue
-from qlease.consensus.memory_storage import MemoryDisk
-from qlease.consensus.recovery import SNAPSHOT_FILE, list_segments
-from qlease.verify.replica_checks import read_replica
+from qlease.storage.detached_log import DetachedLog, EntryRun
+from qlease.storage.disk_storage import DiskStorage
+from qlease.storage.encoding import Entry
+from qlease.storage.file_system import DiskFileSystem
+from qlease.storage.job_queue import JobQueue
+from qlease.storage.memory_storage import MemoryDisk
+from qlease.storage.recovery import SNAPSHOT_FILE, list_segments
+from qlease.verify.audit.replica_checks import read_replica
 from qlease.verify.simulated_cluster import build_layout
-from tests.consensus.harness import Group
+from tests.raft.harness import Group
 from tests.verify.harness import build_line_testbed, write_disk
 
 LAYOUT = build_layout(build_line_testbed(2))

@@ -4,12 +4,12 @@ from random import Random
 
 import pytest
 
-from qlease.benchmark.workload import Workload, WorkloadJob
 from qlease.cluster.launcher import ClusterOptions
 from qlease.model.errors import InvalidInputError
-from qlease.verify.audit import audit_cluster
-from qlease.verify.chaos import FAULT_KINDS, ChaosOptions, run_chaos
+from qlease.verify.audit.directory_audit import audit_cluster
+from qlease.verify.chaos.run import FAULT_KINDS, ChaosOptions, run_chaos
 from qlease.verify.circuits import generate_mirror_program
+from qlease.workloads.workload import Workload, WorkloadJob
 from tests.verify.harness import build_line_testbed
 
 

@@ -2,9 +2,9 @@
 
 import pytest
 
-from qlease.model.node import SECOND
-from qlease.verify import simulated_audit
-from qlease.verify.simulated_audit import SimulatedAuditor
+from qlease.model.time_units import SECOND
+from qlease.verify.simulation import audit as simulated_audit
+from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.verify.harness import create_cluster, submit_mirror_program
 
 FOLLOWER = "ledger-0-c2"

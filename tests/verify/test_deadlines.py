@@ -5,10 +5,10 @@ from msgspec.structs import replace
 
 from qlease.compiler.pipeline import compile_submission
 from qlease.model.errors import OverloadedError
-from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.program import Submission
 from qlease.model.settings import Settings
 from qlease.model.testbed import LinkOverride, TestbedSpec, build_grid_links
+from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.verify.deadline_mixes import run_mix
 from tests.verify.harness import build_line_testbed

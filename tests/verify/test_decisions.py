@@ -3,9 +3,9 @@
 import pytest
 
 from qlease.devices.booking import BookingAgent
-from qlease.model.node import SECOND
-from qlease.verify.audit import audit_cluster
-from qlease.verify.simulated_audit import check_processors
+from qlease.model.time_units import SECOND
+from qlease.verify.audit.directory_audit import audit_cluster
+from qlease.verify.simulation.audit import check_processors
 from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program, write_data_directory
 
 

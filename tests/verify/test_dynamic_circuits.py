@@ -11,9 +11,9 @@ import stim
 from qlease.compiler import frame
 from qlease.model import clifford
 from qlease.model.circuit import Gate
-from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.program import Submission
-from qlease.verify.simulated_audit import SimulatedAuditor
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.sampler.circuits import assert_same_distribution, run_aer
 from tests.verify import defects
 from tests.verify.dynamic_circuits import (

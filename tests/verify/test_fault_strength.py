@@ -7,10 +7,10 @@ from random import Random
 
 import pytest
 
-from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.testbed import TestbedSpec
-from qlease.verify.faults import FaultInjector
-from qlease.verify.simulated_audit import SimulatedAuditor
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.verify.simulation.audit import SimulatedAuditor
+from qlease.verify.simulation.faults import FaultInjector
 from tests.verify import defects
 from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program, wait_for_results
 

@@ -5,10 +5,11 @@ import json
 import pytest
 
 from qlease.cli.main import main
-from qlease.model.node import MILLISECOND, SECOND, Kind
-from qlease.verify.audit import audit_cluster
-from qlease.verify.simulated_audit import SimulatedAuditor
-from qlease.verify.simulator import START_UNIX_NS
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.node import Kind
+from qlease.verify.audit.directory_audit import audit_cluster
+from qlease.verify.simulation.audit import SimulatedAuditor
+from qlease.verify.simulation.simulator import START_UNIX_NS
 from tests.verify.harness import (
     create_cluster,
     submit_mirror_program,
@@ -100,7 +101,7 @@ def test_audit_shows_the_gap_and_the_log_lines_around_late_pairs(tmp_path, capsy
     directory = write_data_directory(cluster, tmp_path)
     directory.get_log_file(LEADER).parent.mkdir(exist_ok=True)
     lines = [
-        {"time": paused_at + offset_s, "logger": "qlease.consensus.replica", "message": message}
+        {"time": paused_at + offset_s, "logger": "qlease.raft.replica", "message": message}
         for offset_s, message in ((-10, "earlier event"), (2, "nearby event"))
     ]
     directory.get_log_file(LEADER).write_text("\n".join(map(json.dumps, lines)))

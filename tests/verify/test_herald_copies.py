@@ -4,14 +4,15 @@ import pytest
 
 from qlease.devices.herald_copier import HeraldCopier
 from qlease.devices.relay_client import RelayClient
-from qlease.ledger.herald_recovery import HeraldRecovery
+from qlease.ledger.leader.herald_recovery import HeraldRecovery
 from qlease.ledger.service import LedgerService
-from qlease.model.layout import get_coordinator
-from qlease.model.node import MILLISECOND, SECOND, Kind
-from qlease.model.relay_choice import list_candidates
-from qlease.verify.pair_checks import ISOLATION_CAUSE
-from qlease.verify.simulated_audit import SimulatedAuditor
-from qlease.verify.simulator import START_UNIX_NS, NetworkFaults
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.layout import get_coordinator
+from qlease.protocol.node import Kind
+from qlease.protocol.relay_choice import list_candidates
+from qlease.verify.audit.pair_checks import ISOLATION_CAUSE
+from qlease.verify.simulation.audit import SimulatedAuditor
+from qlease.verify.simulation.simulator import START_UNIX_NS, NetworkFaults
 from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program, wait_for_results
 from tests.verify.test_lost_heralds import (
     LINK,

@@ -2,10 +2,10 @@
 
 import pytest
 
-from qlease.model.node import MILLISECOND, SECOND
+from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.verify.host_costs import FRAME_NS, WAKEUP_NS, assign_cores
-from qlease.verify.simulated_audit import SimulatedAuditor
-from qlease.verify.simulator import Simulator
+from qlease.verify.simulation.audit import SimulatedAuditor
+from qlease.verify.simulation.simulator import Simulator
 from tests.verify.harness import create_cluster, submit_mirror_program
 from tests.verify.test_simulator import Ticker
 

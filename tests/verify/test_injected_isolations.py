@@ -6,10 +6,10 @@ import time
 import msgspec
 import pytest
 
-from qlease.cluster.trace_file import TraceWriter, list_trace_files
+from qlease.cluster.node.trace_file import TraceWriter, list_trace_files
 from qlease.devices.trace import HeraldTrace
-from qlease.verify.evidence import Outage
-from qlease.verify.injected_isolations import InjectedIsolation, list_pair_isolations
+from qlease.verify.audit.evidence import Outage
+from qlease.verify.audit.injected_isolations import InjectedIsolation, list_pair_isolations
 from qlease.verify.simulated_cluster import build_layout
 from tests.verify.harness import build_line_testbed
 

@@ -9,16 +9,16 @@ import pytest
 from msgspec.structs import replace
 from scipy.stats import gamma
 
-from qlease.model.catalog_api import Estimate, EstimateProgram
 from qlease.model.errors import ProgramRefusedError
-from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.program import Submission
 from qlease.model.settings import Settings
 from qlease.model.testbed import LinkOverride, ProcessorOverride, TestbedSpec, build_grid_links
 from qlease.model.testbed_file import validate_testbed
-from qlease.scheduler import route_model
-from qlease.verify.simulated_audit import SimulatedAuditor
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.catalog_api import Estimate, EstimateProgram
+from qlease.scheduler.performance import route_model
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
+from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.verify.harness import build_line_testbed
 
 DURATION_KEYS = (

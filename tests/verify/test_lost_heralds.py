@@ -3,11 +3,11 @@
 import pytest
 
 from qlease.devices.trace import HeraldTrace
-from qlease.model.ledger_api import CancelProgram
-from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.program import ProgramStatus
-from qlease.verify.lines import decode_trace
-from qlease.verify.simulated_audit import SimulatedAuditor
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.ledger_api import CancelProgram
+from qlease.verify.audit.lines import decode_trace
+from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.verify.harness import (
     WAITING_SETTINGS,
     build_line_testbed,

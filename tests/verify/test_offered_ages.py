@@ -5,8 +5,8 @@ from types import SimpleNamespace
 import pytest
 
 from qlease.devices.trace import HeraldTrace, MeasurementTrace
-from qlease.model.node import MILLISECOND
-from qlease.verify.trace_checks import TraceChecker
+from qlease.model.time_units import MILLISECOND
+from qlease.verify.audit.trace_checks import TraceChecker
 
 CLOCK_OFFSET_MS = 5000
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from qlease.verify.scenario import run_seed
+from qlease.verify.simulation.scenario import run_seed
 
 SEEDS = {
     "a majority sends only to itself": 5_004_160,

@@ -7,11 +7,11 @@ import msgspec
 import pytest
 
 from qlease.cluster.directory import ClusterDirectory
-from qlease.cluster.process_events import record_process_start
-from qlease.model.node import SECOND
-from qlease.verify.audit_records import read_outages
-from qlease.verify.outage_monitor import OutageMonitor
-from qlease.verify.simulator import NetworkFaults
+from qlease.cluster.node.process_events import record_process_start
+from qlease.model.time_units import SECOND
+from qlease.verify.audit.audit_records import read_outages
+from qlease.verify.simulation.outage_monitor import OutageMonitor
+from qlease.verify.simulation.simulator import NetworkFaults
 from tests.verify.harness import create_cluster
 
 

@@ -5,15 +5,15 @@ from statistics import median
 
 import pytest
 
-from qlease.benchmark.bounds import TestbedCapacity
-from qlease.benchmark.generation import Phase
 from qlease.experiments.loaded_cluster import generate_load
 from qlease.experiments.overload import BURST_LOAD, FLOOD_SHARE, MAX_SLOWDOWN, NORMAL_LOAD
 from qlease.experiments.results import ExperimentOptions
-from qlease.model.node import SECOND
 from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec, build_grid_links
+from qlease.model.time_units import SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
+from qlease.workloads.bounds import TestbedCapacity
+from qlease.workloads.generation import Phase
 
 PHASE_S = 8
 

@@ -4,9 +4,9 @@ import itertools
 
 import pytest
 
-from qlease.model.layout import get_coordinator
-from qlease.model.node import MILLISECOND, SECOND
-from qlease.verify.simulated_audit import SimulatedAuditor
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.layout import get_coordinator
+from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.verify.harness import create_cluster, submit_mirror_program, wait_for_results
 
 

@@ -13,9 +13,9 @@ from qlease.analysis.virtual import VirtualCluster
 from qlease.compiler.payload import encode_compile_request
 from qlease.compiler.pipeline import compile_payload
 from qlease.model.errors import ProgramRefusedError
-from qlease.model.node import SECOND
 from qlease.model.program import Submission
 from qlease.model.testbed import TestbedSpec
+from qlease.model.time_units import SECOND
 from tests.verify.harness import build_line_testbed
 from tests.verify.test_lone_programs import INSTANT_DEVICES, build_chains, scale_durations, start_cluster
 

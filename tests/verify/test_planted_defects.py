@@ -2,12 +2,12 @@
 
 import pytest
 
-from qlease.consensus.memory_storage import MemoryDisk
-from qlease.model.node import MILLISECOND, SECOND
-from qlease.verify.audit import audit_cluster
-from qlease.verify.outage_monitor import OutageMonitor
-from qlease.verify.scenario import run_seed
-from qlease.verify.simulator import NetworkFaults
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.storage.memory_storage import MemoryDisk
+from qlease.verify.audit.directory_audit import audit_cluster
+from qlease.verify.simulation.outage_monitor import OutageMonitor
+from qlease.verify.simulation.scenario import run_seed
+from qlease.verify.simulation.simulator import NetworkFaults
 from tests.verify import defects
 from tests.verify.harness import (
     WAITING_SETTINGS,

@@ -4,13 +4,14 @@ from random import Random
 
 import pytest
 
-from qlease.consensus.memory_storage import MemoryDisk
 from qlease.model.errors import UnavailableError
-from qlease.model.node import MILLISECOND, SECOND, Kind
 from qlease.model.testbed import BUILT_IN_TESTBEDS
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.node import Kind
+from qlease.storage.memory_storage import MemoryDisk
 from qlease.verify.circuits import generate_mirror_program
-from qlease.verify.faults import FaultInjector
-from qlease.verify.simulated_audit import SimulatedAuditor
+from qlease.verify.simulation.audit import SimulatedAuditor
+from qlease.verify.simulation.faults import FaultInjector
 from tests.verify import defects
 from tests.verify.harness import WAITING_SETTINGS, create_cluster, submit_mirror_program, wait_for_results
 

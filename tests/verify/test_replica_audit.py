@@ -6,18 +6,18 @@ import sqlite3
 
 import pytest
 
-from qlease.consensus.disk_storage import RECORDS_FILE
-from qlease.consensus.record_table import RecordTable
-from qlease.consensus.recovery import SNAPSHOT_FILE
-from qlease.consensus.rows import build_row
-from qlease.model.node import SECOND
 from qlease.model.settings import Settings
-from qlease.verify.audit import audit_cluster
-from qlease.verify.audit_records import get_audit_directory
-from qlease.verify.replica_checks import check_program_presence
-from qlease.verify.replica_reader import ReplicaExport
-from qlease.verify.scenario import SMALL_LIMITS
+from qlease.model.time_units import SECOND
+from qlease.storage.disk_storage import RECORDS_FILE
+from qlease.storage.records.rows import build_row
+from qlease.storage.records.table import RecordTable
+from qlease.storage.recovery import SNAPSHOT_FILE
+from qlease.verify.audit.audit_records import get_audit_directory
+from qlease.verify.audit.directory_audit import audit_cluster
+from qlease.verify.audit.replica_checks import check_program_presence
+from qlease.verify.audit.replica_reader import ReplicaExport
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
+from qlease.verify.simulation.scenario import SMALL_LIMITS
 from tests.verify.harness import build_line_testbed, submit_mirror_program, write_data_directory
 
 

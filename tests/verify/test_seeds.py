@@ -10,17 +10,17 @@ import pytest
 
 from qlease.cli.main import main
 from qlease.model.errors import InvalidInputError
-from qlease.model.node import SECOND
-from qlease.verify.faults import FaultInjector
-from qlease.verify.lasting_faults import LastingFault
-from qlease.verify.scenario import (
+from qlease.model.time_units import SECOND
+from qlease.verify.simulation.faults import FaultInjector
+from qlease.verify.simulation.lasting_faults import LastingFault
+from qlease.verify.simulation.scenario import (
     FIRST_CLAIM_PROTOCOL_SEED,
     FIRST_LASTING_FAULT_SEED,
     FIRST_SLOW_NETWORK_SEED,
     OTHER_CLAIM_PROTOCOLS,
     run_seed,
 )
-from qlease.verify.seeds import parse_seed_range
+from qlease.verify.simulation.seeds import parse_seed_range
 from tests.verify import defects
 from tests.verify.harness import create_cluster, submit_mirror_program
 
@@ -74,7 +74,10 @@ def test_copies_of_heralds_are_fetched_after_a_long_outage_or_through_a_relay(se
 
 
 def test_seeds_replay_exactly_under_any_hash_seed():
-    script = "from qlease.verify.scenario import run_seed; print(*(run_seed(seed).fingerprint for seed in range(4)))"
+    script = (
+        "from qlease.verify.simulation.scenario import run_seed; "
+        "print(*(run_seed(seed).fingerprint for seed in range(4)))"
+    )
     fingerprints = [run_seed(seed).fingerprint for seed in range(4)]
     assert len(set(fingerprints)) == 4
     for hash_seed in ("1", "2"):

@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from qlease.model.ledger_api import ClaimSamplingJob, SamplingClaim
-from qlease.model.node import MILLISECOND
+from qlease.model.time_units import MILLISECOND
+from qlease.protocol.ledger_api import ClaimSamplingJob, SamplingClaim
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.verify.harness import build_line_testbed
 from tests.verify.test_deadlines import build_submission, measure_lateness_s, submit_with_tightest_deadline

@@ -2,8 +2,8 @@
 
 import pytest
 
-from qlease.model.node import MILLISECOND, SECOND
-from qlease.verify.simulator import NetworkFaults, Simulator
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.verify.simulation.simulator import NetworkFaults, Simulator
 
 
 class Ticker:

@@ -3,11 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
-from qlease.model.node import MICROSECOND, SECOND
 from qlease.model.settings import Settings
-from qlease.verify.scenario import SLOW_HOST_SETTINGS
-from qlease.verify.simulated_audit import SimulatedAuditor
+from qlease.model.time_units import MICROSECOND, SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
+from qlease.verify.simulation.audit import SimulatedAuditor
+from qlease.verify.simulation.scenario import SLOW_HOST_SETTINGS
 from tests.verify.harness import build_line_testbed, submit_mirror_program
 
 MEASURED_NS = 6 * SECOND

@@ -2,8 +2,8 @@
 
 import pytest
 
-from qlease.model.node import MILLISECOND, SECOND
-from qlease.verify.simulated_audit import SimulatedAuditor
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.verify.harness import create_cluster, submit_mirror_program, wait_for_results
 from tests.verify.test_finality import LEADER, drop_reports, start_program
 

@@ -5,7 +5,7 @@ from collections import Counter
 
 import pytest
 
-from qlease.model.node import SECOND
+from qlease.model.time_units import SECOND
 from tests.verify.harness import build_line_testbed
 from tests.verify.test_lone_programs import build_chains, start_cluster
 

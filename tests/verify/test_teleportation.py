@@ -5,7 +5,7 @@ import math
 import pytest
 
 from qlease.model.program import Submission
-from qlease.verify.simulated_audit import SimulatedAuditor
+from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.verify import defects
 from tests.verify.harness import build_line_testbed, create_cluster
 

@@ -3,8 +3,9 @@
 import pytest
 
 from qlease.devices import teleportation
-from qlease.model.node import MILLISECOND, SECOND, Kind
-from qlease.verify.simulated_audit import SimulatedAuditor
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.node import Kind
+from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.verify.harness import WAITING_SETTINGS, create_cluster, submit_mirror_program, wait_for_results
 
 

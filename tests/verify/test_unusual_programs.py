@@ -2,9 +2,9 @@
 
 import pytest
 
-from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.program import Submission
-from qlease.verify.simulated_audit import SimulatedAuditor
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.verify.harness import create_cluster
 
 PREFIX = 'OPENQASM 2.0; include "qelib1.inc"; qreg q[3]; creg c[1]; creg d[1];'

@@ -9,8 +9,8 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from qlease.client.handles import ProgramHandle
-from qlease.client.record import BatchRecord, ProgramRecord, load_record
-from qlease.client.tables import flatten_lists
+from qlease.client.records.record import BatchRecord, ProgramRecord, load_record
+from qlease.client.records.tables import flatten_lists
 from qlease.model.errors import InvalidInputError
 
 ProgramInput: TypeAlias = ProgramRecord | BatchRecord | ProgramHandle | str | os.PathLike[str]

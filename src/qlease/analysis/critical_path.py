@@ -8,10 +8,10 @@ import pyarrow.compute as pc
 
 from qlease.analysis import columns
 from qlease.analysis.columns import Floats, Integers, ProgramInput, ResultColumns
-from qlease.client.record import ProgramRecord
-from qlease.client.tables import flatten_lists
-from qlease.model.node import SECOND
+from qlease.client.records.record import ProgramRecord
+from qlease.client.records.tables import flatten_lists
 from qlease.model.testbed import Testbed
+from qlease.model.time_units import SECOND
 
 PHASES = {
     "queue": "from acceptance to placement",

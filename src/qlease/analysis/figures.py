@@ -10,7 +10,7 @@ from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
 from qlease.model.errors import InvalidInputError
-from qlease.sampler.plan import APPROXIMATION_NOTE
+from qlease.sampler.planning.plan import APPROXIMATION_NOTE
 
 # The Okabe-Ito colors, which stay distinct under color blindness.
 BLUE: Final = "#0072B2"

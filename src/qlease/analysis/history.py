@@ -6,8 +6,8 @@ import pyarrow.compute as pc
 
 from qlease.analysis import columns
 from qlease.analysis.columns import ProgramInput
-from qlease.client.record import ProgramRecord
-from qlease.client.tables import flatten_lists
+from qlease.client.records.record import ProgramRecord
+from qlease.client.records.tables import flatten_lists
 from qlease.model.errors import NotFoundError
 from qlease.model.results import OperationResult, PairRecord
 

@@ -7,8 +7,8 @@ from matplotlib.figure import Figure
 from qlease.analysis import columns, figures
 from qlease.analysis.columns import Floats, Integers, ProgramInput
 from qlease.analysis.critical_path import explain_program
-from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.testbed import Testbed
+from qlease.model.time_units import MILLISECOND, SECOND
 
 _TIME_BIN_COUNT = 600
 _MAX_TICK_COUNT = 24

@@ -12,8 +12,8 @@ from qlease.analysis.virtual import VirtualCluster
 from qlease.client.client import Client
 from qlease.client.handles import BatchHandle, ProgramHandle, Runner
 from qlease.client.local_cluster import LocalCluster
-from qlease.client.record import BatchRecord, Engine, ProgramRecord, Provenance, load_record
-from qlease.client.record_layout import is_member_directory
+from qlease.client.records.record import BatchRecord, Engine, ProgramRecord, Provenance, load_record
+from qlease.client.records.record_layout import is_member_directory
 from qlease.client.stim_outputs import decode_detection_events
 from qlease.model.errors import InvalidInputError
 from qlease.model.program import PARITIES_OUTPUT, Submission

@@ -22,7 +22,6 @@ from qlease.analysis.trial import (
     simulate_trial,
 )
 from qlease.analysis.virtual import TestbedInput, resolve_testbed
-from qlease.benchmark.workload import Workload, WorkloadJob
 from qlease.client.platforms import is_linux
 from qlease.client.sources import CircuitInput
 from qlease.client.submissions import SubmissionOptions, build_submission
@@ -31,6 +30,7 @@ from qlease.compiler.limits import MAX_SEED
 from qlease.model.errors import InvalidInputError, LimitExceededError
 from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec
+from qlease.workloads.workload import Workload, WorkloadJob
 
 MAX_TRIAL_COUNT = 100_000
 
@@ -203,7 +203,7 @@ def _is_event_loop_running() -> bool:
 async def _simulate_in_pool(
     trials: Sequence[Trial], process_count: int, store_result: Callable[[int, TrialResult], None]
 ) -> None:
-    from qlease.transport.pool import ProcessPool
+    from qlease.runtime.processes.pool import ProcessPool
 
     target = f"{simulate_encoded_trial.__module__}:{simulate_encoded_trial.__name__}"
     pool = ProcessPool(target, process_count, _TRIAL_MEMORY_BYTES)

@@ -14,7 +14,7 @@ from scipy.special import stdtrit
 
 from qlease.analysis import figures
 from qlease.analysis.trial import TrialResult
-from qlease.client.tables import write_table
+from qlease.client.records.tables import write_table
 from qlease.model.schema import check_keys
 
 CONFIDENCE = 0.95

@@ -9,15 +9,15 @@ import msgspec
 import numpy as np
 
 from qlease.analysis.virtual import WARM_UP_NS, start_simulation
-from qlease.benchmark.workload import WorkloadJob
 from qlease.client.client import Client
 from qlease.client.handles import join_sampling_notes
 from qlease.client.local_cluster import LocalCluster
 from qlease.model.errors import ProgramRefusedError, QleaseError
-from qlease.model.node import SECOND
 from qlease.model.program import ProgramStatus
 from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec
+from qlease.model.time_units import SECOND
+from qlease.workloads.workload import WorkloadJob
 
 _MAX_CONCURRENT_PROGRAMS = 1024
 

@@ -10,20 +10,20 @@ from typing import Unpack
 import msgspec
 
 from qlease.client.handles import BatchHandle, ProgramHandle, Runner
-from qlease.client.record import Configuration, ProgramRecord, build_record
+from qlease.client.records.record import Configuration, ProgramRecord, build_record
 from qlease.client.sources import CircuitInput
 from qlease.client.submissions import Bindings, SubmissionOptions, build_batch_submission, build_submission
 from qlease.cluster.options import ClusterOptions, build_local_config
 from qlease.compiler.pipeline import compile_batch
 from qlease.model.batch import MAX_PROGRAMS, BatchStatus, build_batch_status
-from qlease.model.catalog_api import AdmitBatch, BatchMember
-from qlease.model.node import SECOND
 from qlease.model.program import FINAL_STATES, CompiledProgram, ProgramStatus, Submission, derive_program_id
 from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec
 from qlease.model.testbed_file import load_testbed
+from qlease.model.time_units import SECOND
+from qlease.protocol.catalog_api import AdmitBatch, BatchMember
 from qlease.verify.simulated_cluster import READ_TIMEOUT_NS, SimulatedCluster
-from qlease.verify.simulated_job import SimulatedJob
+from qlease.verify.simulation.job import SimulatedJob
 
 TestbedInput = str | os.PathLike[str] | TestbedSpec
 

@@ -1,1 +1,1 @@
-"""Workloads, their bounds and the load generator."""
+"""The load generator and its report."""

@@ -8,16 +8,16 @@ import msgspec
 
 from qlease.benchmark.gateways import Endpoint
 from qlease.benchmark.load import JobOutcome
-from qlease.benchmark.parallel import map_payloads
-from qlease.benchmark.workload import WorkloadJob
 from qlease.client.client import Client
 from qlease.compiler.pipeline import compile_submission
 from qlease.model.errors import OverloadedError, QleaseError, UnavailableError
 from qlease.model.program import ProgramStatus, Submission
 from qlease.model.results import OperationResult, PairRecord
 from qlease.model.testbed import Testbed, TestbedSpec
-from qlease.verify.evidence import StoredProgram
-from qlease.verify.program_audit import check_lines
+from qlease.verify.audit.evidence import StoredProgram
+from qlease.verify.audit.program_audit import check_lines
+from qlease.workloads.parallel import map_payloads
+from qlease.workloads.workload import WorkloadJob
 
 _MAX_MESSAGE_COUNT = 20
 

@@ -9,8 +9,8 @@ from typing import TypeVar
 import aiohttp
 import msgspec
 
-from qlease.client import protocol
-from qlease.client.failover import RetriedRequest
+from qlease.client.http import protocol
+from qlease.client.http.failover import RetriedRequest
 from qlease.model.errors import OverloadedError, QleaseError
 
 T = TypeVar("T")

@@ -13,11 +13,11 @@ import msgspec
 
 from qlease.benchmark.gateways import Endpoint, GatewayGroup, cancel_tasks, open_gateways
 from qlease.benchmark.monitor import CounterSample, Monitor, ProcessSample
-from qlease.benchmark.workload import WorkloadJob
 from qlease.cluster.launcher import ClusterHandle
 from qlease.model.errors import ConflictError, OverloadedError, PermissionDeniedError, ProgramRefusedError, QleaseError
 from qlease.model.program import FINAL_STATES, ProgramStatus
-from qlease.transport.step_meter import LongestStep
+from qlease.runtime.step_meter import LongestStep
+from qlease.workloads.workload import WorkloadJob
 
 _POLL_S = 20
 _USER_CREATION_CONCURRENCY = 32

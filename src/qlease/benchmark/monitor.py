@@ -11,8 +11,8 @@ import psutil
 from qlease.benchmark.gateways import GatewayGroup
 from qlease.cluster.launcher import ClusterHandle
 from qlease.model.errors import QleaseError
-from qlease.model.layout import get_role
-from qlease.transport.step_meter import MAX_WINDOW_S, LongestStep
+from qlease.protocol.layout import get_role
+from qlease.runtime.step_meter import MAX_WINDOW_S, LongestStep
 
 _COUNTER_TIMEOUT_S = 2.0
 _PROCESS_INTERVAL_S = 1.0

@@ -8,7 +8,6 @@ from typing import NamedTuple
 
 import msgspec
 
-from qlease.benchmark.bounds import Bound, TestbedCapacity
 from qlease.benchmark.checks import CheckSummary, list_count_tables
 from qlease.benchmark.load import JobOutcome, Recording
 from qlease.benchmark.monitor import ProcessSample
@@ -21,7 +20,8 @@ from qlease.benchmark.statistics import (
     sum_increases,
 )
 from qlease.model.settings import Settings
-from qlease.transport.step_meter import LongestStep
+from qlease.runtime.step_meter import LongestStep
+from qlease.workloads.bounds import Bound, TestbedCapacity
 
 _GOODPUT_COUNTER = "remote_operations"
 _SERIES_COUNTERS = (_GOODPUT_COUNTER, "reservations", "pairs_heralded", "pairs_consumed", "rollbacks")

@@ -12,19 +12,19 @@ from pathlib import Path
 import msgspec
 import uvloop
 
-from qlease.benchmark.bounds import DEFAULT_CONCURRENCY, TestbedCapacity, compute_bound
 from qlease.benchmark.checks import CheckSummary, check_outcomes, check_streams
 from qlease.benchmark.gateways import Endpoint
 from qlease.benchmark.load import LoadOptions, Recording, drive_load
-from qlease.benchmark.profiles import attach_profiles, list_profiles
 from qlease.benchmark.report import BenchmarkReport, Setup, Window, build_report
 from qlease.benchmark.statistics import CounterSeries
-from qlease.benchmark.workload import Workload
 from qlease.client.client import Client
 from qlease.cluster.launcher import ClusterHandle, ClusterOptions, start_cluster
 from qlease.cluster.options import count_usable_cores
 from qlease.model.errors import InvalidInputError
 from qlease.model.testbed import Testbed
+from qlease.workloads.bounds import DEFAULT_CONCURRENCY, TestbedCapacity, compute_bound
+from qlease.workloads.profiles import attach_profiles, list_profiles
+from qlease.workloads.workload import Workload
 
 # Arrivals that span less have no steady state, so the whole run is measured as one batch.
 _MIN_STEADY_SPAN_S = 4.0

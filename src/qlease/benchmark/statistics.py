@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from qlease.benchmark.monitor import CounterSample
-from qlease.model.ledger_api import LATENCY_BUCKETS_MS
+from qlease.protocol.ledger_api import LATENCY_BUCKETS_MS
 
 _QUANTILES = (0.5, 0.99, 0.999, 1.0)
 

@@ -3,11 +3,11 @@
 `state` is replicated and holds only decisions. Everything else belongs to one term's `leader`, which rebuilds it from
 those records and from the shards. A submission passes through these modules:
 
-    service    receives its admission request
-    decisions  queues the request, and runs the scheduler in short `tasks` or by `delegation` to a follower
-    programs   commits the admission and the placement
-    shards     sends the committed placement to the program's shard, until that shard's status shows it
+    service               receives its admission request
+    planning.decisions    queues the request, and runs the scheduler in short `tasks` or by `delegation` to a follower
+    controllers.programs  commits the admission and the placement
+    controllers.shards    sends the committed placement to the program's shard, until that shard's status shows it
 
-The shards' statuses also feed `workers`, which finds the devices that are down, and `failover`, which moves a dead
-worker to another node.
+The shards' statuses also feed `controllers.workers`, which finds the devices that are down, and `controllers.failover`,
+which moves a dead worker to another node.
 """

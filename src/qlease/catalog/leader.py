@@ -5,30 +5,31 @@ import logging
 import statistics
 from collections.abc import Sequence
 
-from qlease.catalog.decisions import DecisionQueue
+from qlease.catalog.controllers.programs import ProgramKeeper
+from qlease.catalog.controllers.retention import reconcile_retention
+from qlease.catalog.controllers.round_trip_monitor import RoundTripMonitor
+from qlease.catalog.controllers.shards import POLL_INTERVAL_PER_SHARD_NS
+from qlease.catalog.controllers.workers import WorkerMonitor
 from qlease.catalog.messages import HINT_INTERVAL_NS, LeaderHints, send_message
-from qlease.catalog.programs import ProgramKeeper
-from qlease.catalog.retention import reconcile_retention
-from qlease.catalog.round_trip_monitor import RoundTripMonitor
-from qlease.catalog.shards import POLL_INTERVAL_PER_SHARD_NS
-from qlease.catalog.standby import Standby
-from qlease.catalog.state import CatalogState, RaiseCredentialVersion, encode_command
-from qlease.catalog.tasks import TaskQueue
-from qlease.catalog.workers import WorkerMonitor
-from qlease.consensus.replica import Replica
-from qlease.model.layout import Layout, get_worker_name
-from qlease.model.ledger_api import ShardStatus
-from qlease.model.node import MICROSECOND, MILLISECOND, SECOND, Environment
-from qlease.scheduler.admission import Admission
-from qlease.scheduler.concurrency import ConcurrencyController, LoadSample
-from qlease.scheduler.conditions import estimate_circuit_bytes, estimate_disk_bytes
-from qlease.scheduler.footprint import Footprint
-from qlease.scheduler.network import Network
-from qlease.scheduler.planner import Steps
+from qlease.catalog.planning.decisions import DecisionQueue
+from qlease.catalog.planning.standby import Standby
+from qlease.catalog.planning.tasks import TaskQueue
+from qlease.catalog.state.machine import CatalogState, RaiseCredentialVersion, encode_command
+from qlease.model.time_units import MICROSECOND, MILLISECOND, SECOND
+from qlease.protocol.layout import Layout, get_worker_name
+from qlease.protocol.ledger_api import ShardStatus
+from qlease.protocol.node import Environment
+from qlease.raft.replica import Replica
+from qlease.runtime.rpc.client import RequestClient, compute_probe_interval_ns
+from qlease.scheduler.admission.conditions import estimate_circuit_bytes, estimate_disk_bytes
+from qlease.scheduler.admission.decision import Admission
+from qlease.scheduler.performance.footprint import Footprint
+from qlease.scheduler.performance.network import Network
+from qlease.scheduler.performance.route_model import RouteModel
+from qlease.scheduler.placement.planner import Steps
 from qlease.scheduler.policy import PlacementPolicy
-from qlease.scheduler.route_model import RouteModel
-from qlease.scheduler.table import ScheduledProgram
-from qlease.transport.client import RequestClient, compute_probe_interval_ns
+from qlease.scheduler.reservations.concurrency import ConcurrencyController, LoadSample
+from qlease.scheduler.reservations.table import ScheduledProgram
 
 TICK_NS = 250 * MILLISECOND
 _FIRST_STATUS_TICK_COUNT = 8

@@ -3,10 +3,11 @@
 import msgspec
 import numpy as np
 
-from qlease.catalog.administration import Administration
-from qlease.model.node import SECOND, Environment, Kind
+from qlease.catalog.state.administration import Administration
 from qlease.model.program import Demand
-from qlease.scheduler.planner import Plan
+from qlease.model.time_units import SECOND
+from qlease.protocol.node import Environment, Kind
+from qlease.scheduler.placement.planner import Plan
 
 HINT_INTERVAL_NS = SECOND
 # A follower that has been cut off for longer ignores its hints.

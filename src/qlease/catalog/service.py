@@ -1,4 +1,4 @@
-"""The catalog node: a replica that, while it leads, answers the requests of `model.catalog_api`."""
+"""The catalog node: a replica that, while it leads, answers the requests of `protocol.catalog_api`."""
 
 import functools
 from collections import deque
@@ -7,7 +7,7 @@ from typing import Any
 
 import msgspec
 
-from qlease.catalog.administration import ADMIN_NAME
+from qlease.catalog.controllers.retention import compute_applied_period
 from qlease.catalog.leader import CatalogLeader, compute_election_timeout_ms, has_many_shards
 from qlease.catalog.messages import (
     LeaderHints,
@@ -20,15 +20,16 @@ from qlease.catalog.messages import (
     decode_message,
     send_message,
 )
-from qlease.catalog.retention import compute_applied_period
-from qlease.catalog.standby import Standby
-from qlease.catalog.state import SNAPSHOT_VERSION, BootstrapAdmin, CatalogState, encode_command
+from qlease.catalog.planning.standby import Standby
+from qlease.catalog.state.administration import ADMIN_NAME
+from qlease.catalog.state.machine import SNAPSHOT_VERSION, BootstrapAdmin, CatalogState, encode_command
 from qlease.catalog.summary import StatusBuilder
-from qlease.catalog.upgrade import UpgradeCoordinator, build_replay_response, replay_covered_log
-from qlease.consensus.service import GetReplicaStatus, ReplicatedService, fail_on_error
-from qlease.consensus.storage import Storage
 from qlease.ledger.finality import compute_failover_ns
-from qlease.model.catalog_api import (
+from qlease.migrations.catalog.upgrade import UpgradeCoordinator, build_replay_response, replay_covered_log
+from qlease.model.errors import InvalidInputError, ProgramRefusedError
+from qlease.model.testbed import Testbed
+from qlease.model.time_units import MICROSECOND, MILLISECOND
+from qlease.protocol.catalog_api import (
     AdmitBatch,
     AdmitProgram,
     CheckAdmission,
@@ -48,17 +49,17 @@ from qlease.model.catalog_api import (
     SetToken,
     UpdateUser,
 )
-from qlease.model.errors import InvalidInputError, ProgramRefusedError
-from qlease.model.layout import Layout
-from qlease.model.ledger_api import GetWorkerStatus, PlaceProgram
-from qlease.model.node import MICROSECOND, MILLISECOND, Environment, Kind
-from qlease.model.ordering import GetChangeCount
-from qlease.model.testbed import Testbed
-from qlease.scheduler.network import Network
-from qlease.scheduler.planner import load_policy
-from qlease.scheduler.route_model import RouteModel
-from qlease.scheduler.table import ScheduledProgram
-from qlease.transport.requests import Reply
+from qlease.protocol.layout import Layout
+from qlease.protocol.ledger_api import GetWorkerStatus, PlaceProgram
+from qlease.protocol.node import Environment, Kind
+from qlease.protocol.ordering import GetChangeCount
+from qlease.raft.service import GetReplicaStatus, ReplicatedService, fail_on_error
+from qlease.runtime.rpc.requests import Reply
+from qlease.scheduler.performance.network import Network
+from qlease.scheduler.performance.route_model import RouteModel
+from qlease.scheduler.placement.planner import load_policy
+from qlease.scheduler.reservations.table import ScheduledProgram
+from qlease.storage.replica_storage import Storage
 
 # A refusal costs far less than the retransmissions of a request that waits, and no lease depends on this event loop.
 # With a shard's shorter slice, overload collapses the catalog; see journal/fair-share.md.

@@ -3,12 +3,12 @@
 from collections import Counter
 from typing import NamedTuple
 
+from qlease.catalog.controllers.retention import compute_applied_period
+from qlease.catalog.controllers.shards import ShardFollower
 from qlease.catalog.leader import CatalogLeader
-from qlease.catalog.retention import compute_applied_period
-from qlease.catalog.shards import ShardFollower
 from qlease.catalog.status import ClusterStatus, LinkSummary, ProcessorSummary, ShardSummary, UserSummary, WorkerSummary
-from qlease.model.node import MILLISECOND, SECOND
-from qlease.scheduler.network import Network
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.scheduler.performance.network import Network
 
 # Summaries of devices are reused for this long per device, so that their share of the leader's CPU time is constant.
 _MAX_AGE_PER_DEVICE_NS = MILLISECOND

@@ -11,7 +11,7 @@ from qlease.model.errors import InvalidInputError
 
 if TYPE_CHECKING:
     from qlease.client.client import UserOptions
-    from qlease.model.catalog_api import User
+    from qlease.protocol.catalog_api import User
 
 _SECONDS_PER_UNIT = {"s": 1, "m": 60, "h": 3600, "d": 86_400}
 

@@ -12,7 +12,7 @@ from qlease.model.errors import InvalidInputError
 from qlease.model.program import PARITIES_OUTPUT
 
 if TYPE_CHECKING:
-    from qlease.client.record import BatchRecord, ProgramRecord
+    from qlease.client.records.record import BatchRecord, ProgramRecord
 
 ProgramArgument = Annotated[
     str, typer.Argument(metavar="DIR|PROGRAM_ID", help="The --output-directory of `run`, or a program on the cluster.")
@@ -106,7 +106,7 @@ def export_program(
 
 
 def _describe_progress(record: "ProgramRecord | BatchRecord") -> str:
-    from qlease.client.record import BatchRecord
+    from qlease.client.records.record import BatchRecord
 
     if isinstance(record, BatchRecord):
         point_count = sum(len(program.status.point_counts or ()) for program in record.programs)
@@ -120,7 +120,7 @@ def _describe_progress(record: "ProgramRecord | BatchRecord") -> str:
 def _read_record(program: str, url: str | None, includes_batch: bool = False) -> "ProgramRecord | BatchRecord":
     from qlease.cli.submission import find_handle
     from qlease.client.job import Job
-    from qlease.client.record import load_record
+    from qlease.client.records.record import load_record
 
     if Path(program).is_dir():
         return load_record(program)

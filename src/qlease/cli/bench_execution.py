@@ -6,10 +6,8 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from qlease.benchmark.generation import RECIPES, WorkloadOptions, generate_workload
 from qlease.benchmark.report import BenchmarkReport
 from qlease.benchmark.runner import Benchmark, BenchmarkOptions, open_local_cluster
-from qlease.benchmark.workload import Workload, read_workload, write_workload
 from qlease.cli import output
 from qlease.cli.bench_report import format_bound, print_report
 from qlease.cli.submission import interrupt_on_termination
@@ -18,6 +16,8 @@ from qlease.cluster.options import ClusterOptions
 from qlease.model.errors import InvalidInputError, QleaseError
 from qlease.model.testbed import TestbedSpec
 from qlease.model.testbed_file import load_testbed
+from qlease.workloads.generation import RECIPES, WorkloadOptions, generate_workload
+from qlease.workloads.workload import Workload, read_workload, write_workload
 
 
 class WorkloadSource(NamedTuple):

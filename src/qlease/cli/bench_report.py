@@ -2,10 +2,10 @@
 
 import math
 
-from qlease.benchmark.bounds import Bound
 from qlease.benchmark.report import BenchmarkReport, Setup
 from qlease.benchmark.statistics import Percentiles
 from qlease.cli.output import print_table
+from qlease.workloads.bounds import Bound
 
 
 def print_report(report: BenchmarkReport) -> None:

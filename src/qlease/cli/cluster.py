@@ -23,7 +23,7 @@ from qlease.cli.cluster_options import (
 )
 from qlease.cli.options import JsonOption
 from qlease.cli.output import print_json, print_table
-from qlease.model.outage import describe_unwritable_disks, is_unwritable
+from qlease.protocol.outage import describe_unwritable_disks, is_unwritable
 
 if TYPE_CHECKING:
     from qlease.cluster.handle import NodeStatus

@@ -46,10 +46,10 @@ def plan_cluster(
     as_json: JsonOption = False,
 ) -> None:
     """Write the cluster file, credentials, systemd unit and Ansible playbooks, and say whether the hosts suffice."""
-    from qlease.cluster.capacity import assess_capacity
-    from qlease.cluster.deployment import write_deployment
-    from qlease.cluster.inventory import load_inventory
-    from qlease.cluster.planner import compute_default_goodput, plan_deployment
+    from qlease.cluster.deployment.capacity import assess_capacity
+    from qlease.cluster.deployment.files import write_deployment
+    from qlease.cluster.deployment.inventory import load_inventory
+    from qlease.cluster.deployment.planner import compute_default_goodput, plan_deployment
 
     options = build_cluster_options(
         testbed or "reference",
@@ -96,7 +96,7 @@ def replace_cluster_host(
     plan_directory: Annotated[Path, typer.Option("--data-dir", metavar="DIR", help="The plan's directory.")],
 ) -> None:
     """Move a host's nodes to an unused host in the plan. Running nodes then refuse the old host."""
-    from qlease.cluster.deployment import replace_host
+    from qlease.cluster.deployment.files import replace_host
 
     names, steps = replace_host(plan_directory, old_host, new_host)
     print(f"Moved {', '.join(names)} to {new_host}. Run deploy.yml; running nodes then reread the cluster file.")
@@ -115,6 +115,6 @@ def run_host(
     no_restart: NoRestartOption = False,
 ) -> None:
     """Run and supervise this host's nodes in the foreground. Hosts may start in any order."""
-    from qlease.cluster.deployment import exec_host_supervisor
+    from qlease.cluster.deployment.files import exec_host_supervisor
 
     exec_host_supervisor(config_directory, data_directory, host, restart=not no_restart)

@@ -11,8 +11,8 @@ from qlease.cli.output import print_json, print_table
 from qlease.model.errors import ConflictError, InvalidInputError, QleaseError
 
 if TYPE_CHECKING:
-    from qlease.cluster.doctor import DoctorReport
-    from qlease.cluster.probe import Latency
+    from qlease.cluster.diagnostics.doctor import DoctorReport
+    from qlease.cluster.diagnostics.probe import Latency
 
 MAX_PRINTED_NODE_COUNT = 20
 
@@ -26,7 +26,7 @@ def initialize_new_cluster(
     ] = 120,
 ) -> None:
     """Elect the first leaders of a new deployment although some hosts are missing. Not for a restore."""
-    from qlease.cluster.initialization import initialize_cluster, list_missing_hosts
+    from qlease.cluster.deployment.initialization import initialize_cluster, list_missing_hosts
 
     initialize_cluster(cluster := open_handle(plan_directory), timeout_s)
     print("The catalog and every shard have a leader.")
@@ -52,7 +52,7 @@ def restart_cluster_nodes(
 
 def back_up_cluster(backup_directory: BackupArgument, data_directory: DataDirectoryOption) -> None:
     """Copy everything acknowledged so far to a new directory. The cluster may keep running."""
-    from qlease.cluster.backup import create_backup
+    from qlease.cluster.backup.backups import create_backup
 
     names = create_backup(open_handle(data_directory), backup_directory)
     print(f"Copied {', '.join(names)} to {backup_directory}")
@@ -66,7 +66,7 @@ def restore_cluster(
     ] = None,
 ) -> None:
     """Verify a backup and create the data directory DIR from it."""
-    from qlease.cluster.backup import restore_backup
+    from qlease.cluster.backup.backups import restore_backup
 
     names = restore_backup(backup_directory, data_directory, host)
     print(f"Restored {backup_directory} to {data_directory}")
@@ -119,7 +119,7 @@ def reset_cluster_admin_token(data_directory: DataDirectoryOption) -> None:
 
 def run_doctor(data_directory: DataDirectoryOption, as_json: JsonOption = False) -> None:
     """Measure round trips, timer error, fsync and CPU on every host, and say which routes and goodput they allow."""
-    from qlease.cluster.doctor import examine_cluster
+    from qlease.cluster.diagnostics.doctor import examine_cluster
 
     cluster = open_handle(data_directory)
     cluster.check_connection()

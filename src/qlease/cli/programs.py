@@ -48,7 +48,7 @@ def run_program(
     """
     from qlease.cli.submission import interrupt_on_termination, open_runner, read_submission, report_run, run_submission
     from qlease.client.handles import check_completion
-    from qlease.client.record_layout import check_outside_batch, check_record_directory
+    from qlease.client.records.record_layout import check_outside_batch, check_record_directory
 
     submission = read_submission(
         circuit,
@@ -86,8 +86,8 @@ def rerun_program(
     from qlease.analysis import rerun
     from qlease.cli.submission import interrupt_on_termination, run_submission
     from qlease.client.handles import check_completion
-    from qlease.client.record import BatchRecord
-    from qlease.client.record_layout import check_outside_batch, check_record_directory
+    from qlease.client.records.record import BatchRecord
+    from qlease.client.records.record_layout import check_outside_batch, check_record_directory
 
     if url and engine == "simulator":
         raise typer.BadParameter("--url and --engine simulator exclude each other")

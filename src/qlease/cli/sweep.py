@@ -67,7 +67,7 @@ def sweep_parameters(
     """Vary testbed keys or policies over several seeds, and report means with 95% confidence intervals."""
     from qlease.analysis.sweep import run_sweep
     from qlease.analysis.virtual import resolve_testbed
-    from qlease.benchmark.workload import Workload, read_workload
+    from qlease.workloads.workload import Workload, read_workload
 
     # As with `python -m`, the module of a function or a placement policy may be in the working directory.
     sys.path.append(os.getcwd())
@@ -128,7 +128,7 @@ def _check_outputs(table_file: Path | None, plot_file: Path | None, metric: str,
     """Refuse before the trials run what would fail after them."""
     from qlease.analysis.figures import check_figure_path
     from qlease.analysis.sweep_result import METRIC_LABELS
-    from qlease.client.tables import get_table_format
+    from qlease.client.records.tables import get_table_format
     from qlease.model.schema import check_keys
 
     check_keys([metric], [*METRIC_LABELS, *function_names], "--metric")

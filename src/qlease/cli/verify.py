@@ -15,9 +15,9 @@ from qlease.cli.output import print_json, print_table
 from qlease.model.errors import InvalidInputError, QleaseError
 
 if TYPE_CHECKING:
-    from qlease.verify.chaos import FaultRecord
-    from qlease.verify.evidence import AuditReport, Outage
-    from qlease.verify.scenario import SeedResult
+    from qlease.verify.audit.evidence import AuditReport, Outage
+    from qlease.verify.chaos.run import FaultRecord
+    from qlease.verify.simulation.scenario import SeedResult
 
 ProcessesOption = Annotated[int | None, typer.Option("--processes", min=1, metavar="N", help="Parallel processes.")]
 OutagesOption = Annotated[
@@ -67,7 +67,7 @@ def audit_data_directory(
 
     If the cluster runs with `--set trace=true`, the ledger is also compared with the devices' own records.
     """
-    from qlease.verify.audit import audit_cluster
+    from qlease.verify.audit.directory_audit import audit_cluster
 
     parsed_outages = [_parse_outage(text) for text in outages or ()]
     report = audit_cluster(
@@ -90,8 +90,8 @@ def simulate_seeds(
     A seed replays exactly. Exits with status 1 if a seed fails.
     """
     from qlease.cluster.options import count_usable_cores
-    from qlease.verify.evidence import AuditReport
-    from qlease.verify.seeds import parse_seed_range, run_seeds
+    from qlease.verify.audit.evidence import AuditReport
+    from qlease.verify.simulation.seeds import parse_seed_range, run_seeds
 
     seed_range = parse_seed_range(seeds)
     report, fault_counts, failures = AuditReport(), Counter[str](), []
@@ -127,11 +127,11 @@ def run_chaos_test(
     The kinds of fault are kill, pause, partition, one-way-partition, lossy-network, clock-jump, empty-disk, old-disk,
     corrupt-disk, torn-write, full-disk and cluster-restart. Exits with status 1 on a violation.
     """
-    from qlease.benchmark.generation import WorkloadOptions, generate_workload
-    from qlease.benchmark.workload import read_workload
     from qlease.cli.submission import interrupt_on_termination
     from qlease.model.testbed import TestbedSpec
-    from qlease.verify.chaos import FAULT_KINDS, ChaosOptions, run_chaos
+    from qlease.verify.chaos.run import FAULT_KINDS, ChaosOptions, run_chaos
+    from qlease.workloads.generation import WorkloadOptions, generate_workload
+    from qlease.workloads.workload import read_workload
 
     chaos_options = ChaosOptions(seed=seed, fault_kinds=fault_kinds or FAULT_KINDS)
     options = cluster_options.build_cluster_options(
@@ -150,7 +150,7 @@ def run_chaos_test(
 
 
 def _parse_outage(text: str) -> "Outage":
-    from qlease.verify.evidence import Outage
+    from qlease.verify.audit.evidence import Outage
 
     try:
         start, end = map(float, text.split(".."))

@@ -25,7 +25,7 @@ def load_bindings(circuit: Any, bindings: Any, executions: int = 1) -> tuple[str
     if isinstance(bindings, str | os.PathLike):
         bindings = _read_bindings_file(Path(bindings))
     if hasattr(circuit, "assign_parameters"):
-        from qlease.client.qiskit_source import order_registers
+        from qlease.client.qiskit.source import order_registers
 
         return export_with_bindings(order_registers(circuit), bindings, executions)
     if not hasattr(bindings, "items"):
@@ -35,7 +35,7 @@ def load_bindings(circuit: Any, bindings: Any, executions: int = 1) -> tuple[str
 
 def export_with_bindings(circuit: Any, bindings: Any, executions: int = 1) -> tuple[str, Columns]:
     """Return the source of a Qiskit circuit, and the values of its parameters by the names of the inputs."""
-    from qlease.client.qiskit_source import export_parameterized
+    from qlease.client.qiskit.source import export_parameterized
 
     source, input_names = export_parameterized(circuit, executions)
     columns = order_parameter_values(circuit, bindings)

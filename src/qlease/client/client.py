@@ -10,19 +10,19 @@ from urllib.parse import quote
 
 import msgspec
 
-from qlease.client import protocol
-from qlease.client.connection import Connection
-from qlease.client.failover import AdmissionBackoff
 from qlease.client.handles import Runner, Status
+from qlease.client.http import protocol
+from qlease.client.http.connection import Connection
+from qlease.client.http.failover import AdmissionBackoff
 from qlease.client.job import Batch, Job, get_batch_path, get_program_path
 from qlease.client.sources import CircuitInput
 from qlease.client.submissions import Bindings, SubmissionOptions, build_batch_submission, build_submission
 from qlease.model.batch import BatchStatus
-from qlease.model.catalog_api import Estimate, User
 from qlease.model.errors import ConflictError, InvalidInputError, OverloadedError, UnavailableError
 from qlease.model.program import ProgramStatus, Submission
 from qlease.model.testbed import TestbedSpec
-from qlease.model.tokens import MIN_SECRET_KEY_LENGTH
+from qlease.protocol.catalog_api import Estimate, User
+from qlease.protocol.tokens import MIN_SECRET_KEY_LENGTH
 
 T = TypeVar("T")
 

@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Generic, Self, TypeVar, Unpack
 import msgspec
 
 from qlease.client.background import start_background_call
-from qlease.client.record_layout import STIM_OUTPUT_NAMES
+from qlease.client.records.record_layout import STIM_OUTPUT_NAMES
 from qlease.client.sources import CircuitInput
 from qlease.client.stim_outputs import DetectionEvents, decode_detection_events
 from qlease.client.submissions import Bindings, SubmissionOptions
@@ -23,7 +23,7 @@ from qlease.model.program import FINAL_STATES, PARITIES_OUTPUT, STIM_OUTPUT, Pro
 if TYPE_CHECKING:
     import stim
 
-    from qlease.client.record import BatchRecord, ProgramRecord
+    from qlease.client.records.record import BatchRecord, ProgramRecord
 
 Status = TypeVar("Status", ProgramStatus, BatchStatus)
 
@@ -162,7 +162,7 @@ class BatchHandle(Handle[BatchStatus]):
 
     def fetch_record(self, *, wait: bool = True) -> "BatchRecord":
         """Return the counts of every point and the record of every program."""
-        from qlease.client.record import BatchRecord
+        from qlease.client.records.record import BatchRecord
 
         self.wait() if wait else self.get_status()
         return BatchRecord([job.fetch_record(wait=wait) for job in self.jobs], self.submission, self.id)

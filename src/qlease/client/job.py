@@ -9,15 +9,15 @@ from urllib.parse import quote
 import httpx
 import msgspec
 
-from qlease.client.connection import Connection
 from qlease.client.handles import BatchHandle, ProgramFailedError, ProgramHandle, Status
+from qlease.client.http.connection import Connection
 from qlease.model.batch import BatchStatus
 from qlease.model.errors import QleaseError, UnavailableError
 from qlease.model.program import FINAL_STATES, ProgramStatus, Submission
 from qlease.model.results import OperationResult, PairRecord, Revocation, UnreportedPair
 
 if TYPE_CHECKING:
-    from qlease.client.record import ProgramRecord
+    from qlease.client.records.record import ProgramRecord
 
 T = TypeVar("T")
 
@@ -89,7 +89,7 @@ class Job(ProgramHandle):
         return [msgspec.convert(line, Revocation) for line in lines if line.get("type") == "revocation"]
 
     def fetch_record(self, *, wait: bool = True) -> "ProgramRecord":
-        from qlease.client.record import Configuration, build_record
+        from qlease.client.records.record import Configuration, build_record
 
         status = self.wait() if wait else self.get_status()
         configuration = self._connection.call("GET", "/v1/configuration", Configuration)

@@ -2,7 +2,7 @@
 
 import platform
 
-from qlease.client.protocol import URL_VARIABLE
+from qlease.client.http.protocol import URL_VARIABLE
 from qlease.model.errors import QleaseError
 
 

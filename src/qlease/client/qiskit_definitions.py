@@ -33,9 +33,9 @@ from qiskit.quantum_info import Operator, SparseObservable, SparsePauliOp
 from qiskit.synthesis import LieTrotter, MatrixExponential
 from qiskit.transpiler.passes import RemoveBarriers
 
-from qlease.client.qiskit_base_gates import find_base_bindings, redefine_base_gate
-from qlease.client.qiskit_blocks import append_circuit
-from qlease.client.qiskit_expansions import ExpansionTracker
+from qlease.client.qiskit.base_gates import find_base_bindings, redefine_base_gate
+from qlease.client.qiskit.blocks import append_circuit
+from qlease.client.qiskit.expansions import ExpansionTracker
 from qlease.model.errors import InvalidInputError
 
 _STANDARD_NAMES = tuple(get_standard_gate_name_mapping())

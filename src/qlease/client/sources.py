@@ -44,7 +44,7 @@ def load_source(circuit: CircuitInput, executions: int = 1) -> str:
         return circuit
     classes = {(base.__module__.partition(".")[0], base.__name__) for base in type(circuit).__mro__}
     if ("qiskit", "QuantumCircuit") in classes:
-        from qlease.client.qiskit_source import export_circuit, order_registers
+        from qlease.client.qiskit.source import export_circuit, order_registers
 
         return export_circuit(order_registers(circuit), executions)
     if ("stim", "Circuit") in classes:

@@ -7,8 +7,8 @@ from concurrent import futures
 
 from qlease.client.background import start_background_call
 from qlease.client.client import Client
-from qlease.client.failover import AdmissionBackoff
 from qlease.client.handles import BatchHandle, ProgramHandle, Runner
+from qlease.client.http.failover import AdmissionBackoff
 from qlease.model.errors import QleaseError, UnavailableError
 from qlease.model.program import Submission
 

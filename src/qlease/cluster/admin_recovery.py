@@ -3,17 +3,17 @@
 import secrets
 from typing import Final
 
-from qlease.catalog.administration import ADMIN_NAME
+from qlease.catalog.state.administration import ADMIN_NAME
 from qlease.cluster.config import AddressBook
 from qlease.cluster.credentials import load_credentials, stage_admin_token
 from qlease.cluster.handle import ClusterHandle
 from qlease.cluster.queries import run_coroutine
 from qlease.gateway.backend import Backend
-from qlease.model.catalog_api import Credentials, GetCredentials, SetToken, UpdateUser, User
 from qlease.model.errors import UnavailableError
-from qlease.model.ledger_api import RevokeCredentials
-from qlease.model.tokens import generate_token, hash_token
-from qlease.transport.runner import open_client
+from qlease.protocol.catalog_api import Credentials, GetCredentials, SetToken, UpdateUser, User
+from qlease.protocol.ledger_api import RevokeCredentials
+from qlease.protocol.tokens import generate_token, hash_token
+from qlease.runtime.runner import open_client
 
 REQUEST_TIMEOUT_S: Final = 10.0
 

@@ -13,7 +13,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from qlease.cluster.directory import ClusterDirectory, write_file_atomically
-from qlease.transport.tls import TLS_SERVER_NAME
+from qlease.runtime.network.tls import TLS_SERVER_NAME
 
 # Hosts' clocks are not synchronized, and one without a real-time clock boots in 1970.
 VALID_FROM: Final = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)

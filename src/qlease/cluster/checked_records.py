@@ -8,9 +8,9 @@ from typing import Final, TypeVar
 import msgspec
 
 from qlease.cluster.directory import write_file_atomically
-from qlease.consensus.file_system import DiskFileSystem
-from qlease.consensus.recovery import read_replaceable_content
 from qlease.model.errors import DOWNGRADE_HINT, InvalidInputError
+from qlease.storage.file_system import DiskFileSystem
+from qlease.storage.recovery import read_replaceable_content
 
 FORMAT_VERSION: Final = 1
 

@@ -8,9 +8,9 @@ from typing import Final
 import msgspec
 
 from qlease.cluster.directory import write_file_atomically
-from qlease.cluster.migration import migrate_version_1
+from qlease.migrations.cluster.cluster_file import migrate_version_1
 from qlease.model.errors import DOWNGRADE_HINT, InvalidInputError
-from qlease.model.layout import Layout
+from qlease.protocol.layout import Layout
 
 # Version 3 has the fields of version 2. It makes releases 0.4.0 and 0.5.0 refuse data that they cannot read.
 CLUSTER_FILE_VERSION: Final = 3

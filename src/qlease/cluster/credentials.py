@@ -8,8 +8,8 @@ from typing import Final
 
 from qlease.cluster.directory import ClusterDirectory, create_directory, stage_file, write_file_atomically
 from qlease.model.errors import InvalidInputError
-from qlease.model.tokens import generate_token, hash_token
-from qlease.transport.network import NodeCredentials
+from qlease.protocol.tokens import generate_token, hash_token
+from qlease.runtime.network.peers import NodeCredentials
 
 SECRET_BYTES: Final = 32
 # The key exchange between nodes uses the certificates' curve. Where the system's default is P-384, a handshake

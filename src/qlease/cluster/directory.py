@@ -9,8 +9,8 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Final
 
-from qlease.consensus.file_system import sync_path
 from qlease.model.errors import InvalidInputError
+from qlease.storage.file_system import sync_path
 
 # The root of a new ext file system contains this directory, which only root can read.
 LOST_AND_FOUND: Final = "lost+found"

@@ -10,12 +10,12 @@ from typing import Final
 
 import msgspec
 
+from qlease.cluster.backup.partial_restore import query_origins, read_data_origin
 from qlease.cluster.config import ClusterConfig, get_group_name, list_replicas
 from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.identity import get_cluster_id
-from qlease.cluster.partial_restore import query_origins, read_data_origin
-from qlease.consensus.file_system import sync_path
-from qlease.transport.client import AsyncRequestClient
+from qlease.runtime.rpc.client import AsyncRequestClient
+from qlease.storage.file_system import sync_path
 
 MARKER_DIRECTORY: Final = "founded-groups"
 # deploy.yml writes this marker once every replica has marked its group on its own host.

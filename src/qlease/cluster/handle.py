@@ -10,28 +10,28 @@ from typing import Final, Self
 import msgspec
 
 from qlease.cluster.config import get_group_name, list_node_names, list_replica_groups, list_replicas, read_config
-from qlease.cluster.control import ControlCommand, NotRunningError, ProcessStatus, send_command
+from qlease.cluster.diagnostics.probe import GetNodeStatistics, NodeStatistics
 from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.group_markers import mark_group
 from qlease.cluster.identity import IdentityChecker
-from qlease.cluster.probe import GetNodeStatistics, NodeStatistics
 from qlease.cluster.queries import is_gateway_ready, query_nodes
-from qlease.consensus.inspection import needs_migration
-from qlease.consensus.service import GetReplicaStatus, ReplicaStatus
+from qlease.cluster.supervisor.control import ControlCommand, NotRunningError, ProcessStatus, send_command
 from qlease.model.errors import ConflictError, QleaseError
-from qlease.model.layout import get_coordinator, get_role
-from qlease.model.ledger_api import GetWorkerStatus, WorkerStatus
-from qlease.model.outage import (
+from qlease.protocol.layout import get_coordinator, get_role
+from qlease.protocol.ledger_api import GetWorkerStatus, WorkerStatus
+from qlease.protocol.outage import (
     StorageStatus,
     describe_group_outage,
     describe_storage_outage,
     describe_unwritable_disks,
     is_unwritable,
 )
-from qlease.model.ownership import Owner, merge_owners
-from qlease.transport.handshake import PROTOCOL_VERSION
-from qlease.transport.process import read_process_state
-from qlease.transport.runner import PROBE_PREFIX
+from qlease.protocol.ownership import Owner, merge_owners
+from qlease.raft.inspection import needs_migration
+from qlease.raft.service import GetReplicaStatus, ReplicaStatus
+from qlease.runtime.network.handshake import PROTOCOL_VERSION
+from qlease.runtime.processes.controls import read_process_state
+from qlease.runtime.runner import PROBE_PREFIX
 
 QUERY_TIMEOUT_S: Final = 1.0
 CONNECTION_TIMEOUT_S: Final = 2.0

@@ -15,13 +15,13 @@ import msgspec
 from qlease.cluster.checked_records import read_record, write_record
 from qlease.cluster.config import ClusterConfig, get_group_name, list_replica_groups, list_replicas
 from qlease.cluster.directory import ClusterDirectory, create_directory, tolerate_full_disk, write_file_atomically
-from qlease.cluster.log_comparison import StoredPositions, Verdict, judge_stopped_group
-from qlease.cluster.replica_content import read_replica_content
-from qlease.consensus.file_system import sync_path
-from qlease.consensus.recovery import SEGMENT_PREFIX, SNAPSHOT_FILE, UnreadableFileError
+from qlease.migrations.cluster.log_comparison import StoredPositions, Verdict, judge_stopped_group
+from qlease.migrations.cluster.replica_content import read_replica_content
 from qlease.model.errors import InvalidInputError
-from qlease.model.layout import get_role
 from qlease.model.testbed import Testbed
+from qlease.protocol.layout import get_role
+from qlease.storage.file_system import sync_path
+from qlease.storage.recovery import SEGMENT_PREFIX, SNAPSHOT_FILE, UnreadableFileError
 
 IDENTITY_FILE: Final = "identity"
 UNVERIFIED_PREFIX: Final = "unverified-"

@@ -16,18 +16,18 @@ from qlease.cluster.config import (
     read_config,
     write_config,
 )
-from qlease.cluster.control import SupervisorOptions, build_supervisor_command, lock_directory
-from qlease.cluster.conversion_space import check_conversion_space
 from qlease.cluster.credentials import create_cluster_secret, create_secrets
 from qlease.cluster.directory import ClusterDirectory, check_file_access, create_directory, tolerate_full_disk
 from qlease.cluster.handle import ClusterHandle, NodeStatus, StorageOutageError
 from qlease.cluster.identity import IdentityChecker, check_data_directory
 from qlease.cluster.options import ClusterOptions, build_local_config, count_usable_cores, update_local_config
-from qlease.cluster.ports import PortBindings
-from qlease.cluster.row_comparison import request_rebuild_of_incomplete_replicas
+from qlease.cluster.supervisor.control import SupervisorOptions, build_supervisor_command, lock_directory
+from qlease.cluster.supervisor.ports import PortBindings
 from qlease.cluster.voter_records import remove_local_records
+from qlease.migrations.cluster.conversion_space import check_conversion_space
+from qlease.migrations.cluster.row_comparison import request_rebuild_of_incomplete_replicas
 from qlease.model.errors import InvalidInputError
-from qlease.transport.process import build_child_environment
+from qlease.runtime.processes.controls import build_child_environment
 
 __all__ = ["ClusterHandle", "ClusterOptions", "NodeStatus", "open_cluster", "start_cluster"]
 
@@ -106,7 +106,7 @@ def _start_supervisor(directory: ClusterDirectory, options: ClusterOptions) -> s
 
 def _make_room_to_start(directory: ClusterDirectory) -> None:
     if shutil.disk_usage(directory.path).free < _MIN_START_FREE_BYTES:
-        from qlease.consensus.disk_storage import release_disk_space
+        from qlease.storage.disk_storage import release_disk_space
 
         for node_directory in directory.nodes.glob("*"):
             release_disk_space(node_directory)

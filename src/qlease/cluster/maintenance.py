@@ -7,25 +7,25 @@ from operator import attrgetter
 from types import NoneType
 from typing import Final
 
-from qlease.cluster.config import list_replica_groups, list_replicas
-from qlease.cluster.handle import POLL_INTERVAL_S, QUERY_TIMEOUT_S, ClusterHandle
-from qlease.cluster.identity import IdentityChecker
-from qlease.cluster.log_comparison import GetLogSummary, LogSummary
-from qlease.cluster.partial_restore import PENDING_FILE, GetDataOrigin, OriginReport
-from qlease.cluster.probe import RestartProcess
-from qlease.cluster.queries import query_leader, query_nodes
-from qlease.cluster.recovery_order import (
+from qlease.cluster.backup.partial_restore import PENDING_FILE, GetDataOrigin, OriginReport
+from qlease.cluster.backup.recovery_order import (
     can_recover_without,
     list_unwritable_replicas,
     order_group_recovery,
     wait_for_local_replicas,
     wait_until_salvaged,
 )
-from qlease.consensus.service import GetCommittedPosition, TransferLeadership
+from qlease.cluster.config import list_replica_groups, list_replicas
+from qlease.cluster.diagnostics.probe import RestartProcess
+from qlease.cluster.handle import POLL_INTERVAL_S, QUERY_TIMEOUT_S, ClusterHandle
+from qlease.cluster.identity import IdentityChecker
+from qlease.cluster.queries import query_leader, query_nodes
+from qlease.migrations.cluster.log_comparison import GetLogSummary, LogSummary
 from qlease.model.errors import ConflictError, QleaseError
-from qlease.model.layout import get_coordinator
-from qlease.model.outage import describe_history_conflict, describe_unwritable_disks, is_unwritable
-from qlease.transport.runner import PROBE_PREFIX
+from qlease.protocol.layout import get_coordinator
+from qlease.protocol.outage import describe_history_conflict, describe_unwritable_disks, is_unwritable
+from qlease.raft.service import GetCommittedPosition, TransferLeadership
+from qlease.runtime.runner import PROBE_PREFIX
 
 # Every batch of workers rolls back the programs that use it, so workers restart in few batches.
 WORKER_BATCH_COUNT: Final = 4

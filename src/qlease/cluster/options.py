@@ -11,13 +11,13 @@ from typing import Final, Literal
 import msgspec
 
 from qlease.cluster.config import ClusterConfig
-from qlease.model.assignment import assign_devices
 from qlease.model.errors import InvalidInputError
-from qlease.model.layout import Layout
 from qlease.model.schema import convert_document
 from qlease.model.settings import Settings, check_consistency
 from qlease.model.testbed import Testbed, TestbedSpec
 from qlease.model.testbed_file import validate_testbed
+from qlease.protocol.assignment import assign_devices
+from qlease.protocol.layout import Layout
 
 PER_DEVICE: Final = "per-device"
 COORDINATOR_COUNTS: Final = (3, 5, 7)
@@ -97,7 +97,7 @@ class ClusterOptions:
         if settings != base:
             check_consistency(settings)
         if settings.placement != Settings().placement:
-            from qlease.scheduler.planner import load_policy
+            from qlease.scheduler.placement.planner import load_policy
 
             load_policy(settings.placement)
         return settings

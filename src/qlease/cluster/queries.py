@@ -13,7 +13,7 @@ from qlease.cluster.config import AddressBook, ClusterConfig
 from qlease.cluster.credentials import load_client_context, load_credentials
 from qlease.cluster.directory import ClusterDirectory
 from qlease.model.errors import QleaseError
-from qlease.transport.runner import open_client
+from qlease.runtime.runner import open_client
 
 Value = TypeVar("Value")
 

@@ -12,8 +12,8 @@ from typing import Final
 
 from qlease.cluster.config import ClusterConfig, list_replicas
 from qlease.cluster.directory import ClusterDirectory
-from qlease.consensus.encoding import StorageError
-from qlease.consensus.voter_record import RECORD_BYTES, VoterRecord
+from qlease.storage.encoding import StorageError
+from qlease.storage.voter_record import RECORD_BYTES, VoterRecord
 
 SHARED_MEMORY_DIRECTORY: Final = Path("/dev/shm")
 

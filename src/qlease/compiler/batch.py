@@ -14,7 +14,7 @@ from qlease.model.batch import MAX_PROGRAMS
 from qlease.model.circuit import Points
 from qlease.model.errors import LimitExceededError, ProgramRefusedError
 from qlease.model.program import MAX_TOTAL_OPERATIONS, CompiledProgram
-from qlease.sampler.plan import EXPLICIT_BUDGET_S, MAX_COUNTS_BYTES, compute_counts_bytes
+from qlease.sampler.planning.plan import EXPLICIT_BUDGET_S, MAX_COUNTS_BYTES, compute_counts_bytes
 
 # Each program mostly waits for corrections, so this many also pay on a testbed with few links; see journal/batches.md.
 _PROGRAM_COUNT = 96

@@ -23,10 +23,10 @@ from qlease.model.circuit import PARAMETER_COUNTS, Circuit, Gate, view_int32
 from qlease.model.errors import LimitExceededError
 from qlease.model.frame import CorrectionMode
 from qlease.model.graph import EVERY_PART, ProgramGraph
-from qlease.model.node import MICROSECOND, MILLISECOND, SECOND
 from qlease.model.part_graph import GATE, MEASUREMENT, REMOTE, PartGraph, Role, encode_part_graph
 from qlease.model.program import Demand, PathLength
 from qlease.model.testbed import Testbed
+from qlease.model.time_units import MICROSECOND, MILLISECOND, SECOND
 
 MAX_CLASSICAL_DEPENDENCIES = 1_000_000
 # This cap on each term of an operation's duration keeps a path of the largest program within 64 bits.

@@ -12,7 +12,7 @@ import rustworkx
 from numpy.typing import NDArray
 
 from qlease.model.testbed import Testbed
-from qlease.scheduler.embedding import EmbeddingProblem, improve_by_exchanges, solve_embedding
+from qlease.scheduler.placement.embedding import EmbeddingProblem, improve_by_exchanges, solve_embedding
 
 # The exchanges take time in proportion to the square of the qubits.
 MAX_QUBIT_COUNT = 512

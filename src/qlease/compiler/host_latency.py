@@ -3,9 +3,9 @@
 import math
 
 from qlease.model.errors import ProgramRefusedError
-from qlease.model.node import MILLISECOND
 from qlease.model.program import CompiledProgram
 from qlease.model.testbed import Testbed
+from qlease.model.time_units import MILLISECOND
 
 # A bit takes effect no sooner than it has really passed through a relay, which takes about this long on one machine.
 HOST_RELAY_NS = 2 * MILLISECOND

@@ -3,10 +3,10 @@
 import msgspec
 
 from qlease.ledger.memory import estimate_program_bytes
-from qlease.model.blobs import PackedBlob
 from qlease.model.frame import CorrectionMode
 from qlease.model.program import Demand
 from qlease.model.testbed import TestbedSpec
+from qlease.protocol.blobs import PackedBlob
 
 COMPILE_TARGET = "qlease.compiler.pipeline:compile_payload"
 

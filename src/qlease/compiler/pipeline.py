@@ -20,10 +20,16 @@ from qlease.model.circuit import Circuit, Gate, view_int32
 from qlease.model.errors import InvalidInputError, ProgramRefusedError
 from qlease.model.frame import CorrectionMode
 from qlease.model.program import MAX_TOTAL_OPERATIONS, CompiledProgram, Submission
-from qlease.model.program_codec import encode_program
 from qlease.model.testbed import Testbed, TestbedSpec
-from qlease.sampler.forecast import forecast_job
-from qlease.sampler.plan import DEFAULT_SHOTS, SamplingPlan, compute_output_bytes, compute_parity_bytes, plan_sampling
+from qlease.protocol.program_codec import encode_program
+from qlease.sampler.planning.forecast import forecast_job
+from qlease.sampler.planning.plan import (
+    DEFAULT_SHOTS,
+    SamplingPlan,
+    compute_output_bytes,
+    compute_parity_bytes,
+    plan_sampling,
+)
 
 __all__ = ["compile_batch", "compile_payload", "compile_submission", "parse_source"]
 

@@ -5,7 +5,7 @@ See journal/idle-links.md.
 
 from typing import TYPE_CHECKING, Final
 
-from qlease.model.node import MILLISECOND
+from qlease.model.time_units import MILLISECOND
 
 if TYPE_CHECKING:
     from qlease.devices.slots import Port

@@ -21,8 +21,8 @@ from qlease.devices.open_attempts import OpenAttempts
 from qlease.devices.slot_preemption import SlotPreemptor
 from qlease.devices.slots import BOOKED_PRIORITY_OFFSET, Port
 from qlease.devices.teleportation import Teleporter
-from qlease.model.node import CLOCK_DRIFT_DIVISOR
-from qlease.model.reports import Outcome
+from qlease.model.time_units import CLOCK_DRIFT_DIVISOR
+from qlease.protocol.reports import Outcome
 
 DROPPED_HALF_COUNT = 256
 # Stalls and chance seldom fail one operation this often in a row.

@@ -25,7 +25,7 @@ from qlease.devices.open_attempts import OpenAttempts
 from qlease.devices.route_stop import RouteStop
 from qlease.devices.slots import Port
 from qlease.devices.teleportation import Teleporter
-from qlease.model.reports import ATTEMPT_COUNT, Outcome
+from qlease.protocol.reports import ATTEMPT_COUNT, Outcome
 
 # The later a release would arrive, the less it saves. Between these transit times, in mean generation times, the
 # *slowness* of the network goes from 0 to 1, and spacing takes over from releases and refusals.

@@ -11,7 +11,8 @@ from qlease.devices.latency import RoundTripEstimator
 from qlease.devices.messages import Frame, Herald, LinkMessage
 from qlease.devices.pacing import Pacing
 from qlease.devices.timeline import Timeline
-from qlease.model.node import CLOCK_DRIFT_DIVISOR, MILLISECOND, Environment, Kind, encode_payload
+from qlease.model.time_units import CLOCK_DRIFT_DIVISOR, MILLISECOND
+from qlease.protocol.node import Environment, Kind, encode_payload
 
 KEEPALIVE_INTERVAL_NS = 250 * MILLISECOND
 ACKNOWLEDGEMENT_DELAY_NS = 20 * MILLISECOND

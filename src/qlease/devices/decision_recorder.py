@@ -14,7 +14,7 @@ from qlease.devices.open_attempts import OpenAttempts
 from qlease.devices.pair_source import PairSource
 from qlease.devices.slots import Port
 from qlease.devices.trace import DecisionTrace
-from qlease.model.reports import Outcome
+from qlease.protocol.reports import Outcome
 
 
 class DecisionRecorder:

@@ -16,7 +16,7 @@ from itertools import count
 from typing import Any, TypeVar
 
 from qlease.devices.timeline import Timeline
-from qlease.model.node import MICROSECOND, MILLISECOND
+from qlease.model.time_units import MICROSECOND, MILLISECOND
 
 Argument = TypeVar("Argument")
 

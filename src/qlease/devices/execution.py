@@ -11,9 +11,9 @@ from qlease.devices.messages import FrameValue, MeasuredNotice, Signal
 from qlease.devices.row_table import IRREGULAR, RECORD, allocate_records, fill_block
 from qlease.devices.trace import LocalTrace
 from qlease.model.frame import FIRST_X, FIRST_Z, SECOND_X, SECOND_Z
-from qlease.model.node import MICROSECOND, MILLISECOND
 from qlease.model.part_graph import REMOTE, Role, decode_part_graph
-from qlease.model.reports import FrameReport, PartPlan, RunPlan
+from qlease.model.time_units import MICROSECOND, MILLISECOND
+from qlease.protocol.reports import FrameReport, PartPlan, RunPlan
 
 # One event runs at most this many operations, which keeps other programs' corrections on time.
 MAX_OPERATIONS_PER_EVENT = 256

@@ -18,7 +18,7 @@ import numpy as np
 from qlease.devices.host import DeviceHost, Run
 from qlease.devices.messages import Bits, FrameValue
 from qlease.model.frame import FrameGraph
-from qlease.model.reports import ATTEMPT_BITS, RunPlan
+from qlease.protocol.reports import ATTEMPT_BITS, RunPlan
 
 # The number of the `FrameValue` that starts a run after a rollback.
 REBUILT = -1

@@ -24,9 +24,9 @@ from qlease.devices.messages import (
     SlotReturn,
 )
 from qlease.devices.slots import CREDIT_TARGET, lends_on_demand
-from qlease.model.node import MILLISECOND
-from qlease.model.reports import RunPlan
 from qlease.model.slots import count_dedicated_slots
+from qlease.model.time_units import MILLISECOND
+from qlease.protocol.reports import RunPlan
 
 # A generator repeats its demand for a slot when its most urgent request becomes this much more urgent.
 DEMAND_UPDATE_NS = 10 * MILLISECOND

@@ -8,8 +8,9 @@ from typing import Final
 from qlease.devices.relay_client import RelayClient
 from qlease.devices.shard_session import ShardSession
 from qlease.devices.timeline import Timeline
-from qlease.model.herald_copies import HeraldCopy
-from qlease.model.node import MILLISECOND, Kind, encode_payload
+from qlease.model.time_units import MILLISECOND
+from qlease.protocol.herald_copies import HeraldCopy
+from qlease.protocol.node import Kind, encode_payload
 
 RESEND_INTERVAL_NS: Final = 100 * MILLISECOND
 

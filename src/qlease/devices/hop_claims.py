@@ -3,7 +3,7 @@
 from qlease.devices.attempt import Attempt, EndAttempt
 from qlease.devices.booking import BookingAgent
 from qlease.devices.slots import Port
-from qlease.model.reports import ATTEMPT_COUNT
+from qlease.protocol.reports import ATTEMPT_COUNT
 
 # How many attempts may hold a claim on one link at once.
 CLAIM_DEPTH = 3

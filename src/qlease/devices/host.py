@@ -19,12 +19,12 @@ from qlease.devices.trace import AnyTrace, PairTrace
 from qlease.devices.turns import INITIAL_WAIT_NS
 from qlease.ledger.finality import compute_timeouts
 from qlease.model.frame import choose_tracking_part
-from qlease.model.herald_copies import compute_retention_ns
-from qlease.model.layout import Layout
-from qlease.model.ledger_api import LATENCY_BUCKETS_MS
-from qlease.model.report_codec import pack_heralds
-from qlease.model.reports import HeraldReport, Lease, RunPlan, format_pair_id
 from qlease.model.testbed import Testbed
+from qlease.protocol.herald_copies import compute_retention_ns
+from qlease.protocol.layout import Layout
+from qlease.protocol.ledger_api import LATENCY_BUCKETS_MS
+from qlease.protocol.report_codec import pack_heralds
+from qlease.protocol.reports import HeraldReport, Lease, RunPlan, format_pair_id
 
 # An attempt's ID within a worker is `run << KEY_BITS | key`.
 KEY_BITS: Final = 40

@@ -18,8 +18,8 @@ from qlease.devices.messages import CutoffNotice, CutoffQuery, Herald, Joined, O
 from qlease.devices.open_attempts import OpenAttempts
 from qlease.devices.slots import Port
 from qlease.devices.teleportation import Teleporter
-from qlease.model.reports import Outcome
 from qlease.model.timing import compute_max_age_ns
+from qlease.protocol.reports import Outcome
 
 
 class Joiner:

@@ -9,7 +9,7 @@ from qlease.devices.host import DeviceHost
 from qlease.devices.messages import Credit, Offer
 from qlease.devices.offers import OfferMatcher
 from qlease.devices.request_generator import QueueEntry, RequestGenerator
-from qlease.model.node import MILLISECOND
+from qlease.model.time_units import MILLISECOND
 
 # The remote end may hold the pair of an offer that is still open this long after its latest birth. Only a rollback
 # makes that pair final.

@@ -9,7 +9,7 @@ from qlease.devices.messages import Abort, Herald, PlanningMessage, RouteMessage
 from qlease.devices.route_stop import RouteStops
 from qlease.devices.slots import Port, SlotPool, lends_on_demand
 from qlease.devices.trace import SlotTrace
-from qlease.model.reports import ATTEMPT_COUNT, AbortReport, Outcome
+from qlease.protocol.reports import ATTEMPT_COUNT, AbortReport, Outcome
 
 MAX_EARLY_ABORT_COUNT = 256
 

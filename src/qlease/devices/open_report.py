@@ -10,8 +10,8 @@ from typing import Final
 import msgspec
 import numpy as np
 
-from qlease.model.report_codec import DECLARED_ROW, LOCAL_GROUP, ROW, ROW_FIELDS, encode_packed_report, pack_report
-from qlease.model.reports import NUMBER_BITS, Report
+from qlease.protocol.report_codec import DECLARED_ROW, LOCAL_GROUP, ROW, ROW_FIELDS, encode_packed_report, pack_report
+from qlease.protocol.reports import NUMBER_BITS, Report
 
 # A shard joins a report in one step, and a worker can compute local operations faster than that.
 MAX_REPORTED_LOCAL_OPERATIONS: Final = 16_384

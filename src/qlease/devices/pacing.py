@@ -3,8 +3,8 @@
 None of these durations is physical, so `time_scale` does not stretch them. See journal/declared-time.md.
 """
 
-from qlease.model.node import MICROSECOND, MILLISECOND
 from qlease.model.settings import POOLING_TICK_DIVISOR, Settings
+from qlease.model.time_units import MICROSECOND, MILLISECOND
 
 # A host with a long round trip is also one on which packets are expensive.
 FRAME_INTERVAL_SHARE = 2

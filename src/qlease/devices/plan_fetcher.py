@@ -5,9 +5,9 @@ Small sections arrive with their plan. For the rest, each heartbeat asks for one
 
 from typing import cast
 
-from qlease.model.blobs import SectionAssembler
-from qlease.model.program_codec import FIRST_PART_SECTION, FRAME_SECTION
-from qlease.model.reports import Grant, PieceRequest, RunPlan
+from qlease.protocol.blobs import SectionAssembler
+from qlease.protocol.program_codec import FIRST_PART_SECTION, FRAME_SECTION
+from qlease.protocol.reports import Grant, PieceRequest, RunPlan
 
 # The digest of a blob, and the index of a section.
 _SectionKey = tuple[bytes, int]

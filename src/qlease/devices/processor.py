@@ -11,7 +11,7 @@ from qlease.devices.route_stop import RouteStop
 from qlease.devices.slots import Port, SlotPool
 from qlease.devices.teleportation import Teleporter
 from qlease.model.part_graph import REMOTE
-from qlease.model.reports import ATTEMPT_BITS, Outcome, PartPlan, RunPlan
+from qlease.protocol.reports import ATTEMPT_BITS, Outcome, PartPlan, RunPlan
 
 # The routes of one direction of an edge, and those of them that have several hops.
 _RouteChoice = tuple[list[RouteStop], list[RouteStop]]

@@ -1,9 +1,9 @@
 """The coordinator path for corrections. It has no disk and no leader, and otherwise only keeps copies of heralds."""
 
-from qlease.model.forwarding import Forwarder
-from qlease.model.herald_copies import HeraldStore
-from qlease.model.layout import Layout
-from qlease.model.node import Environment, Kind
+from qlease.protocol.forwarding import Forwarder
+from qlease.protocol.herald_copies import HeraldStore
+from qlease.protocol.layout import Layout
+from qlease.protocol.node import Environment, Kind
 
 
 class Relay:

@@ -13,11 +13,12 @@ from qlease.devices.relay_clock import RelayClock
 from qlease.devices.relay_loss import LOSS_WINDOW_NS, LossMonitor
 from qlease.devices.relay_paths import PathMonitor
 from qlease.devices.timeline import Timeline
-from qlease.model.forwarding import RelayInput
-from qlease.model.herald_copies import count_herald_relays
-from qlease.model.layout import Layout
-from qlease.model.node import CLOCK_DRIFT_DIVISOR, MILLISECOND, SECOND, Environment, Kind, encode_payload
-from qlease.model.relay_choice import list_candidates, list_neighbors
+from qlease.model.time_units import CLOCK_DRIFT_DIVISOR, MILLISECOND, SECOND
+from qlease.protocol.forwarding import RelayInput
+from qlease.protocol.herald_copies import count_herald_relays
+from qlease.protocol.layout import Layout
+from qlease.protocol.node import Environment, Kind, encode_payload
+from qlease.protocol.relay_choice import list_candidates, list_neighbors
 
 PING_INTERVAL_NS = 100 * MILLISECOND
 # For an idle worker, and for a responsive relay that is not selected.

@@ -1,6 +1,6 @@
 """Bounds on a relay's clock. They relate any two workers' clocks with an error that does not grow with the route."""
 
-from qlease.model.node import CLOCK_DRIFT_DIVISOR
+from qlease.model.time_units import CLOCK_DRIFT_DIVISOR
 
 
 class RelayClock:

@@ -4,7 +4,7 @@ from collections import deque
 from collections.abc import Sequence, Set
 from typing import Final
 
-from qlease.model.node import SECOND
+from qlease.model.time_units import SECOND
 
 # At ten pings per second, a loss of 1% in each direction affects four of a relay's pings within this time.
 LOSS_WINDOW_NS: Final = 20 * SECOND

@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 from typing import Final
 
-from qlease.model.node import MILLISECOND
+from qlease.model.time_units import MILLISECOND
 
 _KEEPALIVE_INTERVAL_NS: Final = 250 * MILLISECOND
 _SILENCE_LIMIT_NS: Final = 3 * _KEEPALIVE_INTERVAL_NS

@@ -11,7 +11,7 @@ from qlease.devices.messages import Cancel, Herald, OfferedHerald, OfferReceipt,
 from qlease.devices.open_report import pack_row
 from qlease.devices.slots import CREDIT_TARGET
 from qlease.devices.trace import HeraldTrace
-from qlease.model.reports import SEQUENCE_COUNT, RunPlan
+from qlease.protocol.reports import SEQUENCE_COUNT, RunPlan
 
 # A pair of a longer route is given up if the real clock postpones it by more than this share of the coherence time.
 MAX_DELAY_SHARE = 0.01

@@ -4,11 +4,11 @@ import math
 from itertools import pairwise
 
 from qlease.devices.slots import Port
-from qlease.model.layout import Layout
 from qlease.model.sequential_swapping import is_generated_in_reverse
 from qlease.model.slots import needs_slot_claim
 from qlease.model.testbed import Testbed
 from qlease.model.timing import compute_route_timing
+from qlease.protocol.layout import Layout
 
 Route = tuple[int, ...]
 

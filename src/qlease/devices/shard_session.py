@@ -8,11 +8,12 @@ from typing import NamedTuple
 from qlease.devices.open_report import OpenReport
 from qlease.devices.plan_fetcher import PlanFetcher
 from qlease.devices.timeline import Timeline
-from qlease.model.herald_copies import FIRST_HERALD_NUMBER, HeraldCopy
-from qlease.model.ledger_api import WorkerStatus
-from qlease.model.node import CLOCK_DRIFT_DIVISOR, MILLISECOND, SECOND, Environment, Kind, encode_payload
-from qlease.model.pacing import MAX_REPORT_INTERVAL_NS, compute_renewal_interval_ns
-from qlease.model.reports import Grant, Heartbeat, RunPlan, SeenHistory
+from qlease.model.time_units import CLOCK_DRIFT_DIVISOR, MILLISECOND, SECOND
+from qlease.protocol.herald_copies import FIRST_HERALD_NUMBER, HeraldCopy
+from qlease.protocol.ledger_api import WorkerStatus
+from qlease.protocol.node import Environment, Kind, encode_payload
+from qlease.protocol.pacing import MAX_REPORT_INTERVAL_NS, compute_renewal_interval_ns
+from qlease.protocol.reports import Grant, Heartbeat, RunPlan, SeenHistory
 
 HEARTBEAT_INTERVAL_NS = 100 * MILLISECOND
 # An acknowledgement comes with the next renewal, and may be this much later.

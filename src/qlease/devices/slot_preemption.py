@@ -14,8 +14,8 @@ from qlease.devices.host import DeviceHost
 from qlease.devices.messages import AbortRequest, CreditRevocation
 from qlease.devices.open_attempts import OpenAttempts
 from qlease.devices.slots import Port
-from qlease.model.node import MILLISECOND
-from qlease.model.reports import Outcome
+from qlease.model.time_units import MILLISECOND
+from qlease.protocol.reports import Outcome
 
 # Most waits end by themselves within a generation, so a check is delayed by one, up to this share of the pair lifetime.
 MAX_CHECK_DELAY_SHARE = 0.1

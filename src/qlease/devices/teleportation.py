@@ -16,11 +16,11 @@ from qlease.devices.open_attempts import OpenAttempts
 from qlease.devices.open_report import pack_row
 from qlease.devices.slots import Port
 from qlease.devices.trace import CorrectionTrace, MeasurementTrace
-from qlease.model.ledger_api import LATENCY_BUCKETS_MS
-from qlease.model.node import CLOCK_DRIFT_DIVISOR, MILLISECOND
-from qlease.model.report_codec import DECLARED_ROW, RowKind
-from qlease.model.reports import ATTEMPT_BITS, NUMBER_BITS, Outcome, SwapReport
+from qlease.model.time_units import CLOCK_DRIFT_DIVISOR, MILLISECOND
 from qlease.model.timing import compute_max_age_ns, compute_usable_lifetime_ns
+from qlease.protocol.ledger_api import LATENCY_BUCKETS_MS
+from qlease.protocol.report_codec import DECLARED_ROW, RowKind
+from qlease.protocol.reports import ATTEMPT_BITS, NUMBER_BITS, Outcome, SwapReport
 
 # Each sample has a weight of 2 ** -WAIT_AVERAGE_BITS in `Run.mean_wait_ns`.
 WAIT_AVERAGE_BITS = 4

@@ -7,7 +7,7 @@ the worker's least delayed run wait for their pairs anyway. See journal/worker-c
 from collections.abc import Iterable
 from typing import Final
 
-from qlease.model.node import MILLISECOND
+from qlease.model.time_units import MILLISECOND
 
 MAX_TURN_INTERVAL_NS: Final = 7 * MILLISECOND
 TURNS_PER_WAIT: Final = 4

@@ -16,8 +16,8 @@ from qlease.devices.policy import ReservationPolicy
 from qlease.devices.processor import Processor
 from qlease.devices.slot_recall import SlotRecaller
 from qlease.devices.slots import Port
-from qlease.model.layout import get_worker_name
-from qlease.model.node import Environment
+from qlease.protocol.layout import get_worker_name
+from qlease.protocol.node import Environment
 
 _GENERATOR_INPUTS = (messages.Request, messages.Cancel, messages.Credit, messages.CreditRevocation)
 

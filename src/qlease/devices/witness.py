@@ -7,9 +7,9 @@ from typing import NamedTuple
 from qlease.devices.channel import RECEIVED_HERALD, Channel
 from qlease.devices.host import DeviceHost
 from qlease.devices.shard_session import ShardSession
-from qlease.model.herald_copies import HeraldCopy
-from qlease.model.report_codec import pack_heralds
-from qlease.model.reports import HeraldReport, WitnessReport
+from qlease.protocol.herald_copies import HeraldCopy
+from qlease.protocol.report_codec import pack_heralds
+from qlease.protocol.reports import HeraldReport, WitnessReport
 
 
 class _Batch(NamedTuple):

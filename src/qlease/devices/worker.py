@@ -23,14 +23,15 @@ from qlease.devices.turns import compute_turn_interval_ns
 from qlease.devices.wiring import Wiring
 from qlease.devices.witness import HeraldWitness
 from qlease.ledger.finality import compute_max_lookahead_ns, compute_min_lookahead_ns, compute_timeouts
-from qlease.model.herald_copies import HeraldStore
-from qlease.model.layout import Layout, get_node_index, get_worker_name
-from qlease.model.ledger_api import GetWorkerStatus, WorkerStatus
-from qlease.model.node import MILLISECOND, SECOND, Environment, Kind
-from qlease.model.pooling import Reservation
-from qlease.model.reports import Grant, Lease, RunPlan
 from qlease.model.testbed import Testbed
-from qlease.transport.requests import decode_request
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.herald_copies import HeraldStore
+from qlease.protocol.layout import Layout, get_node_index, get_worker_name
+from qlease.protocol.ledger_api import GetWorkerStatus, WorkerStatus
+from qlease.protocol.node import Environment, Kind
+from qlease.protocol.pooling import Reservation
+from qlease.protocol.reports import Grant, Lease, RunPlan
+from qlease.runtime.rpc.requests import decode_request
 
 TIMER_INTERVAL_NS = 25 * MILLISECOND
 IDLE_TIMER_INTERVAL_NS = 125 * MILLISECOND

@@ -17,17 +17,18 @@ from qlease.experiments.loaded_cluster import (
 from qlease.experiments.probe import ShardSeries, read_workers, sample_shards, sum_timeliness
 from qlease.experiments.results import ExperimentOptions, Figure, Measurement
 from qlease.experiments.simulation import start_simulated_batch
-from qlease.ledger.commands import ListHeralds
-from qlease.ledger.intake import ReportIntake
-from qlease.ledger.leasing import LeaseService
+from qlease.ledger.leader.leasing import LeaseService
 from qlease.ledger.service import LedgerService
-from qlease.ledger.state import LedgerState
-from qlease.model.node import MILLISECOND, SECOND, Kind
-from qlease.model.report_codec import PackedReport
+from qlease.ledger.state.commands import ListHeralds
+from qlease.ledger.state.intake import ReportIntake
+from qlease.ledger.state.machine import LedgerState
 from qlease.model.settings import Settings
 from qlease.model.testbed import BUILT_IN_TESTBEDS
-from qlease.verify.simulated_audit import SimulatedAuditor
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.node import Kind
+from qlease.protocol.report_codec import PackedReport
 from qlease.verify.simulated_cluster import NodeTypes, SimulatedCluster
+from qlease.verify.simulation.audit import SimulatedAuditor
 
 BASELINE_S: Final = 1.5
 OUTAGE_S: Final = 1.0

@@ -22,7 +22,7 @@ from qlease.experiments.loaded_cluster import (
 )
 from qlease.experiments.probe import ShardSeries, read_steal_s, read_workers, sample_shards, sum_timeliness
 from qlease.experiments.results import ExperimentOptions, Figure, Measurement
-from qlease.model.ledger_api import WorkerStatus
+from qlease.protocol.ledger_api import WorkerStatus
 
 BASELINE_S: Final = 1.5
 OUTAGE_S: Final = 2.0

@@ -5,9 +5,9 @@ from typing import Final, Literal
 from qlease.benchmark.statistics import compute_share
 from qlease.experiments.results import ExperimentOptions, Figure, Measurement
 from qlease.experiments.simulation import count_right_answers, start_simulated_batch
-from qlease.model.ledger_api import GetShardStatus, ShardStatus
-from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.settings import Settings
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.ledger_api import GetShardStatus, ShardStatus
 
 OPERATION_COUNT: Final = 400
 TIMEOUT_S: Final = 10.0

@@ -18,19 +18,19 @@ import uvloop
 
 from qlease.benchmark.checks import CheckSummary, check_outcomes
 from qlease.benchmark.gateways import Endpoint
-from qlease.benchmark.generation import WorkloadOptions, generate_workload
 from qlease.benchmark.load import LoadOptions, Recording, drive_load
 from qlease.benchmark.runner import open_local_cluster, raise_open_file_limit
-from qlease.benchmark.workload import Workload
 from qlease.cluster.config import list_node_names, list_replica_groups, list_replicas
 from qlease.cluster.launcher import ClusterHandle
-from qlease.consensus.service import ReplicaStatus
 from qlease.experiments.results import ExperimentOptions, Figure
 from qlease.model.errors import QleaseError
-from qlease.model.layout import get_coordinator
-from qlease.model.node import SECOND
-from qlease.verify.audit import REPORT_DELAY_NS, audit_cluster
-from qlease.verify.evidence import AuditReport
+from qlease.model.time_units import SECOND
+from qlease.protocol.layout import get_coordinator
+from qlease.raft.service import ReplicaStatus
+from qlease.verify.audit.directory_audit import REPORT_DELAY_NS, audit_cluster
+from qlease.verify.audit.evidence import AuditReport
+from qlease.workloads.generation import WorkloadOptions, generate_workload
+from qlease.workloads.workload import Workload
 
 Fault = Literal["kill", "pause", "empty-disk"]
 Statuses = Sequence[ReplicaStatus]

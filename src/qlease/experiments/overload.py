@@ -7,14 +7,14 @@ from collections.abc import Iterable, Sequence
 from statistics import fmean, median
 from typing import Final
 
-from qlease.benchmark.bounds import TestbedCapacity
-from qlease.benchmark.generation import FLOODING_USER, Phase
 from qlease.benchmark.load import JobOutcome, Recording
 from qlease.benchmark.report import is_deadline_met
 from qlease.benchmark.statistics import CounterSeries, compute_share
 from qlease.experiments.loaded_cluster import WARM_UP_S, generate_load, list_program_figures, open_loaded_cluster
 from qlease.experiments.results import ExperimentOptions, Figure, Measurement
 from qlease.model.testbed import Testbed
+from qlease.workloads.bounds import TestbedCapacity
+from qlease.workloads.generation import FLOODING_USER, Phase
 
 PEAK_S: Final = 12.0
 BEFORE_S: Final = 15.0

@@ -21,9 +21,9 @@ from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.launcher import ClusterHandle
 from qlease.cluster.queries import query_nodes
 from qlease.model.errors import QleaseError
-from qlease.model.ledger_api import GetShardStatus, GetWorkerStatus, WorkerStatus
-from qlease.transport.client import AsyncRequestClient
-from qlease.transport.runner import open_client
+from qlease.protocol.ledger_api import GetShardStatus, GetWorkerStatus, WorkerStatus
+from qlease.runtime.rpc.client import AsyncRequestClient
+from qlease.runtime.runner import open_client
 
 SAMPLE_INTERVAL_S: Final = 0.025
 _STEAL_COLUMN: Final = 8

@@ -24,10 +24,10 @@ from qlease.experiments.results import ExperimentOptions, Figure, Measurement
 from qlease.experiments.saturation import saturate_gateways, saturate_ledgers
 from qlease.experiments.simulation import start_simulated_batch
 from qlease.model.errors import QleaseError
-from qlease.model.layout import get_role
-from qlease.model.node import MILLISECOND, SECOND
 from qlease.model.settings import Settings
 from qlease.model.testbed import BUILT_IN_TESTBEDS
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.layout import get_role
 from qlease.verify.parallel import open_executor
 
 FeedForward = Literal["ledger", "relay"]

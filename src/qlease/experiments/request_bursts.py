@@ -16,10 +16,10 @@ import uvloop
 from qlease.cluster.config import AddressBook
 from qlease.cluster.credentials import load_credentials
 from qlease.cluster.launcher import open_cluster
-from qlease.consensus.service import GetReplicaStatus
-from qlease.model.node import SECOND
-from qlease.transport.requests import encode_request
-from qlease.transport.runner import SocketRunner
+from qlease.model.time_units import SECOND
+from qlease.raft.service import GetReplicaStatus
+from qlease.runtime.rpc.requests import encode_request
+from qlease.runtime.runner import SocketRunner
 
 MIN_BURST_SIZE: Final = 100
 MAX_GROWTH_FACTOR: Final = 2

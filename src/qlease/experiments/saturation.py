@@ -15,8 +15,8 @@ from qlease.benchmark.gateways import Endpoint, cancel_tasks, open_gateways
 from qlease.cluster.launcher import open_cluster
 from qlease.experiments.probe import open_node_client
 from qlease.model.errors import QleaseError
-from qlease.model.ledger_api import ListPrograms
 from qlease.model.program import Submission
+from qlease.protocol.ledger_api import ListPrograms
 
 LISTING_SIZE: Final = 200
 REQUESTS_PER_SHARD: Final = 24

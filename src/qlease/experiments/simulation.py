@@ -2,11 +2,11 @@
 
 from typing import Final
 
-from qlease.benchmark.generation import WorkloadOptions, generate_workload
 from qlease.experiments.results import ExperimentOptions
 from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec
 from qlease.verify.simulated_cluster import NodeTypes, SimulatedCluster, build_layout
+from qlease.workloads.generation import WorkloadOptions, generate_workload
 
 WORKER_COUNT: Final = 2
 COORDINATOR_COUNT: Final = 3

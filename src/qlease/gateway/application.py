@@ -8,12 +8,12 @@ from contextlib import ExitStack
 
 from aiohttp import hdrs, web
 
-from qlease.gateway import batch_routes, cluster_routes, pair_routes, program_routes, stream_routes, user_routes
-from qlease.gateway.connection import HttpConnection
 from qlease.gateway.context import Call, Gateway, Handler, convert_uncommitted_refusal
-from qlease.gateway.headers import ResponseHeaders, answer_preflight
-from qlease.gateway.public_routes import PublicRoutes
-from qlease.gateway.responses import build_error_response
+from qlease.gateway.middleware.connection import HttpConnection
+from qlease.gateway.middleware.headers import ResponseHeaders, answer_preflight
+from qlease.gateway.middleware.responses import build_error_response
+from qlease.gateway.routes import batch_routes, cluster_routes, pair_routes, program_routes, stream_routes, user_routes
+from qlease.gateway.routes.public_routes import PublicRoutes
 from qlease.model.errors import InvalidInputError, NotFoundError, QleaseError
 
 logger = logging.getLogger(__name__)

@@ -11,10 +11,11 @@ from weakref import WeakValueDictionary
 
 import msgspec
 
-from qlease.model.catalog_api import CatalogRequest, ChangeRequest
 from qlease.model.errors import ConflictError, NotFoundError, QleaseError, SupersededError
-from qlease.model.layout import Layout
-from qlease.model.ledger_api import (
+from qlease.model.program import FINAL_STATES, ProgramStatus
+from qlease.protocol.catalog_api import CatalogRequest, ChangeRequest
+from qlease.protocol.layout import Layout
+from qlease.protocol.ledger_api import (
     MAX_LISTED_PROGRAMS,
     CancelProgram,
     DeleteProgram,
@@ -28,9 +29,8 @@ from qlease.model.ledger_api import (
     ReadResults,
     RevokeCredentials,
 )
-from qlease.model.ordering import GetChangeCount
-from qlease.model.program import FINAL_STATES, ProgramStatus
-from qlease.transport.client import AsyncRequestClient
+from qlease.protocol.ordering import GetChangeCount
+from qlease.runtime.rpc.client import AsyncRequestClient
 
 T = TypeVar("T")
 

@@ -8,32 +8,32 @@ from typing import TypeVar
 
 from aiohttp import hdrs, web
 
-from qlease.gateway.authentication import Authenticator, Identity
 from qlease.gateway.backend import Backend
-from qlease.gateway.batches import BatchSubmitter
-from qlease.gateway.bodies import decode_body, read_body
-from qlease.gateway.compile_queue import CompileQueue
-from qlease.gateway.health import HealthMonitor
-from qlease.gateway.metrics import GatewayMetrics
-from qlease.gateway.nodes import NodeMonitor
+from qlease.gateway.middleware.authentication import Authenticator, Identity
+from qlease.gateway.middleware.bodies import decode_body, read_body
+from qlease.gateway.middleware.quotas import Quota, RateLimiter
+from qlease.gateway.middleware.stalls import StallMonitor
+from qlease.gateway.middleware.turns import ContentCache, TurnQueue
+from qlease.gateway.monitoring.health import HealthMonitor
+from qlease.gateway.monitoring.metrics import GatewayMetrics
+from qlease.gateway.monitoring.nodes import NodeMonitor
+from qlease.gateway.monitoring.steps import StepCollector
 from qlease.gateway.options import GatewayOptions
-from qlease.gateway.quotas import Quota, RateLimiter
-from qlease.gateway.refusals import ConnectionHistory, convert_refusal, offer_retry_key
-from qlease.gateway.stalls import StallMonitor
-from qlease.gateway.steps import StepCollector
-from qlease.gateway.submission import SMALL_BODY_BYTES, SubmissionRequest, Submitter
-from qlease.gateway.turns import ContentCache, TurnQueue
-from qlease.model.catalog_api import User
+from qlease.gateway.submission.batches import BatchSubmitter
+from qlease.gateway.submission.compile_queue import CompileQueue
+from qlease.gateway.submission.programs import SMALL_BODY_BYTES, SubmissionRequest, Submitter
+from qlease.gateway.submission.refusals import ConnectionHistory, convert_refusal, offer_retry_key
 from qlease.model.errors import (
     InvalidInputError,
     NotFoundError,
     PermissionDeniedError,
     UnavailableError,
 )
-from qlease.model.layout import Layout
 from qlease.model.program import FIRST_ATTEMPT_HEADER
-from qlease.transport.client import AsyncRequestClient
-from qlease.transport.pool import JobTimeoutError, ProcessPool
+from qlease.protocol.catalog_api import User
+from qlease.protocol.layout import Layout
+from qlease.runtime.processes.pool import JobTimeoutError, ProcessPool
+from qlease.runtime.rpc.client import AsyncRequestClient
 
 T = TypeVar("T")
 

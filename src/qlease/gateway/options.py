@@ -3,7 +3,7 @@
 import ssl
 from dataclasses import dataclass
 
-from qlease.transport.client import AsyncRequestClient
+from qlease.runtime.rpc.client import AsyncRequestClient
 
 MIB = 1 << 20
 

@@ -11,12 +11,12 @@ from aiohttp import web
 
 from qlease.compiler.payload import COMPILE_TARGET
 from qlease.gateway.application import build_application
-from qlease.gateway.connection import HttpConnection
 from qlease.gateway.context import Gateway
+from qlease.gateway.middleware.connection import HttpConnection
 from qlease.gateway.options import GatewayOptions
-from qlease.model.layout import Layout
-from qlease.transport.client import AsyncRequestClient
-from qlease.transport.pool import ProcessPool
+from qlease.protocol.layout import Layout
+from qlease.runtime.processes.pool import ProcessPool
+from qlease.runtime.rpc.client import AsyncRequestClient
 
 __all__ = ["GatewayOptions", "run_gateway", "serve_http"]
 

@@ -3,8 +3,8 @@
 from collections.abc import AsyncIterator, Awaitable, Sequence
 from typing import Any, Protocol
 
-from qlease.model.blobs import PackedBlob
-from qlease.model.ledger_api import ReadBlob, WriteBlob
+from qlease.protocol.blobs import PackedBlob
+from qlease.protocol.ledger_api import ReadBlob, WriteBlob
 
 
 class ShardCaller(Protocol):

@@ -6,12 +6,12 @@ journal/slow-leaders.md has the budget of every path.
 
 from typing import Final, NamedTuple
 
-from qlease.model.layout import Layout
-from qlease.model.node import MILLISECOND, SECOND
-from qlease.model.ownership import compute_lease_duration_ns
-from qlease.model.pacing import MAX_HOLD_NS, MAX_REPORT_INTERVAL_NS, MIN_RENEWAL_INTERVAL_NS
 from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.layout import Layout
+from qlease.protocol.ownership import compute_lease_duration_ns
+from qlease.protocol.pacing import MAX_HOLD_NS, MAX_REPORT_INTERVAL_NS, MIN_RENEWAL_INTERVAL_NS
 
 # The state machine's own limit on the lag of a worker's reports, and on a pair's wait after its expiry. It applies to
 # entries without a `Sweep`. Logs without a `StartTerm` replay with it, so it never changes.

@@ -14,8 +14,8 @@ from typing import Final
 
 import psutil
 
-from qlease.model.blobs import PackedBlob
-from qlease.model.program_codec import TABLE_SECTION
+from qlease.protocol.blobs import PackedBlob
+from qlease.protocol.program_codec import TABLE_SECTION
 
 # An operation's state, and its row in a `CommitTable`.
 _BYTES_PER_OPERATION: Final = 20

@@ -8,24 +8,19 @@ Uploads and reads wait in per-user queues, and long polls until their condition 
 from collections.abc import Callable, Hashable
 from functools import partial
 
-from qlease.consensus.job_queue import NEVER
-from qlease.consensus.service import ReplicatedService, fail_on_error
-from qlease.consensus.storage import Storage
-from qlease.ledger import commands
-from qlease.ledger.archive import ArchivedProgram
-from qlease.ledger.bulk_queues import ReadQueue, WriteQueue
-from qlease.ledger.commands import encode_command
-from qlease.ledger.commit_latency import CommitLatency
+from qlease.ledger.archive.programs import ArchivedProgram
 from qlease.ledger.finality import compute_failover_ns, compute_timeouts
-from qlease.ledger.leasing import LeaseService
-from qlease.ledger.long_polls import LongPolls
-from qlease.ledger.program import Program
-from qlease.ledger.queries import LedgerQueries
-from qlease.ledger.refusal_shares import RefusalShares
-from qlease.ledger.sampling_claims import SamplingClaims, SamplingEntry
-from qlease.ledger.state import LedgerState
-from qlease.model import ledger_api as api
-from qlease.model.blobs import MAX_BATCH_COST, PackedBlob
+from qlease.ledger.leader.bulk_queues import ReadQueue, WriteQueue
+from qlease.ledger.leader.commit_latency import CommitLatency
+from qlease.ledger.leader.leasing import LeaseService
+from qlease.ledger.leader.long_polls import LongPolls
+from qlease.ledger.leader.queries import LedgerQueries
+from qlease.ledger.leader.refusal_shares import RefusalShares
+from qlease.ledger.leader.sampling_claims import SamplingClaims, SamplingEntry
+from qlease.ledger.state import commands
+from qlease.ledger.state.commands import encode_command
+from qlease.ledger.state.machine import LedgerState
+from qlease.ledger.state.program import Program
 from qlease.model.errors import (
     ConflictError,
     InvalidInputError,
@@ -34,12 +29,18 @@ from qlease.model.errors import (
     QleaseError,
     UnavailableError,
 )
-from qlease.model.forwarding import Forwarder
-from qlease.model.herald_copies import HeraldStore
-from qlease.model.layout import Layout, get_node_index, get_worker_name
-from qlease.model.node import MILLISECOND, SECOND, Environment, Kind
-from qlease.model.sampling_filter import SamplingFilter
-from qlease.transport.requests import Reply
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol import ledger_api as api
+from qlease.protocol.blobs import MAX_BATCH_COST, PackedBlob
+from qlease.protocol.forwarding import Forwarder
+from qlease.protocol.herald_copies import HeraldStore
+from qlease.protocol.layout import Layout, get_node_index, get_worker_name
+from qlease.protocol.node import Environment, Kind
+from qlease.protocol.sampling_filter import SamplingFilter
+from qlease.raft.service import ReplicatedService, fail_on_error
+from qlease.runtime.rpc.requests import Reply
+from qlease.storage.job_queue import NEVER
+from qlease.storage.replica_storage import Storage
 
 RETENTION_INTERVAL_NS = SECOND
 RECORD_WRITE_INTERVAL_NS = 500 * MILLISECOND

@@ -5,7 +5,7 @@ from struct import Struct
 import numpy as np
 from numpy.typing import NDArray
 
-from qlease.model.report_codec import ROW_FIELDS
+from qlease.protocol.report_codec import ROW_FIELDS
 
 Table = NDArray[np.int64]
 Mask = NDArray[np.bool_]

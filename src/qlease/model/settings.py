@@ -56,7 +56,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     relay_copy_count: Annotated[int, Meta(ge=1, le=7)] = 2
 
     # Ledger
-    # The operations leased beyond a program's committed count on a busy shard. See `model.pacing` for other shards.
+    # The operations leased beyond a program's committed count on a busy shard. See `protocol.pacing` for other shards.
     lease_window: Annotated[int, Meta(ge=1)] = 2048
     # Below their bounds, these three would fire between two renewals or heartbeats, so that no program could finish.
     lease_duration_ms: Annotated[float, Meta(ge=1000, le=3_600_000)] = 1500.0

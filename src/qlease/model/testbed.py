@@ -9,7 +9,7 @@ from typing import Annotated, Any, Final, NamedTuple
 import msgspec
 from msgspec import Meta
 
-from qlease.model.node import MICROSECOND, MILLISECOND
+from qlease.model.time_units import MICROSECOND, MILLISECOND
 
 Count = Annotated[int, Meta(ge=1, le=100_000)]
 Index = Annotated[int, Meta(ge=0)]

@@ -4,8 +4,8 @@ from collections.abc import Sequence
 from itertools import accumulate, pairwise
 from typing import NamedTuple
 
-from qlease.model.node import CLOCK_DRIFT_DIVISOR, MICROSECOND
 from qlease.model.testbed import Testbed
+from qlease.model.time_units import CLOCK_DRIFT_DIVISOR, MICROSECOND
 
 
 class RouteTiming(NamedTuple):

@@ -4,16 +4,15 @@ import contextlib
 
 import msgspec
 
-from qlease.ledger.pages import ResultPage, build_sampling_job, summarize_results
+from qlease.ledger.archive.pages import ResultPage, build_sampling_job, summarize_results
 from qlease.model.errors import InvalidInputError, LimitExceededError
 from qlease.model.program import PARITIES_OUTPUT, STIM_OUTPUT, Counts
-from qlease.model.program_codec import decode_source
 from qlease.model.results import SamplingJob
-from qlease.sampler.job_source import FetchedJob, encode_outputs
-from qlease.sampler.noise import NoiseModel
+from qlease.protocol.program_codec import decode_source
+from qlease.sampler.noise.placements import add_placements
+from qlease.sampler.noise.run_noise import NoiseModel
 from qlease.sampler.parities import encode_parities, pack_parities, sample_with_stim
-from qlease.sampler.placements import add_placements
-from qlease.sampler.plan import (
+from qlease.sampler.planning.plan import (
     APPROXIMATION_NOTE,
     MAX_COUNTS_BYTES,
     MAX_EXPORTED_SIZE,
@@ -22,6 +21,7 @@ from qlease.sampler.plan import (
     join_notes,
 )
 from qlease.sampler.sampling import KeyCounter, iterate_batches, sample_counts, sample_points
+from qlease.sampler.service.job_source import FetchedJob, encode_outputs
 from qlease.sampler.stim_export import format_stim_circuit
 
 

@@ -9,7 +9,7 @@ import stim
 
 from qlease.model.circuit import Circuit, Noise, Parities, view_int32
 from qlease.model.results import SamplingJob
-from qlease.sampler.operations import Bits
+from qlease.sampler.circuit.operations import Bits
 from qlease.sampler.sampling import iterate_batches
 
 _MAX_STIM_BATCH_BYTES = 1 << 26

@@ -10,19 +10,19 @@ import numpy as np
 
 from qlease.model.errors import LimitExceededError
 from qlease.model.results import SamplingJob
-from qlease.sampler.channels import Errors
-from qlease.sampler.conditions import evaluate_condition
-from qlease.sampler.costs import TRIAL_LIMITS_S
-from qlease.sampler.ensemble import EnsembleSampler, is_ensemble_suitable
-from qlease.sampler.fallback import FallbackSampler, estimate_retained_bytes, list_methods
-from qlease.sampler.meter import MAX_CPU_TIME_S, MAX_STATE_BYTES, WorkMeter
-from qlease.sampler.methods import ComponentSampler, Method
-from qlease.sampler.noise import InjectedErrors
-from qlease.sampler.noisy_circuit import Component, NoisyCircuit
-from qlease.sampler.operations import Bits, Integers
-from qlease.sampler.plan import EXPLICIT_BUDGET_S, CostEstimator
+from qlease.sampler.backends.ensemble import EnsembleSampler, is_ensemble_suitable
+from qlease.sampler.backends.fallback import FallbackSampler, estimate_retained_bytes, list_methods
+from qlease.sampler.backends.meter import MAX_CPU_TIME_S, MAX_STATE_BYTES, WorkMeter
+from qlease.sampler.backends.methods import ComponentSampler, Method
+from qlease.sampler.backends.stabilizer import StabilizerSampler, StimSampler
+from qlease.sampler.circuit.conditions import evaluate_condition
+from qlease.sampler.circuit.noisy_circuit import Component, NoisyCircuit
+from qlease.sampler.circuit.operations import Bits, Integers
+from qlease.sampler.noise.channels import Errors
+from qlease.sampler.noise.run_noise import InjectedErrors
+from qlease.sampler.planning.costs import TRIAL_LIMITS_S
+from qlease.sampler.planning.plan import EXPLICIT_BUDGET_S, CostEstimator
 from qlease.sampler.points import compute_point_seed, iterate_point_jobs
-from qlease.sampler.stabilizer import StabilizerSampler, StimSampler
 
 _MAX_LIMITED_BATCH_SHOTS = 128
 

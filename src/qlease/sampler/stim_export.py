@@ -14,9 +14,9 @@ import numpy as np
 
 from qlease.model.circuit import PAULI_ERRORS, Circuit, Condition, Gate, Parities, view_int32
 from qlease.model.errors import InvalidInputError
-from qlease.sampler.channels import BIT_FLIP, KIND_MASK, ROW_SHIFT, Channels
-from qlease.sampler.noise import NoiseModel
-from qlease.sampler.stabilizer import list_stim_names
+from qlease.sampler.backends.stabilizer import list_stim_names
+from qlease.sampler.noise.channels import BIT_FLIP, KIND_MASK, ROW_SHIFT, Channels
+from qlease.sampler.noise.run_noise import NoiseModel
 
 # A classical bit is the parity of a set of measurement records, in which `_ONE` is the constant 1.
 _ONE = -1

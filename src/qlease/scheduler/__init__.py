@@ -1,10 +1,10 @@
 """Admission, placement and routing policies.
 
 Nothing here does I/O: the catalog's leader supplies the time and the measurements. A program's `Demand` passes through
-these modules:
+these packages:
 
-    planner    has a `policy` choose its processors and routes on the `network`
-    footprint  turns them into its work on each link and processor, by `route_model`; `load` sums the footprints
-    admission  accepts or refuses it, by the cluster's `conditions`, the user's share and `deadlines`
-    dispatch   starts it when `capacity` allows, in the order of `start_queue`, and suspends it by `preemption`
+    placement     has a `policy` choose its processors and routes
+    performance   turns them into its `footprint`, the work on each link and processor; `load` sums the footprints
+    admission     accepts or refuses it, by the cluster's `conditions`, the user's share and `deadlines`
+    reservations  starts it when `capacity` allows, in the order of `start_queue`, and suspends it by `preemption`
 """

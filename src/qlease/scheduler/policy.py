@@ -6,10 +6,10 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from qlease.model.program import Demand
-from qlease.scheduler.footprint import estimate_nominal_times
-from qlease.scheduler.network import FloatArray, IntArray, Network
-from qlease.scheduler.queueing import Contention, LinkPrices, compute_link_prices
-from qlease.scheduler.routing import LoadAwareRouter
+from qlease.scheduler.performance.footprint import estimate_nominal_times
+from qlease.scheduler.performance.network import FloatArray, IntArray, Network
+from qlease.scheduler.performance.queueing import Contention, LinkPrices, compute_link_prices
+from qlease.scheduler.placement.routing import LoadAwareRouter
 
 
 @dataclass(frozen=True)

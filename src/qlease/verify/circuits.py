@@ -4,8 +4,8 @@ from collections.abc import Sequence
 from random import Random
 from typing import NamedTuple
 
-from qlease.benchmark.circuits import format_mirror_circuit
 from qlease.model.program import Submission
+from qlease.workloads.circuits import format_mirror_circuit
 
 _CLIFFORD_GATES = ("h", "s", "sdg", "x", "z")
 

@@ -7,7 +7,7 @@ import msgspec
 
 from qlease.model.program import FINAL_STATES, ProgramStatus
 from qlease.model.results import OperationResult, PairRecord
-from qlease.verify.evidence import StoredProgram, Violation
+from qlease.verify.audit.evidence import StoredProgram, Violation
 
 _encoder = msgspec.msgpack.Encoder()
 

@@ -9,9 +9,9 @@ from collections.abc import Mapping
 from random import Random
 from typing import Final
 
-from qlease.model.layout import get_role
-from qlease.model.node import MICROSECOND, MILLISECOND
-from qlease.verify.simulator import Core, NodeCosts, Simulator
+from qlease.model.time_units import MICROSECOND, MILLISECOND
+from qlease.protocol.layout import get_role
+from qlease.verify.simulation.simulator import Core, NodeCosts, Simulator
 
 FRAME_NS: Final = 90 * MICROSECOND
 WAKEUP_NS: Final = 45 * MICROSECOND

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import contextmanager
 
-from qlease.transport.process import build_child_environment, exit_with_parent
+from qlease.runtime.processes.controls import build_child_environment, exit_with_parent
 
 # A running cluster on the same machine has deadlines, and this work has none.
 NICENESS = 10

@@ -11,33 +11,34 @@ from typing import Any, Final, NamedTuple
 
 import msgspec
 
-from qlease.catalog.failover import CatalogNode
+from qlease.catalog.controllers.failover import CatalogNode
 from qlease.catalog.service import CatalogService
 from qlease.catalog.status import ClusterStatus
 from qlease.compiler.pipeline import compile_submission
-from qlease.consensus.memory_storage import MemoryDisk, MemoryStorage
-from qlease.consensus.storage import DEFAULT_LIMITS, Limits
-from qlease.consensus.voter_record import RECORD_BYTES, VoterRecord
 from qlease.devices.relay import Relay
 from qlease.devices.worker import Worker
 from qlease.ledger.service import LedgerService
-from qlease.model.assignment import assign_devices
-from qlease.model.catalog_api import CreateUser, GetClusterStatus, User
 from qlease.model.errors import NotFoundError
-from qlease.model.layout import DEVICE_ROLES, Layout, get_role
-from qlease.model.ledger_api import ClaimSamplingJob, SamplingClaim
-from qlease.model.node import MICROSECOND, MILLISECOND, SECOND, Environment, Node
 from qlease.model.program import CompiledProgram, ProgramStatus, Submission, derive_program_id
 from qlease.model.results import OperationResult, PairRecord
 from qlease.model.testbed import Testbed, TestbedSpec
-from qlease.model.tokens import hash_token
-from qlease.sampler.job_source import commit_outputs, fetch_job
+from qlease.model.time_units import MICROSECOND, MILLISECOND, SECOND
+from qlease.protocol.assignment import assign_devices
+from qlease.protocol.catalog_api import CreateUser, GetClusterStatus, User
+from qlease.protocol.layout import DEVICE_ROLES, Layout, get_role
+from qlease.protocol.ledger_api import ClaimSamplingJob, SamplingClaim
+from qlease.protocol.node import Environment, Node
+from qlease.protocol.tokens import hash_token
+from qlease.runtime.router import RoutedNode
+from qlease.runtime.worker_host import WorkerHost
 from qlease.sampler.outputs import decode_job, sample_outputs
-from qlease.transport.router import RoutedNode
-from qlease.transport.worker_host import WorkerHost
-from qlease.verify.simulated_client import SimulatedClient
-from qlease.verify.simulated_job import SimulatedJob
-from qlease.verify.simulator import NEVER, Process, Simulator
+from qlease.sampler.service.job_source import commit_outputs, fetch_job
+from qlease.storage.memory_storage import MemoryDisk, MemoryStorage
+from qlease.storage.replica_storage import DEFAULT_LIMITS, Limits
+from qlease.storage.voter_record import RECORD_BYTES, VoterRecord
+from qlease.verify.simulation.client import SimulatedClient
+from qlease.verify.simulation.job import SimulatedJob
+from qlease.verify.simulation.simulator import NEVER, Process, Simulator
 
 READ_TIMEOUT_NS: Final = 30 * SECOND
 # A disk whose jobs are delayed by more is stalled: it does not count toward a majority that can write.

@@ -12,8 +12,8 @@ from dataclasses import dataclass
 
 from qlease.compiler.rewrite.swaps import WireOperands
 from qlease.model.circuit import Circuit, Gate, view_int32
-from qlease.sampler.operations import load_operations
-from qlease.sampler.pauli_axes import GATE_AXES, NO_AXIS, X_AXIS, Y_AXIS, Z_AXIS, AxisMap, list_axis_maps
+from qlease.sampler.circuit.operations import load_operations
+from qlease.sampler.circuit.pauli_axes import GATE_AXES, NO_AXIS, X_AXIS, Y_AXIS, Z_AXIS, AxisMap, list_axis_maps
 
 # A block runs on one processor, so a wider one would force more qubits together than a copy of its target saves.
 MAX_BLOCK_WIDTH = 3

@@ -15,7 +15,7 @@ from qlease.compiler.rewrite.output import Output
 from qlease.compiler.rewrite.plan import AS_WRITTEN, RewritePlan
 from qlease.compiler.rewrite.swaps import WireOperands
 from qlease.model.circuit import Gate
-from qlease.sampler.pauli_axes import CONVERSIONS, PAULI_GATES, X_AXIS, Z_AXIS
+from qlease.sampler.circuit.pauli_axes import CONVERSIONS, PAULI_GATES, X_AXIS, Z_AXIS
 
 _RESET = int(Gate.RESET)
 

@@ -11,10 +11,10 @@ from qlease.devices.messages import Eviction, Herald, Request, RoundRequest, Wit
 from qlease.devices.pooling.session import get_pool_session
 from qlease.devices.slots import CREDIT_TARGET
 from qlease.devices.trace import HeraldTrace
-from qlease.model.node import MILLISECOND
-from qlease.model.pooling import compute_holding_ns, compute_margin_ns, get_herald_delay_ns
-from qlease.model.report_codec import pack_heralds
-from qlease.model.reports import HeraldReport, RunPlan, compute_pool_sequence
+from qlease.model.time_units import MILLISECOND
+from qlease.protocol.pooling import compute_holding_ns, compute_margin_ns, get_herald_delay_ns
+from qlease.protocol.report_codec import pack_heralds
+from qlease.protocol.reports import HeraldReport, RunPlan, compute_pool_sequence
 
 # A spare pair is less urgent than any pair that an operation waits for.
 SPARE_PRIORITY = 1 << 61

@@ -7,9 +7,9 @@ from qlease.devices.host import Run
 from qlease.devices.open_report import OpenReport
 from qlease.devices.shard_session import ShardSession
 from qlease.devices.timeline import Timeline
-from qlease.model.ledger_api import WorkerStatus
-from qlease.model.node import Environment
-from qlease.model.reports import ReadyReport
+from qlease.protocol.ledger_api import WorkerStatus
+from qlease.protocol.node import Environment
+from qlease.protocol.reports import ReadyReport
 
 # A herald's number and report row, or an end's readiness.
 PromptItem = tuple[int, bytes] | ReadyReport

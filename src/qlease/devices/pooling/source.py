@@ -30,14 +30,14 @@ from qlease.devices.pooling.session import get_pool_session
 from qlease.devices.route_stop import Route
 from qlease.devices.slots import Port
 from qlease.devices.teleportation import Teleporter
-from qlease.model.pooling import (
+from qlease.protocol.pooling import (
     Reservation,
     compute_holding_ns,
     compute_margin_ns,
     compute_pool_round,
     compute_pool_timing,
 )
-from qlease.model.reports import Outcome, ReadyReport
+from qlease.protocol.reports import Outcome, ReadyReport
 
 # The `Withdrawal.sequence` of an attempt that was aborted, perhaps before it had a pair.
 NO_SEQUENCE = -1

@@ -1,0 +1,291 @@
+"""Moves a worker whose node is dead or cut off to a spare or another worker's node, and later back to its home."""
+
+import collections
+import logging
+from collections.abc import Callable, Mapping, Sequence, Set
+from typing import Final
+
+from qlease.catalog.controllers.path_probe import PathProbe
+from qlease.catalog.service import CatalogService
+from qlease.catalog.state.machine import encode_command
+from qlease.model.time_units import MILLISECOND
+from qlease.protocol.layout import Layout, get_node_index, get_role, get_worker_name
+from qlease.protocol.ledger_api import WorkerStatus
+from qlease.protocol.node import Environment
+from qlease.protocol.ownership import MoveWorker, Owner, OwnerTable, get_owner
+from qlease.protocol.relay_choice import list_candidates
+from qlease.runtime.router import RoutedNode
+
+# The durations are in ticks, which stretch with `time_scale`.
+_TICK_NS: Final = 125 * MILLISECOND
+# A node of which no shard has news is probed this often, and is dead after `_DEAD_TICKS` without an answer.
+_PROBE_TICKS: Final = 6
+_RETRY_TICKS: Final = 2
+_DEAD_TICKS: Final = 8
+# A live worker moves after this long without its relays or a shard, whose leader hands over sooner if that helps.
+# Nothing tests those paths of its home while it is away, so it stays away for `_RELAPSE_TICKS`.
+_DISCONNECTED_TICKS: Final = 24
+# The nodes of a new cluster start in any order, so one that has never answered gets longer.
+_START_TICKS: Final = 80
+# A worker that left its home again within `_RELAPSE_TICKS` of a return stays away for at least `_PENALTY_TICKS`.
+_RELAPSE_TICKS: Final = 480
+_PENALTY_TICKS: Final = 80
+# Shard leaders and relays get the table this often while a worker is away, in case they are new.
+_BROADCAST_TICKS: Final = 16
+_MAX_NEW_PROBES_PER_TICK: Final = 16
+_MAX_WORKERS_PER_NODE: Final = 4
+
+_logger = logging.getLogger(__name__)
+
+
+class CatalogNode(RoutedNode[CatalogService]):
+    """A catalog replica behind its router. Any replica answers lookups, and the leader decides the moves."""
+
+    def __init__(
+        self, environment: Environment, layout: Layout, create_service: Callable[[Environment], CatalogService]
+    ) -> None:
+        super().__init__(environment, layout, create_service)
+        self._layout = layout
+        self._tick_ns = round(_TICK_NS * max(layout.testbed.time_scale, 1.0))
+        self._next_tick_ns = self.read_clock()
+        self._committed_owners: Mapping[str, Owner] = {}
+        self._mover: _WorkerMover | None = None
+
+    def advance(self) -> int:
+        service, leader = self.node, self.node.leader
+        if leader is None:
+            self._mover = None
+        elif (now_ns := self.read_clock()) >= self._next_tick_ns:
+            self._next_tick_ns = now_ns + self._tick_ns
+            if self._mover is None:
+                grace_ticks = _START_TICKS - leader.uptime_ns // self._tick_ns
+                self._mover = _WorkerMover(self, self._layout, grace_ticks, leader.avoided_node_ticks)
+            shard_leaders = [shard.get_leader() for shard in leader.keeper.shards]
+            statuses = leader.workers.list_statuses(only_fresh=True)
+            self._mover.record_silences(leader.workers.silence_reporters)
+            self._mover.run_tick(statuses, leader.workers.disconnected_workers, shard_leaders)
+            leader.set_avoided_nodes(self._mover.count_avoided_ticks())
+        due_ns = service.advance()
+        if service.state.worker_owners is not self._committed_owners:
+            self._committed_owners = service.state.worker_owners
+            self.merge_owners(self._committed_owners)
+        return due_ns if service.leader is None else min(due_ns, self._next_tick_ns)
+
+    def handle_table(self, sender: str, table: OwnerTable) -> None:
+        super().handle_table(sender, table)
+        # A node that receives nothing still sends requests.
+        if self._mover is not None and not table.is_request:
+            self._mover.record_answer(sender, table)
+
+    def handle_moves(self, previous_owners: Mapping[str, Owner]) -> None:
+        if self._mover is not None:
+            for worker, owner in self.owners.items():
+                if owner != (previous := get_owner(previous_owners, worker)) and owner.epoch:
+                    self._mover.announce_move(previous.node, owner.node)
+
+
+class _WorkerMover:
+    """Lives for one term of leadership. It counts its own ticks, so a stall of this process is no node's silence."""
+
+    def __init__(self, router: CatalogNode, layout: Layout, grace_ticks: int, avoided_ticks: Mapping[str, int]) -> None:
+        self._router = router
+        self._layout = layout
+        self._workers = layout.list_workers()
+        self._grace_ticks = grace_ticks
+        self._tick = self._broadcast_tick = 0
+        # The tick of each node's last sign of life, and of the first unanswered probe.
+        self._heard_ticks: dict[str, int | None] = dict.fromkeys(self._workers + layout.list_spares())
+        self._probe_ticks: dict[str, int] = {}
+        self._reported_nodes: Set[str] = set()
+        # For each worker, the epoch of it that its home last knew, and the tick of its last return.
+        self._home_epochs: dict[str, int] = {}
+        self._return_ticks: dict[str, int] = {}
+        self._earliest_return_ticks: dict[str, int] = {}
+        self._proposed_workers: dict[str, str] = {}
+        # By worker, a count that rises in each tick in which it is disconnected, and falls in any other.
+        self._disconnected_ticks: collections.Counter[str] = collections.Counter()
+        # By node that a disconnected worker has left, the tick until which it is the last choice.
+        self._avoided_until_ticks = dict(avoided_ticks)
+        # By disconnected worker, the tick until which it moves only to a node that has more paths than its present one.
+        self._settled_until_ticks: dict[str, int] = {}
+        # By worker and shard, the last tick in which the shard reported it silent.
+        self._silence_ticks: collections.defaultdict[str, dict[int, int]] = collections.defaultdict(dict)
+        self._path_probes: dict[str, PathProbe] = {}
+        self._rejected_adopters: dict[str, set[str]] = {}
+
+    def count_avoided_ticks(self) -> dict[str, int]:
+        """Return, by avoided node, the number of ticks for which it remains so."""
+        return {node: tick - self._tick for node, tick in self._avoided_until_ticks.items() if tick > self._tick}
+
+    def record_silences(self, silence_reporters: Mapping[int, Set[int]]) -> None:
+        for worker, shards in silence_reporters.items():
+            self._silence_ticks[get_worker_name(worker)].update(dict.fromkeys(sorted(shards), self._tick))
+
+    def record_answer(self, sender: str, table: OwnerTable) -> None:
+        for probe in self._path_probes.values():
+            probe.record_answer(sender, table.origin)
+        if (node := table.origin or sender) in self._heard_ticks:
+            self._record_life(node, self._tick)
+            self._home_epochs[node] = get_owner(table.owners, node).epoch
+
+    def announce_move(self, old_node: str, new_node: str) -> None:
+        self._broadcast_tick = self._tick
+        for node in (old_node, new_node):
+            self._router.send_table(node, is_request=True)
+
+    def run_tick(
+        self, statuses: Mapping[int, WorkerStatus], disconnected_workers: Set[int], shard_leaders: Sequence[str]
+    ) -> None:
+        router = self._router
+        self._tick += 1
+        self._update_disconnections(set(map(get_worker_name, disconnected_workers)))
+        away = {worker: owner for worker, owner in router.owners.items() if owner.node != worker}
+        # These nodes are always probed, because a probe also restores the table of a restarted one.
+        involved = {*away, *(owner.node for owner in away.values())}
+        # A worker that misses its neighbors or its relays may receive nothing, and still send its status.
+        suspects = {index for index, status in statuses.items() if status.unreachable_workers}
+        busy_fractions = {get_worker_name(index): statuses[index].busy_fraction for index in statuses.keys() - suspects}
+        for node in map(get_worker_name, suspects):
+            self._heard_ticks[node] = self._heard_ticks[node] or -_PROBE_TICKS
+        reported_nodes = busy_fractions.keys() - involved
+        for node in reported_nodes:
+            # A status counts as fresh for a while, so the first probe follows as soon as it no longer does.
+            self._record_life(node, self._tick - _PROBE_TICKS + 1)
+        self._probe_nodes(shard_leaders)
+        self._reported_nodes = reported_nodes
+        if self._tick > self._broadcast_tick and router.owners:
+            self._broadcast_tick = self._tick + (_BROADCAST_TICKS if away else _RELAPSE_TICKS)
+            for node in (*shard_leaders, *self._layout.list_relays()):
+                router.send_table(node)
+        avoided = {worker for worker in away if self._tick < self._avoided_until_ticks.get(worker, 0)}
+        self._return_workers({worker: owner for worker, owner in away.items() if worker not in avoided})
+        if any(map(self._is_dead, self._probe_ticks)) or any(map(self._is_disconnected, self._disconnected_ticks)):
+            self._move_dead_workers(busy_fractions, shard_leaders)
+            # A worker without an adopter returns even to an avoided home.
+            self._return_workers({worker: away[worker] for worker in sorted(avoided - self._proposed_workers.keys())})
+
+    def _update_disconnections(self, disconnected: Set[str]) -> None:
+        counts = self._disconnected_ticks
+        counts -= collections.Counter(counts.keys() - disconnected)
+        counts.update([worker for worker in disconnected if counts[worker] < _DISCONNECTED_TICKS + _DEAD_TICKS])
+        self._path_probes = {w: probe for w, probe in self._path_probes.items() if self._is_disconnected(w)}
+        self._rejected_adopters = {w: nodes for w, nodes in self._rejected_adopters.items() if w in counts}
+
+    def _return_workers(self, away: Mapping[str, Owner]) -> None:
+        for worker, owner in away.items():
+            return_tick = max(self._earliest_return_ticks.get(worker, 0), self._avoided_until_ticks.get(worker, 0))
+            if self._is_home_ready(worker) and (self._tick >= return_tick or self._is_dead(owner.node)):
+                self._propose_move(worker, worker)
+
+    def _move_dead_workers(self, busy_fractions: Mapping[str, float], shard_leaders: Sequence[str]) -> None:
+        nodes = {worker: get_owner(self._router.owners, worker).node for worker in self._workers}
+        counts = collections.Counter((nodes | self._proposed_workers).values())
+        # A home whose worker is away is about to get it back, or is unreliable.
+        candidates = [node for node in self._heard_ticks if self._is_alive(node) and nodes.get(node, node) == node]
+        for worker, node in nodes.items():
+            # A worker that a shard still hears is alive, and only this replica is cut off from it.
+            is_dead = self._is_dead(node) and worker not in busy_fractions
+            if not (is_dead or self._is_disconnected(worker)) or worker in self._proposed_workers:
+                continue
+            adopters = sorted(
+                (name for name in candidates if name != node and counts[name] < _MAX_WORKERS_PER_NODE),
+                key=lambda name: (
+                    self._tick < self._avoided_until_ticks.get(name, 0),
+                    counts[name],
+                    get_role(name) != "spare",
+                    busy_fractions.get(name, 0),
+                ),
+            )
+            adopter = next(iter(adopters), None) if is_dead else self._probe_adopters(worker, adopters, shard_leaders)
+            if adopter is None:
+                continue
+            counts[adopter] += 1
+            if self._tick - self._return_ticks.get(worker, -_RELAPSE_TICKS) < _RELAPSE_TICKS:
+                self._earliest_return_ticks[worker] = self._tick + _PENALTY_TICKS
+            self._propose_move(worker, adopter)
+
+    def _probe_adopters(self, worker: str, adopters: list[str], shard_leaders: Sequence[str]) -> str | None:
+        """Test `adopters` in turn, and last the worker's home. Return one as soon as `worker` should move to it."""
+        node, rejected = get_owner(self._router.owners, worker).node, self._rejected_adopters.setdefault(worker, set())
+        if node != worker and self._is_home_ready(worker):
+            adopters = [*adopters, worker]
+        probe = self._path_probes.pop(worker, None)
+        if not adopters:
+            return None
+        if probe is None or probe.node != node or probe.adopter not in adopters:
+            if rejected.issuperset(adopters):
+                rejected.clear()
+            adopter = next(name for name in adopters if name not in rejected)
+            probe = PathProbe(node, adopter, self._list_peer_groups(worker, shard_leaders))
+        should_move = probe.evaluate_move(requires_improvement=self._tick < self._settled_until_ticks.get(worker, 0))
+        if should_move is None:
+            self._path_probes[worker] = probe
+            probe.send_probes(self._router)
+        elif not should_move and probe.is_adopter_disconnected:
+            rejected.add(probe.adopter)
+            # Otherwise the end of the partition would move a worker that has not yet reconnected.
+            self._settled_until_ticks[worker] = self._tick + _RELAPSE_TICKS
+        return probe.adopter if should_move else None
+
+    def _list_peer_groups(self, worker: str, shard_leaders: Sequence[str]) -> list[list[str]]:
+        """Return the relays of `worker` as one group, and one for each shard that has recently reported it silent."""
+        silences = self._silence_ticks[worker].items()
+        groups = [[shard_leaders[shard]] for shard, tick in silences if self._tick - tick < _RELAPSE_TICKS]
+        return [*groups, list_candidates(self._layout, get_node_index(worker))]
+
+    def _propose_move(self, worker: str, node: str) -> None:
+        def finish(_: object = None) -> None:
+            del self._proposed_workers[worker]
+
+        if worker not in self._proposed_workers:
+            self._proposed_workers[worker] = node
+            previous = get_owner(self._router.owners, worker)
+            if node == worker:
+                self._return_ticks[worker] = self._tick
+            if self._is_disconnected(worker):
+                until_tick = self._tick + _RELAPSE_TICKS
+                self._avoided_until_ticks[previous.node] = self._settled_until_ticks[worker] = until_tick
+            else:
+                self._settled_until_ticks.pop(worker, None)
+            self._disconnected_ticks.pop(worker, None)
+            owner = Owner(node, previous.epoch + 1)
+            _logger.warning("moving %s to %s in epoch %d", worker, node, owner.epoch)
+            self._router.node.replica.propose(encode_command(MoveWorker(worker, owner)), finish, finish)
+
+    def _probe_nodes(self, shard_leaders: Sequence[str]) -> None:
+        limit = self._tick - _PROBE_TICKS
+        due = [
+            (tick or 0, node)
+            for node, tick in self._heard_ticks.items()
+            if (tick is None or tick <= limit) and node not in self._probe_ticks
+        ]
+        # A node whose status has just stopped is the likeliest to be dead, and the rest take turns.
+        due.sort(key=lambda item: (item[1] not in self._reported_nodes, item[0]))
+        self._probe_ticks |= {node: self._tick for _, node in due[:_MAX_NEW_PROBES_PER_TICK]}
+        for node, tick in self._probe_ticks.items():
+            if (self._tick - tick) % _RETRY_TICKS == 0:
+                self._router.send_table(node, is_request=True)
+            # No shard hears an idle worker, so their leaders take turns to test whether only this replica is cut off.
+            if _RETRY_TICKS <= self._tick - tick < _DEAD_TICKS:
+                shard_leader = shard_leaders[self._tick % len(shard_leaders)]
+                self._router.send_table(shard_leader, is_request=True, forward_to=node)
+
+    def _record_life(self, node: str, tick: int) -> None:
+        self._heard_ticks[node] = tick
+        self._probe_ticks.pop(node, None)
+
+    def _is_alive(self, node: str) -> bool:
+        return self._heard_ticks[node] is not None and self._count_silent_ticks(node) < _RETRY_TICKS
+
+    def _is_home_ready(self, worker: str) -> bool:
+        return self._is_alive(worker) and self._home_epochs.get(worker) == get_owner(self._router.owners, worker).epoch
+
+    def _is_dead(self, node: str) -> bool:
+        is_starting = self._heard_ticks[node] is None and self._tick < self._grace_ticks
+        return self._count_silent_ticks(node) >= _DEAD_TICKS and not is_starting
+
+    def _is_disconnected(self, worker: str) -> bool:
+        return self._disconnected_ticks[worker] >= _DISCONNECTED_TICKS
+
+    def _count_silent_ticks(self, node: str) -> int:
+        return self._tick - self._probe_ticks.get(node, self._tick)

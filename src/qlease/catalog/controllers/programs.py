@@ -1,0 +1,243 @@
+"""Keeps the leader's program table, the replicated records and the shards in agreement."""
+
+import logging
+from collections.abc import Callable, Iterable
+
+from qlease.catalog.controllers.sampling_backlog import SamplingBacklog
+from qlease.catalog.controllers.shards import ShardFollower
+from qlease.catalog.controllers.timeouts import TimeoutMonitor
+from qlease.catalog.state.machine import CatalogEntry, CatalogState, PutProgram, RemovePrograms, encode_command
+from qlease.model.program import Demand
+from qlease.model.time_units import MICROSECOND, SECOND
+from qlease.protocol.catalog_api import ADMISSION_LAPSE_S, AdmitProgram
+from qlease.protocol.layout import Layout
+from qlease.protocol.ledger_api import PlaceProgram, ProgramDemand, ProgramProgress
+from qlease.protocol.node import Environment
+from qlease.raft.replica import Replica
+from qlease.runtime.rpc.client import RequestClient
+from qlease.scheduler.admission.memory import MemoryBudget
+from qlease.scheduler.admission.sampling_deadlines import DeadlineJob
+from qlease.scheduler.performance.network import IntArray, Network
+from qlease.scheduler.placement.affinity import ShardHomes
+from qlease.scheduler.placement.planner import Plan, Steps, measure_placement
+from qlease.scheduler.policy import PlacementPolicy
+from qlease.scheduler.reservations.dispatch import Dispatcher
+from qlease.scheduler.reservations.table import ProgramTable, ScheduledProgram
+
+# Backlogs need no finer resolution of a program's progress, and each step costs an update of the loads.
+# The step therefore grows with the number of running programs.
+_MIN_PROGRESS_STEP = 0.05
+_MAX_PROGRESS_STEP = 0.2
+_PROGRESS_STEP_PER_PROGRAM = 0.00025
+_DEADLINE_PROGRESS_STEP = 0.005
+
+_logger = logging.getLogger(__name__)
+
+
+class ProgramKeeper:
+    """The table changes at once, so the next decision sees it. A shard learns of a change only after it commits.
+
+    `needs_dispatch` is set whenever a waiting program may have become able to start.
+
+    A placement version is at least the log time in microseconds, so two admissions of one ID never share a version.
+    A shard that reports a record's version therefore has that record's demand and placement.
+    """
+
+    def __init__(
+        self,
+        environment: Environment,
+        layout: Layout,
+        replica: Replica,
+        state: CatalogState,
+        client: RequestClient,
+        network: Network,
+        policy: PlacementPolicy,
+    ) -> None:
+        self.table = ProgramTable(network, state.users)
+        self.memory = MemoryBudget(self.table, layout.get_shard)
+        self._homes = ShardHomes(network, layout.shard_count)
+        self.dispatcher = Dispatcher(network, policy, self.table, self._handle_placement_change, self._get_home)
+        reported_workers: set[int] = set()
+        self.shards = [
+            ShardFollower(environment, layout, client, index, self, reported_workers)
+            for index in range(layout.shard_count)
+        ]
+        self.timeouts = TimeoutMonitor(layout, network.model, self.table, self._get_shard, self._restart_program)
+        self.sampling = SamplingBacklog()
+        self.dispatcher.quota_gate.sampling_counts = self.sampling.counts
+        self.needs_dispatch = True
+        self._layout = layout
+        self._replica = replica
+        self._state = state
+        self._lapse_s = ADMISSION_LAPSE_S * max(layout.testbed.time_scale, 1.0)
+        self._versions: dict[str, int] = {}
+        self._shard_ids: list[set[str]] = [set() for _ in self.shards]
+
+    @property
+    def is_fetching_sampling_programs(self) -> bool:
+        """Whether a reachable shard has reported a sampling program that `sampling` does not count yet."""
+        return any(
+            progress.is_sampling and program_id not in self.sampling
+            for shard in self.shards
+            if shard.is_reachable
+            for program_id, progress in shard.programs.items()
+        )
+
+    def list_unfinished_demands(self) -> list[Demand]:
+        return [program.demand for program in self.table.programs.values()] + self.sampling.list_demands()
+
+    def request_dispatch(self) -> None:
+        self.needs_dispatch = True
+
+    def read_time_s(self) -> float:
+        return self._replica.read_log_time() / SECOND
+
+    def restore_programs(self, find_plan: Callable[[CatalogEntry], Plan | None]) -> Steps[None]:
+        """Fill the table from the replicated records. `find_plan` may know a record's plan."""
+        for index, record in enumerate(list(self._state.programs.values())):
+            program = ScheduledProgram(record.program_id, record.user, record.demand, record.admitted_at_s)
+            program.has_started, program.delay_allowance_ns = record.version > 0, record.delay_allowance_ns
+            program.renewed_at_s = self.read_time_s()
+            if record.placement is not None:
+                program.plan = find_plan(record) or (
+                    yield from measure_placement(self.dispatcher.network, record.demand, record.placement)
+                )
+                program.is_running = True
+            self.dispatcher.add_program(program)
+            self.dispatcher.quota_gate.add_program(program)
+            self._track_program(program.id, record.version)
+            if index % 16 == 15:
+                yield
+
+    def commit_admission(self, program: ScheduledProgram) -> None:
+        """Replicate a program that admission has added to the table, unless its start has already done so."""
+        if program.id not in self._versions:
+            self._commit_program(program, 0)
+
+    def renew_admissions(self, program_ids: Iterable[str]) -> None:
+        for program_id in program_ids:
+            if (program := self.table.programs.get(program_id)) is not None:
+                program.renewed_at_s = self.read_time_s()
+
+    def find_first_placement(self, request: AdmitProgram) -> PlaceProgram | None:
+        """Return the committed placement, for the gateway to deliver together with the program."""
+        record = self.get_committed_record(request.program_id)
+        if record is None or record.placement is None or (record.user, record.demand) != (request.user, request.demand):
+            return None
+        return record.build_request()
+
+    def get_committed_record(self, program_id: str) -> CatalogEntry | None:
+        record = self._state.programs.get(program_id)
+        return record if record is not None and record.version == self._versions.get(program_id) else None
+
+    def handle_status(self, shard: ShardFollower) -> None:
+        lapsed_before_s = self.read_time_s() - self._lapse_s
+        # A gateway may still be retrying the creation of a program that it could not store during an outage.
+        can_lapse = not shard.has_returned_within(self._lapse_s)
+        step = min(max(_PROGRESS_STEP_PER_PROGRAM * self.table.running_count, _MIN_PROGRESS_STEP), _MAX_PROGRESS_STEP)
+        released = []
+        for program_id in sorted(self._shard_ids[shard.index]):
+            program, progress = self.table.programs[program_id], shard.programs.get(program_id)
+            if progress is None:
+                has_lapsed = can_lapse and max(program.admitted_at_s, program.renewed_at_s) < lapsed_before_s
+                if has_lapsed or program_id in shard.departed_ids:
+                    released.append(program)
+            elif progress.is_sampling:
+                age_s = self.read_time_s() - program.admitted_at_s
+                self._add_sampling_program(program_id, ProgramDemand(program.user, program.demand, age_s))
+                released.append(program)
+            else:
+                self._update_progress(program, progress, step)
+        for program_id in shard.departed_ids:
+            self.sampling.remove_program(program_id)
+            self.dispatcher.deadlines.sampling.remove_ready_job(program_id)
+        for program_id, progress in shard.programs.items():
+            if progress.is_sampling and program_id not in self.sampling:
+                shard.fetch_sampling_demand(program_id, self._add_sampling_program)
+        if released:
+            self._release_programs(released)
+        assert shard.status is not None
+        self.memory.update_shard(shard.index, shard.status.memory, shard.programs)
+
+    def handle_demand(self, progress: ProgramProgress, demand: ProgramDemand) -> None:
+        known = self.table.programs.get(progress.program_id)
+        if known is not None and (known.user, known.demand) == (demand.user, demand.demand):
+            return
+        _logger.info("adopting program %s", progress.program_id)
+        # The version exceeds all earlier ones, so a record of the other demand can never be delivered.
+        version = max(progress.placement_version, self._versions.get(progress.program_id, 0))
+        if known is not None:
+            self.dispatcher.remove_program(known)
+        program = ScheduledProgram(progress.program_id, demand.user, demand.demand, self.read_time_s())
+        program.has_started = progress.placement_version > 0
+        self.dispatcher.add_program(program)
+        self.dispatcher.quota_gate.add_program(program)
+        self._commit_program(program, self._choose_version(version) if version else 0)
+        self.needs_dispatch = True
+
+    def _add_sampling_program(self, program_id: str, program: ProgramDemand) -> None:
+        self.sampling.add_program(program_id, program)
+        if (deadline_s := program.demand.deadline_s) is not None:
+            now_s = self.read_time_s()
+            job = DeadlineJob(program_id, program.demand, now_s - program.age_s + deadline_s)
+            self.dispatcher.deadlines.sampling.add_ready_job(job, now_s)
+
+    def _update_progress(self, program: ScheduledProgram, progress: ProgramProgress, step: float) -> None:
+        demand = program.demand
+        program.acknowledged_count = progress.acknowledged_operation_count
+        fraction = 1 - progress.acknowledged_operation_count / max(demand.operation_count, 1)
+        if demand.deadline_s is not None:
+            # Operations differ in duration, so a deadline counts the least advanced measure of its progress.
+            remote_count = demand.remote_operation_count - progress.acknowledged_remote_operation_count
+            remote_fraction = remote_count / max(demand.remote_operation_count, 1)
+            fraction, step = max(fraction, remote_fraction, progress.remaining_path_fraction), _DEADLINE_PROGRESS_STEP
+        if abs(fraction - program.remaining_fraction) >= step:
+            self.table.set_remaining_fraction(program, max(fraction, 0.0))
+        if progress.placement_version > self._versions[program.id]:
+            self._commit_program(program, self._choose_version(progress.placement_version))
+
+    def _release_programs(self, programs: list[ScheduledProgram]) -> None:
+        for program in programs:
+            shard = self._get_shard(program.id)
+            self.dispatcher.remove_program(program)
+            del self._versions[program.id]
+            self._shard_ids[shard.index].discard(program.id)
+            shard.forget_program(program.id)
+        self._replica.propose(encode_command(RemovePrograms([program.id for program in programs])))
+        self.needs_dispatch = True
+
+    def _restart_program(self, program: ScheduledProgram) -> None:
+        _logger.warning("restarting program %s, whose run commits nothing", program.id)
+        self.dispatcher.restart_program(program, self.read_time_s())
+
+    def _handle_placement_change(self, program: ScheduledProgram) -> None:
+        self._commit_program(program, self._choose_version(self._versions.get(program.id, 0)))
+
+    def _choose_version(self, previous_version: int) -> int:
+        return max(previous_version + 1, self._replica.read_log_time() // MICROSECOND)
+
+    def _commit_program(self, program: ScheduledProgram, version: int) -> None:
+        self._track_program(program.id, version)
+        placement = program.plan.placement if program.plan is not None and program.is_running else None
+        record = CatalogEntry(
+            program.id,
+            program.user,
+            program.demand,
+            program.admitted_at_s,
+            version,
+            placement,
+            program.delay_allowance_ns,
+        )
+        shard = self._get_shard(program.id)
+        self._replica.propose(encode_command(PutProgram(record)), lambda _: shard.reconcile_program(record.program_id))
+
+    def _track_program(self, program_id: str, version: int) -> None:
+        self._versions[program_id] = version
+        self._shard_ids[self._layout.get_shard(program_id)].add(program_id)
+
+    def _get_home(self, program_id: str) -> IntArray | None:
+        """Return the distances from the home of the program's shard. The program of an estimate has no ID."""
+        return self._homes.get_hop_counts(self._layout.get_shard(program_id)) if program_id else None
+
+    def _get_shard(self, program_id: str) -> ShardFollower:
+        return self.shards[self._layout.get_shard(program_id)]

@@ -1,0 +1,175 @@
+"""The leader's queue of admissions, estimates and starts of waiting programs."""
+
+import contextlib
+from collections import Counter, OrderedDict
+from collections.abc import Callable, Iterator, Sequence
+
+from qlease.catalog.controllers.programs import ProgramKeeper
+from qlease.catalog.messages import PlanItem
+from qlease.catalog.planning.delegation import BATCH_SIZE, PlanDelegator
+from qlease.catalog.planning.tasks import TaskQueue
+from qlease.catalog.status import Refusal
+from qlease.model.errors import ProgramRefusedError
+from qlease.model.fair_share import exceeds_share
+from qlease.model.program import Demand
+from qlease.model.time_units import MILLISECOND
+from qlease.protocol.catalog_api import Estimate
+from qlease.raft.replica import Replica
+from qlease.scheduler.admission.conditions import build_refusal
+from qlease.scheduler.admission.decision import Admission
+from qlease.scheduler.admission.estimate import build_estimate
+from qlease.scheduler.placement.planner import Plan, Steps, is_costly_to_plan
+from qlease.scheduler.reservations.table import ProposedPlan, ScheduledProgram
+
+MAX_TASK_COUNT = 1024
+MAX_RECENT_REFUSAL_COUNT = 256
+# A backlog outside the slow lane gets several steps per turn. With one, its retries take most of the CPU time.
+_STEPS_PER_TASK = 4
+_MAX_TURN_STEP_COUNT = 64
+_MAX_TURN_NS = 6 * MILLISECOND
+# Beyond this many tasks no further proposals are requested, because they would expire in the queue.
+_MAX_PROPOSED_TASK_COUNT = 2 * BATCH_SIZE
+
+
+class DecisionQueue:
+    """Each decision is a task. One that needs a plan first waits for a follower's proposal, where followers plan."""
+
+    def __init__(self, replica: Replica, keeper: ProgramKeeper, admission: Admission) -> None:
+        self.tasks = TaskQueue()
+        self.delegator = PlanDelegator(replica, keeper.dispatcher)
+        self.refusal_counts: Counter[str] = Counter()
+        self.recent_refusals: OrderedDict[tuple[str, str], Refusal] = OrderedDict()
+        self._environment = replica.environment
+        self._keeper = keeper
+        self._admission = admission
+        self._is_dispatching = False
+        keeper.dispatcher.request_proposal = self._request_start_proposal
+
+    @property
+    def has_work(self) -> bool:
+        return bool(self.tasks) or self._is_dispatch_due
+
+    @property
+    def _is_dispatch_due(self) -> bool:
+        table = self._keeper.table
+        is_needed = self._keeper.needs_dispatch and (table.waiting_count > 0 or table.deadline_count > 0)
+        return is_needed and not self._is_dispatching
+
+    def run_tasks(self) -> None:
+        """Run one turn's steps. Followers get their batches before and after, so that they plan meanwhile."""
+        if self._is_dispatch_due:
+            self._is_dispatching = True
+            self.tasks.add_task(self._dispatch_programs(), is_urgent=True)
+        self._send_batches()
+        self._run_steps()
+        self._send_batches()
+
+    def check_admission(self, user: str, may_be_short: bool) -> None:
+        with self._record_refusals(user):
+            self._check_task_count(user)
+            self._admission.check_user(user, may_be_short=may_be_short)
+
+    def admit_program(
+        self, programs: Sequence[ScheduledProgram], callback: Callable[[ProgramRefusedError | None], None]
+    ) -> None:
+        """Decide a program or a batch in a task. If it is admitted, the records are proposed when `callback` runs."""
+        program = programs[0]
+        with self._record_refusals(program.user):
+            self._check_task_count(program.user)
+
+        def add_task() -> None:
+            self.tasks.add_task(
+                self._admit_program(programs, callback), program.user, is_slow=is_costly_to_plan(program.demand)
+            )
+
+        will_wait = self._keeper.dispatcher.capacity.check_running_count() is not None
+        if program.id in self._keeper.table.programs or not self._request_proposal(program, will_wait, add_task):
+            add_task()
+
+    def estimate_program(
+        self, user: str, demand: Demand, callback: Callable[[Estimate | ProgramRefusedError], None]
+    ) -> None:
+        self._check_task_count(user)
+        self.tasks.add_task(self._estimate_program(user, demand, callback), user, is_slow=is_costly_to_plan(demand))
+
+    def _send_batches(self) -> None:
+        if len(self.tasks) <= _MAX_PROPOSED_TASK_COUNT:
+            self.delegator.send_batches()
+
+    def _run_steps(self) -> None:
+        end_ns = self._environment.read_clock() + _MAX_TURN_NS
+        for _ in range(min(_STEPS_PER_TASK * self.tasks.count_prompt_tasks(), _MAX_TURN_STEP_COUNT) or 1):
+            self.tasks.run_step()
+            if self._environment.read_clock() > end_ns:
+                return
+
+    def _check_task_count(self, user: str) -> None:
+        count, own_count = len(self.tasks) + self.delegator.queued_count, self.tasks.count_user_tasks(user)
+        if exceeds_share(own_count + 1, count + 1, MAX_TASK_COUNT):
+            raise build_refusal("queue", f"{count} programs are waiting to be placed, {own_count} of user {user}", 1.0)
+
+    def _request_proposal(self, program: ScheduledProgram, is_tentative: bool, on_proposal: Callable[[], None]) -> bool:
+        def accept_plan(plan: Plan | None) -> None:
+            self._keeper.dispatcher.accept_proposal(program, ProposedPlan(plan, self._keeper.read_time_s()))
+            on_proposal()
+
+        return self.delegator.request_plan(PlanItem(program.id, program.demand, is_tentative), accept_plan)
+
+    def _request_start_proposal(self, program: ScheduledProgram) -> bool:
+        return self._request_proposal(program, False, self._keeper.request_dispatch)
+
+    def _admit_program(
+        self, programs: Sequence[ScheduledProgram], callback: Callable[[ProgramRefusedError | None], None]
+    ) -> Steps[None]:
+        keeper, first, now_s = self._keeper, programs[0], self._keeper.read_time_s()
+        for program in programs:
+            program.admitted_at_s = now_s
+        try:
+            with self._record_refusals(first.user):
+                yield from self._admission.admit_program(*programs)
+        except ProgramRefusedError as error:
+            callback(error)
+        else:
+            for program in programs:
+                keeper.commit_admission(program)
+            keeper.renew_admissions(program.id for program in programs)
+            if len(programs) > 1 or (not first.is_running and keeper.dispatcher.is_interactive(first)):
+                keeper.request_dispatch()
+            callback(None)
+
+    def _estimate_program(
+        self, user: str, demand: Demand, callback: Callable[[Estimate | ProgramRefusedError], None]
+    ) -> Steps[None]:
+        try:
+            plan, blocker = yield from self._admission.plan_admission(ScheduledProgram("", user, demand, 0.0))
+        except ProgramRefusedError as error:
+            callback(error)
+        else:
+            wait_s = 0.0 if blocker is None else self._admission.estimate_queue_wait_s(user)
+            callback(
+                build_estimate(self._keeper.dispatcher.network, demand, plan, self._keeper.table.running_load, wait_s)
+            )
+
+    def _dispatch_programs(self) -> Steps[None]:
+        self._keeper.needs_dispatch = False
+        yield from self._keeper.dispatcher.dispatch_programs(self._keeper.read_time_s())
+        self._is_dispatching = False
+
+    @contextlib.contextmanager
+    def _record_refusals(self, user: str) -> Iterator[None]:
+        try:
+            yield
+        except ProgramRefusedError as error:
+            resource = error.resource or "infeasible"
+            self.refusal_counts[resource] += 1
+            previous = self.recent_refusals.pop((user, resource), None)
+            self.recent_refusals[user, resource] = Refusal(
+                user=user,
+                resource=resource,
+                count=previous.count + 1 if previous else 1,
+                refused_at=self._keeper.read_time_s(),
+                message=error.message,
+            )
+            if len(self.recent_refusals) > MAX_RECENT_REFUSAL_COUNT:
+                self.recent_refusals.popitem(last=False)
+            raise

@@ -1,0 +1,102 @@
+"""Runs the scheduler's computations one short step at a time, between the catalog's messages."""
+
+from collections import deque
+from typing import NamedTuple
+
+from qlease.model.fair_share import FairQueue
+from qlease.scheduler.placement.planner import Steps
+
+_FAST_STEP_COUNT = 8
+
+
+class _Task(NamedTuple):
+    steps: Steps[None]
+    user: str
+    is_urgent: bool
+
+
+class TaskQueue:
+    """Three lanes that take turns.
+
+    The fast lane places ordinary programs one after another, so that each sees the load of the last. A task that
+    outlasts `_FAST_STEP_COUNT` steps there continues in the urgent lane if it is urgent, and otherwise in the slow one.
+    A very wide program therefore delays others by only one step each. Users share both lanes by fair queueing.
+    """
+
+    def __init__(self) -> None:
+        # The fast lane's task in progress, and the urgent ones that follow it before `_fast_backlog`.
+        self._fast: deque[_Task] = deque()
+        self._fast_backlog: FairQueue[_Task] = FairQueue()
+        self._urgent: deque[_Task] = deque()
+        self._slow: FairQueue[_Task] = FairQueue()
+        self._slow_task: _Task | None = None
+        self._fast_step_count = self._turn_count = 0
+
+    def __len__(self) -> int:
+        return self.count_prompt_tasks() + len(self._slow) + (self._slow_task is not None)
+
+    def add_task(self, steps: Steps[None], user: str = "", *, is_urgent: bool = False, is_slow: bool = False) -> None:
+        """Queue `steps`. An urgent task runs as soon as the task in progress ends."""
+        task = _Task(steps, user, is_urgent)
+        if is_slow:
+            self._slow.push_item(user, task, 1.0)
+        elif is_urgent:
+            self._fast.insert(min(self._fast_step_count, 1), task)
+        else:
+            self._fast_backlog.push_item(user, task, 1.0)
+
+    def run_step(self) -> None:
+        lanes = (self._run_fast_step, self._run_urgent_step, self._run_slow_step)
+        for _ in lanes:
+            self._turn_count += 1
+            if lanes[self._turn_count % len(lanes)]():
+                return
+
+    def count_prompt_tasks(self) -> int:
+        """Return the number of tasks outside the slow lane."""
+        return len(self._fast) + len(self._fast_backlog) + len(self._urgent)
+
+    def count_user_tasks(self, user: str) -> int:
+        """Return the number of tasks of `user` that wait for their turn."""
+        return self._fast_backlog.count_items(user) + self._slow.count_items(user)
+
+    def _run_fast_step(self) -> bool:
+        if not self._fast:
+            if (task := self._fast_backlog.pop_item()) is None:
+                return False
+            self._fast.append(task)
+        self._fast_step_count += 1
+        is_unfinished = advance_task(self._fast[0].steps)
+        if not is_unfinished or self._fast_step_count >= _FAST_STEP_COUNT:
+            task = self._fast.popleft()
+            self._fast_step_count = 0
+            if is_unfinished and task.is_urgent:
+                self._urgent.append(task)
+            elif is_unfinished:
+                self._slow.push_item(task.user, task, 1.0)
+        return True
+
+    def _run_urgent_step(self) -> bool:
+        if not self._urgent:
+            return False
+        if not advance_task(self._urgent[0].steps):
+            self._urgent.popleft()
+        return True
+
+    def _run_slow_step(self) -> bool:
+        task = self._slow_task = self._slow_task or self._slow.pop_item()
+        if task is None:
+            return False
+        self._slow.charge_user(task.user, 1.0)
+        if not advance_task(task.steps):
+            self._slow_task = None
+        return True
+
+
+def advance_task(task: Steps[None]) -> bool:
+    """Run one step and return whether more follow."""
+    try:
+        next(task)
+    except StopIteration:
+        return False
+    return True

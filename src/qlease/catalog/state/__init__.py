@@ -1,0 +1,1 @@
+"""The catalog's deterministic state machine. It imports nothing from the leader's code."""

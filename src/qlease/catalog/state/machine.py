@@ -1,0 +1,274 @@
+"""The catalog's replicated state: users, drains and the unfinished programs. The leader decides; this only records."""
+
+import hashlib
+
+import msgspec
+
+from qlease.catalog.state.administration import ADMIN_NAME, Administration
+from qlease.catalog.state.changes import ChangeLog
+from qlease.migrations.catalog import format2
+from qlease.model.errors import QleaseError
+from qlease.model.program import Demand, Placement
+from qlease.model.time_units import MICROSECOND
+from qlease.protocol.catalog_api import ChangeRequest, Credentials, Retention, SetDrained, SetRetentionPeriod, User
+from qlease.protocol.ledger_api import PlaceProgram
+from qlease.protocol.ordering import ChangeOrder
+from qlease.protocol.ownership import MoveWorker, Owner, merge_owners
+from qlease.storage.encoding import build_newer_format_error
+
+SNAPSHOT_VERSION = 3
+
+
+class CatalogEntry(msgspec.Struct, frozen=True):
+    """An admitted program. `placement` is None while it waits, and `version` is 0 until it first starts."""
+
+    program_id: str
+    user: str
+    demand: Demand
+    admitted_at_s: float
+    version: int = 0
+    placement: Placement | None = None
+    delay_allowance_ns: int = 0
+
+    def build_request(self) -> PlaceProgram:
+        return PlaceProgram(self.program_id, self.version, self.placement, self.delay_allowance_ns)
+
+
+class Command(msgspec.Struct, frozen=True, tag=True):
+    pass
+
+
+class BootstrapAdmin(Command, frozen=True):
+    """Create the admin user unless it exists, so that a restart never restores a token that was replaced.
+
+    `format_version` is that of the release which creates the cluster. Formats 1 and 2 omit it.
+    """
+
+    token_hash: bytes
+    format_version: int = 2
+
+
+class ApplyChange(Command, frozen=True):
+    request: ChangeRequest
+
+
+class AdoptAdministration(Command, frozen=True):
+    """End the replay of formats 1 and 2 with the same state on every replica."""
+
+    administration: Administration
+    credential_version: int
+
+
+class AdoptRetention(Command, frozen=True):
+    """Replace the retention if its version is still `expected_version`."""
+
+    expected_version: int
+    retention: Retention
+
+
+class ConfirmRetention(Command, frozen=True):
+    """Every shard has the retention period of `version`."""
+
+    version: int
+
+
+class RaiseCredentialVersion(Command, frozen=True):
+    """A shard requires `version`, from a change that a forced recovery or an earlier backup has taken from this log."""
+
+    version: int
+
+
+class PutProgram(Command, frozen=True):
+    record: CatalogEntry
+
+
+class RemovePrograms(Command, frozen=True):
+    program_ids: list[str]
+
+
+class _CatalogSnapshotHeader(msgspec.Struct):
+    version: int
+
+
+class _SharedSnapshot(_CatalogSnapshotHeader, kw_only=True):
+    programs: list[CatalogEntry]
+    credential_version: int = 0
+    worker_owners: dict[str, Owner] = {}
+
+
+class _Snapshot(_SharedSnapshot, kw_only=True):
+    administration: Administration
+    change_log: ChangeLog
+    replay: format2.Replay | None
+
+
+class _Format2Snapshot(_SharedSnapshot, kw_only=True):
+    """Also format 1."""
+
+    users: list[User]
+    token_hashes: dict[str, bytes]
+    drained_processors: set[int]
+    drained_links: set[tuple[int, int]]
+    changes: ChangeOrder
+
+
+_command_decoder: msgspec.msgpack.Decoder[object] = msgspec.msgpack.Decoder(
+    BootstrapAdmin
+    | ApplyChange
+    | AdoptAdministration
+    | AdoptRetention
+    | ConfirmRetention
+    | RaiseCredentialVersion
+    | PutProgram
+    | RemovePrograms
+    | MoveWorker
+    | format2.AnyCommand
+)
+
+
+def encode_command(command: Command | ChangeRequest | MoveWorker) -> bytes:
+    return msgspec.msgpack.encode(command if isinstance(command, Command | MoveWorker) else ApplyChange(command))
+
+
+class CatalogState:
+    """A `raft.state_machine.StateMachine`. Its size depends only on the users and the unfinished programs.
+
+    `replay` is None once a leader of the present format has created the cluster or finished its upgrade.
+    """
+
+    def __init__(self) -> None:
+        self.administration = Administration()
+        self.change_log = ChangeLog()
+        self.replay: format2.Replay | None = format2.Replay()
+        self.programs: dict[str, CatalogEntry] = {}
+        self.worker_owners: dict[str, Owner] = {}
+        self._credentials: Credentials | None = None
+        self._credential_version = self._time_us = 0
+
+    @property
+    def users(self) -> dict[str, User]:
+        return self.administration.users
+
+    @property
+    def drained_processors(self) -> set[int]:
+        return self.administration.drained_processors
+
+    @property
+    def drained_links(self) -> set[tuple[int, int]]:
+        return self.administration.drained_links
+
+    def get_credentials(self) -> Credentials:
+        if self._credentials is None:
+            state = self.administration
+            users = {token_hash: state.users[name] for name, token_hash in sorted(state.token_hashes.items())}
+            requests = {request_id: state.users[name] for name, request_id in sorted(state.own_token_requests.items())}
+            digest = hashlib.sha256(msgspec.msgpack.encode((users, self._credential_version, requests))).digest()
+            self._credentials = Credentials(digest, users, self._credential_version, requests)
+        return self._credentials
+
+    def authorize_caller(self, token_hash: bytes | None, owner: str | None = None) -> None:
+        """Raise unless `token_hash` is None, an admin's, or that of the user `owner`."""
+        self.administration.authorize_caller(token_hash, owner)
+
+    def apply(self, command: bytes, time_ns: int) -> object:
+        self._time_us = time_ns // MICROSECOND
+        try:
+            return self._apply_command(_command_decoder.decode(command))
+        except QleaseError as error:
+            return error
+
+    def finish_entry(self, index: int, time_ns: int) -> None:
+        """The catalog has no replicated timers."""
+
+    def create_snapshot(self) -> bytes:
+        # Sorted sets make the snapshots of equal states equal.
+        administration = msgspec.structs.replace(
+            self.administration,
+            drained_processors=sorted(self.drained_processors),
+            drained_links=sorted(self.drained_links),
+        )
+        snapshot = _Snapshot(
+            SNAPSHOT_VERSION,
+            programs=list(self.programs.values()),
+            credential_version=self._credential_version,
+            worker_owners=self.worker_owners,
+            administration=administration,
+            change_log=self.change_log,
+            replay=self.replay,
+        )
+        return msgspec.msgpack.encode(snapshot)
+
+    def restore_snapshot(self, data: bytes | memoryview) -> None:
+        version = msgspec.msgpack.decode(data, type=_CatalogSnapshotHeader).version
+        if version > SNAPSHOT_VERSION:
+            raise build_newer_format_error(f"catalog snapshot has version {version}, expected {SNAPSHOT_VERSION}")
+        snapshot = _migrate_snapshot(data) if version <= 2 else msgspec.msgpack.decode(data, type=_Snapshot)
+        self.administration, self.change_log, self.replay = (
+            snapshot.administration,
+            snapshot.change_log,
+            snapshot.replay,
+        )
+        self.programs = {record.program_id: record for record in snapshot.programs}
+        self.worker_owners = snapshot.worker_owners
+        self._credential_version = snapshot.credential_version
+        self._credentials = None
+
+    def _apply_command(self, command: object) -> User | None:
+        state = self.administration
+        match command:
+            case PutProgram(record):
+                self.programs[record.program_id] = record
+            case RemovePrograms(program_ids):
+                for program_id in program_ids:
+                    self.programs.pop(program_id, None)
+            case MoveWorker(worker, owner):
+                self.worker_owners = merge_owners(self.worker_owners, {worker: owner})
+            case BootstrapAdmin(token_hash, format_version) if ADMIN_NAME not in self.users:
+                state.create_user(User(ADMIN_NAME, "admin"), token_hash)
+                self.replay = self.replay if format_version <= 2 else None
+                self._invalidate_credentials()
+            case ApplyChange(request):
+                user = self.change_log.apply_request(state, request, self._time_us)
+                if not isinstance(request, SetDrained | SetRetentionPeriod):
+                    self._invalidate_credentials()
+                return user
+            case AdoptRetention(expected_version, retention) if expected_version == state.retention.version:
+                state.retention = retention
+            case ConfirmRetention(version) if version == state.retention.version:
+                state.retention = Retention(state.retention.period_s, state.retention.period_s, version, version)
+            case RaiseCredentialVersion(version) if version > self._credential_version:
+                self._credential_version = version
+                self._invalidate_credentials()
+            case AdoptAdministration() if self.replay is not None:
+                self.administration, self.replay = command.administration, None
+                self._credential_version = command.credential_version
+                self._invalidate_credentials()
+            case format2.Command() if self.replay is not None:
+                self._invalidate_credentials()
+                self.replay.apply_command(state, command)
+        return None
+
+    def _invalidate_credentials(self) -> None:
+        """The version follows log time, so it also exceeds those of a log that was lost."""
+        self._credentials = None
+        self._credential_version = max(self._credential_version + 1, self._time_us)
+
+
+def _migrate_snapshot(data: bytes | memoryview) -> _Snapshot:
+    old = msgspec.msgpack.decode(data, type=_Format2Snapshot)
+    administration = Administration(
+        {user.name: user for user in old.users},
+        old.token_hashes,
+        {token_hash: name for name, token_hash in old.token_hashes.items()},
+        drained_processors=old.drained_processors,
+        drained_links=old.drained_links,
+    )
+    return _Snapshot(
+        SNAPSHOT_VERSION,
+        programs=old.programs,
+        credential_version=old.credential_version,
+        worker_owners=old.worker_owners,
+        administration=administration,
+        change_log=ChangeLog(),
+        replay=format2.resume_replay(old.version, old.changes),
+    )

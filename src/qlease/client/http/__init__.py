@@ -1,0 +1,1 @@
+"""Requests that fail over between gateways."""

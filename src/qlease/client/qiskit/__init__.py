@@ -1,0 +1,1 @@
+"""The Qiskit backend, primitives and circuit export."""

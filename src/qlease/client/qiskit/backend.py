@@ -1,0 +1,315 @@
+"""A Qiskit backend that runs circuits on a qlease cluster or on the virtual clock."""
+
+import os
+import threading
+import time
+import uuid
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from typing import Any, NamedTuple, Self
+
+import numpy as np
+from numpy.typing import NDArray
+from qiskit import QuantumCircuit
+from qiskit.providers import BackendV2, JobStatus, JobTimeoutError, JobV1, Options
+from qiskit.result import Result
+from qiskit.transpiler import Target
+from qiskit.transpiler.preset_passmanagers.plugin import list_stage_plugins
+
+from qlease.client.bindings import export_with_bindings, order_parameter_values
+from qlease.client.client import Client
+from qlease.client.handles import BatchHandle, ProgramHandle, Runner, join_sampling_notes
+from qlease.client.http import protocol
+from qlease.client.qiskit.matrices import MATRIX_WRAPPER_TYPES
+from qlease.client.qiskit.parameters import bind_parameters
+from qlease.client.qiskit.result import ResultFormat
+from qlease.client.qiskit.source import build_target, convert_qiskit_errors, export_circuit
+from qlease.client.submission_group import SubmissionGroup
+from qlease.client.submissions import build_submission, get_executions
+from qlease.model.batch import MAX_POINTS, BatchStatus, combine_states
+from qlease.model.errors import InvalidInputError, QleaseError
+from qlease.model.program import FINAL_STATES, ProgramStatus, Submission
+from qlease.model.schema import check_keys
+from qlease.model.testbed import TestbedSpec
+
+_SUBMISSION_OPTIONS = ("partition", "processor_count", "pinned", "executions", "ideal", "optimize", "deadline_s")
+RUN_OPTIONS = (*_SUBMISSION_OPTIONS, "admission_timeout_s")
+_MAX_NAME_LENGTH = 100
+_TIMING_ONLY_NOTE = "timing only"
+_JOB_STATUSES = {
+    "running": JobStatus.RUNNING,
+    "queued": JobStatus.QUEUED,
+    "failed": JobStatus.ERROR,
+    "cancelled": JobStatus.CANCELLED,
+    "completed": JobStatus.DONE,
+}
+
+
+class CircuitSweep(NamedTuple):
+    """A circuit and its points: `values` has one row per point, in the order of `circuit.parameters`."""
+
+    circuit: QuantumCircuit
+    values: NDArray[np.float64]
+    shots: int | None
+
+
+class SweepCounts(NamedTuple):
+    """The counts and the program of each point of a `CircuitSweep`."""
+
+    counts: list[dict[str, int]]
+    programs: list[ProgramStatus]
+
+
+class _Request(NamedTuple):
+    """Consecutive points of one sweep, which are submitted together."""
+
+    sweep_index: int
+    submission: Submission
+
+
+class QleaseBackend(BackendV2):  # type: ignore[misc]
+    """Runs circuits on `cluster`, a `Client`, a `VirtualCluster` or a URL. `options` are the defaults of `run`.
+
+    Without `cluster` or `QLEASE_URL`, the first run starts an embedded cluster on `testbed`. `close()` stops it,
+    and so does the interpreter's exit.
+    """
+
+    def __init__(
+        self,
+        cluster: Runner | str | None = None,
+        *,
+        token: str | None = None,
+        testbed: str | os.PathLike[str] | TestbedSpec | None = None,
+        **options: Any,
+    ) -> None:
+        check_keys(options, self._default_options(), "QleaseBackend options")
+        super().__init__(name="qlease", description="Simulated, linked processors", backend_version="1", **options)
+        if cluster is not None and testbed is not None:
+            raise InvalidInputError("testbed applies to an embedded cluster only; pass either cluster or testbed")
+        self._client = cluster if isinstance(cluster, Runner) else None
+        self._is_client_owned = self._client is None
+        self._url = cluster if isinstance(cluster, str) else None
+        self._token = token
+        self._testbed = testbed
+        self._client_lock = threading.Lock()
+        self._target = build_target(**MATRIX_WRAPPER_TYPES)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    @classmethod
+    def _default_options(cls) -> Options:
+        return Options(
+            shots=1024,
+            memory=False,
+            seed_simulator=None,
+            parameter_binds=None,
+            partition=None,
+            processor_count=None,
+            pinned=False,
+            executions=1,
+            ideal=False,
+            optimize=None,
+            deadline_s=None,
+            admission_timeout_s=600.0,
+        )
+
+    @property
+    def target(self) -> Target:
+        return self._target
+
+    @property
+    def max_circuits(self) -> None:
+        return None
+
+    def get_translation_stage_plugin(self) -> str | None:
+        """Qiskit finds a stage by its entry point, which only an installed qlease has."""
+        return "qlease" if "qlease" in list_stage_plugins("translation") else None
+
+    def get_client(self) -> Runner:
+        """Return the cluster's client. The first call connects, or starts the embedded cluster."""
+        with self._client_lock:
+            if self._client is None:
+                if self._url or (self._testbed is None and os.environ.get(protocol.URL_VARIABLE)):
+                    self._client = Client(self._url, self._token)
+                else:
+                    from qlease.client.local_cluster import LocalCluster
+
+                    self._client = LocalCluster(self._testbed or "reference")
+            return self._client
+
+    def close(self) -> None:
+        """Close the client, unless the caller supplied it."""
+        with self._client_lock:
+            if self._is_client_owned and self._client is not None:
+                self._client.close()
+                self._client = None
+
+    def run(self, run_input: QuantumCircuit | Sequence[QuantumCircuit], **options: Any) -> "QleaseJob":
+        """Submit each circuit, with its `parameter_binds` as one batch, and return once all are accepted.
+
+        A refusal for overload is retried for up to `admission_timeout_s`. If a circuit is refused, the others are
+        cancelled and its error is raised. Experiment `i` is sampled with the seed `seed_simulator + i`.
+        """
+        check_keys(options, self.options, "run options")
+        options = {**self.options, **options}
+        circuits = [run_input] if isinstance(run_input, QuantumCircuit) else list(run_input)
+        return self.run_sweeps(_list_sweeps(circuits, options["parameter_binds"], options["shots"]), **options)
+
+    def run_sweeps(
+        self, sweeps: Sequence[CircuitSweep], group: SubmissionGroup | None = None, **options: Any
+    ) -> "QleaseJob":
+        """Like `run`, for circuits with their parameter values and shots. Another thread may abort `group`."""
+        check_keys(options, self.options, "run options")
+        options = {**self.options, **options}
+        requests, seed = [], options["seed_simulator"]
+        for index, sweep in enumerate(sweeps):
+            name = sweep.circuit.name[:_MAX_NAME_LENGTH] if sweep.circuit.name.isprintable() else None
+            fields: dict[str, Any] = {key: options[key] for key in _SUBMISSION_OPTIONS} | {
+                "name": name,
+                "shots": sweep.shots,
+            }
+            for submission in _build_submissions(sweep, get_executions(fields)):
+                requests.append(_Request(index, build_submission(submission, seed=seed, **fields)))
+                seed = None if seed is None else int(seed) + _count_points(submission)
+        group, submissions = group or SubmissionGroup(), [item.submission for item in requests]
+        try:
+            handles = group.submit_all(self.get_client(), submissions, options["admission_timeout_s"])
+        except BaseException as error:
+            for failure in group.abort():
+                error.add_note(failure)
+            raise
+        formats = [ResultFormat(sweep.circuit, sweep.shots, options["memory"]) for sweep in sweeps]
+        return QleaseJob(self, requests, handles, formats)
+
+
+class QleaseJob(JobV1):  # type: ignore[misc]
+    """The programs and batches of one call of `run`."""
+
+    def __init__(
+        self,
+        backend: QleaseBackend,
+        requests: list[_Request],
+        handles: list[ProgramHandle | BatchHandle],
+        formats: list[ResultFormat],
+    ) -> None:
+        super().__init__(backend, str(uuid.uuid4()))
+        self._requests = requests
+        self._handles = handles
+        self._formats = formats
+        self._result: Result | None = None
+
+    @property
+    def programs(self) -> list[ProgramHandle]:
+        """The `qlease.Job` that runs each experiment, for explanations, plots and export. Points can share one."""
+        return [
+            job
+            for handle in self._handles
+            for job in (handle.jobs if isinstance(handle, BatchHandle) else [handle])
+            for _ in range(job.last_status.points.count if job.last_status.points else 1)
+        ]
+
+    def submit(self) -> None:
+        raise QleaseError("QleaseBackend.run has already submitted this job")
+
+    def collect_counts(self) -> list[SweepCounts]:
+        """Wait, and return the counts of every sweep. Raise if a circuit that measures has none."""
+        sweep_points: list[list[tuple[ProgramStatus, dict[str, int]]]] = [[] for _ in self._formats]
+        for request, status in zip(self._requests, self._wait_for_results(None), strict=True):
+            sweep_points[request.sweep_index] += _list_points(status)
+        sweeps = []
+        for points in sweep_points:
+            note = join_sampling_notes(program for program, _ in points)
+            for program, counts in points:
+                if not counts and not (program.sampling_note or "").startswith(_TIMING_ONLY_NOTE):
+                    raise QleaseError(f"program {program.id} completed without counts: {note}")
+            sweeps.append(SweepCounts([counts for _, counts in points], [program for program, _ in points]))
+        return sweeps
+
+    def result(self, timeout: float | None = None) -> Result:
+        """Wait for every program. Raise `ProgramFailedError` if one fails, or `JobTimeoutError` after `timeout` s."""
+        if self._result is None:
+            results = [
+                self._formats[index].build_result(counts, program, None if seed is None else seed + point)
+                for (index, submission), status in zip(self._requests, self._wait_for_results(timeout), strict=True)
+                for seed in [submission.seed]
+                for point, (program, counts) in enumerate(_list_points(status))
+            ]
+            self._result = Result(
+                backend_name=self.backend().name,
+                backend_version=self.backend().backend_version,
+                job_id=self.job_id(),
+                success=True,
+                status="COMPLETED",
+                results=results,
+            )
+        return self._result
+
+    def status(self) -> JobStatus:
+        states = [
+            (handle.last_status if handle.last_status.state in FINAL_STATES else handle.get_status()).state
+            for handle in self._handles
+        ]
+        return _JOB_STATUSES[combine_states(states)]
+
+    def cancel(self) -> None:
+        for handle in self._handles:
+            handle.cancel()
+
+    def _wait_for_results(self, timeout_s: float | None) -> list[ProgramStatus | BatchStatus]:
+        deadline = None if timeout_s is None else time.monotonic() + timeout_s
+        try:
+            return [
+                handle.result(None if deadline is None else max(0.0, deadline - time.monotonic()))
+                for handle in self._handles
+            ]
+        except TimeoutError:
+            raise JobTimeoutError(f"job {self.job_id()} did not finish within timeout={timeout_s} s") from None
+
+
+def _list_sweeps(
+    circuits: list[QuantumCircuit], parameter_binds: Sequence[Mapping[Any, Sequence[float]]] | None, shots: int | None
+) -> list[CircuitSweep]:
+    """Convert Aer's `parameter_binds`: one mapping per circuit, from each parameter to its list of values."""
+    if parameter_binds is not None and len(parameter_binds) != len(circuits):
+        raise InvalidInputError(f"parameter_binds has {len(parameter_binds)} entries for {len(circuits)} circuits")
+    sweeps = []
+    for circuit, binds in zip(circuits, parameter_binds or [{}] * len(circuits), strict=True):
+        if not isinstance(circuit, QuantumCircuit):
+            raise InvalidInputError(f"run_input must hold QuantumCircuit objects, not {type(circuit).__name__}")
+        values = np.transpose([*order_parameter_values(circuit, binds).values()]) if binds else np.empty((1, 0))
+        sweeps.append(CircuitSweep(circuit, values, shots))
+    return sweeps
+
+
+def _build_submissions(sweep: CircuitSweep, executions: int = 1) -> list[Submission]:
+    """Return batches if the circuit can be exported with its parameters, and otherwise one program for each point."""
+    circuit, values = sweep.circuit, sweep.values
+    if len(values) > 1 and values.size:
+        with suppress(InvalidInputError):
+            starts = range(0, len(values), MAX_POINTS)
+            exports = (
+                export_with_bindings(circuit, values[start : start + MAX_POINTS], executions) for start in starts
+            )
+            return [Submission(source, bindings=columns) for source, columns in exports]
+    points = (dict(zip(circuit.parameters, row, strict=True)) for row in values.tolist())
+    with convert_qiskit_errors(circuit):
+        return [
+            Submission(export_circuit(bind_parameters(circuit, point) if point else circuit, executions))
+            for point in points
+        ]
+
+
+def _count_points(submission: Submission) -> int:
+    return max(map(len, submission.bindings.values())) if submission.bindings else 1
+
+
+def _list_points(status: ProgramStatus | BatchStatus) -> list[tuple[ProgramStatus, dict[str, int]]]:
+    """Return the program and the counts of each point."""
+    if isinstance(status, ProgramStatus):
+        return [(status, status.counts or {})]
+    programs = [program for program in status.programs if program.points for _ in range(program.points.count)]
+    return list(zip(programs, status.counts or [{}] * len(programs), strict=True))

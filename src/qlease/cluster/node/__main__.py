@@ -1,0 +1,10 @@
+"""`python -m qlease.cluster.node NAME DATA_DIRECTORY [HOST]`."""
+
+import os
+import sys
+
+from qlease.cluster.directory import ClusterDirectory
+from qlease.cluster.node.main import run_node
+
+# Stored state is crash-safe, so exit does not wait for storage threads or free the heap.
+os._exit(run_node(sys.argv[1], ClusterDirectory(sys.argv[2]), host=next(iter(sys.argv[3:]), None)))

@@ -1,0 +1,402 @@
+"""The entry point of a node process: `python -m qlease.cluster.node NAME DATA_DIRECTORY [HOST]`.
+
+Each role imports its packages when it starts, so a worker never loads what a gateway needs.
+"""
+
+import asyncio
+import contextlib
+import gc
+import logging
+import math
+import os
+import signal
+import sys
+import time
+from collections.abc import AsyncIterator, Callable, Coroutine
+from functools import partial
+from pathlib import Path
+from typing import Any, Final
+
+import uvloop
+
+from qlease.cluster.backup.partial_restore import PENDING_FILE, confirm_restore, read_data_origin, wait_for_group_data
+from qlease.cluster.config import AddressBook, ClusterConfig, list_peers
+from qlease.cluster.credentials import load_credentials, load_server_context
+from qlease.cluster.diagnostics.probe import ProbeService, RestartRequestedError
+from qlease.cluster.directory import ClusterDirectory, create_directory
+from qlease.cluster.group_markers import (
+    is_group_marked,
+    list_witnesses,
+    mark_group,
+    mark_group_after_first_write,
+    wait_for_catalog_data,
+)
+from qlease.cluster.identity import IdentityChecker
+from qlease.cluster.node import priorities
+from qlease.cluster.node.garbage import collect_garbage_when_idle
+from qlease.cluster.node.host_epochs import HostEpochs
+from qlease.cluster.node.process_events import record_process_start
+from qlease.cluster.node.trace_file import TraceWriter
+from qlease.cluster.node.waiting import WaitingNode
+from qlease.cluster.options import count_usable_cores
+from qlease.cluster.voter_records import has_voted_before, open_voter_record
+from qlease.migrations.cluster.log_comparison import StoredPositions, summarize_log
+from qlease.migrations.cluster.log_verification import LogVerifier
+from qlease.model.errors import InvalidInputError
+from qlease.protocol.layout import DEVICE_ROLES, Layout, get_role
+from qlease.protocol.node import Environment, Node
+from qlease.runtime.logs import configure_logging
+from qlease.runtime.network.peers import NodeCredentials, PeerNetwork
+from qlease.runtime.processes.controls import release_free_memory
+from qlease.runtime.router import RoutedNode
+from qlease.runtime.rpc.client import AsyncRequestClient, compute_probe_interval_ns
+from qlease.runtime.runner import PROBE_PREFIX, SocketRunner, open_client, start_client
+from qlease.runtime.worker_host import WorkerHost
+from qlease.storage.encoding import CorruptionError, ForeignHistoryError
+
+# The catalog's snapshots are small, and its many small entries take three times their size in memory.
+CATALOG_SNAPSHOT_INTERVAL_BYTES: Final = 1 << 20
+# Until it has measured its capacity, a local cluster runs this many programs for each core but one; see
+# journal/load-shedding.md.
+PROGRAMS_PER_CORE: Final = 8
+# The same if workers outnumber the cores.
+PROGRAMS_PER_CROWDED_CORE: Final = 0.5
+# A replica's storage thread gets the interpreter lock within this time.
+THREAD_SWITCH_INTERVAL_S: Final = 0.001
+MEMORY_RELEASE_INTERVAL_S: Final = 20.0
+# A replica of an abandoned history tells `cluster status` so for this long, before it exits.
+FOREIGN_HISTORY_REPORT_S: Final = 10.0
+ADDRESS_POLL_INTERVAL_S: Final = 0.25
+# Less than the time after which the supervisor kills a node.
+DRAIN_TIMEOUT_S: Final = 2.0
+DRAIN_POLL_INTERVAL_S: Final = 0.01
+# A replica has found damage, and its next start rebuilds it. The supervisor restarts it even with `--no-restart`.
+REBUILD_EXIT_STATUS: Final = os.EX_TEMPFAIL
+# The same for a restart that an operator's command has requested, which is not counted as a crash.
+RESTART_EXIT_STATUS: Final = os.EX_PROTOCOL
+
+logger = logging.getLogger("qlease.cluster.node")
+
+
+def build_protocol_node(
+    runner: SocketRunner, config: ClusterConfig, directory: ClusterDirectory, cleanup: contextlib.ExitStack
+) -> WorkerHost | RoutedNode[Any]:
+    role, layout = get_role(runner.name), config.layout
+    if priorities.is_latency_critical(config, runner.name):
+        priorities.request_low_latency(config)
+    if role in (*DEVICE_ROLES, "relay") and not config.use_tls:
+        runner.network.create_inbox()
+    if role in DEVICE_ROLES:
+        return cleanup.enter_context(contextlib.closing(_build_worker_host(runner, layout, directory)))
+    if role == "relay":
+        from qlease.devices.relay import Relay
+
+        return RoutedNode(runner, layout, lambda environment: Relay(environment, layout))
+    router = _build_replica(runner, config, directory)
+    replica = router.node.replica
+    runner.network.handle_disconnection = replica.handle_disconnection
+    runner.network.report_partial_frame = replica.handle_partial_message
+    if config.layout.settings.real_time_priority:
+        is_real_time = priorities.has_real_time_leaders(config)
+        runner.before_write = priorities.build_priority_updater(lambda: replica.leader == runner.name, is_real_time)
+    return router
+
+
+def _set_coalescing(runner: SocketRunner, duration_ns: int) -> None:
+    runner.coalescing_ns = duration_ns
+
+
+def _build_worker_host(runner: SocketRunner, layout: Layout, directory: ClusterDirectory) -> WorkerHost:
+    from qlease.devices.worker import Worker
+
+    trace_writers: list[TraceWriter] = []
+
+    def flush_traces() -> None:
+        for writer in trace_writers:
+            writer.flush()
+
+    def create_worker(environment: Environment, cleanup: contextlib.ExitStack) -> Node:
+        if not layout.settings.trace:
+            return Worker(environment, layout, None, partial(_set_coalescing, runner))
+        create_directory(trace_directory := directory.get_node_directory(environment.name))
+        trace_writers.append(writer := cleanup.enter_context(contextlib.closing(TraceWriter(trace_directory))))
+        cleanup.callback(trace_writers.remove, writer)
+        return Worker(
+            environment, layout, writer.append_record, partial(_set_coalescing, runner), writer.discard_records
+        )
+
+    if layout.settings.trace:
+        runner.before_write = runner.after_write = flush_traces
+    return WorkerHost(runner, layout, create_worker)
+
+
+def _build_replica(runner: SocketRunner, config: ClusterConfig, directory: ClusterDirectory) -> RoutedNode[Any]:
+    from qlease.storage.disk_storage import DiskStorage
+    from qlease.storage.replica_storage import Limits
+
+    layout, is_ledger = config.layout, get_role(runner.name) == "ledger"
+    IdentityChecker(directory, config).claim_replica(runner.name)
+    storage = DiskStorage(
+        directory.get_node_directory(runner.name),
+        runner.call_soon_threadsafe,
+        voter_record=open_voter_record(directory, config, runner.name),
+        limits=Limits() if is_ledger else Limits(snapshot_interval_bytes=CATALOG_SNAPSHOT_INTERVAL_BYTES),
+    )
+    if is_ledger:
+        from qlease.cluster.node.memory_limit import find_replica_memory_limit
+        from qlease.ledger.memory import PROCESS_MEMORY
+        from qlease.ledger.service import LedgerService
+
+        limit_bytes = find_replica_memory_limit(config, runner.name)
+        PROCESS_MEMORY.set_limit(limit_bytes, directory.get_node_directory(runner.name))
+        router = RoutedNode(runner, layout, lambda environment: LedgerService(environment, layout, storage))
+        router.node.set_coalescing = partial(_set_coalescing, runner)
+        return router
+
+    from qlease.catalog.controllers.failover import CatalogNode
+    from qlease.catalog.service import CatalogService
+
+    arguments = (layout, storage, config.admin_token_hash, estimate_running_limit(config))
+    return CatalogNode(runner, layout, lambda environment: CatalogService(environment, *arguments, has_real_hosts=True))
+
+
+def estimate_running_limit(config: ClusterConfig) -> int | None:
+    """Return the programs that the cluster's cores are expected to sustain."""
+    if not config.is_local:
+        return config.initial_running_limit
+    core_count = count_usable_cores()
+    per_core = PROGRAMS_PER_CROWDED_CORE if config.layout.worker_count > core_count else PROGRAMS_PER_CORE
+    return math.ceil(per_core * max(core_count - 1, 1) * config.layout.testbed.time_scale)
+
+
+def build_service(
+    client: AsyncRequestClient, probe_client: AsyncRequestClient, config: ClusterConfig, directory: ClusterDirectory
+) -> Coroutine[Any, Any, None]:
+    """Return the main coroutine of a sampler or gateway node."""
+    if get_role(client.name) == "sampler":
+        from qlease.sampler.service.node import run_sampler
+
+        return run_sampler(config.layout, client, config.sampler_process_count)
+
+    from qlease.gateway.server import GatewayOptions, run_gateway
+
+    http_port = config.addresses[client.name].http_port
+    assert http_port is not None
+    options = GatewayOptions(
+        node_name=client.name,
+        host=config.addresses[client.name].listen_host,
+        port=http_port,
+        ssl_context=load_server_context(directory.gateway_key_file) if config.use_tls else None,
+        compiler_process_count=config.compiler_process_count,
+        urls=tuple(config.list_urls()),
+        probe_client=probe_client,
+    )
+    return run_gateway(config.layout, client, options)
+
+
+async def serve_node(
+    name: str,
+    directory: ClusterDirectory,
+    cleanup: contextlib.ExitStack,
+    create_runner: Callable[..., SocketRunner],
+    host: str | None,
+) -> None:
+    """Run the node until SIGTERM or SIGINT, or raise the exception that stopped it."""
+    addresses = AddressBook(directory.cluster_file)
+    config = addresses.config
+    if host not in (None, config.addresses[name].host):
+        raise InvalidInputError(f"{name} has moved to {config.addresses[name].host}; stop the replaced host {host}")
+    credentials = load_credentials(directory, config.use_tls)
+    data_directory = directory.get_node_directory(name)
+    create_directory(data_directory)
+    epochs = HostEpochs(addresses, name, directory)
+    if is_replica := get_role(name) in ("ledger", "catalog"):
+        await _wait_until_verified(name, addresses, credentials, directory)
+    runner = create_runner(name, credentials, addresses.resolve_address)
+    runner.network.get_epoch = epochs.get_epoch
+    runner.network.list_shared_epochs = epochs.list_shared_epochs
+    runner.network.adopt_epochs = epochs.adopt_epochs
+    probes = ProbeService(runner, credentials, addresses.resolve_address, data_directory)
+    runner.handle_probe = probes.handle_message
+    coroutines: list[Coroutine[Any, Any, None]] = []
+    if get_role(name) in ("gateway", "sampler"):
+        probe_interval_ns = compute_probe_interval_ns(config.layout.settings.election_timeout_ms)
+        client = AsyncRequestClient(runner, runner.wake, probe_interval_ns)
+        runner.start(client)
+        probe_runner, probe_client = start_client(credentials, addresses.resolve_address, PROBE_PREFIX)
+        cleanup.callback(probe_runner.close)
+        coroutines += (build_service(client, probe_client, config, directory), runner.step_meter.run_ticker())
+    else:
+        probes.router = node = build_protocol_node(runner, config, directory, cleanup)
+        if config.layout.settings.real_time_priority:
+            _add_step_hook(runner, priorities.build_core_yielder())
+        runner.start(node)
+    if is_replica:
+        assert isinstance(probes.router, RoutedNode)
+        probes.summarize_log = partial(summarize_log, probes.router.node.storage.log, "verified")
+        last_entry_at = probes.router.node.storage.get_intact_log_time()
+        probes.has_voted_before = _has_had_data(directory, config, name)
+        if not config.is_local:
+            cleanup.callback(asyncio.create_task(mark_group_after_first_write(directory, config, name)).cancel)
+        coroutines.append(_release_memory_periodically())
+    if not config.is_local:
+        coroutines.append(_close_replaced_connections(addresses, runner.network))
+        if name in list_witnesses(config):
+            probes.has_seen_catalog_data = is_group_marked(directory, config, config.layout.list_catalog_replicas()[0])
+            if not probes.has_seen_catalog_data:
+                cleanup.callback(asyncio.create_task(_mark_catalog(probes, addresses, credentials, directory)).cancel)
+    gc.freeze()
+    gc.enable()
+    runner.step_meter.skip_step()
+    await runner.network.listen(config.addresses[name].listen_host, config.addresses[name].port)
+    logger.info("started", extra={"pid": os.getpid()})
+    if is_replica and not config.is_local:
+        cleanup.callback(asyncio.create_task(record_process_start(data_directory, time.time(), last_entry_at)).cancel)
+    cleanup.callback(asyncio.create_task(priorities.lower_session_share(name)).cancel)
+    try:
+        await _run_until_signal([runner.wait_for_failure(), collect_garbage_when_idle(), *coroutines])
+    except ForeignHistoryError as error:
+        async with _run_waiting_node(name, addresses, credentials, data_directory) as (waiting_node, _):
+            waiting_node.report_wait(error.message)
+            await _run_until_signal([asyncio.sleep(FOREIGN_HISTORY_REPORT_S)])
+        raise
+    if isinstance(probes.router, WorkerHost):
+        await _drain_workers(runner, probes.router)
+
+
+async def _mark_catalog(
+    probes: ProbeService, addresses: AddressBook, credentials: NodeCredentials, directory: ClusterDirectory
+) -> None:
+    async with open_client(credentials, addresses.resolve_address, PROBE_PREFIX) as client:
+        await wait_for_catalog_data(client, config := addresses.config)
+    probes.has_seen_catalog_data = True
+    await asyncio.to_thread(mark_group, directory, config, config.layout.list_catalog_replicas()[0])
+
+
+async def _drain_workers(runner: SocketRunner, host: WorkerHost) -> None:
+    """Stop the runs, and wait until their pairs are final. The relays' copies do not outlive a stopped cluster."""
+    from qlease.devices.worker import Worker
+
+    workers = [worker for worker in host.list_workers() if isinstance(worker, Worker)]
+    for worker in workers:
+        worker.begin_shutdown()
+    runner.wake()
+    deadline = time.monotonic() + DRAIN_TIMEOUT_S
+    while not all(worker.is_drained() for worker in workers) and time.monotonic() < deadline:
+        await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
+
+
+@contextlib.asynccontextmanager
+async def _run_waiting_node(
+    name: str, addresses: AddressBook, credentials: NodeCredentials, data_directory: Path
+) -> AsyncIterator[tuple[WaitingNode, ProbeService]]:
+    """Listen at the address of replica `name`, and answer only probes and status requests."""
+    with contextlib.closing(SocketRunner(name, credentials, addresses.resolve_address)) as runner:
+        probes = ProbeService(runner, credentials, addresses.resolve_address, data_directory)
+        runner.network.get_epoch = addresses.build_epoch_getter(name)
+        runner.handle_probe = probes.handle_message
+        runner.start(node := WaitingNode(runner))
+        address = addresses.config.addresses[name]
+        await runner.network.listen(address.listen_host, address.port)
+        yield node, probes
+
+
+def _has_had_data(directory: ClusterDirectory, config: ClusterConfig, name: str) -> bool:
+    """A group with a majority of replaced hosts is not new either, although its new hosts may lack the markers."""
+    group = [name, *list_peers(config.layout, name)]
+    is_replaced = 2 * sum(config.addresses[member].epoch > 0 for member in group) > len(group)
+    is_marked = not config.is_local and is_group_marked(directory, config, name)
+    return is_replaced or is_marked or has_voted_before(directory, config, name)
+
+
+async def _wait_until_verified(
+    name: str, addresses: AddressBook, credentials: NodeCredentials, directory: ClusterDirectory
+) -> None:
+    """Keep replica `name` out of its group for as long as it could start or join another history than the group's."""
+    data_directory, layout = directory.get_node_directory(name), addresses.config.layout
+    (checker := IdentityChecker(directory, addresses.config)).check_replica(name)
+    is_erased = False
+    if not (is_restored := (data_directory / PENDING_FILE).exists()):
+        if checker.has_identity(name):
+            return
+        is_erased = read_data_origin(data_directory, _has_had_data(directory, addresses.config, name)) == "erased"
+        if not (log := StoredPositions(data_directory)).commit_index and not is_erased:
+            return
+    peers = list_peers(layout, name)
+    async with _run_waiting_node(name, addresses, credentials, data_directory) as (node, probes):
+        probes.has_voted_before = is_erased
+        async with open_client(credentials, addresses.resolve_address, PROBE_PREFIX) as client:
+            if is_restored:
+                await confirm_restore(client, layout, name, data_directory, node.report_wait)
+            elif is_erased:
+                await wait_for_group_data(client, peers, partial(checker.has_identity, name), node.report_wait)
+            else:
+                verifier = LogVerifier(checker, name, data_directory, peers, log, node.report_wait)
+                probes.summarize_log = verifier.build_summary
+                await verifier.wait_for_verdict(client)
+
+
+def _add_step_hook(runner: SocketRunner, hook: Callable[[], None]) -> None:
+    def run_hooks() -> None:
+        for item in hooks:
+            item()
+
+    hooks = [*filter(None, (runner.before_write, hook))]
+    runner.before_write = run_hooks if len(hooks) > 1 else hook
+
+
+async def _close_replaced_connections(addresses: AddressBook, network: PeerNetwork) -> None:
+    """A replaced host that still runs would otherwise keep sending under its nodes' names."""
+    checked_config = None
+    while True:
+        addresses.reload_addresses()
+        if addresses.config is not checked_config:
+            checked_config = addresses.config
+            network.close_replaced_connections()
+        await asyncio.sleep(ADDRESS_POLL_INTERVAL_S)
+
+
+async def _release_memory_periodically() -> None:
+    """Keep a replica's resident size from staying at its highest value; see journal/archive.md."""
+    while True:
+        await asyncio.sleep(MEMORY_RELEASE_INTERVAL_S)
+        release_free_memory()
+
+
+async def _run_until_signal(coroutines: list[Coroutine[Any, Any, None]]) -> None:
+    stop_requested = asyncio.Event()
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(signal_number, stop_requested.set)
+    tasks = [asyncio.create_task(coroutine) for coroutine in (*coroutines, stop_requested.wait())]
+    await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    for task in tasks:
+        task.cancel()
+    for task in tasks:
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+
+
+def run_node(
+    name: str,
+    directory: ClusterDirectory,
+    create_runner: Callable[..., SocketRunner] = SocketRunner,
+    host: str | None = None,
+) -> int:
+    """Configure this process, run the node and return the exit status. In a deployment, `host` is this machine."""
+    gc.disable()
+    sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
+    configure_logging(name)
+    os.nice(priorities.NICENESS_BY_ROLE[get_role(name)])
+    with contextlib.suppress(OSError):
+        Path("/proc/self/comm").write_text(name[:15])
+    try:
+        with contextlib.ExitStack() as cleanup:
+            uvloop.new_event_loop().run_until_complete(serve_node(name, directory, cleanup, create_runner, host))
+    except RestartRequestedError:
+        logger.info("stopped for a restart")
+        return RESTART_EXIT_STATUS
+    except Exception as error:
+        logger.exception("node failed")
+        return REBUILD_EXIT_STATUS if isinstance(error, CorruptionError) else 1
+    logger.info("stopped")
+    return 0

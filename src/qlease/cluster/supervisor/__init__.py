@@ -1,0 +1,1 @@
+"""The process that starts and restarts one machine's nodes."""

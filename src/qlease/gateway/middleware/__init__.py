@@ -1,0 +1,1 @@
+"""What every request passes through: connections, authentication, limits and response forms."""

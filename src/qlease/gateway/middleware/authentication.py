@@ -1,0 +1,165 @@
+"""Maps bearer tokens to users, with a copy of the catalog's credentials that stays usable during an election."""
+
+import asyncio
+import time
+from collections.abc import Callable
+from typing import NamedTuple
+
+from aiohttp import hdrs, web
+
+from qlease.gateway.backend import Backend, mark_exception_retrieved
+from qlease.gateway.middleware.request_ids import derive_request_id, get_secret_key
+from qlease.gateway.options import GatewayLimits
+from qlease.model.errors import AuthenticationError, UnavailableError
+from qlease.protocol.catalog_api import Credentials, GetCredentials, User
+from qlease.protocol.ledger_api import Caller
+from qlease.protocol.tokens import hash_token
+
+
+class Identity(NamedTuple):
+    """The holder of a token at `Credentials.version`."""
+
+    user: User
+    token_hash: bytes
+    credential_version: int
+
+    @property
+    def caller(self) -> Caller:
+        return Caller(self.user.name, self.credential_version)
+
+
+class _Refresh(NamedTuple):
+    task: asyncio.Task[Credentials]
+    started_at: float
+
+
+class Authenticator:
+    """Trusts its copy for `token_refresh_s`, or for `token_grace_s` while the catalog does not answer.
+
+    All requests share one refresh at a time, so neither users nor invalid tokens add to the catalog's load. The
+    copy alone permits only reads: the catalog and the shards check the caller of each change again when it commits.
+    """
+
+    def __init__(self, backend: Backend, limits: GatewayLimits, read_clock: Callable[[], float] = time.monotonic):
+        self._backend = backend
+        self._limits = limits
+        self._read_clock = read_clock
+        self._credentials = Credentials(b"", {})
+        self._verified_at = float("-inf")
+        self._refresh: _Refresh | None = None
+        self._min_versions: dict[str, int] = {}
+        self._shard_query: asyncio.Task[None] | None = None
+        # The start of the last query that every shard answered.
+        self._shards_answered_at = float("-inf")
+
+    async def authenticate(self, authorization: str | None) -> Identity:
+        """Return the identity of an `Authorization` header, or raise `AuthenticationError`."""
+        token_hash = _hash_authorization(authorization)
+        now = self._read_clock()
+        known, age_s = self._credentials, now - self._verified_at
+        if token_hash not in known.users or age_s >= self._limits.token_grace_s:
+            return await self._look_up_token(token_hash)
+        identity = _get_identity(known, token_hash)
+        if age_s < self._limits.token_refresh_s / 2:
+            return identity
+        refresh = self._start_refresh()
+        if age_s < self._limits.token_refresh_s:
+            return identity
+        remaining_s = refresh.started_at + self._limits.token_refresh_timeout_s - now
+        if remaining_s > 0:
+            await asyncio.wait([refresh.task], timeout=remaining_s)
+        if refresh.task.done() and not isinstance(refresh.task.exception(), UnavailableError):
+            return _get_identity(refresh.task.result(), token_hash)
+        await self._check_shard_revocations(identity)
+        return identity
+
+    async def authenticate_request(self, request: web.Request) -> Identity:
+        """Like `authenticate`, but also accept the retry of a request that has replaced or revoked its own token.
+
+        Nothing else has that request's ID, and the catalog answers it with the stored outcome.
+        """
+        try:
+            return await self.authenticate(request.headers.get(hdrs.AUTHORIZATION))
+        except AuthenticationError:
+            if (key := get_secret_key(request)) is None:
+                raise
+            credentials = await self.fetch_current_credentials()
+            if (user := credentials.own_token_requests.get(derive_request_id(request, key))) is None:
+                raise
+            return Identity(user, _hash_authorization(request.headers[hdrs.AUTHORIZATION]), credentials.version)
+
+    async def verify_token(self, token_hash: bytes) -> Identity:
+        """Return the holder of a token by credentials that are read after this call began."""
+        return _get_identity(await self.fetch_current_credentials(), token_hash)
+
+    async def fetch_current_credentials(self) -> Credentials:
+        if self._refresh is not None:
+            await asyncio.shield(self._refresh.task)
+        return await asyncio.shield(self._start_refresh().task)
+
+    def invalidate_user(self, name: str) -> None:
+        """Apply a change of `name`'s token or role on this gateway at once."""
+        users = {token_hash: user for token_hash, user in self._credentials.users.items() if user.name != name}
+        self._credentials, self._refresh = Credentials(b"", users, self._credentials.version), None
+
+    async def _check_shard_revocations(self, identity: Identity) -> None:
+        """The catalog may still answer other gateways. Every shard stores a revocation before it is acknowledged."""
+        # A query that began before this call may miss a shard that has since answered the caller.
+        for _ in range(1 if self._shard_query is None or self._shard_query.done() else 2):
+            if self._read_clock() - self._shards_answered_at >= self._limits.token_refresh_s:
+                if self._shard_query is None or self._shard_query.done():
+                    self._shard_query = asyncio.create_task(self._update_min_versions())
+                await asyncio.shield(self._shard_query)
+        if identity.credential_version < self._min_versions.get(identity.user.name, 0):
+            raise UnavailableError("the user's token or role has changed, and this gateway cannot reach the catalog")
+
+    async def _update_min_versions(self) -> None:
+        started_at = self._read_clock()
+        answers = await self._backend.fetch_min_credential_versions(self._limits.token_refresh_timeout_s)
+        if None not in answers:
+            self._shards_answered_at = started_at
+        for versions in filter(None, answers):
+            for user, version in versions.items():
+                self._min_versions[user] = max(version, self._min_versions.get(user, 0))
+
+    async def _look_up_token(self, token_hash: bytes) -> Identity:
+        if self._refresh is not None:
+            # This refresh may predate the token, so it can only accept.
+            credentials = await asyncio.shield(self._refresh.task)
+            if token_hash in credentials.users:
+                return _get_identity(credentials, token_hash)
+        return _get_identity(await asyncio.shield(self._start_refresh().task), token_hash)
+
+    def _start_refresh(self) -> _Refresh:
+        if self._refresh is None:
+            task = asyncio.create_task(self._fetch_credentials())
+            task.add_done_callback(mark_exception_retrieved)
+            self._refresh = _Refresh(task, self._read_clock())
+        return self._refresh
+
+    async def _fetch_credentials(self) -> Credentials:
+        known, started_at, task = self._credentials, self._read_clock(), asyncio.current_task()
+        try:
+            changed = await self._backend.call_catalog(GetCredentials(known.digest), Credentials | None)
+        finally:
+            # A response that raced with an invalidation may predate it, and is not kept.
+            is_current = self._refresh is not None and self._refresh.task is task
+            if is_current:
+                self._refresh = None
+        credentials: Credentials = changed or known
+        if is_current:
+            self._credentials, self._verified_at = credentials, started_at
+        return credentials
+
+
+def _hash_authorization(authorization: str | None) -> bytes:
+    scheme, _, token = (authorization or "").partition(" ")
+    if scheme.lower() != "bearer" or not token.strip():
+        raise AuthenticationError("the request needs an `Authorization: Bearer TOKEN` header")
+    return hash_token(token.strip())
+
+
+def _get_identity(credentials: Credentials, token_hash: bytes) -> Identity:
+    if token_hash not in credentials.users:
+        raise AuthenticationError("the token is unknown or revoked")
+    return Identity(credentials.users[token_hash], token_hash, credentials.version)

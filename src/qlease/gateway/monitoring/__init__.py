@@ -1,0 +1,1 @@
+"""The cluster's health and metrics, as a gateway collects them."""

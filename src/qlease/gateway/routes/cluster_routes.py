@@ -1,0 +1,163 @@
+"""Handlers that report on the cluster and administer it."""
+
+import asyncio
+import functools
+import importlib.metadata
+import time
+from types import NoneType
+from typing import Annotated, TypeVar
+
+import msgspec
+from aiohttp import web
+from msgspec import Meta
+from prometheus_client import CONTENT_TYPE_LATEST
+
+from qlease.gateway.context import Call, Route
+from qlease.gateway.middleware.bodies import decode_query
+from qlease.gateway.middleware.request_ids import choose_secret_key, derive_request_id
+from qlease.gateway.middleware.responses import build_json_response
+from qlease.gateway.monitoring.health import MAX_STATUS_AGE_S, SharedFetch
+from qlease.gateway.monitoring.steps import METRICS_WINDOW_S
+from qlease.model.errors import InvalidInputError, UnavailableError
+from qlease.protocol.catalog_api import GetRetention, Retention, SetDrained, SetRetentionPeriod
+from qlease.protocol.ledger_api import LATENCY_BUCKETS_MS
+from qlease.runtime.step_meter import MAX_WINDOW_S
+
+# A scrape reports `qlease_catalog_up 0` after this time, well before Prometheus's default timeout of 10 s.
+SCRAPE_TIMEOUT_S = 2.0
+RETENTION_POLL_INTERVAL_S = 0.1
+
+T = TypeVar("T")
+ProcessorIndex = Annotated[int, Meta(ge=0, le=10**9)]
+
+
+class ClusterQuery(msgspec.Struct, frozen=True):
+    replicas: bool = True
+
+
+class StepsQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    window_s: Annotated[float, Meta(gt=0, le=MAX_WINDOW_S)] = METRICS_WINDOW_S
+
+
+class DrainRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    drained: bool
+    processor: ProcessorIndex | None = None
+    link: tuple[ProcessorIndex, ProcessorIndex] | None = None
+
+
+class RetentionRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    retention_s: Annotated[float, Meta(gt=0, le=4e9)] | None
+
+
+async def get_cluster(call: Call) -> web.Response:
+    health = call.gateway.health
+    if decode_query(call.request.query, ClusterQuery).replicas:
+        fetches = (
+            health.cluster_status.get_value(),
+            health.replicas.get_value(),
+            call.gateway.nodes.services.get_value(),
+        )
+        status, replicas, services = await asyncio.gather(*fetches)
+    else:
+        status, replicas, services = await health.cluster_status.get_value(), [], []
+    if call.owner_filter is not None:
+        status = msgspec.structs.replace(
+            status,
+            users=[user for user in status.users if user.name == call.owner_filter],
+            recent_refusals=[refusal for refusal in status.recent_refusals if refusal.user == call.owner_filter],
+        )
+    additions = {
+        "gateway": call.gateway.options.node_name,
+        "urls": call.gateway.options.urls,
+        "replicas": replicas,
+        "services": services,
+        "latency_buckets_ms": LATENCY_BUCKETS_MS,
+    }
+    return build_json_response(msgspec.structs.asdict(status) | additions)
+
+
+async def get_testbed(call: Call) -> web.Response:
+    return build_json_response(call.gateway.backend.layout.testbed)
+
+
+async def get_configuration(call: Call) -> web.Response:
+    layout = call.gateway.backend.layout
+    return build_json_response({"version": _read_version(), "testbed": layout.testbed, "settings": layout.settings})
+
+
+@functools.cache
+def _read_version() -> str:
+    return importlib.metadata.version("qlease")
+
+
+async def get_metrics(call: Call) -> web.Response:
+    health = call.gateway.health
+    status, replicas, services, steps = await asyncio.gather(
+        _find_value(health.cluster_status),
+        health.replicas.get_value(),
+        call.gateway.nodes.services.get_value(),
+        _find_value(call.gateway.steps.recent_steps),
+    )
+    await call.gateway.turns.wait_for_turn(call.user)
+    body = call.gateway.metrics.format_metrics(status, replicas, services, steps or {})
+    return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
+
+
+async def get_steps(call: Call) -> web.Response:
+    call.require_admin()
+    window_s = decode_query(call.request.query, StepsQuery).window_s
+    return build_json_response(await call.gateway.steps.fetch_steps(window_s))
+
+
+async def _find_value(fetch: SharedFetch[T]) -> T | None:
+    try:
+        return await asyncio.wait_for(fetch.get_value(), SCRAPE_TIMEOUT_S)
+    except (TimeoutError, UnavailableError):
+        return None
+
+
+async def set_drained(call: Call) -> web.Response:
+    call.require_admin()
+    body = await call.read_json(DrainRequest)
+    if (body.processor is None) == (body.link is None):
+        raise InvalidInputError("the request body needs exactly one of `processor` and `link`")
+    request_id = derive_request_id(call.request, choose_secret_key(call.request), body)
+    request = SetDrained(body.drained, body.processor, body.link, None, call.identity.token_hash, request_id=request_id)
+    await call.gateway.backend.call_catalog(request, NoneType)
+    call.gateway.health.cluster_status.invalidate()
+    return build_json_response(body)
+
+
+async def set_retention(call: Call) -> web.Response:
+    call.require_admin()
+    body = await call.read_json(RetentionRequest)
+    backend, request_id = call.gateway.backend, derive_request_id(call.request, choose_secret_key(call.request), body)
+    request = SetRetentionPeriod(body.retention_s, None, call.identity.token_hash, request_id=request_id)
+    await backend.call_catalog(request, NoneType)
+    deadline = time.monotonic() + call.gateway.limits.backend_timeout_s
+    version = (retention := await backend.call_catalog(GetRetention(), Retention)).version
+    while retention.confirmed_version < version:
+        if time.monotonic() >= deadline:
+            raise UnavailableError("the retention period is stored, but a shard keeps its earlier one until it answers")
+        await asyncio.sleep(RETENTION_POLL_INTERVAL_S)
+        retention = await backend.call_catalog(GetRetention(), Retention)
+    # No gateway reports an earlier status after the response.
+    await asyncio.sleep(MAX_STATUS_AGE_S)
+    return build_json_response(body)
+
+
+async def get_retention(call: Call) -> web.Response:
+    retention = await call.gateway.backend.call_catalog(GetRetention(), Retention)
+    return build_json_response({"retention_s": retention.shortest_s, "requested_retention_s": retention.period_s})
+
+
+ROUTES: list[Route] = [
+    ("GET", "/v1/cluster", get_cluster),
+    ("GET", "/v1/cluster/steps", get_steps),
+    ("GET", "/v1/testbed", get_testbed),
+    ("GET", "/v1/configuration", get_configuration),
+    ("GET", "/metrics", get_metrics),
+    ("POST", "/v1/drain", set_drained),
+    ("GET", "/v1/retention", get_retention),
+    ("PUT", "/v1/retention", set_retention),
+]

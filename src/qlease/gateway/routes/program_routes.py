@@ -1,0 +1,100 @@
+"""Handlers that submit, estimate, read, list, cancel and delete programs."""
+
+import time
+from typing import Annotated
+
+import msgspec
+from aiohttp import web
+from msgspec import Meta
+
+from qlease.gateway.context import WAIT_SLICE_MS, Call, Route
+from qlease.gateway.middleware.bodies import decode_query
+from qlease.gateway.middleware.responses import build_json_response
+from qlease.gateway.routes.downloads import send_program
+from qlease.gateway.submission.refusals import convert_refusal
+from qlease.model.program import FINAL_STATES, ProgramStatus
+from qlease.protocol.ledger_api import CancelProgram, DeleteProgram, GetProgram
+
+# A listing encodes and frees this many programs in one turn of the event loop.
+PROGRAMS_PER_TURN = 500
+
+
+class ProgramQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    wait_s: Annotated[float, Meta(ge=0)] = 0.0
+
+
+class ListQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    limit: Annotated[int, Meta(ge=1, le=10_000)] = 100
+    before: Annotated[float, Meta(ge=0, le=1e10)] | None = None
+    unfinished: bool = False
+
+
+async def submit_program(call: Call) -> web.StreamResponse:
+    status = await call.gateway.submitter.submit_program(await call.read_submission())
+    with call.report_acceptance(f"program {status.id}"):
+        return await send_program(call, status, 201)
+
+
+async def estimate_program(call: Call) -> web.Response:
+    body = await call.read_submission_body()
+    estimate = await call.gateway.submitter.estimate_program(call.user, body)
+    await call.revalidate()
+    return build_json_response(estimate)
+
+
+async def get_program(call: Call) -> web.StreamResponse:
+    """Return the program, after waiting up to `wait_s` for a final state."""
+    wait_s = min(decode_query(call.request.query, ProgramQuery).wait_s, call.gateway.limits.max_wait_s)
+    if not wait_s:
+        return await send_program(call, await fetch_program(call))
+    deadline = time.monotonic() + wait_s
+    with call.gateway.streams.hold(call.user.name):
+        while True:
+            remaining_ms = max(0, round((deadline - time.monotonic()) * 1000))
+            status = await fetch_program(call, min(remaining_ms, WAIT_SLICE_MS))
+            await call.revalidate()
+            if status.state in FINAL_STATES or remaining_ms <= WAIT_SLICE_MS:
+                break
+    return await send_program(call, status)
+
+
+async def fetch_program(call: Call, wait_ms: int = 0) -> ProgramStatus:
+    """Return the program that the request's path names."""
+    request = GetProgram(call.get_program_id(), call.owner_filter, wait_ms)
+    return await call.gateway.backend.call_shard(request.program_id, request, ProgramStatus)
+
+
+async def list_programs(call: Call) -> web.Response:
+    query = decode_query(call.request.query, ListQuery)
+    programs = await call.gateway.backend.list_programs(call.owner_filter, query.limit, query.before, query.unfinished)
+    encoded = []
+    while programs:
+        await call.gateway.turns.wait_for_turn(call.user)
+        encoded.append(msgspec.json.encode(programs[:PROGRAMS_PER_TURN])[1:-1])
+        del programs[:PROGRAMS_PER_TURN]
+    return web.Response(body=b'{"programs":[%b]}' % b",".join(encoded), content_type="application/json")
+
+
+async def cancel_program(call: Call) -> web.StreamResponse:
+    await call.verify_identity()
+    request = CancelProgram(call.get_program_id(), call.owner_filter, call.identity.caller)
+    with convert_refusal("the program may be cancelled: "):
+        status = await call.gateway.backend.cancel_program(request)
+        return await send_program(call, status)
+
+
+async def delete_program(call: Call) -> web.Response:
+    await call.verify_identity()
+    request = DeleteProgram(call.get_program_id(), call.owner_filter, call.identity.caller)
+    await call.gateway.backend.delete_program(request)
+    return web.Response(status=204)
+
+
+ROUTES: list[Route] = [
+    ("POST", "/v1/programs", submit_program),
+    ("GET", "/v1/programs", list_programs),
+    ("GET", "/v1/programs/{program_id}", get_program),
+    ("DELETE", "/v1/programs/{program_id}", delete_program),
+    ("POST", "/v1/programs/{program_id}/cancel", cancel_program),
+    ("POST", "/v1/estimates", estimate_program),
+]

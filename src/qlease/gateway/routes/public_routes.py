@@ -1,0 +1,63 @@
+"""Handlers that need no token: liveness, readiness, node health and the dashboard's static files."""
+
+from importlib import resources
+from pathlib import PurePath
+
+from aiohttp import web
+
+from qlease.gateway.context import Gateway
+from qlease.gateway.middleware.responses import build_json_response
+from qlease.model.errors import NotFoundError, UnavailableError
+
+CONTENT_TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript", ".svg": "image/svg+xml"}
+
+
+class PublicRoutes:
+    """The static files are read once, so no request path ever reaches the file system."""
+
+    def __init__(self, gateway: Gateway) -> None:
+        self._gateway = gateway
+        self._files = {
+            file.name: (file.read_bytes(), CONTENT_TYPES[suffix])
+            for file in (resources.files("qlease.gateway") / "static").iterdir()
+            if (suffix := PurePath(file.name).suffix) in CONTENT_TYPES
+        }
+
+    def list_routes(self) -> list[web.RouteDef]:
+        return [
+            web.get("/healthz", self.get_liveness),
+            web.get("/readyz", self.get_readiness),
+            web.get("/statusz", self.get_node_health),
+            web.get("/", self.get_static_file),
+            web.get("/static/{name}", self.get_static_file),
+        ]
+
+    async def get_liveness(self, request: web.Request) -> web.Response:
+        return build_json_response({"status": "ok", "gateway": self._gateway.options.node_name})
+
+    async def get_readiness(self, request: web.Request) -> web.Response:
+        if not self._gateway.has_compilers:
+            raise UnavailableError("the compiler processes are starting")
+        if groups := await self._gateway.health.list_leaderless_groups():
+            outage = await self._gateway.health.describe_outage(next(iter(groups.values())))
+            raise UnavailableError(f"no leader is reachable for {', '.join(groups)}{outage}")
+        return await self.get_liveness(request)
+
+    async def get_node_health(self, request: web.Request) -> web.Response:
+        """A token cannot be checked without the catalog, and this must describe the catalog's outage too."""
+        health, options = self._gateway.health, self._gateway.options
+        nodes = await self._gateway.nodes.list_nodes()
+        outages = [
+            {"group": group, "message": (await health.describe_outage(members)).removeprefix(": ")}
+            for group, members in (await health.list_leaderless_groups()).items()
+        ]
+        return build_json_response(
+            {"gateway": options.node_name, "urls": options.urls, "nodes": nodes, "outages": outages}
+        )
+
+    async def get_static_file(self, request: web.Request) -> web.Response:
+        name = request.match_info.get("name", "index.html")
+        if name not in self._files:
+            raise NotFoundError(f"static file {name!r} does not exist")
+        body, content_type = self._files[name]
+        return web.Response(body=body, content_type=content_type, charset="utf-8")

@@ -1,0 +1,145 @@
+"""Handlers that stream a program's results and pairs as NDJSON, and its stored outputs."""
+
+import asyncio
+import time
+from collections.abc import Callable, Iterator
+from functools import partial
+from typing import Annotated, TypeVar
+
+import msgspec
+from aiohttp import web
+from msgspec import Meta
+
+from qlease.gateway.context import WAIT_SLICE_MS, Call, Route
+from qlease.gateway.middleware.bodies import decode_query
+from qlease.gateway.routes.downloads import Chunk, Chunks, read_output, send_chunks
+from qlease.gateway.routes.program_routes import fetch_program
+from qlease.ledger.archive.pages import (
+    PAGE_ROW_COUNT,
+    PairPage,
+    ResultPage,
+    format_pairs,
+    format_results,
+    split_results,
+)
+from qlease.ledger.archive.pair_lookup import list_revocations
+from qlease.model.errors import NotFoundError, UnavailableError
+from qlease.protocol.ledger_api import ReadPairs, ReadResults
+
+# The least time between the reads of a stream that has caught up. Without it every commit would cost a read per stream.
+FOLLOW_INTERVAL_S = 0.05
+
+Start = Annotated[int, Meta(ge=0, lt=2**62)]
+PageType = TypeVar("PageType", ResultPage, PairPage)
+
+
+class ResultsQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    start: Start = 0
+    follow: bool = False
+
+
+class PairsQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    start: Start = 0
+    revocations: bool = False
+
+
+async def stream_results(call: Call) -> web.StreamResponse:
+    query = decode_query(call.request.query, ResultsQuery)
+    read_pages = _follow_results if query.follow else _read_acknowledged_results
+    return await _send_lines(call, read_pages(call, query.start))
+
+
+async def stream_pairs(call: Call) -> web.StreamResponse:
+    return await _send_lines(call, _read_pairs(call, decode_query(call.request.query, PairsQuery)))
+
+
+async def stream_output(call: Call) -> web.StreamResponse:
+    name, status = call.request.match_info["name"], await fetch_program(call)
+    if status.outputs is None or name not in status.outputs:
+        raise NotFoundError(f"program {status.id} has no output named {name[:64]!r}")
+    if not status.outputs[name]:
+        return web.Response(content_type="application/octet-stream")
+    response = web.StreamResponse(headers={"Content-Type": "application/octet-stream"})
+    response.content_length = status.outputs[name]
+    return await send_chunks(call, read_output(call, status.id, name), response)
+
+
+async def _read_acknowledged_results(call: Call, start: int) -> Chunks:
+    """Yield at least the results that were acknowledged when the request arrived."""
+    page = await _fetch_results(call, start)
+    end = 0 if page.is_last else (await fetch_program(call)).acknowledged_operation_count
+    while True:
+        for chunk in _split_results(page, start):
+            yield chunk
+        if page.is_last or (start := page.next_start) >= end:
+            return
+        page = await _fetch_results(call, start, is_continuation=True)
+
+
+async def _follow_results(call: Call, start: int) -> Chunks:
+    """Yield results until the last one, and outlast a shard that has no leader for up to `follow_timeout_s`."""
+    page = await _fetch_results(call, start)
+    for chunk in _split_results(page, start):
+        yield chunk
+    while not page.is_last:
+        start, requested_at = page.next_start, time.monotonic()
+        page = await _wait_for_results(call, start)
+        for chunk in _split_results(page, start):
+            yield chunk
+        if not page.is_last and page.next_start - start < PAGE_ROW_COUNT // 2:
+            await asyncio.sleep(requested_at + FOLLOW_INTERVAL_S - time.monotonic())
+
+
+async def _wait_for_results(call: Call, start: int) -> ResultPage:
+    deadline = time.monotonic() + call.gateway.limits.follow_timeout_s
+    while True:
+        try:
+            return await _fetch_results(call, start, WAIT_SLICE_MS, is_continuation=True)
+        except UnavailableError:
+            if time.monotonic() >= deadline:
+                raise
+        await asyncio.sleep(FOLLOW_INTERVAL_S)
+        await call.revalidate()
+
+
+async def _fetch_results(call: Call, start: int, wait_ms: int = 0, is_continuation: bool = False) -> ResultPage:
+    request = ReadResults(call.get_program_id(), call.owner_filter, start, wait_ms, is_continuation)
+    return await call.gateway.backend.call_shard(request.program_id, request, ResultPage)
+
+
+async def _read_pairs(call: Call, query: PairsQuery) -> Chunks:
+    start = query.start
+    while True:
+        request = ReadPairs(call.get_program_id(), call.owner_filter, start)
+        page = await call.gateway.backend.call_shard(request.program_id, request, PairPage)
+        yield _build_chunk(page, format_pairs)
+        if page.is_last:
+            if query.revocations:
+                yield _build_revocation_chunk(page)
+            return
+        start = page.next_start
+
+
+def _build_revocation_chunk(last_page: PairPage) -> Chunk:
+    lines = msgspec.json.Encoder().encode_lines(list_revocations(last_page))
+    return Chunk(lines, lambda: lines)
+
+
+def _split_results(page: ResultPage, start: int) -> Iterator[Chunk]:
+    for part in split_results(page, start):
+        yield _build_chunk(part, format_results)
+
+
+def _build_chunk(page: PageType, format_page: Callable[[PageType], bytes]) -> Chunk:
+    return Chunk(msgspec.msgpack.encode(page), partial(format_page, page))
+
+
+async def _send_lines(call: Call, chunks: Chunks) -> web.StreamResponse:
+    return await send_chunks(call, chunks, web.StreamResponse(headers={"Content-Type": "application/x-ndjson"}))
+
+
+ROUTES: list[Route] = [
+    ("GET", "/v1/programs/{program_id}/results", stream_results),
+    ("GET", "/v1/programs/{program_id}/pairs", stream_pairs),
+    ("GET", "/v1/programs/{program_id}/outputs/{name}", stream_output),
+]

@@ -1,0 +1,388 @@
+"""The path of a submission: deduplication, admission check, compilation, admission and replication.
+
+Several requests with one idempotency key can be under way on different gateways. Before one of them is refused, the
+program's shard commits the refusal. It then creates the program only for a request that was sent after that.
+"""
+
+import asyncio
+import contextlib
+import secrets
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from functools import partial
+from types import NoneType
+from typing import NamedTuple, TypeVar
+
+import msgspec
+
+from qlease.compiler.payload import CompileResponse, decode_compile_response, encode_compile_request
+from qlease.gateway.backend import Backend, mark_exception_retrieved
+from qlease.gateway.middleware.authentication import Authenticator, Identity
+from qlease.gateway.monitoring.health import HealthMonitor
+from qlease.gateway.options import MIB
+from qlease.gateway.submission.compile_queue import CompileQueue
+from qlease.gateway.submission.digests import MAX_INLINE_BYTES, BodyDigests, Digester
+from qlease.gateway.submission.refusals import ConnectionHistory, convert_refusal, offer_retry_key
+from qlease.ledger.blob_client import upload_program
+from qlease.model.errors import (
+    AuthenticationError,
+    ConflictError,
+    LimitExceededError,
+    NotFoundError,
+    OverloadedError,
+    ProgramRefusedError,
+    QleaseError,
+    StaleCredentialsError,
+    UnavailableError,
+)
+from qlease.model.program import Demand, ProgramStatus, derive_program_id
+from qlease.protocol.blobs import PackedBlob
+from qlease.protocol.catalog_api import (
+    ADMISSION_LAPSE_S,
+    AdmitBatch,
+    AdmitProgram,
+    BatchMember,
+    CheckAdmission,
+    Estimate,
+    EstimateProgram,
+    GetMemoryLimit,
+    RenewAdmissions,
+    User,
+)
+from qlease.protocol.ledger_api import (
+    REFUSAL_LIFETIME_S,
+    CreateProgram,
+    GetProgram,
+    GetRefusal,
+    PlaceProgram,
+    RefuseProgram,
+    StoredRefusal,
+)
+from qlease.protocol.program_codec import decode_summary
+
+T = TypeVar("T")
+
+# For this long after a refusal for overload, admission is checked before each compilation. At other times the check
+# would only load the catalog.
+PRECHECK_DURATION_S = 5.0
+# During a longer wait for a compiler the cluster may have filled up, or the client may have succeeded on another
+# gateway. Both are checked again, because needless compilation would lengthen the queue further.
+RECHECK_AFTER_S = 0.5
+# A smaller body compiles faster than a shard answers a lookup, so no compiler is kept idle for that lookup.
+LARGE_BODY_BYTES = MIB // 2
+SMALL_BODY_BYTES = 8192
+MAX_KEY_ATTEMPT_COUNT = 32
+# An older request could outlive the shard's record of a refusal.
+MAX_REQUEST_AGE_S = 0.9 * REFUSAL_LIFETIME_S
+# A sixth of the time after which the catalog lets an admission lapse.
+RENEWAL_INTERVAL_S = 0.5
+
+
+class Admission(NamedTuple):
+    """The catalog's answer to `request`, which was sent at `requested_at` in monotonic time."""
+
+    request: AdmitProgram | AdmitBatch
+    requested_at: float
+    placement: PlaceProgram | None
+
+
+class SubmissionRequest(NamedTuple):
+    """`arrived_at` is a lower bound of when the client sent it, in monotonic time.
+
+    `is_first` declares that no earlier request with `idempotency_key` can have been accepted.
+    """
+
+    identity: Identity
+    body: bytes
+    idempotency_key: str | None
+    is_first: bool
+    arrived_at: float
+    connection: ConnectionHistory | None = None
+
+    @property
+    def may_be_retry(self) -> bool:
+        return self.idempotency_key is not None and not self.is_first
+
+
+class SubmissionAttempt(NamedTuple):
+    """One program of a request. `seen_refusal_us` is as in `CreateProgram`."""
+
+    request: SubmissionRequest
+    program_id: str
+    digest: bytes
+    seen_refusal_us: int = 0
+
+
+class _PendingSubmission(NamedTuple):
+    digest: bytes
+    task: asyncio.Task[ProgramStatus]
+
+
+class Submitter:
+    """Submits and estimates programs. `run_compiler` runs `compile_payload` in another process."""
+
+    def __init__(
+        self,
+        backend: Backend,
+        authenticator: Authenticator,
+        health: HealthMonitor,
+        queue: CompileQueue,
+        run_compiler: Callable[[bytes], Awaitable[bytes]],
+        read_clock: Callable[[], float] = time.monotonic,
+    ):
+        self.digester = Digester()
+        self._backend = backend
+        self._authenticator = authenticator
+        self._health = health
+        self._queue = queue
+        self._run_compiler = run_compiler
+        self._read_clock = read_clock
+        self._pending: dict[str, _PendingSubmission] = {}
+        self._refused_at = float("-inf")
+
+    async def submit_program(self, request: SubmissionRequest) -> ProgramStatus:
+        """Return the program once it is replicated."""
+        digests = await self.digester.compute_digests(request.identity.user.name, request.body)
+        key = await self._choose_key(request)
+        with offer_retry_key(key):
+            attempt = await self.create_attempt(request, key, digests)
+            return await self.run_attempt(attempt, self._share_acceptance)
+
+    async def create_attempt(self, request: SubmissionRequest, key: str, digests: BodyDigests) -> SubmissionAttempt:
+        """Use the canonical digest, unless an earlier release has stored the program of `key` with the other."""
+        attempt = SubmissionAttempt(request, derive_program_id(request.identity.user.name, key), digests.as_ordered)
+        if request.may_be_retry and digests.as_ordered != digests.canonical:
+            with contextlib.suppress(ConflictError):
+                if await self.find_program(attempt):
+                    return attempt
+        return attempt._replace(digest=digests.canonical)
+
+    async def run_attempt(
+        self, attempt: SubmissionAttempt, accept: Callable[[SubmissionAttempt], Awaitable[T]]
+    ) -> T | ProgramStatus:
+        """Return the result of `accept`, or the program that another request with the same key has created."""
+        try:
+            status = None
+            if attempt.request.may_be_retry:
+                status, attempt = await asyncio.gather(self.find_program(attempt), self._acknowledge_refusal(attempt))
+            return status or await accept(attempt)
+        # A compilation can exceed its time limit on this gateway and succeed on another.
+        except (ProgramRefusedError, LimitExceededError) as error:
+            if isinstance(error, OverloadedError):
+                self._refused_at = self._read_clock()
+            if status := await self._commit_refusal(attempt):
+                return status
+            raise
+
+    async def estimate_program(self, user: User, body: bytes) -> dict[str, object]:
+        """Return what the program would use under the present load, without admitting it."""
+        async with self._queue.hold_slot(user, len(body)):
+            compiled = await self._compile_body(body)
+        estimate = await self._estimate_demand(user, compiled.demand)
+        program = decode_summary(compiled.program)
+        as_written = None
+        if program.source_demand is not None:
+            with contextlib.suppress(ProgramRefusedError):
+                as_written = await self._estimate_demand(user, program.source_demand)
+        return estimate | {
+            "shots": program.shots,
+            "sampling_note": program.sampling_note,
+            "partition": program.parts[: sum((program.source_demand or program.demand).qubit_counts)],
+            "as_written": as_written,
+        }
+
+    async def _estimate_demand(self, user: User, demand: Demand) -> dict[str, object]:
+        estimate = await self._backend.call_catalog(EstimateProgram(demand, user.name), Estimate)
+        return msgspec.structs.asdict(estimate) | {"operation_count": demand.operation_count}
+
+    async def compile_batch(
+        self, request: SubmissionRequest, max_program_count: int, is_accepted: bool = False
+    ) -> list[CompileResponse]:
+        """With `is_accepted`, the whole batch has passed the memory limit, and admission checks only what it lacks."""
+        user, body = request.identity.user, request.body
+        await self._backend.call_catalog(CheckAdmission(user.name), NoneType)
+        max_memory_bytes = None if is_accepted else await self._backend.call_catalog(GetMemoryLimit(), int | None)
+        async with self._queue.hold_slot(user, len(body)):
+            payload = await self._encode_request(body, max_program_count, max_memory_bytes)
+            return msgspec.msgpack.decode(await self._run_compiler(payload), type=list[CompileResponse])
+
+    async def _encode_request(
+        self, body: bytes, max_program_count: int | None = None, max_memory_bytes: int | None = None
+    ) -> bytes:
+        layout = self._backend.layout
+        encode = partial(
+            encode_compile_request,
+            body,
+            layout.testbed,
+            max_program_count,
+            layout.settings.correction_mode,
+            max_memory_bytes,
+        )
+        return await asyncio.to_thread(encode) if len(body) > MAX_INLINE_BYTES else encode()
+
+    async def find_program(self, attempt: SubmissionAttempt) -> ProgramStatus | None:
+        """Return the program that another request with the same key has created."""
+        if attempt.request.idempotency_key is None:
+            return None
+        request = GetProgram(attempt.program_id, attempt.request.identity.user.name, digest=attempt.digest)
+        try:
+            return await self._backend.call_shard(attempt.program_id, request, ProgramStatus)
+        except NotFoundError:
+            return None
+
+    async def _fetch_refusal(self, program_id: str) -> StoredRefusal | None:
+        refusal: StoredRefusal | None = await self._backend.call_shard(
+            program_id, GetRefusal(program_id), StoredRefusal | None
+        )
+        return refusal
+
+    async def _acknowledge_refusal(self, attempt: SubmissionAttempt) -> SubmissionAttempt:
+        """Return `attempt` with its key's last refusal, unless the request may be older than that refusal."""
+        request = attempt.request
+        if (refusal := await self._fetch_refusal(attempt.program_id)) is None:
+            return attempt
+        is_told = request.connection is not None and request.connection.refusal == (attempt.program_id, refusal.time_us)
+        is_later = is_told or refusal.age_s >= self._read_clock() - request.arrived_at
+        return attempt._replace(seen_refusal_us=refusal.time_us) if is_later else attempt
+
+    async def _commit_refusal(self, attempt: SubmissionAttempt) -> ProgramStatus | None:
+        """Keep every earlier request with the same key from creating the program, or return it if one has."""
+        request, program_id = attempt.request, attempt.program_id
+        if not request.may_be_retry:
+            return None
+        command = RefuseProgram(program_id, attempt.digest, request.identity.user.name)
+        with convert_refusal():
+            status: ProgramStatus | None = await self._backend.call_shard(program_id, command, ProgramStatus | None)
+            if status is None and request.connection is not None and (refusal := await self._fetch_refusal(program_id)):
+                request.connection.refusal = (program_id, refusal.time_us)
+        return status
+
+    async def admit_batch(
+        self, attempts: Sequence[SubmissionAttempt], compiled: Sequence[CompileResponse]
+    ) -> Admission:
+        """Get admissions for all programs or for none. They lapse unless `create_program` follows."""
+        identity, demands = attempts[0].request.identity, list(dict.fromkeys(item.demand for item in compiled))
+        members = [
+            BatchMember(attempt.program_id, demands.index(item.demand), item.memory_bytes)
+            for attempt, item in zip(attempts, compiled, strict=True)
+        ]
+        return await self._request_admission(AdmitBatch(members, identity.user.name, demands, identity.token_hash))
+
+    @contextlib.asynccontextmanager
+    async def hold_admissions(self, attempts: Sequence[SubmissionAttempt]) -> AsyncIterator[None]:
+        """Keep the admissions of `attempts` from lapsing during the block."""
+
+        async def renew_admissions() -> None:
+            while True:
+                await asyncio.sleep(RENEWAL_INTERVAL_S)
+                with contextlib.suppress(QleaseError):
+                    await self._backend.call_catalog(RenewAdmissions([item.program_id for item in attempts]), NoneType)
+
+        task = asyncio.create_task(renew_admissions())
+        try:
+            yield
+        finally:
+            task.cancel()
+
+    async def create_program(
+        self, attempt: SubmissionAttempt, program: PackedBlob, admission: Admission | None = None
+    ) -> ProgramStatus:
+        """Store an admitted program in its shard. The first of a submission needs its `admission` to hold."""
+        identity, replicas = attempt.request.identity, self._backend.get_replicas(attempt.program_id)
+        program = await upload_program(self._backend, replicas, attempt.program_id, identity.user.name, program)
+        lapse_s = ADMISSION_LAPSE_S * max(self._backend.layout.testbed.time_scale, 1.0)
+        if admission is not None and self._read_clock() - admission.requested_at > lapse_s:
+            # If this gateway was paused or cut off, the catalog has given the room to another program.
+            admission = await self._request_admission(admission.request)
+        placement = admission.placement if admission else None
+        try:
+            return await self._send_creation(attempt, identity, program, placement)
+        except StaleCredentialsError:
+            identity = await self._authenticator.verify_token(identity.token_hash)
+            return await self._send_creation(attempt, identity, program, placement)
+
+    async def _choose_key(self, request: SubmissionRequest) -> str:
+        """Return a key whose shard is reachable and, unless it may be a retry, not congested."""
+        for _ in range(1 if request.idempotency_key else MAX_KEY_ATTEMPT_COUNT):
+            key = request.idempotency_key or secrets.token_hex(16)
+            shard = self._backend.layout.get_shard(derive_program_id(request.identity.user.name, key))
+            if not await self._health.is_shard_unreachable(shard, include_congested=not request.may_be_retry):
+                return key
+        outage = await self._health.describe_outage(self._backend.shard_replicas[shard]) if request.may_be_retry else ""
+        # A refusal promises that nothing was accepted, which only the shard knows about an earlier request.
+        error_type = UnavailableError if request.may_be_retry else OverloadedError
+        raise error_type(
+            f"shard: ledger shard {shard}, which stores the program of this Idempotency-Key, is unreachable or "
+            f"congested; another key may select another shard{outage}",
+            1.0,
+            "shard",
+        )
+
+    async def _share_acceptance(self, attempt: SubmissionAttempt) -> ProgramStatus:
+        """Concurrent requests with one key share one compilation. Each decides by itself what a refusal means."""
+        program_id = attempt.program_id
+
+        async def accept_program() -> ProgramStatus:
+            try:
+                return await self._accept_program(attempt)
+            finally:
+                del self._pending[program_id]
+
+        while pending := self._pending.get(program_id):
+            if pending.digest != attempt.digest:
+                raise ConflictError("the Idempotency-Key is in use for a submission with another body")
+            # That error concerns the token of the other request, which this one may have replaced.
+            with contextlib.suppress(AuthenticationError):
+                return await asyncio.shield(pending.task)
+        self._pending[program_id] = pending = _PendingSubmission(attempt.digest, asyncio.create_task(accept_program()))
+        pending.task.add_done_callback(mark_exception_retrieved)
+        return await asyncio.shield(pending.task)
+
+    async def _accept_program(self, attempt: SubmissionAttempt) -> ProgramStatus:
+        user, body = attempt.request.identity.user, attempt.request.body
+        is_large = len(body) > LARGE_BODY_BYTES
+        precheck = CheckAdmission(user.name, len(body) <= SMALL_BODY_BYTES)
+        if is_large or self._read_clock() - self._refused_at < PRECHECK_DURATION_S:
+            await self._backend.call_catalog(precheck, NoneType)
+        queued_at = self._read_clock()
+        async with self._queue.hold_slot(user, len(body)):
+            has_waited = self._read_clock() - queued_at > RECHECK_AFTER_S
+            if has_waited:
+                await self._backend.call_catalog(precheck, NoneType)
+                if is_large and (status := await self.find_program(attempt)):
+                    return status
+            compiled = await self._compile_body(body)
+        if has_waited and not is_large and (status := await self.find_program(attempt)):
+            return status
+        token_hash = attempt.request.identity.token_hash
+        request = AdmitProgram(attempt.program_id, user.name, compiled.demand, token_hash, compiled.memory_bytes)
+        admission = await self._request_admission(request)
+        async with self.hold_admissions([attempt]):
+            return await self.create_program(attempt, compiled.program, admission)
+
+    async def _request_admission(self, request: AdmitProgram | AdmitBatch) -> Admission:
+        requested_at = self._read_clock()
+        return Admission(request, requested_at, await self._backend.call_catalog(request, PlaceProgram | None))
+
+    async def _send_creation(
+        self, attempt: SubmissionAttempt, identity: Identity, program: PackedBlob, placement: PlaceProgram | None
+    ) -> ProgramStatus:
+        if (age_s := self._read_clock() - attempt.request.arrived_at) > MAX_REQUEST_AGE_S:
+            raise UnavailableError(f"the request may have waited for {age_s:.0f} s in this gateway")
+        request = CreateProgram(
+            attempt.program_id,
+            identity.user.name,
+            attempt.digest,
+            program,
+            placement,
+            identity.caller,
+            attempt.seen_refusal_us,
+            identity.user.weight,
+        )
+        # A refusal may answer a retransmission whose first copy committed.
+        with convert_refusal():
+            return await self._backend.call_shard(request.program_id, request, ProgramStatus)
+
+    async def _compile_body(self, body: bytes) -> CompileResponse:
+        payload = await self._encode_request(body)
+        return decode_compile_response(await self._run_compiler(payload))

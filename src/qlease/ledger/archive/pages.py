@@ -1,0 +1,371 @@
+"""Self-contained runs of results and pairs, as they are stored and sent, and their public NDJSON form."""
+
+from collections.abc import Iterable, Iterator
+from itertools import islice, pairwise, repeat
+from typing import Any, Literal, NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from qlease.ledger.archive.condition_bits import ConditionBits, count_condition_bits, unpack_condition_bits
+from qlease.ledger.archive.declared_times import compute_epoch_offsets
+from qlease.ledger.tables import Mask, Table, compute_by_products, pack_columns, pack_empty_table, unpack_columns
+from qlease.model.circuit import GATE_NAMES
+from qlease.model.fidelity import compute_stored_fidelity, convert_to_werner
+from qlease.model.program import CompiledProgram
+from qlease.model.results import OperationResult, PairRecord, SamplingJob
+from qlease.protocol.reports import ATTEMPT_BITS, Outcome, format_pair_id
+
+# A page is stored once it has this many rows. That bounds the time for which formatting one blocks a gateway.
+PAGE_ROW_COUNT = 4096
+# Each line repeats the bits of its condition. Formatting this many takes about as long as a page without conditions.
+_MAX_SLICE_CONDITION_BITS = 1 << 17
+
+_encoder = msgspec.json.Encoder()
+
+_STATES: dict[int, Literal["live", "consumed", "expired"]] = {
+    Outcome.LIVE: "live",
+    Outcome.CONSUMED: "consumed",
+    Outcome.TIMEOUT: "expired",
+    Outcome.TOO_OLD: "expired",
+}
+# The fields of an `OperationResult` from `pairs` to `measured_at`.
+_REMOTE_FIELD_COUNT = 9
+_BIT_PAIRS = [(value & 1, value >> 1) for value in range(4)]
+_REASONS = {outcome.value: outcome.name.lower() for outcome in Outcome if outcome > Outcome.CONSUMED}
+
+
+class Page(msgspec.Struct, kw_only=True):
+    """Rows `first` to `next_start`, of which the reader wants those from `start`. Times are Unix microseconds.
+
+    `links` maps each link that the rows name to its ends and initial fidelity. The defaults give an empty page.
+    """
+
+    program_id: str
+    operation_count: int = 1
+    links: dict[int, tuple[int, int, float]] = {}
+    first: int
+    start: int
+    next_start: int
+    is_last: bool = False
+
+
+class ResultPage(Page, kw_only=True):
+    """Results of one epoch. The tables are packed; `remotes` and `hops` have the rows that `tables` describes.
+
+    The columns of `results` are number, finish time, gate, first and second qubit, classical bit, condition, the
+    nanoseconds from the executed time to the finish time, frame, and in a rewritten circuit the source operation.
+    Before `format_version` 3 they end with the condition, and storage times are in microseconds.
+    `declared_times` has a `DECLARED_TIMES_ROW` for each result. It is empty without relaxation, and before 0.6.0.
+    So is `end_times`, which has an `END_TIMES_ROW` for each remote result.
+    """
+
+    format_version: int = 2
+    epoch: int = 0
+    coherence_ns: int = 1
+    qubit_processors: list[int] = []
+    condition_clbits: dict[int, ConditionBits] = {}
+    results: bytes = pack_empty_table(7)
+    remotes: bytes = pack_empty_table(7)
+    hops: bytes = pack_empty_table(3)
+    declared_times: bytes = b""
+    end_times: bytes = b""
+
+
+class EpochLease(msgspec.Struct, array_like=True):
+    """The leases of an epoch reach into `execution_count` executions. `revoked_us` is their revocation's commit."""
+
+    epoch: int
+    operation_count: int
+    execution_count: int
+    revoked_us: int | None
+
+
+class PairPage(Page, kw_only=True):
+    """`pairs` is a packed table. On the last page, the live pairs follow row `next_start`, and `leases` is set."""
+
+    lifetime_us: int = 0
+    leases: list[EpochLease] = []
+    pairs: bytes = pack_empty_table(8)
+
+
+class ResultSummary(NamedTuple):
+    """Columns for a `SamplingJob`. The first six have a row for every result, and the others for each remote one.
+
+    `log_times_ns` has the executed times in log time. The other times are declared ones, if the page has those.
+    `end_leads_ns` says how long before the executed time each end measured, and is 0 where that is unknown.
+    """
+
+    numbers: Table
+    epochs: Table
+    log_times_ns: Table
+    executed_times_ns: Table
+    frames: Table
+    processors: NDArray[np.int32]
+    remote_numbers: Table
+    corrections: Table
+    residuals: Table
+    fidelities: NDArray[np.float64]
+    ready_times_ns: Table
+    end_leads_ns: Table
+
+
+def compute_fidelities(
+    remotes: Table, hops: Table, links: dict[int, tuple[int, int, float]], coherence_ns: int
+) -> NDArray[np.float64]:
+    """Return the fidelity of the pair that each remote operation consumed."""
+    initial_fidelities = np.zeros(max(links, default=0) + 1)
+    initial_fidelities[list(links)] = [fidelity for _, _, fidelity in links.values()]
+    werner_parameters = np.multiply.reduceat(convert_to_werner(initial_fidelities)[hops[0]], _find_hop_starts(remotes))
+    return np.asarray(compute_stored_fidelity(werner_parameters, remotes[3], coherence_ns))
+
+
+def summarize_results(page: ResultPage) -> ResultSummary:
+    results, remotes, hops, is_remote = _unpack_tables(page)
+    log_times_ns = _compute_executed_times(results)
+    executed_times_ns, ready_times_ns = log_times_ns, 1000 * remotes[5]
+    if page.declared_times:
+        declared_times = unpack_columns(page.declared_times)
+        executed_times_ns, ready_times_ns = declared_times[0], declared_times[1, is_remote]
+    end_leads_ns = np.zeros((remotes.shape[1], 2), np.int64)
+    if page.end_times:
+        end_leads_ns = (executed_times_ns[is_remote] - unpack_columns(page.end_times)).T
+    return ResultSummary(
+        results[0],
+        np.full(len(log_times_ns), page.epoch),
+        log_times_ns,
+        executed_times_ns,
+        results[8],
+        np.array(page.qubit_processors, np.int32)[np.where(results[3:5] < 0, results[3], results[3:5]).T],
+        results[0][is_remote],
+        remotes[4],
+        compute_by_products(remotes[0], hops[2]) ^ remotes[4],
+        compute_fidelities(remotes, hops, page.links, page.coherence_ns),
+        ready_times_ns,
+        end_leads_ns,
+    )
+
+
+def build_sampling_job(program_id: str, program: CompiledProgram, summaries: Iterable[ResultSummary]) -> SamplingJob:
+    """Return the job of a program, given the summaries of all its result pages."""
+    summary = ResultSummary(*(np.concatenate(columns) for columns in zip(*summaries, strict=True)))
+    order, remote_order = summary.numbers.argsort(), summary.remote_numbers.argsort()
+    frames = summary.frames[order]
+    (frame_numbers,) = frames.nonzero()
+    offsets_ns = compute_epoch_offsets(
+        summary.epochs, summary.processors, summary.executed_times_ns, summary.log_times_ns
+    )[order]
+    executed_times_ns = summary.executed_times_ns[order] + offsets_ns
+    ready_times_ns = summary.ready_times_ns + offsets_ns[summary.remote_numbers]
+    delays, delays_ns = np.frombuffer(program.graph.leading_delays, np.int64).reshape(-1, 2).T
+    remote_starts = np.column_stack((summary.remote_numbers, ready_times_ns))
+    starts = (
+        remote_starts[summary.remote_numbers < program.circuit.operation_count],
+        np.column_stack((delays, executed_times_ns[delays] - delays_ns)),
+    )
+    end_leads_ns = np.zeros((len(order) if summary.end_leads_ns.any() else 0, 2), np.int64)
+    if len(end_leads_ns):
+        end_leads_ns[summary.remote_numbers] = summary.end_leads_ns
+    return SamplingJob(
+        program_id,
+        program.circuit,
+        program.executions,
+        program.shots,
+        program.ideal,
+        program.seed,
+        operation_numbers=summary.remote_numbers[remote_order].astype(np.int32).tobytes(),
+        residuals=summary.residuals[remote_order].astype(np.uint8).tobytes(),
+        fidelities=summary.fidelities[remote_order].tobytes(),
+        frame=program.graph.frame,
+        corrections=summary.corrections[remote_order].astype(np.uint8).tobytes(),
+        frame_numbers=frame_numbers.astype(np.int32).tobytes(),
+        frame_values=frames[frame_numbers].astype(np.uint8).tobytes(),
+        executed_times_ns=executed_times_ns.tobytes(),
+        methods=program.sampling_methods,
+        limit_s=program.sampling_limit_s,
+        processor_specs=program.processor_specs,
+        processors=summary.processors[order].tobytes() if program.processor_specs else b"",
+        is_relaxation_exact=program.is_relaxation_exact,
+        twirled_qubits=program.twirled_qubits,
+        note=program.sampling_note,
+        start_times_ns=np.concatenate(starts).tobytes(),
+        end_leads_ns=end_leads_ns.tobytes(),
+    )
+
+
+def iterate_results(page: ResultPage) -> Iterator[OperationResult]:
+    """Return every result of `page`, from `first` on."""
+    return _build_results(page, *_unpack_tables(page))
+
+
+def _build_results(
+    page: ResultPage, results: Table, remotes: Table, hops: Table, is_remote: Mask
+) -> Iterator[OperationResult]:
+    """Return the results from sequence `page.first` on. They are built a column at a time, which is faster."""
+    local_results = map(
+        OperationResult,
+        *_list_common_columns(page, results, ~is_remote),
+        *[repeat(None)] * _REMOTE_FIELD_COUNT,
+        *_list_last_columns(results[:, ~is_remote]),
+    )
+    remote_results = map(
+        OperationResult,
+        *_list_common_columns(page, results, is_remote),
+        *_list_remote_columns(page, results[:, is_remote], remotes, hops),
+        *_list_last_columns(results[:, is_remote]),
+    )
+    return map(next, map((local_results, remote_results).__getitem__, is_remote.tolist()))
+
+
+def iterate_pairs(page: PairPage) -> Iterator[PairRecord]:
+    """Yield every pair of `page`, from `first` on."""
+    for key, epoch, hop, sequence, link, birth_us, finalized_us, outcome in unpack_columns(page.pairs).T.tolist():
+        execution, operation = divmod(key >> ATTEMPT_BITS, page.operation_count)
+        is_consumed = outcome == Outcome.CONSUMED
+        yield PairRecord(
+            format_pair_id(page.program_id, epoch, page.operation_count, key, hop, sequence),
+            page.links[link][:2],
+            birth_us / 1e6,
+            (birth_us + page.lifetime_us) / 1e6,
+            _STATES.get(outcome, "discarded"),
+            _REASONS.get(outcome),
+            finalized_us / 1e6 if outcome else None,
+            execution if is_consumed else None,
+            operation if is_consumed else None,
+        )
+
+
+def format_results(page: ResultPage) -> bytes:
+    """Return the lines from `start` to `next_start`. The page's other rows are only unpacked."""
+    results, remotes, hops, is_remote = _unpack_tables(page)
+    rows = slice(page.start - page.first, page.next_start - page.first)
+    remote_rows = slice(*(np.count_nonzero(is_remote[:end]) for end in (rows.start, rows.stop)))
+    hop_rows = slice(*(remotes[0, :end].sum() for end in (remote_rows.start, remote_rows.stop)))
+    tables = (results[:, rows], remotes[:, remote_rows], hops[:, hop_rows], is_remote[rows])
+    return _encoder.encode_lines(list(_build_results(msgspec.structs.replace(page, first=page.start), *tables)))
+
+
+def split_results(page: ResultPage, start: int) -> Iterator[ResultPage]:
+    """Yield consecutive slices of the lines from `start`, each of which takes bounded time and memory to format.
+
+    A page may hold a whole lease window more than `PAGE_ROW_COUNT`, and one line may list 100,000 classical bits.
+    """
+    row_count = page.next_start - start
+    max_row_count = PAGE_ROW_COUNT if row_count <= PAGE_ROW_COUNT else PAGE_ROW_COUNT // 2
+    bit_counts = {index: count_condition_bits(bits) for index, bits in page.condition_clbits.items()}
+    slice_numbers = np.arange(max(row_count, 0)) // max_row_count
+    if row_count * max(bit_counts.values(), default=0) > _MAX_SLICE_CONDITION_BITS:
+        conditions = unpack_columns(page.results)[6, start - page.first : page.next_start - page.first]
+        totals = np.cumsum([bit_counts.get(index, 0) for index in conditions.tolist()])
+        slice_numbers += totals // _MAX_SLICE_CONDITION_BITS
+    starts = (start + 1 + np.flatnonzero(np.diff(slice_numbers))).tolist()
+    for first, end in pairwise([start, *starts, page.next_start]):
+        yield msgspec.structs.replace(page, start=first, next_start=end)
+
+
+def format_pairs(page: PairPage) -> bytes:
+    return _encoder.encode_lines(list(islice(iterate_pairs(page), page.start - page.first, None)))
+
+
+def repair_executed_times(page: ResultPage) -> None:
+    """Give the local results of formats 1 and 2 their finish time as the executed time, on every replica.
+
+    Release 0.4.0 did so only for results in a snapshot. Their times are whole microseconds, unlike later ones.
+    """
+    if page.format_version >= 3:
+        results = unpack_columns(page.results).copy()
+        if not (results[7] % 1000).any():
+            results[7, ~_find_remote_results(page, results)] = 0
+            page.results = pack_columns(results)
+
+
+def _unpack_tables(page: ResultPage) -> tuple[Table, Table, Table, Mask]:
+    """Return the results, remotes and hops of `page` in the present format, and which results are remote."""
+    results, remotes, hops = (unpack_columns(table) for table in (page.results, page.remotes, page.hops))
+    is_remote = _find_remote_results(page, results)
+    if page.format_version < 3:
+        results = np.pad(results, ((0, 2), (0, 0)))
+        results[7, is_remote] = 1000 * (results[1, is_remote] - remotes[6])
+        remotes[3] *= 1000
+    return results, remotes, hops, is_remote
+
+
+def _compute_executed_times(results: Table) -> Table:
+    times_ns: Table = 1000 * results[1] - results[7]
+    return times_ns
+
+
+def _find_remote_results(page: ResultPage, results: Table) -> Mask:
+    processors = np.array(page.qubit_processors, np.int64)
+    is_remote: Mask = (results[4] >= 0) & (processors[results[3]] != processors[results[4]])
+    return is_remote
+
+
+def _list_common_columns(page: ResultPage, results: Table, is_selected: Mask) -> list[Iterable[Any]]:
+    """Return the fields of the selected `OperationResult`s, up to `condition_clbits`."""
+    numbers, finish_times_us, gates, firsts, seconds, clbits, conditions = results[:7, is_selected]
+    # A line's tuples are built once for each distinct value in the page.
+    qubit_count, processors = len(page.qubit_processors), page.qubit_processors
+    codes = (firsts + qubit_count * (seconds + 1)).tolist()
+    qubits = {code: _decode_qubits(code, qubit_count) for code in set(codes)}
+    hosts = {code: tuple(dict.fromkeys(map(processors.__getitem__, value))) for code, value in qubits.items()}
+    written_bits = {clbit: () if clbit < 0 else (clbit,) for clbit in np.unique(clbits).tolist()}
+    read_bits = {
+        index: unpack_condition_bits(page.condition_clbits[index])
+        for index in set(conditions[conditions >= 0].tolist())
+    }
+    return [
+        (page.first + np.flatnonzero(is_selected)).tolist(),
+        *(column.tolist() for column in np.divmod(numbers, page.operation_count)),
+        map(GATE_NAMES.__getitem__, gates.tolist()),
+        map(qubits.__getitem__, codes),
+        map(written_bits.__getitem__, clbits.tolist()),
+        map(hosts.__getitem__, codes),
+        (finish_times_us / 1e6).tolist(),
+        repeat(page.epoch),
+        map(read_bits.get, conditions.tolist()) if read_bits else repeat(None),
+    ]
+
+
+def _decode_qubits(code: int, qubit_count: int) -> tuple[int, ...]:
+    second, first = divmod(code, qubit_count)
+    return (first, second - 1) if second else (first,)
+
+
+def _list_last_columns(results: Table) -> list[Iterable[Any]]:
+    """Return the fields from `executed_at` on."""
+    return [(_compute_executed_times(results) // 1000 / 1e6).tolist(), results[8].tolist(), *results[9:].tolist()]
+
+
+def _list_remote_columns(page: ResultPage, results: Table, remotes: Table, hops: Table) -> list[Iterable[Any]]:
+    """Return the fields from `pairs` to `measured_at`, given the remote rows of the page's `results`."""
+    hop_counts, attempts, ages_us, storage_ns, corrections, ready_us, measured_us = remotes
+    hop_rows, keys = zip(*hops.tolist(), strict=True), results[0] << ATTEMPT_BITS | attempts
+    pair_ids, routes, measured_bits = [], [], []
+    for key, qubit, hop_count in zip(keys.tolist(), results[3].tolist(), hop_counts.tolist(), strict=True):
+        route, pairs, bits = [page.qubit_processors[qubit]], [], list[int]()
+        for hop in range(hop_count):
+            link, sequence, hop_bits = next(hop_rows)
+            route.append(page.links[link][0] + page.links[link][1] - route[-1])
+            pairs.append(format_pair_id(page.program_id, page.epoch, page.operation_count, key, hop, sequence))
+            bits += _BIT_PAIRS[hop_bits]
+        pair_ids.append(tuple(pairs))
+        routes.append(tuple(route))
+        measured_bits.append(tuple(bits))
+    return [
+        pair_ids,
+        routes,
+        (ages_us / 1e3).tolist(),
+        (storage_ns / 1e6).tolist(),
+        compute_fidelities(remotes, hops, page.links, page.coherence_ns).tolist(),
+        measured_bits,
+        map(_BIT_PAIRS.__getitem__, corrections.tolist()),
+        (ready_us / 1e6).tolist(),
+        (measured_us / 1e6).tolist(),
+    ]
+
+
+def _find_hop_starts(remotes: Table) -> Table:
+    starts: Table = np.cumsum(remotes[0]) - remotes[0]
+    return starts

@@ -1,0 +1,105 @@
+"""What a shard keeps in its record store: pages as they fill, and the rest of a program once it has finished."""
+
+from bisect import bisect_right
+from typing import Literal, TypeVar
+
+import msgspec
+
+from qlease.ledger.archive.blob_store import StoredBlob, is_migrated
+from qlease.ledger.archive.pages import Page
+from qlease.ledger.state.records import FORMAT_VERSION, RunRecord
+from qlease.model.circuit import Circuit
+from qlease.model.errors import NotFoundError
+from qlease.model.program import Counts, ProgramStatus
+from qlease.storage.records.store import RecordStore
+
+PageType = TypeVar("PageType", bound=Page)
+PageKind = Literal["results", "pairs"]
+
+
+class StoredCircuit(msgspec.Struct):
+    """What formats 1 and 2 stored of a program. It also decodes the source section of a program's blob."""
+
+    circuit: Circuit
+    parts: tuple[int, ...]
+
+
+class ArchivedProgram(msgspec.Struct):
+    """`status` lacks the counts. The `*_starts` lists give each page's first row, then the number of rows."""
+
+    status: ProgramStatus
+    digest: bytes
+    result_starts: list[int]
+    pair_starts: list[int]
+    runs: list[RunRecord]
+    format_version: int = FORMAT_VERSION
+    blobs: dict[str, StoredBlob] = {}
+
+
+class Archive:
+    """The `put_*` and `delete` methods are for the state machine, and the others for everything else."""
+
+    def __init__(self, records: RecordStore) -> None:
+        self._records = records
+
+    def put_circuit(self, program_id: str, encoded_circuit: bytes) -> None:
+        self._records.put(f"circuit/{program_id}", encoded_circuit)
+
+    def put_page(self, kind: PageKind, page: Page) -> None:
+        self._records.put(f"{kind}/{page.program_id}/{page.first}", msgspec.msgpack.encode(page))
+
+    def put_program(self, program: ArchivedProgram, counts: Counts | None, submitted_us: int) -> None:
+        status = program.status
+        self._records.put(f"counts/{status.id}", msgspec.msgpack.encode(counts))
+        self._records.put(f"program/{status.id}", msgspec.msgpack.encode(program), status.user, submitted_us)
+
+    def delete(self, program_id: str) -> None:
+        """Delete a program, but not its pages and blobs, which are too many for one step.
+
+        A tombstone remains, so that no delayed submission creates the program again.
+        """
+        self._records.put(f"deleted/{program_id}", b"\x01")
+        for kind in ("program", "counts", "circuit"):
+            self._records.delete(f"{kind}/{program_id}")
+
+    def is_deleted(self, program_id: str) -> bool:
+        return self._records.get(f"deleted/{program_id}") is not None
+
+    def find_program(self, program_id: str) -> ArchivedProgram | None:
+        data = self._records.get(f"program/{program_id}")
+        return None if data is None else _decode_program(data)
+
+    def list_programs(
+        self, user: str | None, before_us: int | None, limit: int, oldest_first: bool = False
+    ) -> list[ArchivedProgram]:
+        rows = self._records.scan("program/", user, before_us, limit, oldest_first=oldest_first)
+        return [_decode_program(data) for _, _, data in rows]
+
+    def get_circuit(self, program_id: str) -> StoredCircuit:
+        return msgspec.msgpack.decode(self._get(f"circuit/{program_id}"), type=StoredCircuit)
+
+    def get_status(self, program: ArchivedProgram) -> ProgramStatus:
+        return program.status.with_counts(msgspec.msgpack.decode(self._get(f"counts/{program.status.id}")))
+
+    def get_page(
+        self, kind: PageKind, page_type: type[PageType], program_id: str, starts: list[int], start: int
+    ) -> PageType:
+        """Return the stored page that holds row `start`, which must be below `starts[-1]`."""
+        first = starts[bisect_right(starts, start) - 1]
+        page = msgspec.msgpack.decode(self._get(f"{kind}/{program_id}/{first}"), type=page_type)
+        page.start = start
+        return page
+
+    def _get(self, key: str) -> bytes:
+        data = self._records.get(key)
+        if data is None:
+            raise NotFoundError(f"record {key} does not exist")
+        return data
+
+
+def _decode_program(data: bytes) -> ArchivedProgram:
+    program = msgspec.msgpack.decode(data, type=ArchivedProgram)
+    if is_migrated(program.blobs):
+        # Releases 0.4.0 and 0.5.0 stored one only on the replicas that replayed the program.
+        program.status = msgspec.structs.replace(program.status, physical_time_s=None)
+    return program

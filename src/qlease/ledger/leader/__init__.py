@@ -1,0 +1,1 @@
+"""The volatile state of a shard's leader, which each term rebuilds."""

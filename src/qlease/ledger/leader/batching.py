@@ -1,0 +1,126 @@
+"""Collects a leader's reports and timer commands into batches, each of which the shard joins at once.
+
+The log takes only as many reports as this process has been measured to apply in `MAX_UNAPPLIED_NS`. The others wait
+outside it, where a sweep, a read barrier or a submission overtakes them. So the latency of an entry does not grow with
+the load, and a sweep revokes in time the leases whose reports a slow leader cannot join; see journal/slow-leaders.md.
+"""
+
+from functools import partial
+from typing import Final
+
+from qlease.ledger.finality import MAX_UNAPPLIED_NS
+from qlease.ledger.leader.report_queue import ReportQueue
+from qlease.ledger.state.commands import ConfirmCommit, Sweep, encode_command
+from qlease.ledger.state.machine import LedgerState
+from qlease.model.time_units import MILLISECOND
+from qlease.protocol.node import Environment
+from qlease.protocol.pacing import POOL_PACING, ShardPacing, choose_pacing
+from qlease.raft.replica import Replica
+
+# A log entry takes at most this many bytes of uncompressed reports, which a fast core joins in about 6 ms.
+MAX_BATCH_BYTES: Final = 384 << 10
+# Whatever the measured speed, at most this many full entries precede a command. The speed can fall at any time.
+MAX_UNAPPLIED_BATCH_COUNT: Final = 8
+# The limit on unapplied reports until a new leader has measured its speed.
+INITIAL_UNAPPLIED_BYTES: Final = 8 << 10
+LATENCY_SAMPLE_COUNT: Final = 16
+# For at least this long, a new leader logs as promptly as an idle one, because reports and requests have waited for it.
+RECOVERY_NS: Final = 250 * MILLISECOND
+
+
+class ReportBatcher:
+    """Lives for one term of leadership. `pacing` follows the load, and the measured latency of the batches.
+
+    `has_backlog` is whether the last batch left reports in `queue`. `applied_bytes` is the total of the term.
+    """
+
+    def __init__(self, environment: Environment, replica: Replica, state: LedgerState) -> None:
+        self._environment = environment
+        self._replica = replica
+        self._state = state
+        self.queue = ReportQueue()
+        self.has_backlog = False
+        self._confirmations: list[bytes] = []
+        self.applied_bytes = self._proposed_bytes = self._latency_ns = self._confirmed_us = 0
+        self._max_unapplied_bytes: float = INITIAL_UNAPPLIED_BYTES
+        self._apply_time_ns = replica.apply_time_ns
+        self.proposed_ns = environment.read_clock()
+        self._recovered_ns = self.proposed_ns + RECOVERY_NS
+        self.pacing = self.update_pacing(0, 0)
+
+    @property
+    def due_ns(self) -> int | None:
+        """The time at which the held reports are to be proposed, if the log has room for them."""
+        if not (self.queue and self._has_room()):
+            return None
+        is_full = self.has_backlog or self.queue.byte_count >= MAX_BATCH_BYTES * 3 // 4
+        return self.proposed_ns + (0 if is_full else self.pacing.hold_ns)
+
+    def update_pacing(self, run_count: int, worker_count: int) -> ShardPacing:
+        is_pooling = self._state.layout.settings.is_pooling
+        self.pacing = POOL_PACING if is_pooling else choose_pacing(run_count, worker_count, self._latency_ns)
+        if not is_pooling and self._environment.read_clock() < self._recovered_ns:
+            self.pacing = choose_pacing(0, 0, 0)._replace(report_interval_ns=self.pacing.report_interval_ns)
+        self._replica.set_batch_interval(self.pacing.entry_interval_ns)
+        return self.pacing
+
+    def record_commit(self) -> None:
+        """Note the present time as that of the commit of the applied entries, if they made a pair or a run final."""
+        if (finalized_us := self._state.record.finalized_us) > self._confirmed_us:
+            self._confirmed_us = finalized_us
+            command = ConfirmCommit(finalized_us, self._replica.read_log_time() // 1000)
+            self._confirmations.append(encode_command(command))
+
+    def propose_confirmations(self) -> None:
+        """Make the applied final states visible to every read whose barrier is proposed after this call."""
+        self.record_commit()
+        for command in self._confirmations:
+            self._replica.propose(command)
+        self._confirmations.clear()
+
+    def propose_reports(self) -> None:
+        """Propose as many reports as the log has room for, in entries of up to half of that room.
+
+        Each entry takes a step of the event loop. The small room of a term's first reports is not divided, because all
+        later reports wait for the speed that those measure.
+        """
+        self.propose_confirmations()
+        entry_bytes = min(MAX_BATCH_BYTES, self._max_unapplied_bytes / 2 + 1) if self.applied_bytes else MAX_BATCH_BYTES
+        start_bytes, cost_per_byte = self._proposed_bytes, self._replica.limits.message_bytes / entry_bytes
+        while self.queue and self._has_room():
+            payload, byte_count = self.queue.pop_report()
+            self._proposed_bytes += byte_count
+            self._replica.propose(payload, cost=int(cost_per_byte * byte_count))
+        self.has_backlog = bool(self.queue)
+        if self._proposed_bytes > start_bytes:
+            self._replica.read(partial(self._record_applied_reports, self._proposed_bytes - start_bytes))
+
+    def propose_batch(self, sweep: Sweep) -> None:
+        self.proposed_ns = self._environment.read_clock()
+        self.propose_reports()
+        self._replica.propose(encode_command(sweep), self._record_latency)
+
+    def _has_room(self) -> bool:
+        return self._proposed_bytes - self.applied_bytes <= min(
+            self._max_unapplied_bytes, MAX_UNAPPLIED_BATCH_COUNT * MAX_BATCH_BYTES
+        )
+
+    def _record_applied_reports(self, byte_count: int) -> None:
+        """Average the speed over time, so that one slow entry lowers the limit at once.
+
+        The time is elapsed time, so it includes that of other processes on the core, and of the hypervisor.
+        """
+        duration_ns, self._apply_time_ns = (
+            self._replica.apply_time_ns - self._apply_time_ns,
+            self._replica.apply_time_ns,
+        )
+        if not self.applied_bytes:
+            # The first sample replaces the guess.
+            self._max_unapplied_bytes = byte_count * MAX_UNAPPLIED_NS / max(duration_ns, MILLISECOND)
+        self.applied_bytes += byte_count
+        self._max_unapplied_bytes = (self._max_unapplied_bytes + byte_count) / (1 + duration_ns / MAX_UNAPPLIED_NS)
+
+    def _record_latency(self, _: object) -> None:
+        # The wait for the next entry is chosen here, so it must not count as a sign of load.
+        latency_ns = self._replica.read_log_time() - 1000 * self._state.record.time_us
+        self._latency_ns += (min(latency_ns, self.pacing.report_interval_ns) - self._latency_ns) // LATENCY_SAMPLE_COUNT

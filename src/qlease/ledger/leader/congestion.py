@@ -1,0 +1,84 @@
+"""Congestion control between a shard's leader and its workers. See journal/slow-leaders.md.
+
+A *backlog* lasts while the leader holds reports that the log has no room for. If one persists, the leader withdraws its
+grants until it has caught up, which also measures its service rate. It then grants a window that is sized from that
+rate and grows until the next backlog. Workers may be granted less than is committed, so the window is not replicated.
+
+P5 does not depend on this module. It prevents the rollbacks with which the sweep would otherwise keep that promise.
+"""
+
+from typing import Final
+
+from qlease.ledger.state.program import Program
+from qlease.model.testbed import Testbed
+from qlease.model.time_units import MILLISECOND
+from qlease.protocol.report_codec import estimate_report_bytes
+
+MAX_BACKLOG_NS: Final = 100 * MILLISECOND
+# About the time from a grant, through the reports of its operations, to the next grant.
+CYCLE_NS: Final = 400 * MILLISECOND
+# The next window is at most this share of the one that caused a backlog.
+DECREASE_FACTOR: Final = 0.7
+# After n of these periods the window has doubled n * n times. After the last one, only the committed leases limit it.
+GROWTH_PERIOD_NS: Final = 2000 * MILLISECOND
+GROWTH_PERIOD_COUNT: Final = 3
+# The periods are this many times longer while the leader's steps are so slow that it would see a backlog too late.
+SATURATED_SLOWDOWN: Final = 4
+# A run starts only if each would have this much of the window.
+MIN_BYTES_PER_RUN: Final = 32 << 10
+MIN_RUN_LIMIT: Final = 16
+MAX_RUN_LIMIT: Final = 1 << 30
+
+
+class CongestionWindow:
+    """Lives for one term of leadership. The window is in bytes of reports, of granted and uncommitted operations."""
+
+    def __init__(self, testbed: Testbed) -> None:
+        self._max_backlog_ns, self._cycle_ns, self._growth_period_ns = (
+            max(testbed.scale(duration_ns), duration_ns) for duration_ns in (MAX_BACKLOG_NS, CYCLE_NS, GROWTH_PERIOD_NS)
+        )
+        # The time at which the present backlog began, and the bytes that were applied by then.
+        self._backlog_start: tuple[int, int] | None = None
+        self._updated_ns = 0
+        self._initial_bytes = self._period_count = 0.0
+        self.is_closed = False
+        self.byte_count: float | None = None
+
+    @property
+    def run_limit(self) -> int:
+        if self.is_closed:
+            return 0
+        if self.byte_count is None:
+            return MAX_RUN_LIMIT
+        return max(int(self.byte_count / MIN_BYTES_PER_RUN), MIN_RUN_LIMIT)
+
+    def update_window(self, now_ns: int, has_backlog: bool, applied_bytes: int, is_saturated: bool = False) -> bool:
+        """Take the total of the term's applied reports. Return whether the window has just closed or opened."""
+        was_closed, elapsed_ns, self._updated_ns = self.is_closed, now_ns - self._updated_ns, now_ns
+        if has_backlog:
+            self._backlog_start = self._backlog_start or (now_ns, applied_bytes)
+            self.is_closed = now_ns - self._backlog_start[0] >= self._max_backlog_ns
+            return self.is_closed != was_closed
+        if was_closed:
+            assert self._backlog_start is not None
+            start_ns, start_bytes = self._backlog_start
+            served_bytes = (applied_bytes - start_bytes) * self._cycle_ns / (now_ns - start_ns)
+            self.byte_count = min(served_bytes, DECREASE_FACTOR * (self.byte_count or float("inf")))
+            self._initial_bytes, self._period_count = self.byte_count, 0.0
+        elif self.byte_count is not None:
+            self._period_count += elapsed_ns / self._growth_period_ns / (SATURATED_SLOWDOWN if is_saturated else 1)
+            period_count = self._period_count
+            self.byte_count = self._initial_bytes * 2**period_count**2 if period_count < GROWTH_PERIOD_COUNT else None
+        self._backlog_start, self.is_closed = None, False
+        return was_closed
+
+    def compute_rank_limit(self, program: Program, run_count: int) -> int:
+        """Return the rank below which the operations of `program`, one of `run_count` live runs, are granted."""
+        record, demand = program.record, program.compiled.demand
+        if self.is_closed:
+            return min(record.rank_limit, record.progress.committed_count)
+        if self.byte_count is None:
+            return record.rank_limit
+        program_bytes = estimate_report_bytes(demand.operation_count, demand.remote_operation_count)
+        window = int(self.byte_count / run_count * demand.operation_count / program_bytes) + 1
+        return min(record.rank_limit, record.progress.committed_count + window)

@@ -1,0 +1,137 @@
+"""Fetches from the relays the heralds that a worker is late to report, so that they are listed within P5's limit."""
+
+from collections import defaultdict, deque
+from collections.abc import Callable, Set
+from itertools import islice
+from typing import Final
+
+import numpy as np
+
+from qlease.ledger.state.commands import ListHeralds, encode_command
+from qlease.ledger.state.machine import LedgerState
+from qlease.ledger.tables import REPORT_ROW
+from qlease.model.ranges import add_range, list_missing_ranges
+from qlease.model.time_units import MILLISECOND
+from qlease.protocol.herald_copies import HeraldQuery, compute_retention_ns, decode_copies, encode_detour, take_new_rows
+from qlease.protocol.layout import get_worker_name
+from qlease.protocol.node import Environment, Kind, encode_payload
+from qlease.protocol.relay_choice import list_candidates, list_neighbors
+from qlease.protocol.reports import LeaderTerm
+
+QUERY_INTERVAL_NS: Final = 50 * MILLISECOND
+# A herald is fetched this long before the sweep that revokes its run, which allows for several queries and a batch.
+QUERY_LEAD_NS: Final = 200 * MILLISECOND
+
+
+class HeraldRecovery:
+    """Lives for one term of leadership. While every worker reports in time, it sends nothing."""
+
+    def __init__(
+        self,
+        environment: Environment,
+        state: LedgerState,
+        propose: Callable[[bytes], None],
+        term: LeaderTerm,
+        sweep_ns: int,
+    ) -> None:
+        self._environment = environment
+        self._state = state
+        self._propose = propose
+        self._term = term
+        self._min_age_us = (sweep_ns - QUERY_LEAD_NS) // 1000
+        self._retention_us = compute_retention_ns(state.layout.testbed) // 1000
+        self._query_due_us = 0
+        # The log time since which this leader has queried without interruption.
+        self._active_since_us = term.time_ns // 1000
+        self._shard = state.next_run % state.layout.shard_count
+        self._replicas = state.layout.list_ledger_replicas(self._shard)
+        # By worker, the workers of the ends of its links.
+        self._end_workers: defaultdict[int, set[int]] = defaultdict(set)
+        for link, worker in zip(state.testbed.links, state.layout.link_workers, strict=True):
+            self._end_workers[worker].update(state.layout.processor_workers[end] for end in link.ends)
+        self._followers = deque(name for name in self._replicas if name != environment.name)
+        self._relays = deque(state.layout.list_relays())
+        # By incarnation, the numbers of the heralds that are listed or that this term has queued.
+        self._known_numbers: defaultdict[int, list[int]] = defaultdict(list)
+
+    def send_queries(self, now_us: int, silent_workers: Set[int]) -> None:
+        """Ask for the overdue heralds, if a query is due at log time `now_us`."""
+        if now_us >= self._query_due_us:
+            if now_us - self._query_due_us > QUERY_LEAD_NS // 1000:
+                self._active_since_us = now_us
+            self._query_due_us = now_us + QUERY_INTERVAL_NS // 1000
+            self.query_holders(now_us, self._min_age_us, silent_workers)
+
+    def query_holders(self, now_us: int, min_age_us: int, silent_workers: Set[int]) -> bool:
+        """Ask the late workers' relays and the shard's replicas. Return whether any worker is late.
+
+        The followers take turns to forward a second query, in case this leader does not reach a relay.
+        Those of `silent_workers` that have generated or received the heralds are asked too. While there are any,
+        the relays take turns to forward a third query, in case no replica reaches a holder.
+        """
+        state, name, before_us = self._state, self._environment.name, now_us - min_age_us
+        numbers_by_holder: defaultdict[str, dict[int, list[int]]] = defaultdict(dict)
+        for worker in sorted(self._find_late_workers(now_us, before_us)):
+            numbers = {item: self._merge_numbers(worker, item) for item in state.record.workers[worker].sequences}
+            # The remote end of an offer sends the copy of its pair.
+            senders = {worker, *list_neighbors(state.layout, worker)}
+            holders = set(self._replicas).union(*(list_candidates(state.layout, item) for item in senders))
+            holders.update(map(get_worker_name, silent_workers & (senders | self._end_workers[worker])))
+            for holder in holders:
+                numbers_by_holder[holder] |= numbers
+        self._followers.rotate()
+        self._relays.rotate()
+        forwarders = [*islice(self._followers, 1), *islice(self._relays, bool(silent_workers))]
+        for holder, numbers in sorted(numbers_by_holder.items()):
+            query = HeraldQuery(self._shard, before_us, numbers, name)
+            self._environment.send(holder, payload := encode_payload(Kind.HERALD_QUERY, query))
+            for forwarder in forwarders:
+                if holder not in (name, forwarder):
+                    self._environment.send(forwarder, encode_detour(holder, payload))
+        return bool(numbers_by_holder)
+
+    def handle_response(self, payload: bytes) -> None:
+        """Propose the unknown heralds of one incarnation's copies. They overtake a backlog of reports."""
+        copies = decode_copies(payload)
+        command = ListHeralds(copies[0].worker, copies[0].incarnation, [], b"")
+        known_numbers, tables, metadata = self._merge_numbers(command.worker, command.incarnation), [], []
+        for copy in copies:
+            ranges = list_missing_ranges(known_numbers, copy.first_number, copy.next_number)
+            # After a loss of entries, the run numbers of an obsolete incarnation belong to other runs.
+            if ranges and copy.seen.is_continued_by(self._term):
+                command.herald_ranges += ranges
+                tables.append(take_new_rows(known_numbers, copy.first_number, copy.rows))
+                metadata.append((len(tables[-1]) // REPORT_ROW.itemsize, copy.offset_us, copy.max_lag_us))
+        if tables:
+            rows, (counts, offsets_us, lags_us) = (
+                np.frombuffer(bytearray().join(tables), REPORT_ROW),
+                np.array(metadata).T,
+            )
+            rows["time_us"] += offsets_us.repeat(counts)
+            rows["age_us"] = lags_us.repeat(counts)
+            command.rows = rows.tobytes()
+            self._propose(encode_command(command))
+
+    def _find_late_workers(self, now_us: int, before_us: int) -> set[int]:
+        """Return the workers that may have old unreported heralds. A restarted one never closes its revoked runs."""
+        workers, late_workers = self._state.record.workers, set[int]()
+        lagging_workers = {index for index, worker in workers.items() if worker.complete_us < before_us}
+        # An outage may have left no time to ask for the heralds of a revoked run.
+        has_resumed = self._active_since_us >= now_us - self._retention_us
+        for program in self._state.record.programs.values():
+            for run in reversed(program.runs.values()):
+                if (revoked_us := run.revoked_us or now_us) < now_us - self._retention_us and not has_resumed:
+                    break
+                if revoked_us < now_us - QUERY_LEAD_NS // 1000:
+                    late_workers.update(run.open_workers)
+                elif run.started_us < before_us:
+                    late_workers.update(lagging_workers.intersection(run.open_workers))
+        return late_workers
+
+    def _merge_numbers(self, worker: int, incarnation: int) -> list[int]:
+        """Add the listed heralds of `incarnation` to its known ones, and return those."""
+        numbers, record = self._known_numbers[incarnation], self._state.record.workers.get(worker)
+        listed = [] if record is None else record.listed_heralds.get(incarnation, [])
+        for start, stop in zip(listed[::2], listed[1::2], strict=True):
+            add_range(numbers, start, stop)
+        return numbers

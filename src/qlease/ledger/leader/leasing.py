@@ -1,0 +1,409 @@
+"""The shard leader's exchange with workers: it sends them committed leases and logs their reports.
+
+A worker's heartbeat gives its incarnation and a clock sample. A grant answers with all of its leases, their expiry on
+the worker's own clock, and the plans that it lacks. Grants repeat at the renewal interval, and at once when a run
+changes, so a lost one needs no retransmission. A silent worker's incarnation is set to 0, which rolls back its runs.
+
+After a forced recovery or a restore, a running worker may have seen entries that the shard no longer has, and runs
+whose numbers it will assign again. Its heartbeat shows that. Such an incarnation is ignored, and told to start again.
+"""
+
+from collections import defaultdict
+
+import msgspec
+
+from qlease.ledger.finality import CATCH_UP_NS, compute_timeouts
+from qlease.ledger.leader.batching import ReportBatcher
+from qlease.ledger.leader.congestion import CongestionWindow
+from qlease.ledger.leader.herald_recovery import HeraldRecovery
+from qlease.ledger.leader.plan_pieces import select_pieces
+from qlease.ledger.leader.run_plans import PlanBuilder, build_lease
+from qlease.ledger.leader.stalls import StallGuard
+from qlease.ledger.state.clock_offset import NetworkLag, limit_report_times
+from qlease.ledger.state.commands import PostponeStall, SetIncarnation, StartTerm, Sweep, encode_command
+from qlease.ledger.state.machine import LedgerState
+from qlease.ledger.state.pooling import ReservationSender
+from qlease.ledger.state.program import Program
+from qlease.model.testbed import Testbed
+from qlease.model.time_units import CLOCK_DRIFT_DIVISOR, MILLISECOND
+from qlease.protocol.herald_copies import count_leading_heralds
+from qlease.protocol.layout import Layout, get_worker_name
+from qlease.protocol.ledger_api import WorkerStatus
+from qlease.protocol.node import Environment, Kind, encode_payload
+from qlease.protocol.pacing import MAX_REPORT_INTERVAL_NS, compute_renewal_interval_ns
+from qlease.protocol.report_codec import ReportHeader, read_report_header
+from qlease.protocol.reports import Grant, Heartbeat, LeaderTerm, PieceRequest
+from qlease.raft.replica import Replica
+from qlease.storage.job_queue import NEVER
+
+TICK_NS = 25 * MILLISECOND
+STALL_CHECK_INTERVAL_NS = 500 * MILLISECOND
+DEADLINE_HORIZON_NS = 3 * STALL_CHECK_INTERVAL_NS
+# A grant has at most one plan with more edges, because a worker decodes it in one step.
+WIDE_PLAN_EDGE_COUNT = 256
+PLAN_RESEND_INTERVAL_NS = 300 * MILLISECOND
+MAX_BACKLOG_BYTES = 64 << 20
+MAX_UNCHECKED_REPORT_COUNT = 128
+
+
+_heartbeat_decoder = msgspec.msgpack.Decoder(Heartbeat)
+
+
+class _Contact:
+    """What this leader knows of one worker. `clock_sample` is (worker's clock, log time no earlier than that)."""
+
+    def __init__(self) -> None:
+        self.status: WorkerStatus | None = None
+        self.clock_sample = (0, 0)
+        self.silence_ns = 0
+        # Its last `WorkerRecord.complete_us`, and for how long that has not advanced although it holds a lease.
+        self.complete_us = self.report_lag_ns = 0
+        # The same for the log index of the last grant that it has received.
+        self.seen_index = self.grant_lag_ns = 0
+        self.renewal_due_ns = 0
+        self.is_proposing = False
+        # The incarnation that has seen more than this leader, and the same once this leader is known not to be deposed.
+        self.ignored_incarnation = self.obsolete_incarnation = 0
+        # Reports wait for the first heartbeat, which shows that their run numbers are not those of lost entries.
+        self.unchecked_reports: list[bytes] = []
+        self.proposed_sequences: dict[int, int] = {}
+        self.plans_sent_ns: dict[int, int] = {}
+        # The run and the placement version of each program in the last grant.
+        self.granted_runs: dict[str, tuple[int, int]] = {}
+
+    def is_offset_possible(self, header: ReportHeader) -> bool:
+        """Return whether the last heartbeat is of the report's process and admits its estimate of log time."""
+        worker_ns, sampled_ns = self.clock_sample
+        is_sampled = self.status is not None and self.status.incarnation == header.incarnation
+        return is_sampled and 1000 * header.offset_us <= sampled_ns - worker_ns
+
+
+def _list_heralding_neighbors(layout: Layout, testbed: Testbed) -> defaultdict[int, list[int]]:
+    """Return, by worker, the other workers that host a generator of one of its processors."""
+    neighbors: defaultdict[int, list[int]] = defaultdict(list)
+    for link, link_worker in zip(testbed.links, layout.link_workers, strict=True):
+        for worker in (layout.processor_workers[end] for end in link.ends):
+            if worker != link_worker and link_worker not in neighbors[worker]:
+                neighbors[worker].append(link_worker)
+    return neighbors
+
+
+class LeaseService:
+    """Lives for one term of leadership."""
+
+    def __init__(self, environment: Environment, replica: Replica, state: LedgerState) -> None:
+        self._environment = environment
+        self._replica = replica
+        self._state = state
+        settings = state.layout.settings
+        self._timeouts = timeouts = compute_timeouts(state.testbed, settings)
+        self._lease_duration_ns, self._worker_timeout_ns = timeouts.lease_ns, timeouts.worker_ns
+        self._sweep_timeout_ns = timeouts.sweep_ns
+        self._plans = PlanBuilder(state)
+        self._contacts: dict[int, _Contact] = {}
+        self._programs_by_worker: dict[int, list[Program]] = {}
+        self._heralding_neighbors = _list_heralding_neighbors(state.layout, state.testbed)
+        self._ticked_ns = environment.read_clock()
+        self._stall_check_ns = self._ticked_ns
+        self._stall_guard = StallGuard(state.testbed, self._count_link_heralds)
+        self._network_lag = NetworkLag()
+        self._extended_ns: dict[int, int] = {}
+        replica.propose(encode_command(StartTerm(timeouts.report_ns // 1000, has_herald_numbers=True)))
+        self.batcher = ReportBatcher(environment, replica, state)
+        self.window = CongestionWindow(state.testbed)
+        replica.propose(encode_command(Sweep(timeouts.report_ns // 1000, self.window.run_limit)))
+        self._started_ns = self._caught_up_ns = self._ticked_ns
+        self._first_run = state.next_run
+        self._term = LeaderTerm(replica.applied_index, replica.read_log_time())
+        self.recovery = HeraldRecovery(environment, state, replica.propose, self._term, timeouts.sweep_ns)
+        self._reservations: ReservationSender | None = None
+        if settings.is_pooling:
+            self._reservations = ReservationSender(
+                environment, state.layout, state.record.programs, state.new_reservations
+            )
+        state.changed_workers.update(worker for program in state.programs.values() for worker in program.workers)
+
+    def list_statuses(self, omitted_workers: frozenset[int]) -> dict[int, WorkerStatus]:
+        contacts = self._contacts.items()
+        return {
+            worker: contact.status
+            for worker, contact in contacts
+            if contact.status and worker in self._programs_by_worker and worker not in omitted_workers
+        }
+
+    def list_silent_workers(self) -> list[int]:
+        """Return the workers that send nothing or no reports, and those that no grant reaches."""
+        return self._list_lagging_workers(max(self._lease_duration_ns, self._sweep_timeout_ns))
+
+    def list_suspect_workers(self) -> list[int]:
+        """Like `list_silent_workers`, without waiting for the leases of a worker that sends heartbeats to expire."""
+        return self._list_lagging_workers(max(self._worker_timeout_ns, self._sweep_timeout_ns - CATCH_UP_NS))
+
+    def _list_lagging_workers(self, limit_ns: int) -> list[int]:
+        return [
+            worker
+            for worker in self._programs_by_worker
+            if self._is_silent(contact := self._get_contact(worker))
+            or contact.report_lag_ns > limit_ns
+            or contact.grant_lag_ns > max(limit_ns, self._lease_duration_ns)
+        ]
+
+    def handle_report(self, payload: bytes) -> None:
+        header = read_report_header(payload)
+        contact, record = self._get_contact(header.worker), self._state.record.workers.get(header.worker)
+        contact.silence_ns = 0
+        if record is None or header.incarnation not in record.sequences.keys() - {contact.ignored_incarnation}:
+            return
+        if contact.status is None:
+            if len(contact.unchecked_reports) < MAX_UNCHECKED_REPORT_COUNT:
+                contact.unchecked_reports.append(payload)
+            return
+        last_sequence = contact.proposed_sequences.get(header.incarnation, record.sequences[header.incarnation])
+        is_next = header.sequence == max(last_sequence, header.acknowledged_sequence) + 1
+        if is_next and self.batcher.queue.byte_count < MAX_BACKLOG_BYTES:
+            contact.proposed_sequences[header.incarnation] = header.sequence
+            if not contact.is_offset_possible(header):
+                payload = limit_report_times(payload, self._replica.read_log_time() // 1000)
+            self.batcher.queue.push_report(header.worker, payload)
+
+    def handle_heartbeat(self, worker: int, payload: bytes) -> None:
+        heartbeat = _heartbeat_decoder.decode(memoryview(payload)[1:])
+        contact, now_ns = self._get_contact(worker), self._environment.read_clock()
+        if self._has_seen_lost_entries(worker, heartbeat):
+            self._reject_incarnation(worker, contact, heartbeat.status.incarnation)
+            return
+        log_time_ns = self._replica.read_log_time()
+        had_no_sample = log_time_ns - contact.clock_sample[1] > self._lease_duration_ns
+        contact.status, contact.clock_sample, contact.silence_ns = heartbeat.status, (heartbeat.sent_ns, log_time_ns), 0
+        if heartbeat.seen.index > contact.seen_index:
+            contact.seen_index, contact.grant_lag_ns = heartbeat.seen.index, 0
+        while contact.unchecked_reports:
+            self.handle_report(contact.unchecked_reports.pop(0))
+        if heartbeat.network_lag_ns is not None:
+            self._network_lag.add_bound(worker, heartbeat.network_lag_ns, now_ns)
+        for run in heartbeat.missing_runs:
+            if now_ns - contact.plans_sent_ns.get(run, now_ns) > PLAN_RESEND_INTERVAL_NS:
+                del contact.plans_sent_ns[run]
+                contact.renewal_due_ns = now_ns
+        if heartbeat.status.incarnation != self._state.get_incarnation(worker):
+            self._propose_incarnation(worker, contact, heartbeat.status.incarnation)
+        elif had_no_sample or worker not in self._programs_by_worker or heartbeat.piece_request is not None:
+            self._send_grant(worker, now_ns, heartbeat.piece_request)
+
+    def advance(self) -> int:
+        state, now_ns = self._state, self._environment.read_clock()
+        if self._reservations is not None:
+            self._reservations.send_reservations(now_ns)
+        self._plans.scan_chunk()
+        self.batcher.record_commit()
+        is_saturated = self._replica.load_grace_ns >= self._timeouts.max_grace_ns > 0
+        if self.window.update_window(now_ns, self.batcher.has_backlog, self.batcher.applied_bytes, is_saturated):
+            state.changed_workers.update(self._programs_by_worker)
+        if state.changed_workers:
+            self._index_programs()
+            self._update_pacing()
+        for worker in sorted(state.changed_workers.union(self._list_urgent_workers(now_ns))):
+            self._send_grant(worker, now_ns)
+        state.changed_workers.clear()
+        if (elapsed_ns := now_ns - self._ticked_ns) >= TICK_NS:
+            # A stall of this process must not count as a worker's silence.
+            stall_ns = max(elapsed_ns - 2 * TICK_NS, 0)
+            self._caught_up_ns = max(self._caught_up_ns, now_ns + min(stall_ns, CATCH_UP_NS))
+            self._tick(now_ns, elapsed_ns - stall_ns)
+            self._ticked_ns = now_ns
+        if now_ns >= self._get_batch_due_ns():
+            self.batcher.propose_batch(Sweep(self._choose_sweep_timeout_ns(now_ns) // 1000, self.window.run_limit))
+        due_ns = min(self._ticked_ns + (TICK_NS if state.programs else 40 * TICK_NS), self._get_batch_due_ns())
+        return now_ns if self._plans.has_unprepared_runs else due_ns
+
+    @property
+    def _renewal_interval_ns(self) -> int:
+        return compute_renewal_interval_ns(self.batcher.pacing.report_interval_ns)
+
+    def _choose_sweep_timeout_ns(self, now_ns: int) -> int:
+        """Early in a term, only the pairs from before its election can be overdue."""
+        timeouts = self._timeouts
+        if now_ns - self._started_ns < timeouts.sweep_ns:
+            return timeouts.report_ns
+        catch_up_ns = max(timeouts.catch_up_ns - self._replica.load_grace_ns, timeouts.min_catch_up_ns)
+        is_behind = now_ns < self._caught_up_ns or self.batcher.has_backlog
+        return catch_up_ns if is_behind else min(timeouts.sweep_ns, catch_up_ns)
+
+    def _update_pacing(self) -> None:
+        """Admission checks a deadline against the pacing of an idle shard, so near one the runs do not count."""
+        programs, horizon_us = self._state.live_runs.values(), self._state.record.time_us + DEADLINE_HORIZON_NS // 1000
+        deadlines = ((item.record.submitted_us, item.compiled.demand.deadline_s) for item in programs)
+        is_urgent = any(time_s is not None and start_us + 1e6 * time_s < horizon_us for start_us, time_s in deadlines)
+        self.batcher.update_pacing(0 if is_urgent else len(programs), len(self._programs_by_worker))
+
+    def _get_batch_due_ns(self) -> int:
+        """Timeouts and renewals follow log time, which only an entry advances. So a batch may have no report."""
+        batcher = self.batcher
+        if batcher.due_ns is not None:
+            return batcher.due_ns
+        if self._programs_by_worker:
+            return batcher.proposed_ns + max(batcher.pacing.hold_ns, TICK_NS)
+        return batcher.proposed_ns + MAX_REPORT_INTERVAL_NS if self._state.programs else NEVER
+
+    def _list_urgent_workers(self, now_ns: int) -> list[int]:
+        """Return the workers of the extended runs that could use up their window before the next renewal."""
+        workers = []
+        for run in self._state.extended_runs:
+            if now_ns - self._extended_ns.get(run, now_ns) < 2 * self._renewal_interval_ns:
+                workers += self._state.live_runs[run].workers
+            self._extended_ns[run] = now_ns
+        self._state.extended_runs.clear()
+        return workers
+
+    def _get_contact(self, worker: int) -> _Contact:
+        if worker not in self._contacts:
+            self._contacts[worker] = _Contact()
+        return self._contacts[worker]
+
+    def _is_silent(self, contact: _Contact) -> bool:
+        return contact.silence_ns > self._worker_timeout_ns
+
+    def _index_programs(self) -> None:
+        live_runs = self._state.live_runs
+        self._plans.remove_ended_runs()
+        self._extended_ns = {run: time_ns for run, time_ns in self._extended_ns.items() if run in live_runs}
+        self._programs_by_worker = {}
+        for program in self._state.programs.values():
+            for worker in self._list_awaited_workers(program):
+                self._programs_by_worker.setdefault(worker, []).append(program)
+
+    def _list_awaited_workers(self, program: Program) -> list[int]:
+        """A worker without leases sends nothing, so a deferred program awaits only the end of its last run."""
+        if self._state.is_deferred(program):
+            return [] if program.last_run is None else program.last_run.open_workers
+        return program.workers if program.is_executing else []
+
+    def _tick(self, now_ns: int, elapsed_ns: int) -> None:
+        state = self._state
+        if any(programs[0].record.run is None for programs in self._programs_by_worker.values()):
+            self._index_programs()
+        silent_workers = set()
+        for worker in self._programs_by_worker:
+            contact = self._get_contact(worker)
+            contact.silence_ns += elapsed_ns
+            self._update_lags(worker, contact, elapsed_ns)
+            if self._is_silent(contact):
+                silent_workers.add(worker)
+                if state.get_incarnation(worker):
+                    self._propose_incarnation(worker, contact, 0)
+            if now_ns >= contact.renewal_due_ns:
+                self._send_grant(worker, now_ns)
+        self.recovery.send_queries(self._replica.read_log_time() // 1000, silent_workers)
+        if now_ns >= self._stall_check_ns:
+            self._stall_check_ns = now_ns + STALL_CHECK_INTERVAL_NS
+            self._update_pacing()
+            live_programs, now_us = state.live_runs.values(), state.record.time_us
+            busy_runs = {run for status in self.list_statuses(frozenset()).values() for run in status.busy_runs}
+            if runs := self._stall_guard.list_waiting_runs(live_programs, busy_runs, now_us, state.stall_timeout_us):
+                self._replica.propose(encode_command(PostponeStall(runs)))
+
+    def _count_link_heralds(self, link: int) -> int:
+        status = self._get_contact(self._state.layout.link_workers[link]).status
+        return status.link_herald_counts.get(link, 0) if status else 0
+
+    def _update_lags(self, worker: int, contact: _Contact, elapsed_ns: int) -> None:
+        if any(program.record.run is not None for program in self._programs_by_worker[worker]):
+            contact.report_lag_ns += elapsed_ns
+            contact.grant_lag_ns += elapsed_ns
+        record = self._state.record.workers.get(worker)
+        if record is not None and record.complete_us != contact.complete_us:
+            contact.complete_us, contact.report_lag_ns = record.complete_us, 0
+
+    def _has_seen_lost_entries(self, worker: int, heartbeat: Heartbeat) -> bool:
+        record = self._state.record.workers.get(worker)
+        sequence = 0 if record is None else record.sequences.get(heartbeat.status.incarnation, 0)
+        return heartbeat.seen.sequence > sequence or not heartbeat.seen.is_continued_by(self._term)
+
+    def _reject_incarnation(self, worker: int, contact: _Contact, incarnation: int) -> None:
+        """A deposed leader lacks entries too, but it cannot pass a read barrier."""
+
+        def send_rejection() -> None:
+            contact.obsolete_incarnation = incarnation
+            self._send_grant(worker, self._environment.read_clock())
+
+        contact.ignored_incarnation = incarnation
+        self._replica.read(send_rejection)
+
+    def _propose_incarnation(self, worker: int, contact: _Contact, incarnation: int) -> None:
+        def finish(_: object) -> None:
+            contact.is_proposing = False
+
+        if not contact.is_proposing:
+            contact.is_proposing = True
+            self.batcher.propose_reports()
+            self._replica.propose(encode_command(SetIncarnation(worker, incarnation)), finish)
+
+    def _send_grant(self, worker: int, now_ns: int, request: PieceRequest | None = None) -> None:
+        state, contact = self._state, self._get_contact(worker)
+        contact.renewal_due_ns = now_ns + self._renewal_interval_ns - TICK_NS // 2
+        log_time_ns, incarnation = self._replica.read_log_time(), state.get_incarnation(worker)
+        leases, plans, pieces, plans_sent_ns, granted_runs = [], [], [], {}, {}
+        has_wide_plan = False
+        if request is not None and (requested := state.programs.get(request.program_id)) is not None:
+            pieces += select_pieces(requested.packed, [request.section], request.first_index)
+        for program in self._programs_by_worker.get(worker, ()):
+            if (run := program.record.run) is not None:
+                rank_limit = self.window.compute_rank_limit(program, len(state.live_runs))
+                if rank_limit < program.record.rank_limit and not self.window.is_closed:
+                    contact.renewal_due_ns = now_ns + (self._renewal_interval_ns - TICK_NS) // 2
+                leases.append(build_lease(program, run, rank_limit, log_time_ns, state.testbed))
+                # A run that an earlier leader started is sent again only if the worker reports it missing.
+                if run not in contact.plans_sent_ns and (contact.status or run >= self._first_run):
+                    if not self._plans.prepare_run(program, run):
+                        continue
+                    is_wide = len(program.compiled.demand.edges) > WIDE_PLAN_EDGE_COUNT
+                    if is_wide and has_wide_plan:
+                        contact.renewal_due_ns = now_ns
+                        continue
+                    has_wide_plan |= is_wide
+                    plans.append(self._plans.build_plan(program, run, worker))
+                    if not self._has_pieces(contact, program):
+                        pieces += select_pieces(program.packed, plans[-1].section_sizes)
+                    contact.plans_sent_ns[run] = now_ns
+                # A plan that this leader has not sent cannot be in transit, so no resend interval applies to it.
+                plans_sent_ns[run] = contact.plans_sent_ns.get(run, now_ns - PLAN_RESEND_INTERVAL_NS)
+                granted_runs[program.record.program_id] = (run, program.record.placement_version)
+        contact.plans_sent_ns, contact.granted_runs = plans_sent_ns, granted_runs
+        expires_ns, max_offset_ns = -(1 << 62), None
+        if contact.status is not None and contact.status.incarnation == incarnation:
+            worker_ns, sampled_ns = contact.clock_sample
+            validity_ns = 1000 * state.record.time_us + self._lease_duration_ns - sampled_ns
+            expires_ns = worker_ns + validity_ns - abs(validity_ns) // CLOCK_DRIFT_DIVISOR
+            max_offset_ns = sampled_ns - worker_ns + (log_time_ns - sampled_ns) // CLOCK_DRIFT_DIVISOR
+        sequence = state.record.workers[worker].sequences[incarnation] if incarnation else 0
+        grant = Grant(
+            self._replica.applied_index,
+            incarnation,
+            log_time_ns,
+            expires_ns,
+            sequence,
+            state.next_run,
+            leases,
+            plans,
+            max_offset_ns,
+            self._collect_neighbor_herald_counts(worker),
+            pieces,
+            self.batcher.pacing.report_interval_ns,
+            self._network_lag.value_ns,
+            self._term,
+            contact.obsolete_incarnation,
+        )
+        self._environment.send(get_worker_name(worker), encode_payload(Kind.GRANT, grant))
+
+    def _collect_neighbor_herald_counts(self, worker: int) -> dict[int, int]:
+        counts: dict[int, int] = {}
+        for neighbor in (worker, *self._heralding_neighbors[worker]):
+            if (record := self._state.record.workers.get(neighbor)) is not None:
+                counts |= {key: count_leading_heralds(numbers) for key, numbers in record.listed_heralds.items()}
+        return counts
+
+    def _has_pieces(self, contact: _Contact, program: Program) -> bool:
+        """Return whether the worker's last grant had an earlier run of `program` in the same placement."""
+        record = program.record
+        last_run, version = contact.granted_runs.get(record.program_id, (record.run, 0))
+        return last_run != record.run and last_run in record.runs and version == record.placement_version

@@ -1,0 +1,222 @@
+"""Reads of a shard's programs, whether they are in memory or archived."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+import msgspec
+
+from qlease.ledger.archive.blob_store import PROGRAM_BLOB, UNSTORED_NUMBER, StoredBlob, is_migrated
+from qlease.ledger.archive.pages import EpochLease, PairPage, ResultPage, repair_executed_times
+from qlease.ledger.archive.programs import ArchivedProgram, StoredCircuit
+from qlease.ledger.leader.sampling_claims import compute_sampling_time_s
+from qlease.ledger.memory import PROCESS_MEMORY, estimate_program_bytes
+from qlease.ledger.state.machine import LedgerState
+from qlease.ledger.state.program import Program
+from qlease.model.errors import ConflictError, NotFoundError
+from qlease.model.program import Counts, ProgramStatus
+from qlease.protocol.blobs import PackedBlob, take_batch
+from qlease.protocol.ledger_api import MemoryStatus, ProgramDemand, ProgramProgress, SamplingClaim
+from qlease.protocol.program_codec import SOURCE_SECTION
+from qlease.protocol.sampling_filter import classify_sampling
+
+
+class LedgerQueries:
+    """A `user` of None may read every program. Another user's program is reported as missing."""
+
+    def __init__(self, state: LedgerState) -> None:
+        self._state = state
+        self._archive = state.archive
+
+    def find_program(self, program_id: str, user: str | None, digest: bytes | None = None) -> Program | ArchivedProgram:
+        program = self._state.programs.get(program_id) or self._archive.find_program(program_id)
+        if program is not None:
+            owner = program.record.user if isinstance(program, Program) else program.status.user
+            if user in (None, owner):
+                if digest not in (None, program.record.digest if isinstance(program, Program) else program.digest):
+                    raise ConflictError(f"the idempotency key belongs to program {program_id}, which has another body")
+                return program
+        elif digest is not None and self._archive.is_deleted(program_id):
+            raise ConflictError(
+                f"the idempotency key belongs to program {program_id}, which was deleted; use a new key"
+            )
+        raise NotFoundError(f"program {program_id} does not exist")
+
+    def find_status(self, program_id: str, digest: bytes) -> ProgramStatus | None:
+        try:
+            return self.get_status(program_id, None, digest)
+        except NotFoundError:
+            return None
+
+    def get_status(self, program_id: str, user: str | None, digest: bytes | None = None) -> ProgramStatus:
+        program = self.find_program(program_id, user, digest)
+        status = program.build_status() if isinstance(program, Program) else self._archive.get_status(program)
+        return _extrapolate_fidelity(status)
+
+    def get_demand(self, program_id: str, log_time_ns: int) -> ProgramDemand:
+        program = self._state.programs.get(program_id)
+        if program is None:
+            raise NotFoundError(f"program {program_id} is not active")
+        age_s = (log_time_ns / 1e3 - program.record.submitted_us) / 1e6
+        return ProgramDemand(program.record.user, program.compiled.demand, age_s)
+
+    def list_progress(self) -> list[ProgramProgress]:
+        """Return the progress of every unfinished program."""
+        state = self._state
+        return [
+            ProgramProgress(
+                record.program_id,
+                record.placement_version,
+                record.progress.committed_count,
+                record.remote_count,
+                record.rollback_count,
+                record.operations_finished_us is not None,
+                program.count_heralded_pairs(),
+                1000 * (state.record.time_us - program.waiting_since_us) if state.is_deferred(program) else 0,
+                program.progress.compute_remaining_path_fraction() if program.compiled.demand.deadline_s else 0.0,
+            )
+            for program in state.programs.values()
+            if (record := program.record).finished_us is None
+        ]
+
+    def measure_memory(self) -> MemoryStatus:
+        user_bytes: Counter[str] = Counter()
+        upload_bytes: Counter[str] = Counter()
+        for program in self._state.programs.values():
+            user_bytes[program.record.user] += program.memory_bytes
+        for program_id, packed in self._state.blobs.list_program_uploads():
+            upload_bytes[program_id] += estimate_program_bytes(packed, 0)
+        return MemoryStatus(PROCESS_MEMORY.budget_bytes, dict(user_bytes), dict(upload_bytes))
+
+    def list_statuses(
+        self, user: str | None, limit: int, before: float | None, is_unfinished: bool = False
+    ) -> list[ProgramStatus]:
+        before_us = None if before is None else round(before * 1e6)
+        live = [
+            program
+            for program in reversed(self._state.programs.values())
+            if user in (None, program.record.user) and (before_us is None or program.record.submitted_us < before_us)
+        ]
+        if is_unfinished:
+            unfinished = [program for program in live if program.record.finished_us is None]
+            return [_extrapolate_fidelity(program.build_status(include_counts=False)) for program in unfinished[:limit]]
+        statuses = {
+            program.status.id: program.status for program in self._archive.list_programs(user, before_us, limit)
+        }
+        statuses |= {program.record.program_id: program.build_status(include_counts=False) for program in live[:limit]}
+        newest = sorted(statuses.values(), key=lambda status: -status.submitted_at)[:limit]
+        return list(map(_extrapolate_fidelity, newest))
+
+    def is_result_stored(self, program_id: str, sequence: int) -> bool:
+        """Return whether a stored page, which never changes, holds the result `sequence`."""
+        program = self._state.programs.get(program_id) or self._archive.find_program(program_id)
+        return program is not None and sequence < _get_result_starts(program)[-1]
+
+    def read_results(self, program_id: str, user: str | None, start: int) -> ResultPage:
+        """Return a page that begins with sequence `start`. It is empty if that result does not exist yet."""
+        program = self.find_program(program_id, user)
+        starts = _get_result_starts(program)
+        if start < starts[-1]:
+            page = self._archive.get_page("results", ResultPage, program_id, starts, start)
+        elif isinstance(program, Program):
+            page = program.history.build_result_page(start)
+        else:
+            page = ResultPage(program_id=program_id, first=start, start=start, next_start=start)
+        if is_migrated((program.record if isinstance(program, Program) else program).blobs):
+            repair_executed_times(page)
+        page.is_last = page.next_start >= starts[-1] and not (isinstance(program, Program) and program.is_executing)
+        return page
+
+    def read_pairs(self, program_id: str, user: str | None, start: int) -> PairPage:
+        program = self.find_program(program_id, user)
+        starts = program.record.history.pair_starts if isinstance(program, Program) else program.pair_starts
+        if start < starts[-1]:
+            page = self._archive.get_page("pairs", PairPage, program_id, starts, start)
+            if page.next_start < starts[-1] or isinstance(program, Program):
+                return page
+        elif isinstance(program, Program):
+            page = program.history.build_pair_page(start, program.list_live_pairs())
+        else:
+            page = PairPage(program_id=program_id, first=start, start=start, next_start=start)
+        page.is_last, page.leases = True, _list_leases(program)
+        return page
+
+    def iterate_result_pages(self, program_id: str) -> Iterator[ResultPage]:
+        """Yield the pages of every result that is committed now."""
+        start = 0
+        while (page := self.read_results(program_id, None, start)).next_start > start:
+            yield page
+            start = page.next_start
+
+    def read_blob(self, program_id: str, user: str | None, name: str, first_index: int) -> PackedBlob:
+        """Return a batch of the first section of the program's own blob, or of one of its outputs."""
+        program = self.find_program(program_id, user)
+        if isinstance(program, Program) and name == PROGRAM_BLOB:
+            pieces = program.packed.select_section(SOURCE_SECTION)
+            return PackedBlob(program.packed.blob, take_batch(pieces[first_index:]), first_index)
+        if (stored := _find_stored_blob(program, name)) is None:
+            raise NotFoundError(f"program {program_id} has no output named {name[:64]!r}")
+        return self._state.blobs.read_batch(stored, first_index)
+
+    def build_sampling_claim(self, program: Program, waited_s: float = 0.0) -> SamplingClaim:
+        record, demand = program.record, program.compiled.demand
+        return SamplingClaim(
+            record.program_id,
+            record.user,
+            demand.sampling_cost_s,
+            record.weight,
+            classify_sampling(demand.sampling_cost_s, demand.deadline_s is not None),
+            waited_s,
+            record.progress.committed_count,
+            self.read_blob(record.program_id, None, PROGRAM_BLOB, 0),
+            msgspec.Raw(msgspec.msgpack.encode(self.read_results(record.program_id, None, 0))),
+            None if demand.deadline_s is None else compute_sampling_time_s(program) - waited_s,
+            demand.deadline_s or 0.0,
+            record.submitted_us,
+        )
+
+    def load_circuit(self, program_id: str) -> StoredCircuit:
+        """Return a program's circuit. Like `load_status`, this takes too long for a running replica."""
+        if (stored := _find_stored_blob(self.find_program(program_id, None), PROGRAM_BLOB)) is None:
+            return self._archive.get_circuit(program_id)
+        return msgspec.msgpack.decode(self._load_section(stored), type=StoredCircuit)
+
+    def load_status(self, program_id: str) -> ProgramStatus:
+        """Return a program's status with its counts, even if they are an output."""
+        program, status = self.find_program(program_id, None), self.get_status(program_id, None)
+        stored = _find_stored_blob(program, "counts") or _find_stored_blob(program, "point_counts")
+        return status.with_counts(msgspec.json.decode(self._load_section(stored), type=Counts)) if stored else status
+
+    def _load_section(self, stored: StoredBlob) -> memoryview:
+        pieces: list[memoryview] = []
+        while len(pieces) < len(stored.blob.get_piece_range(0)):
+            pieces += self._state.blobs.read_batch(stored, len(pieces)).pieces
+        return PackedBlob(stored.blob, pieces).unpack_section()
+
+
+def _find_stored_blob(program: Program | ArchivedProgram, name: str) -> StoredBlob | None:
+    stored = (program.record if isinstance(program, Program) else program).blobs.get(name)
+    return None if stored is None or stored.number == UNSTORED_NUMBER else stored
+
+
+def _list_leases(program: Program | ArchivedProgram) -> list[EpochLease]:
+    if isinstance(program, Program):
+        count, rank_limit = program.progress.operation_count, program.record.rank_limit
+        runs = [(run, run.finalized_us) for run in program.record.runs.values()]
+    else:
+        rank_limit = program.status.operation_count
+        count = rank_limit // program.status.executions
+        runs = [(run, run.finalized_us or run.revoked_us) for run in program.runs]
+    return [EpochLease(run.epoch, count, -(-(run.rank_limit or rank_limit) // count), time_us) for run, time_us in runs]
+
+
+def _get_result_starts(program: Program | ArchivedProgram) -> list[int]:
+    return program.record.history.result_starts if isinstance(program, Program) else program.result_starts
+
+
+def _extrapolate_fidelity(status: ProgramStatus) -> ProgramStatus:
+    """The stored value counts unacknowledged remote operations as free of errors. Give them the others' mean."""
+    acknowledged_count = status.acknowledged_remote_operation_count
+    if acknowledged_count in (0, status.remote_operation_count):
+        return status
+    fidelity = status.estimated_fidelity ** (status.remote_operation_count / acknowledged_count)
+    return msgspec.structs.replace(status, estimated_fidelity=float(f"{fidelity:.9g}"))

@@ -1,0 +1,110 @@
+"""What a grant says about one run: the lease with its priority on links, and the plan that starts the run."""
+
+import math
+
+from qlease.ledger.leader.resumption import StartingPoint
+from qlease.ledger.state.machine import LedgerState
+from qlease.ledger.state.program import Program
+from qlease.model.frame import choose_tracking_part
+from qlease.model.testbed import Testbed
+from qlease.model.time_units import MILLISECOND
+from qlease.protocol.pacing import MAX_REPORT_INTERVAL_NS, compute_renewal_interval_ns
+from qlease.protocol.program_codec import FIRST_PART_SECTION, FRAME_SECTION
+from qlease.protocol.reports import Lease, PartPlan, RunPlan
+
+# A program with a deadline goes ahead of others by at least the first value, and by up to the second when it is late.
+DEADLINE_LEAD_RANGE_NS = (80 * MILLISECOND, 400 * MILLISECOND)
+# That stalls the others on its links and idles their other links. So it gets no lead while it is ahead of a schedule
+# with this start and duration, as shares of its deadline. See journal/placement-horizon.md.
+SCHEDULE_START_SHARE = 1 / 16
+SCHEDULE_DURATION_SHARE = 1 / 3
+_MAX_RENEWAL_NS = compute_renewal_interval_ns(MAX_REPORT_INTERVAL_NS)
+# A wait costs a program less if it has more parallel operations. So one without a deadline yields for the first value
+# times the logarithm of its parallelism, which counts up to the second.
+PARALLELISM_ALLOWANCE_NS = 50 * MILLISECOND
+MAX_PARALLELISM = 10
+
+
+def build_lease(program: Program, run: int, rank_limit: int, log_time_ns: int, testbed: Testbed) -> Lease:
+    allowance_ns = program.record.delay_allowance_ns
+    if lead_ns := _compute_deadline_lead_ns(program, log_time_ns, testbed):
+        return Lease(run, rank_limit, allowance_ns - lead_ns)
+    parallelism = min(max(program.compiled.demand.parallelism, 1), MAX_PARALLELISM)
+    return Lease(run, rank_limit, allowance_ns + testbed.scale(PARALLELISM_ALLOWANCE_NS * math.log(parallelism)))
+
+
+def _compute_deadline_lead_ns(program: Program, log_time_ns: int, testbed: Testbed) -> int:
+    """Return how far `program` goes ahead of others, which is 0 without a deadline or while it is ahead of schedule."""
+    record, progress, demand = program.record, program.progress, program.compiled.demand
+    if demand.deadline_s is None:
+        return 0
+    least_ns, most_ns = map(testbed.scale, DEADLINE_LEAD_RANGE_NS)
+    deadline_ns, elapsed_ns = round(demand.deadline_s * 1e9), log_time_ns - 1000 * record.submitted_us
+    path_fraction = progress.compute_remaining_path_fraction(record.progress.committed_count)
+    done_share = min(record.progress.committed_count / demand.operation_count, 1 - path_fraction)
+    # This lease applies until the next renewal.
+    renewal_ns = elapsed_ns + testbed.scale_host_duration(_MAX_RENEWAL_NS)
+    if renewal_ns < (SCHEDULE_START_SHARE + SCHEDULE_DURATION_SHARE * done_share) * deadline_ns:
+        return 0
+    slack_ns = deadline_ns - elapsed_ns - round(path_fraction * program.compiled.executions * progress.get_path_ns(0))
+    return max(least_ns, min(most_ns - slack_ns, most_ns))
+
+
+class PlanBuilder:
+    """Finds each run's `StartingPoint` in chunks, so that a large program does not stall the leader."""
+
+    def __init__(self, state: LedgerState) -> None:
+        self._state = state
+        self._starting_points: dict[int, StartingPoint] = {}
+        self._unprepared_runs: list[tuple[int, Program]] = []
+
+    @property
+    def has_unprepared_runs(self) -> bool:
+        return bool(self._unprepared_runs)
+
+    def remove_ended_runs(self) -> None:
+        live_runs = self._state.live_runs
+        self._starting_points = {run: point for run, point in self._starting_points.items() if run in live_runs}
+
+    def prepare_run(self, program: Program, run: int) -> bool:
+        """Return whether `build_plan` can be called for `run`. If not, `scan_chunk` continues the preparation."""
+        if run not in self._starting_points:
+            self._starting_points[run] = StartingPoint(program.record, program.progress)
+            if not self._starting_points[run].is_complete:
+                self._unprepared_runs.append((run, program))
+        return self._starting_points[run].is_complete
+
+    def scan_chunk(self) -> None:
+        """Scan one more chunk for the oldest incomplete `StartingPoint`, and grant its run after the last chunk."""
+        if self._unprepared_runs:
+            run, program = self._unprepared_runs[0]
+            if program.record.run != run or self._starting_points[run].scan_chunk():
+                self._state.changed_workers.update(program.workers)
+                del self._unprepared_runs[0]
+
+    def build_plan(self, program: Program, run: int, worker: int) -> RunPlan:
+        record, compiled = program.record, program.compiled
+        assert record.placement is not None
+        start, processors = self._starting_points[run], record.placement.processors
+        blob, processor_workers = program.packed.blob, self._state.layout.processor_workers
+        parts = [part for part, processor in enumerate(processors) if processor_workers[processor] == worker]
+        has_frame = blob.section_sizes[FRAME_SECTION] > 0
+        is_tracker = has_frame and choose_tracking_part(run, len(processors)) in parts
+        sections = [FIRST_PART_SECTION + part for part in parts] + [FRAME_SECTION] * is_tracker
+        return RunPlan(
+            run,
+            record.program_id,
+            record.epoch,
+            compiled.circuit.operation_count,
+            compiled.executions,
+            program.progress.get_path_ns(0),
+            [(first, second) for first, second, _ in compiled.demand.edges],
+            record.placement,
+            [PartPlan(part, b"", start.list_arrivals(part)) for part in parts],
+            blob.digest,
+            {section: blob.section_sizes[section] for section in sections},
+            first_execution=start.first_execution,
+            committed=bytes(start.committed) if is_tracker else b"",
+            has_frame=has_frame,
+            is_urgent=compiled.graph.is_urgent,
+        )

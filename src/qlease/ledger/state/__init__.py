@@ -1,0 +1,1 @@
+"""A shard's deterministic state machine. It imports nothing from `ledger.leader`."""

@@ -1,0 +1,279 @@
+"""The open attempts of all programs of a shard, as one table of report rows.
+
+A pair is live exactly while its herald is a row here. Each way to remove the row also returns the pair, so it gets
+one final state.
+"""
+
+from collections import Counter
+from collections.abc import Callable
+from struct import calcsize
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from qlease.ledger.finality import REPORT_TIMEOUT_NS
+from qlease.ledger.state.clock_offset import correct_end_times
+from qlease.ledger.state.records import JoinRecord, OpenPair
+from qlease.ledger.tables import (
+    REPORT_ROW,
+    Mask,
+    Rows,
+    Table,
+    compute_by_products,
+    expand_ranges,
+    find_values,
+    mark_starts,
+    pack_rows,
+)
+from qlease.model.testbed import Testbed
+from qlease.protocol.report_codec import ROW, ROW_FIELDS, RowKind, read_herald
+from qlease.protocol.reports import ATTEMPT_BITS, ATTEMPT_COUNT, NUMBER_BITS, HeraldReport, Outcome
+
+# `ordinal` counts the rows in order of arrival. An attempt `is_joined` while its operation waits for predecessors.
+_OPEN_FIELDS: Final = ROW_FIELDS | {"deadline_us": "q", "ordinal": "q", "is_joined": "q"}
+OPEN_ROW: Final = np.dtype([(name, f"<i{calcsize(code)}") for name, code in _OPEN_FIELDS.items()])
+
+
+class Discard(NamedTuple):
+    """A pair that the row with ordinal `cause_ordinal` has made unusable, or whose run is not live."""
+
+    cause_ordinal: int
+    ordinal: int
+    herald: HeraldReport
+    outcome: int
+
+
+class RemovedPairs(NamedTuple):
+    """The rows of heralds, in the order of their `OpenPair`s."""
+
+    attempt_ordinals: Table
+    heralds: Rows
+
+    def list_pairs(self) -> list[OpenPair]:
+        items = zip(self.attempt_ordinals.tolist(), self.heralds.tolist(), strict=True)
+        return [OpenPair(ordinal, row[-2], read_herald(row)) for ordinal, row in items]
+
+
+class Attempts(NamedTuple):
+    """Complete attempts, by the indices of their first and last rows. Valid until the table changes."""
+
+    operation_ids: Table
+    firsts: Table
+    lasts: Table
+
+    def select(self, selection: Mask | Table) -> "Attempts":
+        return Attempts(self.operation_ids[selection], self.firsts[selection], self.lasts[selection])
+
+
+class Consumption(NamedTuple):
+    """The rows of consumed attempts, as `tables` describes them, with the run of each row."""
+
+    remote_runs: Table
+    by_products: Table
+    remotes: bytes
+    pair_runs: Table
+    hops: bytes
+    pairs: bytes
+
+
+class AttemptTable:
+    """`live_runs` parameters are ascending and end with a number above every run."""
+
+    def __init__(self, record: JoinRecord, testbed: Testbed) -> None:
+        self._record = record
+        self._lifetime_us = testbed.lifetime_ns // 1000
+        self.timeout_us = self._lifetime_us + testbed.scale(REPORT_TIMEOUT_NS) // 1000
+        self._rows: Rows = np.frombuffer(record.open_rows, OPEN_ROW)
+        self._sort_keys: Table = np.empty(0, np.int64)
+        self._pair_counts: Counter[int] | None = None
+
+    def update_record(self) -> None:
+        self._record.open_rows = self._rows.tobytes()
+
+    def add_rows(self, rows: bytes) -> None:
+        """Queue report rows for `merge_rows`."""
+        self._record.new_rows.append(rows)
+        self._pair_counts = None
+
+    def take_ordinals(self, count: int) -> int:
+        """Return the first of `count` new ordinals."""
+        self._record.ordinal_count += count
+        return self._record.ordinal_count - count
+
+    def merge_rows(self, live_runs: Table, now_us: int, take_revoked: Callable[[Rows], Rows]) -> list[Discard]:
+        """Sort the queued rows into the table, and remove the pairs that cannot be consumed.
+
+        `take_revoked` gets the heralds that are lost or have no live run, and returns those that it has not listed.
+        """
+        rows = self._append_new_rows(now_us)
+        slots, is_live = find_values(live_runs, rows["run"])
+        attempt_ids = (slots << NUMBER_BITS + ATTEMPT_BITS | rows["key"]) << 1 | rows["is_joined"]
+        sort_keys = _compute_sort_keys(attempt_ids, len(live_runs), rows["position"])
+        order = sort_keys.argsort(kind="stable")
+        is_open, discards = is_live & (rows["kind"] != RowKind.LOST_HERALD), []
+        if not is_open.all():
+            order = order[is_open[order]]
+            closed = take_revoked(rows.compress(~is_open & (rows["kind"] <= RowKind.LOST_HERALD)))
+            discards = [Discard(row[-2], row[-2], read_herald(row), Outcome.MEMORY_LOSS) for row in closed.tolist()]
+        self._set_rows(rows.take(order))
+        self._sort_keys = sort_keys[order]
+        return sorted(discards + self._remove_aborted_pairs(attempt_ids[order]))
+
+    def list_complete_attempts(self) -> Attempts:
+        """Return the attempts that every participant has reported as on time. It must follow `merge_rows`."""
+        rows, sort_keys = self._rows, self._sort_keys
+        is_boundary = np.ones(len(rows) + 1, np.bool_)
+        np.not_equal(sort_keys[1:], sort_keys[:-1] + 1, out=is_boundary[1:-1])
+        (boundaries,) = is_boundary.nonzero()
+        firsts, lasts = boundaries[:-1], boundaries[1:] - 1
+        is_valid_end = (rows["kind"] == RowKind.END) & self._is_on_time(rows["age_us"])
+        is_complete = is_valid_end[firsts] & is_valid_end[lasts] & (lasts > firsts)
+        firsts, lasts = firsts[is_complete], lasts[is_complete]
+        correct_end_times(rows, boundaries[:-1], firsts, lasts, self._lifetime_us)
+        return Attempts(rows["run"][firsts] << NUMBER_BITS | rows["key"][firsts] >> ATTEMPT_BITS, firsts, lasts)
+
+    def compute_times(self, attempts: Attempts) -> tuple[Table, Table]:
+        """Return the finish times in microseconds, and the executed times in nanoseconds."""
+        return self._take_later("time_us", attempts), self._take_later("measured_ns", attempts)
+
+    def join_attempts(self, attempts: Attempts, is_accepted: Mask) -> Attempts:
+        """Protect the accepted attempts from aborts, and return them with those that were accepted earlier."""
+        is_joined = self._rows["is_joined"]
+        joined = attempts.select(is_accepted | (is_joined[attempts.firsts] == 1))
+        is_joined[expand_ranges(joined.firsts, joined.lasts + 1 - joined.firsts)] = 1
+        return joined
+
+    def consume_attempts(self, attempts: Attempts, live_runs: Table, epochs: Table, now_us: int) -> Consumption:
+        """Remove `attempts`, and return their history rows in that order. `epochs` are those of `live_runs`."""
+        rows, (_, firsts, lasts) = self._rows, attempts
+        hop_counts, values = lasts - firsts >> 1, rows["value"]
+        indices = expand_ranges(firsts + 1, hop_counts, step=2)
+        pairs, storage_sums = rows.take(indices), rows["storage_ns"].cumsum()
+        remotes = (
+            hop_counts,
+            rows["key"][firsts] % ATTEMPT_COUNT,
+            self._take_later("age_us", attempts),
+            storage_sums[lasts] - storage_sums[firsts] + rows["storage_ns"][firsts],
+            (values[firsts] | values[lasts]) >> 2,
+            self._take_later("ready_us", attempts),
+            self._take_later("measured_ns", attempts) // 1000,
+        )
+        hops = (pairs["link"], pairs["sequence"], values[indices - 1] & 1 | values[indices + 1] & 2)
+        pair_epochs = epochs[live_runs.searchsorted(pairs["run"])]
+        identities = (pairs["key"], pair_epochs, pairs["position"] >> 1, pairs["sequence"], pairs["link"])
+        states = (pairs["time_us"], now_us, int(Outcome.CONSUMED))
+        is_kept = np.ones(len(rows), np.bool_)
+        is_kept[firsts] = is_kept[indices] = is_kept[indices + 1] = False
+        self._set_rows(rows.compress(is_kept))
+        return Consumption(
+            rows["run"][firsts],
+            compute_by_products(hop_counts, hops[2]),
+            pack_rows(remotes),
+            pairs["run"],
+            pack_rows(hops),
+            pack_rows(identities + states),
+        )
+
+    def remove_overdue_attempts(self, oldest_us: int) -> tuple[list[OpenPair], set[int]]:
+        """Remove the attempts that began by `oldest_us`.
+
+        Return their pairs, and the runs in which one of them has touched a data qubit.
+        """
+        rows = self._rows
+        is_overdue = rows["deadline_us"] <= oldest_us + self.timeout_us
+        if not is_overdue.any():
+            return [], set()
+        is_start = np.ones(len(rows), np.bool_)
+        is_start[1:] = (rows["key"][1:] != rows["key"][:-1]) | (rows["run"][1:] != rows["run"][:-1])
+        is_overdue = np.logical_or.reduceat(is_overdue, is_start.nonzero()[0])[is_start.cumsum() - 1]
+        used_runs = set(rows["run"][is_overdue & (rows["kind"] == RowKind.END)].tolist())
+        return self._remove_rows(is_overdue).list_pairs(), used_runs
+
+    def remove_run(self, run: int) -> RemovedPairs:
+        """Return the live pairs of `run`, none of whose rows may be queued."""
+        return self._remove_rows(self._rows["run"] == run)
+
+    def list_live_pairs(self, run: int) -> list[HeraldReport]:
+        tables = (
+            rows.compress((rows["run"] == run) & (rows["kind"] == RowKind.HERALD)) for rows in self._list_tables()
+        )
+        return [read_herald(row) for rows in tables for row in rows.tolist()]
+
+    def count_live_pairs(self, run: int) -> int:
+        if self._pair_counts is None:
+            self._pair_counts = Counter()
+            for rows in self._list_tables():
+                self._pair_counts.update(rows["run"][rows["kind"] == RowKind.HERALD].tolist())
+        return self._pair_counts[run]
+
+    def _list_tables(self) -> tuple[Rows, Rows]:
+        return self._rows, np.frombuffer(b"".join(self._record.new_rows), REPORT_ROW)
+
+    def _set_rows(self, rows: Rows) -> None:
+        self._rows, self._pair_counts = rows, None
+
+    def _is_on_time(self, ages_us: Table) -> Mask:
+        return ages_us <= self._lifetime_us
+
+    def _take_later(self, field: str, attempts: Attempts) -> Table:
+        column = self._rows[field]
+        later: Table = np.maximum(column[attempts.firsts], column[attempts.lasts])
+        return later
+
+    def _append_new_rows(self, now_us: int) -> Rows:
+        new_bytes = np.frombuffer(b"".join(self._record.new_rows), np.uint8).reshape(-1, ROW.size)
+        self._record.new_rows.clear()
+        old_count = len(self._rows)
+        rows = np.empty(old_count + len(new_bytes), OPEN_ROW)
+        row_bytes, new_rows = rows.view(np.uint8).reshape(-1, OPEN_ROW.itemsize), rows[old_count:]
+        row_bytes[:old_count] = self._rows.view(np.uint8).reshape(-1, OPEN_ROW.itemsize)
+        row_bytes[old_count:, : ROW.size] = new_bytes
+        is_herald = new_rows["kind"] == RowKind.HERALD
+        new_rows["deadline_us"] = np.where(is_herald, new_rows["time_us"], now_us) + self.timeout_us
+        new_rows["ordinal"] = np.arange(self.take_ordinals(len(new_rows)), self._record.ordinal_count)
+        new_rows["is_joined"] = 0
+        return rows
+
+    def _remove_aborted_pairs(self, attempt_ids: Table) -> list[Discard]:
+        """An abort stays until the deadline of its attempt, for the heralds that are reported later."""
+        rows = self._rows
+        (aborts,) = (rows["kind"] == RowKind.ABORT).nonzero()
+        if not len(aborts):
+            return []
+        (heralds,) = (rows["kind"] == RowKind.HERALD).nonzero()
+        causes, is_aborted = find_values(attempt_ids[aborts], attempt_ids[heralds])
+        heralds, aborts, discards = heralds[is_aborted], aborts[causes[is_aborted]], []
+        for abort, (*row, deadline_us, ordinal, _) in zip(aborts.tolist(), rows.take(heralds).tolist(), strict=True):
+            cause = rows[abort]
+            if ordinal < cause["ordinal"]:
+                cause["deadline_us"] = min(cause["deadline_us"], deadline_us)
+            discards.append(
+                Discard(max(ordinal, int(cause["ordinal"])), ordinal, read_herald(row), int(cause["value"]))
+            )
+        if discards:
+            is_kept = np.ones(len(rows), np.bool_)
+            is_kept[heralds] = False
+            self._set_rows(rows.compress(is_kept))
+            self._sort_keys = self._sort_keys[is_kept]
+        return discards
+
+    def _remove_rows(self, is_removed: Mask) -> RemovedPairs:
+        removed = self._rows.compress(is_removed)
+        if not len(removed):
+            return RemovedPairs(removed["ordinal"], removed)
+        self._set_rows(self._rows.compress(~is_removed))
+        removed = removed.take(np.lexsort((removed["ordinal"], removed["key"], removed["run"])))
+        is_start = mark_starts(removed["key"]) | mark_starts(removed["run"])
+        first_ordinals = removed["ordinal"][is_start][is_start.cumsum() - 1]
+        (heralds,) = (removed["kind"] == RowKind.HERALD).nonzero()
+        heralds = heralds[first_ordinals[heralds].argsort(kind="stable")]
+        return RemovedPairs(first_ordinals[heralds], removed.take(heralds))
+
+
+def _compute_sort_keys(attempt_ids: Table, slot_count: int, positions: Table) -> Table:
+    """Return keys that are consecutive only for neighbors on the route of one attempt."""
+    stride = int(positions.max(initial=0)) + 3
+    if (slot_count * stride << NUMBER_BITS + ATTEMPT_BITS + 1).bit_length() > 63:
+        # Ranks cannot overflow, but take a sort of their own.
+        attempt_ids = np.unique(attempt_ids, return_inverse=True)[1]
+    return attempt_ids * stride + positions

@@ -1,0 +1,169 @@
+"""Joins the reports of one log entry, for all programs of a shard at once, and turns them into results."""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable
+from functools import partial
+from itertools import pairwise
+
+import numpy as np
+
+from qlease.ledger.state.attempts import Attempts, AttemptTable
+from qlease.ledger.state.frontier import NUMBER_MASK, Commits, Frontier
+from qlease.ledger.state.program import Program
+from qlease.ledger.state.progress import encode_states
+from qlease.ledger.state.records import JoinRecord, OpenPair
+from qlease.ledger.tables import HOP_ROW, PAIR_ROW, REMOTE_ROW, RESULT_ROW, Rows, Table, find_values
+from qlease.model.testbed import Testbed
+from qlease.protocol.report_codec import PackedReport
+from qlease.protocol.reports import NUMBER_BITS
+
+# Takes the ascending IDs of newly committed operations, and returns them in another dependency order within each run.
+CommitOrder = Callable[[Table], Table]
+
+
+class ReportJoiner:
+    """`runs` maps every run of a program in memory to that program, and `live_runs` the unrevoked ones."""
+
+    def __init__(self, record: JoinRecord, testbed: Testbed) -> None:
+        self._record = record
+        self._frontier = Frontier(record)
+        self.attempts = AttemptTable(record, testbed)
+        self.runs: dict[int, Program] = {}
+        self.live_runs: dict[int, Program] = {}
+        # If set, this collects the newly committed numbers by program ID.
+        self.new_numbers: dict[str, list[Table]] | None = None
+
+    @property
+    def has_reports(self) -> bool:
+        return bool(self._record.new_rows or self._record.local_groups)
+
+    def update_record(self) -> None:
+        self.attempts.update_record()
+        self._frontier.update_record()
+
+    def add_run(self, run: int, program: Program) -> None:
+        self.runs[run] = self.live_runs[run] = program
+        self._frontier.add_run(run, program.progress)
+
+    def remove_run(self, run: int) -> None:
+        del self.live_runs[run]
+        self._frontier.remove_run(run)
+
+    def add_report(self, report: PackedReport) -> None:
+        self._record.faulted_runs += report.faulted_runs
+        if report.rows:
+            self.attempts.add_rows(report.rows)
+        if report.frames:
+            self._record.new_frames.append(report.frames)
+        if report.declared_rows:
+            self._record.new_declared_rows.append(report.declared_rows)
+        if report.end_time_rows:
+            self._record.new_end_time_rows.append(report.end_time_rows)
+        if report.local_groups:
+            self._record.local_groups.append(report.local_groups)
+            self._record.local_operations.append(report.local_operations)
+
+    def join_reports(
+        self, now_us: int, reorder: CommitOrder | None, is_format2: bool, is_backdating: bool
+    ) -> list[Program]:
+        """Append the results that the reports complete, and consume their pairs in the same step.
+
+        Return the programs that have new results. `is_format2` is set while a log of format 2 or 1 is replayed,
+        and `is_backdating` up to format 4.
+        """
+        self._record.joined_us, frontier, table = now_us, self._frontier, self.attempts
+        take_revoked = (
+            self._backdate_revoked_heralds if is_backdating else partial(self.list_revoked_heralds, now_us=now_us)
+        )
+        for _, _, herald, outcome in table.merge_rows(frontier.live_runs, now_us, take_revoked):
+            if (program := self.live_runs.get(herald.run)) is not None:
+                program.history.add_final_pair(herald, program.record.epoch, outcome, now_us)
+            elif (program := self.runs.get(herald.run)) is not None:
+                program.add_revoked_herald(herald, now_us)
+        complete = table.list_complete_attempts()
+        if not (len(complete.firsts) or self._record.local_groups):
+            return []
+        local_ids, local_times_ns = self._take_local_operations()
+        finish_times_us, executed_times_ns = table.compute_times(complete)
+        is_first, commits = frontier.commit_operations(
+            np.concatenate((complete.operation_ids, local_ids)),
+            np.concatenate((finish_times_us, local_times_ns // 1000)),
+            np.concatenate((executed_times_ns, local_times_ns)),
+        )
+        joined = table.join_attempts(complete, is_first[: len(complete.firsts)])
+        if is_format2:
+            # Another replica may have these results in a snapshot, which kept only their finish times.
+            is_local = ~find_values(joined.operation_ids, commits.ids)[1]
+            commits.executed_times_ns[is_local] = 1000 * commits.finish_times_us[is_local]
+        if reorder is not None:
+            order = commits.ids.searchsorted(reorder(commits.ids))
+            commits = Commits(*(column[order] for column in commits))
+        return self._append_results(commits, joined, now_us)
+
+    def remove_overdue_attempts(self, oldest_us: int) -> tuple[dict[int, list[OpenPair]], set[int]]:
+        """Return the pairs of overdue attempts by run, and the runs in which such an attempt touched a data qubit."""
+        pairs, used_runs = self.attempts.remove_overdue_attempts(oldest_us)
+        pairs_by_run = defaultdict(list)
+        for pair in pairs:
+            pairs_by_run[pair.herald.run].append(pair)
+        return pairs_by_run, used_runs
+
+    def list_revoked_heralds(self, heralds: Rows, now_us: int) -> Rows:
+        """List the heralds of revoked runs as discarded by the present entry, and return the others."""
+        for run in sorted((set(heralds["run"].tolist()) - self.live_runs.keys()) & self.runs.keys()):
+            program, is_listed = self.runs[run], heralds["run"] == run
+            listed, heralds = heralds.compress(is_listed), heralds.compress(~is_listed)
+            epoch = program.record.runs[run].epoch
+            program.history.add_revoked_pairs(listed, epoch, now_us, is_confirmed=False)
+        return heralds
+
+    def _backdate_revoked_heralds(self, heralds: Rows) -> Rows:
+        """List in bulk the heralds that were in a backlog when their run was revoked, and return the others."""
+        runs = [run for run in set(heralds["run"].tolist()) - self.live_runs.keys() if run in self.runs]
+        run_counts = Counter(self.runs[run] for run in runs)
+        for run in runs:
+            program = self.runs[run]
+            record, is_dated = program.record.runs[run], program.record.history.unconfirmed_count is not None
+            if is_dated and record.finalized_us is not None and not record.witnesses and run_counts[program] == 1:
+                is_listed = heralds["run"] == run
+                listed, heralds = heralds.compress(is_listed), heralds.compress(~is_listed)
+                program.history.add_revoked_pairs(listed, record.epoch, record.finalized_us, is_confirmed=True)
+        return heralds
+
+    def _take_local_operations(self) -> tuple[Table, Table]:
+        """Return the IDs and the finish times of the reported local operations."""
+        record = self._record
+        runs, counts, offsets_us = np.frombuffer(b"".join(record.local_groups), "<i8").reshape(-1, 3).T
+        numbers, times_ns = np.frombuffer(b"".join(record.local_operations), "<i8").reshape(-1, 2).T
+        record.local_groups, record.local_operations = [], []
+        return (runs << NUMBER_BITS).repeat(counts) | numbers, times_ns + (1000 * offsets_us).repeat(counts)
+
+    def _append_results(self, commits: Commits, joined: Attempts, now_us: int) -> list[Program]:
+        live_runs, programs = self._frontier.live_runs, []
+        indices, is_remote = find_values(joined.operation_ids, commits.ids)
+        epochs = np.array([program.record.epoch for program in self.live_runs.values()], np.int64)
+        consumed = self.attempts.consume_attempts(joined.select(indices[is_remote]), live_runs, epochs, now_us)
+        numbers = commits.ids & NUMBER_MASK
+        states = encode_states(commits.finish_times_us, is_remote, consumed.by_products)
+        rows = np.empty(len(numbers), RESULT_ROW)
+        rows["number"], rows["frame"], rows["executed_ns"] = numbers, commits.frames, commits.executed_times_ns
+        results = rows.tobytes()
+        run_columns = (commits.ids >> NUMBER_BITS, consumed.remote_runs, consumed.pair_runs)
+        ranges = (pairwise(runs.searchsorted(live_runs).tolist()) for runs in run_columns)
+        for program, (start, end), remotes, pairs in zip(self.live_runs.values(), *ranges, strict=True):
+            if start < end:
+                program.progress.commits.add_commits(numbers[start:end], states[start:end])
+                program.history.add_results(
+                    results[RESULT_ROW.itemsize * start : RESULT_ROW.itemsize * end],
+                    consumed.remotes[REMOTE_ROW.size * remotes[0] : REMOTE_ROW.size * remotes[1]],
+                    consumed.hops[HOP_ROW.size * pairs[0] : HOP_ROW.size * pairs[1]],
+                    consumed.pairs[PAIR_ROW.size * pairs[0] : PAIR_ROW.size * pairs[1]],
+                )
+                if (declared_times := commits.declared_times[start:end]).any():
+                    program.record.history.declared_times += declared_times.tobytes()
+                    if (end_times := commits.end_times[start:end][is_remote[start:end]]).any():
+                        program.record.history.end_times += end_times.tobytes()
+                programs.append(program)
+                if self.new_numbers is not None:
+                    self.new_numbers.setdefault(program.record.program_id, []).append(numbers[start:end])
+        return programs

@@ -1,0 +1,253 @@
+"""The life cycle of one program in a shard: its runs, leases and final state."""
+
+import math
+from itertools import chain, pairwise
+
+from qlease.ledger.archive.blob_store import PROGRAM_BLOB, BlobStore, is_migrated
+from qlease.ledger.archive.programs import Archive
+from qlease.ledger.memory import estimate_program_bytes
+from qlease.ledger.state.attempts import AttemptTable
+from qlease.ledger.state.history import History
+from qlease.ledger.state.pooling import PoolLedger
+from qlease.ledger.state.progress import Progress
+from qlease.ledger.state.records import LiveProgramRecord, OpenPair, RunRecord
+from qlease.model.program import Placement, PointRange, ProgramState, ProgramStatus
+from qlease.model.testbed import Testbed
+from qlease.protocol.layout import Layout
+from qlease.protocol.reports import HeraldReport, Outcome, format_pair_id
+
+# A lease is extended in steps of this fraction of the window.
+LEASE_STEP_DIVISOR = 4
+# A program whose operations have more edges than this on average gets a smaller window.
+EDGES_PER_LEASE = 4
+
+
+class Program:
+    """A `LiveProgramRecord` with the views that are derived from it. `workers` hosts the devices of its placement."""
+
+    def __init__(
+        self,
+        record: LiveProgramRecord,
+        blobs: BlobStore,
+        layout: Layout,
+        testbed: Testbed,
+        archive: Archive,
+        attempts: AttemptTable,
+    ) -> None:
+        self.record = record
+        self.packed = blobs.get_pieces(record.program_id, record.blobs[PROGRAM_BLOB].blob)
+        self.compiled = compiled = blobs.load_tables(record.program_id, self.packed.blob)
+        self.memory_bytes = estimate_program_bytes(self.packed, compiled.demand.operation_count)
+        self._layout = layout
+        self._testbed = testbed
+        self._attempts = attempts
+        self.progress = Progress(record.progress, compiled)
+        self.pool = PoolLedger(record.pool, attempts, testbed, layout) if layout.settings.is_pooling else None
+        self.history = History(record, compiled, testbed, archive)
+        self.workers = self._list_workers()
+
+    @property
+    def is_executing(self) -> bool:
+        """Whether more results may follow."""
+        return self.record.finished_us is None and self.record.operations_finished_us is None
+
+    @property
+    def is_sampling(self) -> bool:
+        return self.record.finished_us is None and self.record.operations_finished_us is not None
+
+    @property
+    def last_run(self) -> RunRecord | None:
+        return next(reversed(self.record.runs.values()), None)
+
+    @property
+    def waiting_since_us(self) -> int:
+        """Since when a placed program has had no run."""
+        return (self.record.started_us if self.last_run is None else self.last_run.revoked_us) or 0
+
+    def set_placement(self, placement: Placement | None, now_us: int) -> None:
+        """Move the program. It must have no run."""
+        record = self.record
+        record.placement = placement
+        self.workers = self._list_workers()
+        if placement is not None:
+            record.processors, record.state = placement.processors, "running"
+            record.started_us = record.started_us or now_us
+
+    def start_run(self, run: int, now_us: int, window: int) -> None:
+        record = self.record
+        record.run, record.progress_us = run, now_us
+        record.runs[run] = RunRecord(record.epoch, now_us, list(self.workers))
+        record.initial_commits = self.progress.pack_commits()
+        record.rank_limit = 0
+        self.extend_lease(window)
+        record.reservation_count -= record.remote_count
+
+    def extend_lease(self, window: int) -> bool:
+        """Lease the most urgent operations, `window` ahead of the committed count. Return whether any were added."""
+        record, progress = self.record, self.progress
+        # The time of a join follows the edges of its operations, and conditions can give each of them thousands.
+        window = max(window // max(len(progress.successor_steps) // (EDGES_PER_LEASE * progress.operation_count), 1), 1)
+        limit = min(record.progress.committed_count + window, progress.total_count)
+        step = min(window // LEASE_STEP_DIVISOR, progress.total_count - record.rank_limit)
+        if limit - record.rank_limit < max(step, 1):
+            return False
+        record.reservation_count += progress.count_remote_ranks(limit) - progress.count_remote_ranks(record.rank_limit)
+        record.rank_limit = limit
+        return True
+
+    def end_run(self, now_us: int) -> None:
+        """Revoke the leases. Whatever is not committed is void."""
+        record = self.record
+        assert record.run is not None
+        run = record.runs[record.run]
+        run.revoked_us, run.rank_limit = now_us, record.rank_limit
+        if record.history.unconfirmed_count is None:
+            run.finalized_us = now_us
+        removed = self._attempts.remove_run(record.run)
+        if self.pool is not None:
+            self._finalize_pairs(removed.list_pairs() + self.pool.remove_all_pairs(), Outcome.LEASE_REVOKED, now_us)
+        elif len(removed.heralds):
+            self.history.add_revoked_pairs(removed.heralds, record.epoch, now_us, is_confirmed=False)
+        record.run, record.initial_commits = None, b""
+        self.history.store_results()
+        record.epoch += 1
+
+    def expire_pairs(self, overdue_pairs: list[OpenPair], now_us: int) -> None:
+        """Finalize the pairs of overdue attempts, and the unreserved pairs that have expired."""
+        expired_pairs = self.pool.remove_expired_pairs(now_us) if self.pool else []
+        self._finalize_pairs(overdue_pairs + expired_pairs, Outcome.TIMEOUT, now_us)
+
+    def list_live_pairs(self) -> list[HeraldReport]:
+        run, unreserved = self.record.run, self.record.pool.pairs.values()
+        return [] if run is None else self._attempts.list_live_pairs(run) + [pair.herald for pair in unreserved]
+
+    def add_revoked_herald(self, herald: HeraldReport, now_us: int, witness: int | None = None) -> None:
+        """Up to format 4, list a pair of a revoked run once, whether its generator or `witness` reports it first.
+
+        The pair's entry closed with the run. Logs without a `StartTerm` show that only if the report is overdue.
+        """
+        record = self.record
+        run, operation_count = record.runs[herald.run], self.compiled.circuit.operation_count
+        pair_id = format_pair_id(record.program_id, run.epoch, operation_count, herald.key, herald.hop, herald.sequence)
+        is_listed = run.witnesses.pop(pair_id, None) is not None
+        if not is_listed and record.history.unconfirmed_count is not None:
+            if run.finalized_us is None:
+                self.history.add_final_pair(herald, run.epoch, Outcome.LEASE_REVOKED, now_us)
+            else:
+                self.history.add_revoked_pair(herald, run.epoch, run.finalized_us)
+        elif not is_listed:
+            is_overdue = now_us > herald.birth_us + self._attempts.timeout_us
+            outcome = Outcome.MEMORY_LOSS if herald.is_lost else Outcome.LEASE_REVOKED
+            self.history.add_final_pair(herald, run.epoch, outcome, (is_overdue and run.revoked_us) or now_us)
+        if witness is not None:
+            run.witnesses[pair_id] = witness
+
+    @property
+    def has_unconfirmed_states(self) -> bool:
+        runs = reversed(self.record.runs.values())
+        last_revoked = next((run for run in runs if run.revoked_us is not None), None)
+        return bool(self.record.history.unconfirmed_count) or (
+            last_revoked is not None and not last_revoked.finalized_us
+        )
+
+    def confirm_commit(self, entry_us: int, commit_us: int, is_backdating: bool) -> None:
+        for run in reversed(self.record.runs.values()):
+            if run.finalized_us is not None:
+                break
+            if run.revoked_us is not None and run.revoked_us <= entry_us:
+                run.finalized_us = commit_us
+        self.history.confirm_pairs(entry_us, commit_us, is_backdating)
+
+    def finish(self, state: ProgramState, now_us: int) -> None:
+        self.record.state, self.record.finished_us = state, now_us
+
+    def count_events(self) -> dict[str, int]:
+        """Return this program's share of `ShardStatus.counters`."""
+        record, outcomes = self.record, self.record.outcome_counts
+        expired_count = outcomes[Outcome.TIMEOUT] + outcomes[Outcome.TOO_OLD]
+        counters = {
+            "operations": record.progress.committed_count,
+            "remote_operations": record.remote_count,
+            "reservations": record.reservation_count,
+            "rollbacks": record.rollback_count,
+            "pairs_heralded": self.count_heralded_pairs(),
+            "pairs_consumed": outcomes[Outcome.CONSUMED],
+            "pairs_expired": expired_count,
+            "pairs_discarded": sum(outcomes) - outcomes[Outcome.CONSUMED] - expired_count,
+        }
+        deadline_s, finished_us = self.compiled.demand.deadline_s, record.operations_finished_us
+        if record.finished_us is not None:
+            counters[f"programs_{record.state}"] = 1
+            if deadline_s is not None and record.state != "cancelled":
+                is_met = finished_us is not None and finished_us - record.submitted_us <= deadline_s * 1e6
+                counters["deadlines_met" if is_met else "deadlines_missed"] = 1
+        return counters
+
+    def build_status(self, include_counts: bool = True) -> ProgramStatus:
+        record, program, points = self.record, self.compiled, self.compiled.circuit.points
+        outputs = {name: item.blob.section_sizes[0] for name, item in record.blobs.items() if name != PROGRAM_BLOB}
+        shots, sampling_note = record.reduction or (program.shots, program.sampling_note)
+        status = ProgramStatus(
+            id=record.program_id,
+            user=record.user,
+            name=program.name,
+            state=record.state,
+            is_suspended=record.state == "running" and self.is_executing and record.placement is None,
+            error=record.error,
+            submitted_at=record.submitted_us / 1e6,
+            started_at=_convert_to_seconds(record.started_us),
+            operations_finished_at=_convert_to_seconds(record.operations_finished_us),
+            finished_at=_convert_to_seconds(record.finished_us),
+            deadline_s=program.demand.deadline_s,
+            executions=program.executions,
+            operation_count=program.demand.operation_count,
+            remote_operation_count=program.demand.remote_operation_count,
+            acknowledged_operation_count=record.progress.committed_count,
+            acknowledged_remote_operation_count=record.remote_count,
+            rollback_count=record.rollback_count,
+            heralded_pair_count=self.count_heralded_pairs(),
+            consumed_pair_count=record.outcome_counts[Outcome.CONSUMED],
+            processors=record.processors,
+            estimated_fidelity=float(f"{math.exp(self.history.compute_log_fidelity() / program.executions):.9g}"),
+            shots=shots,
+            sampling_note=sampling_note,
+            source_operation_count=program.demand.source_operation_count,
+            source_remote_operation_count=program.demand.source_remote_operation_count,
+            physical_time_s=self._compute_physical_time_s(),
+            counts=None,
+            outputs=outputs or None,
+            points=None if points is None else PointRange(points.first, points.count, points.total or points.count),
+        )
+        return status.with_counts(record.counts) if include_counts and record.counts is not None else status
+
+    def _compute_physical_time_s(self) -> float | None:
+        """A replica that had a migrated program in a snapshot lacks its first times, so no replica reports them."""
+        times_ns = None if is_migrated(self.record.blobs) else self.record.history.physical_range_ns
+        return (
+            None
+            if times_ns is None or self.record.operations_finished_us is None
+            else (times_ns[1] - times_ns[0]) / 1e9
+        )
+
+    def _finalize_pairs(self, pairs: list[OpenPair], outcome: int, now_us: int) -> None:
+        for pair in sorted(pairs):
+            self.history.add_final_pair(pair.herald, self.record.epoch, outcome, now_us)
+
+    def count_heralded_pairs(self) -> int:
+        record = self.record
+        live_count = 0 if record.run is None else self._attempts.count_live_pairs(record.run)
+        return sum(record.outcome_counts) + live_count + len(record.pool.pairs)
+
+    def _list_workers(self) -> list[int]:
+        placement, layout = self.record.placement, self._layout
+        if placement is None:
+            return []
+        # Thousands of routes share a few hundred hops.
+        hops = set(chain.from_iterable(map(pairwise, set(chain.from_iterable(placement.routes)))))
+        workers = {layout.processor_workers[processor] for processor in chain(placement.processors, *hops)}
+        workers.update(layout.link_workers[link] for hop in hops for link in self._testbed.list_route_links(hop))
+        return sorted(workers)
+
+
+def _convert_to_seconds(time_us: int | None) -> float | None:
+    return None if time_us is None else time_us / 1e6

@@ -1,0 +1,206 @@
+"""The programs that a shard holds in memory, from their upload until they are archived or deleted."""
+
+from collections.abc import Iterable
+
+from qlease.ledger.archive.blob_store import PROGRAM_BLOB, BlobStore, StoredBlob
+from qlease.ledger.archive.programs import Archive, ArchivedProgram
+from qlease.ledger.state import access, commands
+from qlease.ledger.state.joining import ReportJoiner
+from qlease.ledger.state.program import Program
+from qlease.ledger.state.records import HistoryRecord, LiveProgramRecord, ProgressRecord, ShardRecord
+from qlease.migrations.ledger import format2
+from qlease.model.errors import QleaseError, UnavailableError
+from qlease.model.testbed import Testbed
+from qlease.model.time_units import SECOND
+from qlease.protocol import ledger_api
+from qlease.protocol.layout import Layout
+from qlease.protocol.program_codec import SOURCE_SECTION
+
+# A finished program stays in memory for late heralds, and much longer if a worker may still hold some.
+LINGER_NS = 2 * SECOND
+OPEN_WORKER_LINGER_NS = 120 * SECOND
+REMEMBERED_ARCHIVE_COUNT = 1024
+
+
+class ProgramRegistry:
+    """`programs` has a view of each program in `record`. The constructor registers their runs with `joiner`."""
+
+    def __init__(
+        self,
+        record: ShardRecord,
+        layout: Layout,
+        testbed: Testbed,
+        blobs: BlobStore,
+        archive: Archive,
+        joiner: ReportJoiner,
+    ) -> None:
+        self._record = record
+        self._layout = layout
+        self._testbed = testbed
+        self._blobs = blobs
+        self._archive = archive
+        self._joiner = joiner
+        self._linger_us = testbed.scale(LINGER_NS) // 1000
+        self.programs = {key: self._build_program(program) for key, program in record.programs.items()}
+        joiner.runs.update((run, program) for program in self.programs.values() for run in program.record.runs)
+        for run, program in sorted(joiner.runs.items()):
+            if program.record.run == run:
+                joiner.add_run(run, program)
+
+    def count_events(self) -> dict[str, int]:
+        return _add_events(self._record.counters, self.programs.values())
+
+    def create_program(self, command: commands.Create) -> Program | QleaseError:
+        """Add the program of `command`, whose ID must not be in `programs`."""
+        record, request = self._record, command.request
+        error = access.find_caller_error(record, request.caller)
+        if error := error or access.find_refusal_error(record, request.program_id, request.seen_refusal_us):
+            return error
+        if error := self._find_archival_error(request.program_id, command.archived_count):
+            return error
+        if (stored := self._store_program(request)) is None:
+            return UnavailableError(f"the upload of program {request.program_id} was interrupted for too long")
+        self._blobs.finish_deletions(request.program_id)
+        # Distinct times let a listing resume exactly. Each shard has its own residue modulo `time_stride`.
+        earliest_us = max(record.time_us - command.time_stride + 1, record.last_submitted_us + 1)
+        offset_us = (self._layout.get_shard(request.program_id) - earliest_us) % command.time_stride
+        record.last_submitted_us = submitted_us = earliest_us + offset_us
+        record.programs[request.program_id] = program_record = LiveProgramRecord(
+            request.program_id,
+            request.user,
+            request.digest,
+            b"",
+            submitted_us,
+            ProgressRecord(),
+            HistoryRecord(
+                unconfirmed_count=None if record.report_timeout_us is None else 0,
+                has_bounded_pages=record.run_limit is not None,
+            ),
+            blobs={PROGRAM_BLOB: stored},
+            weight=request.weight,
+        )
+        self.programs[request.program_id] = program = self._build_program(program_record)
+        record.revision += 1
+        return program
+
+    def abandon_program(self, command: commands.Abandon) -> QleaseError | None:
+        if command.program_id in self.programs:
+            return None
+        if error := self._find_archival_error(command.program_id, command.archived_count):
+            return error
+        self._archive.delete(command.program_id)
+        self._record_archival(command.program_id)
+        return None
+
+    def write_blob(self, command: ledger_api.WriteBlob) -> int:
+        """Return the next piece that the writer should send. One whose blob is of no use is told to stop."""
+        program, batch = self.programs.get(command.program_id), command.batch
+        if not (program is None if command.is_program else program is not None and program.is_sampling):
+            return batch.blob.piece_count
+        if command.is_program:
+            self._blobs.cache_batch(command.program_id, batch)
+        return self._blobs.write_batch(command.program_id, batch, self._record.time_us)
+
+    def has_outputs(self, command: ledger_api.CommitCounts) -> bool:
+        program = self.programs.get(command.program_id)
+        is_needed = program is not None and program.is_sampling
+        return not is_needed or all(
+            self._blobs.is_uploaded(command.program_id, blob) for blob in command.outputs.values()
+        )
+
+    def store_outputs(self, program: Program, command: ledger_api.CommitCounts) -> None:
+        program.record.counts, program.record.reduction = command.counts, command.reduction
+        stored = {blob: self._blobs.finish_upload(command.program_id, blob) for blob in {*command.outputs.values()}}
+        program.record.blobs |= {name: stored[blob] for name, blob in command.outputs.items()}
+
+    def archive_if_closed(self, program: Program, now_us: int) -> None:
+        """Archive `program` if it is finished, no herald of it can still arrive, and its final states are dated."""
+        record = program.record
+        if record.finished_us is None or now_us - record.finished_us <= self._linger_us:
+            return
+        has_open_worker = any(run.open_workers for run in record.runs.values())
+        is_closed = not has_open_worker or now_us > self._compute_herald_deadline_us(record.finished_us)
+        if is_closed and not program.has_unconfirmed_states:
+            self._archive_program(program)
+
+    def evict_program(self, program: Program) -> None:
+        """Delete a finished program without archiving it."""
+        self._remove_program(program)
+        record, history = program.record, program.record.history
+        self.delete_records(
+            commands.Delete(record.program_id, history.result_starts, history.pair_starts, record.blobs)
+        )
+
+    def delete_records(self, command: commands.Delete) -> None:
+        self._archive.delete(command.program_id)
+        self._blobs.delete_records(f"results/{command.program_id}", command.result_starts[:-1])
+        self._blobs.delete_records(f"pairs/{command.program_id}", command.pair_starts[:-1])
+        for stored in command.blobs.values():
+            self._blobs.delete_blob(stored)
+
+    def _compute_herald_deadline_us(self, finished_us: int) -> int:
+        """Return the log time until which open workers can report the heralds of a program that has finished.
+
+        Logs up to format 4 replay with a timeout that a `time_scale` below 1 shortens, and without `resumed_us`.
+        """
+        scale_duration = self._testbed.scale_host_duration if self._record.has_herald_numbers else self._testbed.scale
+        return max(finished_us, self._record.resumed_us) + scale_duration(OPEN_WORKER_LINGER_NS) // 1000
+
+    def _find_archival_error(self, program_id: str, seen_archived_count: int) -> QleaseError | None:
+        count = self._record.archived_count - seen_archived_count
+        if count and (count > REMEMBERED_ARCHIVE_COUNT or program_id in self._record.recently_archived[-count:]):
+            return UnavailableError(f"program {program_id} may have been archived since the request arrived")
+        return None
+
+    def _build_program(self, record: LiveProgramRecord) -> Program:
+        return Program(record, self._blobs, self._layout, self._testbed, self._archive, self._joiner.attempts)
+
+    def _store_program(self, request: ledger_api.CreateProgram) -> StoredBlob | None:
+        """Return the program's blob, or None if some of its batches are missing."""
+        program_id, batch = request.program_id, request.program
+        if isinstance(batch, bytes):
+            stored = format2.migrate_program(program_id, batch, self._blobs)
+            source = self._blobs.get_pieces(program_id, stored.blob).unpack_section(SOURCE_SECTION)
+            self._archive.put_circuit(program_id, bytes(source))
+            return stored
+        if self.write_blob(ledger_api.WriteBlob(program_id, request.user, batch, True)) < batch.blob.piece_count:
+            return None
+        return self._blobs.finish_upload(program_id, batch.blob)
+
+    def _archive_program(self, program: Program) -> None:
+        record = program.record
+        program.history.store_pairs()
+        history = record.history
+        status = program.build_status(include_counts=False)
+        archived = ArchivedProgram(
+            status,
+            record.digest,
+            history.result_starts,
+            history.pair_starts,
+            list(record.runs.values()),
+            blobs=record.blobs,
+        )
+        self._archive.put_program(archived, record.counts, record.submitted_us)
+        self._remove_program(program)
+
+    def _remove_program(self, program: Program) -> None:
+        record, program_id = self._record, program.record.program_id
+        record.counters = _add_events(record.counters, [program])
+        del self.programs[program_id], record.programs[program_id]
+        self._blobs.release_program(program_id, program.packed.blob)
+        for run in program.record.runs:
+            del self._joiner.runs[run]
+        self._record_archival(program_id)
+
+    def _record_archival(self, program_id: str) -> None:
+        record = self._record
+        record.archived_count += 1
+        record.recently_archived = [*record.recently_archived[1 - REMEMBERED_ARCHIVE_COUNT :], program_id]
+
+
+def _add_events(counters: dict[str, int], programs: Iterable[Program]) -> dict[str, int]:
+    totals = counters.copy()
+    for program in programs:
+        for name, count in program.count_events().items():
+            totals[name] = totals.get(name, 0) + count
+    return totals

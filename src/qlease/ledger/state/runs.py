@@ -1,0 +1,256 @@
+"""Starts, extends and ends the runs of a shard's programs.
+
+A run is one epoch of a program: a lease that is bound to the incarnations of its workers. It starts when the program
+is placed and all of those workers are present. It ends when its last operation commits, or by a rollback, which starts
+the next run from the committed results. A rollback follows a reported fault, a worker's new incarnation, a new
+placement, or a timeout that the periodic sweep finds. The sweep also extends the leases of the other runs.
+
+Every run costs the leader time, so a congested one limits their number. A program that finds no room is *deferred*,
+and a later sweep starts it.
+"""
+
+from collections import Counter
+
+from qlease.ledger.finality import REPORT_TIMEOUT_NS
+from qlease.ledger.state.joining import CommitOrder, ReportJoiner
+from qlease.ledger.state.program import Program
+from qlease.ledger.state.program_registry import ProgramRegistry
+from qlease.ledger.state.records import ShardRecord, WorkerRecord
+from qlease.model.program import ProgramState
+from qlease.model.testbed import Testbed
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.layout import Layout
+from qlease.protocol.ledger_api import PlaceProgram
+from qlease.protocol.pacing import MAX_REPORT_INTERVAL_NS, compute_deadline_window, compute_lease_window
+
+SWEEP_INTERVAL_NS = 25 * MILLISECOND
+# A leader sweeps every `MAX_REPORT_INTERVAL_NS` while it holds a program, so a gap of this length is an outage.
+MIN_OUTAGE_NS = 5 * SECOND
+POOL_JOIN_INTERVAL_NS = 10 * MILLISECOND
+# A run without progress has lost a message. The timeout doubles each time, in case the run is only slow.
+STALL_TIMEOUT_NS = 5 * SECOND
+REMEMBERED_INCARNATION_COUNT = 8
+MAX_STARTS_PER_SWEEP = 8
+# A worker that has not stopped the last run may be lost. A restart waits for it this fraction of the report timeout.
+RESTART_DELAY_DIVISOR = 3
+# A program of at most this many operations is never deferred by the limit on runs.
+MAX_EXEMPT_OPERATION_COUNT = 256
+# Releases up to 0.5.0 logged larger values, whose sum with a lifetime and a timestamp overflows int64.
+_MAX_REPORT_TIMEOUT_US = 2**62
+
+
+class RunController:
+    """Adds the workers whose runs changed to `changed_workers`, and the runs with more leases to `extended_runs`."""
+
+    def __init__(
+        self,
+        record: ShardRecord,
+        layout: Layout,
+        testbed: Testbed,
+        shard: int,
+        registry: ProgramRegistry,
+        joiner: ReportJoiner,
+        changed_workers: set[int],
+        extended_runs: set[int],
+    ) -> None:
+        self._record = record
+        self._layout = layout
+        self._testbed = testbed
+        self._shard = shard
+        self._registry = registry
+        self._joiner = joiner
+        self._live_runs = joiner.live_runs
+        self._changed_workers = changed_workers
+        self._extended_runs = extended_runs
+        self._is_pooling = layout.settings.is_pooling
+        # Under `reserve-after-herald` an entry has too few rows to pay for a join.
+        self._join_interval_us = self._scale_to_us(POOL_JOIN_INTERVAL_NS) if self._is_pooling else 0
+        # Set only between `request_sweep` and the end of its entry.
+        self._early_timeout_us: int | None = None
+        self._set_timeouts()
+
+    @property
+    def next_run(self) -> int:
+        return self._record.run_count * self._layout.shard_count + self._shard
+
+    def get_incarnation(self, worker: int) -> int:
+        return self._record.workers[worker].incarnation if worker in self._record.workers else 0
+
+    def is_deferred(self, program: Program) -> bool:
+        """Return whether `program` has no run, although it is placed and all of its workers are present."""
+        is_waiting = program.record.run is None and program.is_executing and bool(program.workers)
+        return is_waiting and all(map(self.get_incarnation, program.workers))
+
+    def start_term(self, report_timeout_us: int) -> None:
+        self._record.report_timeout_us = report_timeout_us
+        self._set_timeouts()
+        for program in self._record.programs.values():
+            program.history.unconfirmed_count = program.history.unconfirmed_count or 0
+
+    def request_sweep(self, timeout_us: int) -> None:
+        self._early_timeout_us = min(timeout_us, self._report_timeout_us)
+
+    def postpone_stalls(self, runs: list[int]) -> None:
+        for run in self._live_runs.keys() & runs:
+            self._live_runs[run].record.progress_us = self._record.time_us
+
+    def finish_entry(self) -> None:
+        """Join the entry's reports and sweep the programs, if either is due."""
+        record, now_us = self._record, self._record.time_us
+        early_timeout_us, self._early_timeout_us = self._early_timeout_us, None
+        is_sweep_due = now_us - record.swept_us >= self._sweep_interval_us or early_timeout_us is not None
+        if is_sweep_due or record.joining.faulted_runs or now_us - record.joining.joined_us >= self._join_interval_us:
+            self.join_reports()
+        if is_sweep_due:
+            self._sweep_programs(now_us, early_timeout_us)
+
+    def join_reports(self, reorder: CommitOrder | None = None) -> None:
+        """Commit what the queued reports complete, and then roll back the runs that they fault."""
+        if self._joiner.has_reports:
+            is_format2 = self._record.report_timeout_us is None
+            is_backdating = not self._record.has_herald_numbers
+            for program in self._joiner.join_reports(self._record.time_us, reorder, is_format2, is_backdating):
+                self._record_commits(program, self._record.time_us)
+        faulted_runs = self._record.joining.faulted_runs
+        for run in faulted_runs:
+            if run in self._live_runs:
+                self._roll_back(self._live_runs[run])
+        faulted_runs.clear()
+
+    def place_program(self, program: Program, command: PlaceProgram) -> None:
+        record = program.record
+        if program.is_executing and command.version > record.placement_version:
+            record.placement_version, record.delay_allowance_ns = command.version, command.delay_allowance_ns
+            if command.placement != record.placement:
+                record.rollback_count += record.run is not None
+                self._end_run(program)
+                program.set_placement(command.placement, self._record.time_us)
+                self._start_run(program)
+
+    def finish_program(self, program: Program, state: ProgramState, error: str | None = None) -> None:
+        if program.record.finished_us is None:
+            self._end_run(program)
+            program.record.error = error
+            program.finish(state, self._record.time_us)
+            self._record.revision += 1
+
+    def set_incarnation(self, worker: int, incarnation: int) -> None:
+        record = self._record.workers.setdefault(worker, WorkerRecord())
+        if incarnation == record.incarnation:
+            return
+        record.incarnation = incarnation
+        if incarnation:
+            record.sequences[incarnation] = record.sequences.pop(incarnation, 0)
+            if len(record.sequences) > REMEMBERED_INCARNATION_COUNT:
+                del record.sequences[oldest := next(iter(record.sequences))]
+                record.listed_heralds.pop(oldest, None)
+        self._record.revision += 1
+        self._changed_workers.add(worker)
+        for program in self._registry.programs.values():
+            if worker in program.workers:
+                self._roll_back(program)
+
+    def _set_timeouts(self) -> None:
+        report_timeout_us = self._record.report_timeout_us or self._scale_to_us(REPORT_TIMEOUT_NS)
+        self._report_timeout_us = min(report_timeout_us, _MAX_REPORT_TIMEOUT_US)
+        self._joiner.attempts.timeout_us = self._testbed.lifetime_ns // 1000 + self._report_timeout_us
+        # A leader that starts its term also proposes a `Sweep` with each batch.
+        has_sweeps = self._record.report_timeout_us is not None
+        self._sweep_interval_us = MAX_REPORT_INTERVAL_NS // 1000 if has_sweeps else self._scale_to_us(SWEEP_INTERVAL_NS)
+        self.stall_timeout_us = self._report_timeout_us * STALL_TIMEOUT_NS // REPORT_TIMEOUT_NS
+
+    def _scale_to_us(self, duration_ns: int) -> int:
+        return self._testbed.scale(duration_ns) // 1000
+
+    def _start_run(self, program: Program) -> None:
+        """Lease a placed program if all of its workers are present and the shard has room for it."""
+        if self.is_deferred(program):
+            if not self._has_room(program, self._count_user_runs()):
+                return
+            run = self.next_run
+            self._record.run_count += 1
+            self._joiner.add_run(run, program)
+            program.start_run(run, self._record.time_us, self._compute_window(program, self._count_user_runs()))
+        if program.is_executing:
+            self._changed_workers.update(program.workers)
+
+    def _has_room(self, program: Program, user_run_counts: Counter[str]) -> bool:
+        """For a user without a run, each other user counts once, so that nobody's long programs exclude the others."""
+        run_count = len(self._live_runs) if program.record.user in user_run_counts else len(user_run_counts)
+        limit, is_small = self._record.run_limit, program.progress.total_count <= MAX_EXEMPT_OPERATION_COUNT
+        is_exempt = is_small or program.compiled.demand.deadline_s is not None
+        return limit is None or run_count < limit or is_exempt
+
+    def _start_deferred_runs(self) -> None:
+        """Prefer the users with the fewest runs, and then the oldest programs."""
+        oldest_us = self._record.time_us - self._report_timeout_us // RESTART_DELAY_DIVISOR
+        programs = [
+            program
+            for program in filter(self.is_deferred, self._registry.programs.values())
+            if program.last_run is None or not program.last_run.open_workers or program.waiting_since_us < oldest_us
+        ]
+        for _ in programs[:MAX_STARTS_PER_SWEEP]:
+            user_run_counts = self._count_user_runs()
+            programs = [item for item in programs if item.record.run is None and self._has_room(item, user_run_counts)]
+            if not programs:
+                return
+            run_counts = [user_run_counts[program.record.user] for program in programs]
+            self._start_run(programs[run_counts.index(min(run_counts))])
+
+    def _count_user_runs(self) -> Counter[str]:
+        return Counter(program.record.user for program in self._live_runs.values())
+
+    def _compute_window(self, program: Program, user_run_counts: Counter[str]) -> int:
+        settings, run_count = self._layout.settings, len(self._live_runs)
+        window = compute_lease_window(settings, run_count, max(user_run_counts[program.record.user], 1))
+        if (deadline_window := compute_deadline_window(settings, self._testbed, program.compiled.demand)) > window:
+            return min(deadline_window, compute_lease_window(settings, run_count))
+        return window
+
+    def _end_run(self, program: Program) -> None:
+        if program.record.run is not None:
+            self._joiner.remove_run(program.record.run)
+            self._extended_runs.discard(program.record.run)
+            self._changed_workers.update(program.workers)
+            program.end_run(self._record.time_us)
+
+    def _roll_back(self, program: Program, should_defer: bool = False) -> None:
+        program.record.rollback_count += program.record.run is not None
+        self._end_run(program)
+        if not should_defer:
+            self._start_run(program)
+
+    def _record_commits(self, program: Program, now_us: int) -> None:
+        record = program.record
+        record.progress_us, record.stall_count = now_us, 0
+        if record.progress.committed_count == program.progress.total_count:
+            self._end_run(program)
+            record.operations_finished_us = now_us
+            self._record.revision += 1
+            if not program.compiled.shots:
+                self.finish_program(program, "completed")
+
+    def _sweep_programs(self, now_us: int, early_timeout_us: int | None) -> None:
+        if self._record.has_herald_numbers and now_us - self._record.swept_us > MIN_OUTAGE_NS // 1000:
+            self._record.resumed_us = now_us
+        self._record.swept_us, oldest_us = now_us, now_us - (early_timeout_us or self._report_timeout_us)
+        late_workers = {index for index, worker in self._record.workers.items() if worker.complete_us < oldest_us}
+        attempt_timeout_us = early_timeout_us or self._joiner.attempts.timeout_us
+        overdue_pairs, used_runs = self._joiner.remove_overdue_attempts(now_us - attempt_timeout_us)
+        # Older logs must replay as they were written.
+        user_run_counts, is_format4 = self._count_user_runs(), self._record.run_limit is not None
+        for program in list(self._registry.programs.values()):
+            record = program.record
+            if (run := record.run) is not None:
+                if run in overdue_pairs or self._is_pooling:
+                    program.expire_pairs(overdue_pairs.get(run, []), now_us)
+                is_late = not late_workers.isdisjoint(program.workers) and record.runs[run].started_us < oldest_us
+                is_stalled = now_us - record.progress_us > self.stall_timeout_us << record.stall_count
+                record.stall_count += is_stalled
+                if run in used_runs or is_stalled or is_late:
+                    self._roll_back(program, should_defer=is_format4)
+                elif program.extend_lease(self._compute_window(program, user_run_counts)):
+                    self._extended_runs.add(run)
+            program.history.store_full_pages(is_final=is_format4 and not program.is_executing)
+            self._registry.archive_if_closed(program, now_us)
+        self._start_deferred_runs()

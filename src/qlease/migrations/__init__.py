@@ -1,0 +1,1 @@
+"""Readers and converters of every stored format of an earlier release."""

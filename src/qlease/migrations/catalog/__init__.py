@@ -1,0 +1,1 @@
+"""Earlier formats of the catalog's snapshot and log."""

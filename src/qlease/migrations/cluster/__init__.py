@@ -1,0 +1,1 @@
+"""Earlier formats of the cluster file and of replica directories."""

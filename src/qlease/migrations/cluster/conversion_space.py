@@ -1,0 +1,26 @@
+"""Refuses the first start after an upgrade if the disk has no room to convert the record databases."""
+
+import math
+import shutil
+from collections import defaultdict
+from collections.abc import Iterable
+from pathlib import Path
+
+from qlease.model.errors import QleaseError
+from qlease.raft.inspection import estimate_migration_bytes
+
+
+def check_conversion_space(replica_directories: Iterable[Path]) -> None:
+    """Call this before any file changes. After a partial conversion, the earlier release cannot delete programs."""
+    sizes_by_device: dict[int, dict[Path, int]] = defaultdict(dict)
+    for path in replica_directories:
+        if size_bytes := estimate_migration_bytes(path):
+            sizes_by_device[path.stat().st_dev][path] = size_bytes
+    for sizes in sizes_by_device.values():
+        path, required_bytes = next(iter(sizes)), sum(sizes.values())
+        if (free_bytes := shutil.disk_usage(path).free) < required_bytes:
+            raise QleaseError(
+                f"converting the data of an earlier release needs {math.ceil(required_bytes / 2**20)} MiB on the disk "
+                f"of {path}, which has {free_bytes >> 20} MiB free. This start has converted nothing; free disk "
+                "space, or delete programs with the earlier release"
+            )

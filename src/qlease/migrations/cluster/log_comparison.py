@@ -1,0 +1,159 @@
+"""Decides whether the log of a replica without an identity is its group's. See journal/bug-data-of-another-cluster.md.
+
+Log time has nanoseconds, so two logs that share a `Position` have one origin. Without one, a log may be foreign.
+"""
+
+from collections.abc import Collection, Mapping
+from itertools import product
+from pathlib import Path
+from typing import Final, Literal, NamedTuple, Protocol
+
+import msgspec
+
+from qlease.storage.encoding import CorruptionError, Position
+from qlease.storage.file_system import DiskFileSystem
+from qlease.storage.recovery import StoredLog, read_log, read_snapshot
+
+# "obsolete": a verified peer has committed more, so the replica loses nothing by starting empty.
+# "undecided": the peers that have not answered decide.
+LogState = Literal["verified", "obsolete", "undecided", "refused"]
+
+FOREIGN_LOG_HINT: Final = (
+    "so one may hold the data of another group, cluster or copy; put the replica's own directory there, or an empty one"
+)
+EMPTY_DISK_HINT: Final = "with its own data or else on an empty disk"
+
+
+class LogReader(Protocol):
+    @property
+    def base(self) -> Position: ...
+
+    @property
+    def commit_index(self) -> int: ...
+
+    @property
+    def last_index(self) -> int: ...
+
+    def get_position(self, index: int) -> Position: ...
+
+
+class StoredPositions:
+    """The `LogReader` of a stopped replica. A missing or unreadable log is empty."""
+
+    def __init__(self, directory: Path) -> None:
+        try:
+            snapshot = read_snapshot(files := DiskFileSystem(directory))
+            log = read_log(files, snapshot.position if snapshot else Position())
+        except (FileNotFoundError, CorruptionError):
+            log = StoredLog(Position())
+        self.base, self.commit_index = log.base, log.commit_index
+        self.last_index = log.base.index + len(log.entries)
+        entries = enumerate(log.entries, log.base.index + 1)
+        self._positions = [log.base, *(Position(index, entry.term, entry.time_ns) for index, entry in entries)]
+
+    def get_position(self, index: int) -> Position:
+        return self._positions[index - self.base.index]
+
+
+class GetLogSummary(msgspec.Struct, frozen=True, tag=True):
+    """A probe of a replica -> LogSummary, with its positions at `indices`."""
+
+    indices: tuple[int, ...]
+
+
+class LogSummary(msgspec.Struct, frozen=True):
+    """`positions` also has the log's first and last committed one. Two committed ranges that overlap share an end."""
+
+    state: LogState
+    commit_index: int
+    positions: list[Position]
+
+
+class Verdict(NamedTuple):
+    state: LogState
+    reason: str = ""
+
+
+def list_end_indices(log: LogReader) -> tuple[int, ...]:
+    return log.base.index, log.commit_index
+
+
+def summarize_log(log: LogReader, state: LogState, indices: Collection[int]) -> LogSummary:
+    first_index = max(log.base.index, 1)
+    indices = sorted({*list_end_indices(log), *indices})
+    positions = (log.get_position(index) for index in indices if first_index <= index <= log.last_index)
+    # The position of a snapshot has further fields.
+    return LogSummary(state, log.commit_index, [Position(item.index, item.term, item.time_ns) for item in positions])
+
+
+def judge_log(name: str, log: LogReader, peers: Mapping[str, LogSummary | None]) -> Verdict:
+    """Compare the log of replica `name` with the summary of each peer, which is None if the peer does not answer."""
+    if not log.commit_index:
+        return Verdict("verified")
+    related: dict[str, LogSummary] = {}
+    unrelated: dict[str, LogSummary] = {}
+    for peer, summary in peers.items():
+        if summary is None or not summary.commit_index:
+            continue
+        own = summarize_log(log, "undecided", [position.index for position in summary.positions])
+        if _have_conflict(own, summary):
+            return Verdict("refused", f"{name} and {peer} have different committed entries, {FOREIGN_LOG_HINT}")
+        (related if any(position in own.positions for position in summary.positions) else unrelated)[peer] = summary
+    if any(item.state == "verified" for item in related.values()) or 2 * (len(related) + 1) > len(peers) + 1:
+        return Verdict("verified")
+    silent_names = [peer for peer, summary in peers.items() if summary is None]
+    if unrelated:
+        reason = f"{name} has no log entry in common with {', '.join(unrelated)}"
+        if any(item.state == "verified" and item.commit_index > log.commit_index for item in unrelated.values()):
+            return Verdict("obsolete", reason)
+        commit_indices = {name: log.commit_index} | {peer: item.commit_index for peer, item in unrelated.items()}
+        return Verdict("refused", f"{reason}. {_describe_unrelated_logs(commit_indices, silent_names)}")
+    if silent_names:
+        return Verdict("undecided", f"only {', '.join(silent_names)} can verify its log; start each, {EMPTY_DISK_HINT}")
+    return Verdict("verified")
+
+
+def _describe_unrelated_logs(commit_indices: Mapping[str, int], silent_names: Collection[str]) -> str:
+    """A replica that has fallen far behind looks like a foreign one. Emptying the wrong one would lose the data."""
+    newest, *older_names = sorted(commit_indices, key=lambda name: (-commit_indices[name], name))
+    first_step = f"Start {', '.join(silent_names)}, {EMPTY_DISK_HINT}. " if silent_names else ""
+    return (
+        f"{first_step}{newest} has the longest log, with {commit_indices[newest]:,} committed entries. If "
+        f"{'the wait then lasts and ' if silent_names else ''}that directory is this cluster's, keep it, and "
+        f"move the files of {', '.join(older_names)} away, "
+        "which may have fallen behind. Otherwise put the replica's own directory there"
+    )
+
+
+def judge_stopped_group(logs: Mapping[str, LogReader], verified_names: Collection[str]) -> dict[str, Verdict]:
+    """Return the verdict on each of a group's `logs`. Only `verified_names` have an identity."""
+    verdicts = {name: Verdict("verified" if name in verified_names else "undecided") for name in logs}
+    # A verified log can verify another, so the longest chain takes one round for each.
+    for _, name in product(logs, logs):
+        if verdicts[name].state != "verified":
+            indices = list_end_indices(logs[name])
+            peers = {peer: summarize_log(logs[peer], verdicts[peer].state, indices) for peer in logs if peer != name}
+            verdicts[name] = judge_log(name, logs[name], peers)
+    return verdicts
+
+
+def find_conflicting_logs(logs: Mapping[str, LogReader], member_count: int) -> dict[str, list[str]]:
+    """Return each log that may be of a history that a restore or forced recovery abandoned, with those it contradicts.
+
+    One that contradicts a majority is abandoned, so it is no evidence against another.
+    """
+    indices = [index for log in logs.values() for index in list_end_indices(log)]
+    summaries = {name: summarize_log(log, "undecided", indices) for name, log in logs.items()}
+    conflicts = {name: [peer for peer in logs if _have_conflict(summaries[name], summaries[peer])] for name in logs}
+    abandoned = {name for name, peers in conflicts.items() if 2 * len(peers) > member_count}
+    return {name: peers for name, peers in conflicts.items() if name in abandoned or not abandoned.issuperset(peers)}
+
+
+def _have_conflict(first: LogSummary, second: LogSummary) -> bool:
+    """In one log, a committed index has one term and log time, and neither decreases with the index."""
+    committed = ([item for item in log.positions if item.index <= log.commit_index] for log in (first, second))
+    return any(_is_misordered(one, other) or _is_misordered(other, one) for one, other in product(*committed))
+
+
+def _is_misordered(earlier: Position, later: Position) -> bool:
+    return earlier.index <= later.index and (earlier.term > later.term or earlier.time_ns > later.time_ns)

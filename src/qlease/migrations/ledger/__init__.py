@@ -1,0 +1,1 @@
+"""Earlier formats of a shard's snapshot and log."""

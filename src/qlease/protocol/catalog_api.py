@@ -1,0 +1,210 @@
+"""Requests that the catalog answers. Each docstring names the response. Every request is idempotent.
+
+A change is authorized when it commits, against the user who then holds `caller_token_hash`. None is the system itself.
+"""
+
+from collections.abc import Iterable
+from typing import Literal
+
+import msgspec
+
+from qlease.model.program import Demand, Placement
+
+# An admission whose program has not appeared in its shard this long after its last renewal is released. If it appears
+# later, it is adopted.
+ADMISSION_LAPSE_S = 3.0
+
+
+class User(msgspec.Struct, frozen=True):
+    """`weight` is the user's fair share. `max_active_programs` limits queued plus running programs."""
+
+    name: str
+    role: Literal["admin", "user"] = "user"
+    weight: float = 1.0
+    max_active_programs: int | None = None
+
+
+class CatalogRequest(msgspec.Struct, frozen=True, tag=True):
+    pass
+
+
+class _Change(CatalogRequest, frozen=True, kw_only=True):
+    """Every copy with one `request_id` gets the outcome of the first. See also `protocol.ordering`."""
+
+    request_id: bytes = b""
+
+
+class CreateUser(_Change, frozen=True):
+    """-> User. A name that is taken with another `token_hash` is a conflict."""
+
+    user: User
+    token_hash: bytes
+    caller_token_hash: bytes | None = None
+    seen_change_count: int | None = None
+
+
+class UpdateUser(_Change, frozen=True):
+    """Replace `fields` of a user with those of `user` -> User."""
+
+    user: User
+    seen_change_count: int | None = None
+    caller_token_hash: bytes | None = None
+    fields: tuple[str, ...] = ("role", "weight", "max_active_programs")
+
+
+class SetToken(_Change, frozen=True):
+    """Replace a user's token, or revoke it if `token_hash` is None -> User."""
+
+    name: str
+    token_hash: bytes | None
+    seen_change_count: int | None = None
+    caller_token_hash: bytes | None = None
+
+
+class GetCredentials(CatalogRequest, frozen=True):
+    """-> Credentials, or None if their digest is still `known_digest`."""
+
+    known_digest: bytes = b""
+
+
+class Credentials(msgspec.Struct, frozen=True):
+    """The user of every valid token, by the token's hash. `version` increases with each change of a user or token.
+
+    `own_token_requests` has the users who last changed their token themselves, by the `request_id` of that change.
+    """
+
+    digest: bytes
+    users: dict[bytes, User]
+    version: int = 0
+    own_token_requests: dict[bytes, User] = {}
+
+
+class ListUsers(CatalogRequest, frozen=True):
+    """-> list[User]."""
+
+
+class ListUnreachableShards(CatalogRequest, frozen=True):
+    """-> list[int], the shards that have not answered the catalog for 3 s, unless that is all of them.
+
+    `include_congested` adds those that have deferred a program's run for a second.
+    """
+
+    include_congested: bool = False
+
+
+class CheckAdmission(CatalogRequest, frozen=True):
+    """Refuse before compilation if no program of `user` would be admitted now -> None.
+
+    `may_be_short` says that the body is small enough to be compiled on the chance of a short program.
+    """
+
+    user: str
+    may_be_short: bool = False
+
+
+class GetMemoryLimit(CatalogRequest, frozen=True):
+    """-> int | None, the bytes that one user's programs may take in all shards together, if that is known."""
+
+
+class AdmitProgram(CatalogRequest, frozen=True):
+    """Admit a program, or refuse -> `ledger_api.PlaceProgram` if it can start now, and otherwise None.
+
+    The admission lapses unless the program then appears in its shard, or `RenewAdmissions` names it.
+    `memory_bytes` is what the program takes in each replica of that shard.
+    """
+
+    program_id: str
+    user: str
+    demand: Demand
+    caller_token_hash: bytes | None = None
+    memory_bytes: int = 0
+
+
+class BatchMember(msgspec.Struct, frozen=True, array_like=True):
+    """One program of an `AdmitBatch`. `demand_index` selects from its `demands`."""
+
+    program_id: str
+    demand_index: int
+    memory_bytes: int
+
+
+class AdmitBatch(CatalogRequest, frozen=True):
+    """Admit all of `members` as `AdmitProgram` does, or refuse and admit none -> None. The first is the largest."""
+
+    members: list[BatchMember]
+    user: str
+    demands: list[Demand]
+    caller_token_hash: bytes | None = None
+
+
+class RenewAdmissions(CatalogRequest, frozen=True):
+    """Keep the admissions of programs that are still being stored from lapsing -> None."""
+
+    program_ids: list[str]
+
+
+class EstimateProgram(CatalogRequest, frozen=True):
+    """Place a program under the present load without admitting it -> Estimate."""
+
+    demand: Demand
+    user: str = ""
+
+
+class Estimate(msgspec.Struct, frozen=True):
+    placement: Placement
+    remote_operation_count: int
+    mean_hop_count: float
+    pair_count: float
+    queue_wait_s: float
+    duration_s: float
+    mean_remote_fidelity: float
+
+
+class SetDrained(_Change, frozen=True):
+    """Take a processor or a link out of service, or return it -> None."""
+
+    is_drained: bool
+    processor: int | None = None
+    link: tuple[int, int] | None = None
+    seen_change_count: int | None = None
+    caller_token_hash: bytes | None = None
+
+
+class SetRetentionPeriod(_Change, frozen=True):
+    """Have the shards delete finished programs `retention_s` after their submission; None keeps them -> None."""
+
+    retention_s: float | None
+    seen_change_count: int | None = None
+    caller_token_hash: bytes | None = None
+
+
+ChangeRequest = CreateUser | UpdateUser | SetToken | SetDrained | SetRetentionPeriod
+
+
+class GetRetention(CatalogRequest, frozen=True):
+    """-> Retention."""
+
+
+class Retention(msgspec.Struct, frozen=True):
+    """`period_s` is the last period that was set, and has `version`. None keeps programs.
+
+    Every shard has `confirmed_version` or a later one. `shortest_s` is the shortest period of those versions.
+    """
+
+    period_s: float | None = None
+    shortest_s: float | None = None
+    version: int = 0
+    confirmed_version: int = 0
+
+    def replace_period(self, period_s: float | None, time_us: int) -> "Retention":
+        """The version follows log time, so it also exceeds those of a log that was lost."""
+        shortest_s = find_shortest_period([self.shortest_s, period_s])
+        return Retention(period_s, shortest_s, max(self.version + 1, time_us), self.confirmed_version)
+
+
+def find_shortest_period(periods_s: Iterable[float | None]) -> float | None:
+    return min((period_s for period_s in periods_s if period_s is not None), default=None)
+
+
+class GetClusterStatus(CatalogRequest, frozen=True):
+    """-> `catalog.status.ClusterStatus`."""

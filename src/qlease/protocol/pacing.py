@@ -1,0 +1,89 @@
+"""How often workers report to a shard, and how far ahead it leases. Both follow the shard's load.
+
+A frame and a log entry cost more CPU time than the rows in them, so a loaded shard batches for longer. Programs take
+longer there too, which keeps the batching delay at a few percent of their turnaround. See journal/ledger-cpu.md.
+"""
+
+import math
+from typing import Final, NamedTuple
+
+from qlease.model.program import Demand
+from qlease.model.settings import Settings
+from qlease.model.testbed import Testbed
+from qlease.model.time_units import MILLISECOND, SECOND
+
+MIN_REPORT_INTERVAL_NS: Final = 10 * MILLISECOND
+MAX_REPORT_INTERVAL_NS: Final = 100 * MILLISECOND
+MAX_HOLD_NS: Final = MAX_REPORT_INTERVAL_NS // 2
+# Each live run adds this much to the report interval.
+INTERVAL_PER_RUN_NS: Final = 5 * MILLISECOND // 2
+# A leader gets at most one report in this time, unless that would exceed the longest interval.
+INTERVAL_PER_WORKER_NS: Final = MILLISECOND
+MIN_ENTRY_INTERVAL_NS: Final = 2 * MILLISECOND
+REPORTS_PER_RENEWAL: Final = 3
+MIN_RENEWAL_INTERVAL_NS: Final = 100 * MILLISECOND
+# The live runs of a shard share this many times `lease_window`, and each gets from 1 to `MAX_WINDOW_FACTOR` of them.
+SHARED_WINDOW_FACTOR: Final = 192
+MAX_WINDOW_FACTOR: Final = 8
+# The runs of one user share this many. The reports of leased operations queue ahead of everyone's, so this bounds the
+# delay that a user with many local operations causes; see journal/bulk-data.md.
+USER_WINDOW_FACTOR: Final = 16
+MIN_WINDOW_DIVISOR: Final = 8
+# A deadline is admitted only if this multiple of the estimated run time fits it.
+DEADLINE_SAFETY_FACTOR: Final = 1.2
+
+
+class ShardPacing(NamedTuple):
+    """The leader holds reports for up to `hold_ns`, and proposes other commands at once.
+
+    `entry_interval_ns` is the shortest time between two log entries.
+    """
+
+    report_interval_ns: int
+    hold_ns: int
+    entry_interval_ns: int
+
+
+# Under `reserve-after-herald` every remote operation waits for a log entry.
+POOL_PACING: Final = ShardPacing(25 * MILLISECOND, 0, MILLISECOND // 2)
+
+
+def choose_pacing(run_count: int, worker_count: int, commit_latency_ns: int) -> ShardPacing:
+    """Return the pacing of a shard with these live runs and leased workers, and this measured latency of a batch."""
+    interval_ns = max(
+        MIN_REPORT_INTERVAL_NS,
+        run_count * INTERVAL_PER_RUN_NS,
+        worker_count * INTERVAL_PER_WORKER_NS,
+        4 * commit_latency_ns,
+    )
+    interval_ns = min(interval_ns, MAX_REPORT_INTERVAL_NS)
+    hold_ns = max(interval_ns // 2, MIN_REPORT_INTERVAL_NS)
+    return ShardPacing(interval_ns, hold_ns, max(hold_ns - MIN_REPORT_INTERVAL_NS, MIN_ENTRY_INTERVAL_NS))
+
+
+def compute_renewal_interval_ns(report_interval_ns: int) -> int:
+    """Return the time between the grants, and between the heartbeats, of a worker that sends reports."""
+    return max(REPORTS_PER_RENEWAL * report_interval_ns, MIN_RENEWAL_INTERVAL_NS)
+
+
+def compute_lease_window(settings: Settings, run_count: int, user_run_count: int = 1) -> int:
+    """Return how many operations a shard leases beyond a program's committed count.
+
+    The shard has `run_count` live runs, of which `user_run_count` belong to the program's user.
+    """
+    window = settings.lease_window * min(max(SHARED_WINDOW_FACTOR // max(run_count, 1), 1), MAX_WINDOW_FACTOR)
+    user_share = settings.lease_window * USER_WINDOW_FACTOR // user_run_count
+    return min(window, max(user_share, settings.lease_window // MIN_WINDOW_DIVISOR, 1))
+
+
+def compute_deadline_window(settings: Settings, testbed: Testbed, demand: Demand) -> int:
+    """Return the lease window that a program keeps however many runs its user has, or 0 without a deadline.
+
+    It is the least with which waits for leases, at the slowest pacing, fit in the safety margin of the deadline.
+    """
+    if demand.deadline_s is None:
+        return 0
+    round_trip_ns = testbed.scale(testbed.spec.coordinator_round_trip_ms[1] * MILLISECOND)
+    cycle_s = (MAX_REPORT_INTERVAL_NS + 2 * MAX_HOLD_NS + round_trip_ns) / SECOND
+    cycle_count = demand.deadline_s * (1 - 1 / DEADLINE_SAFETY_FACTOR) / cycle_s
+    return min(math.ceil(demand.operation_count / max(cycle_count, 1)), compute_lease_window(settings, 1))

@@ -1,0 +1,346 @@
+"""What a replica does during one term as leader: batch, replicate, commit, and give up leadership."""
+
+from typing import Final
+
+from qlease.raft.member import Member
+from qlease.raft.messages import AppendReply, DetachedReply, TimeoutNow, TransferReply, VoteReply
+from qlease.raft.replication.deltas import DeltaSender
+from qlease.raft.replication.detached_replication import DetachedSender
+from qlease.raft.replication.progress import PeerProgress
+from qlease.raft.replication.proposals import ProposalQueue
+from qlease.raft.replication.snapshots import Snapshotter
+from qlease.storage.encoding import Entry
+from qlease.storage.job_queue import NEVER
+
+NO_QUORUM: Final = "it cannot reach a majority of voters"
+SLOW_QUORUM: Final = "its commits wait for a slow disk, and a follower reaches a majority without that disk"
+# Durations as multiples of the election timeout.
+_QUORUM_TIMEOUT_FACTOR: Final = 2
+_APPLY_TIMEOUT_FACTOR: Final = 10
+_HANDOVER_STABILITY_FACTOR: Final = 20
+# If the preferred leader keeps the term for less than this, the next handover needs twice as long a stable period.
+_MIN_TENURE_FACTOR: Final = 400
+_MAX_HANDOVER_EXPONENT: Final = 10
+# A leader that fails during a snapshot is replaced this much later, so the grace must leave time for a failover.
+_MIN_GRACE_FACTOR: Final = 1.5
+_MAX_GRACE_FACTOR: Final = 10
+# Applying a command of this many fragments may stall the process beyond the election timeout.
+_LONG_COMMAND_FRAGMENT_COUNT: Final = 8
+# A successor may be this many entries behind in applying when a handover starts.
+_HANDOVER_MAX_LAG: Final = 16
+# A leader applies committed entries without its own disk once that lags for the election timeout divided by this.
+_DISK_WAIT_DIVISOR: Final = 3
+# It hands over once the lag is this multiple both of the election timeout and of the time that the commit took.
+_DISK_LAG_FACTOR: Final = 2
+# A loaded leader asks its followers to wait for this multiple of the recent peak of its lateness, which halves in the
+# given number of election timeouts. Replacing it would stop the group for longer than its slow steps do.
+_LATENESS_FACTOR: Final = 4
+_LATENESS_HALF_LIFE_FACTOR: Final = 15
+# Voters that are far behind get detached entries once a commit has waited for the election timeout divided by this.
+_COMMIT_WAIT_DIVISOR: Final = 2
+
+
+class Leader:
+    """Created on winning an election, from the `grants` that won it."""
+
+    def __init__(
+        self, member: Member, snapshotter: Snapshotter, grants: dict[str, VoteReply], batch_interval_ns: int
+    ) -> None:
+        now_ns, log = member.environment.read_clock(), member.log
+        self.proposals = ProposalQueue()
+        self.first_index = log.last_index + 1
+        self.deltas: DeltaSender | None = None
+        self._member = member
+        self._snapshotter = snapshotter
+        self.batch_interval_ns = batch_interval_ns
+        self._progress = {peer: PeerProgress(member, snapshotter, peer, now_ns) for peer in member.peers}
+        self._required_index = self.first_index
+        self._batch_ns = self._advanced_ns = self._resumed_ns = self._applying_ns = self._stall_end_ns = now_ns
+        self._applied_index = member.applied_index
+        self._successor: PeerProgress | None = None
+        self._handover_deadline_ns = NEVER
+        self._snapshot_ns: int | None = None
+        # Since when the followers have committed more than this disk holds, and how long that may last.
+        self._disk_lag_start_ns = self._disk_handover_ns = self._disk_failure_ns = NEVER
+        # The first uncommitted index, and since when a follower stores it.
+        self._blocked_index, self._blocked_since_ns = 0, NEVER
+        # The last index that a follower stores, and how long that took.
+        self._stored_index = self._storage_latency_ns = 0
+        self._was_elected_slow = False
+        self._preferred_current_ns = now_ns
+        if now_ns - member.preferred_handover_ns > _MIN_TENURE_FACTOR * member.election_timeout_ns:
+            member.preferred_handover_count = 0
+        # The first steps of a term are its longest.
+        self._lateness_ns = member.election_timeout_ns / 2
+        self._replicated_ns = self._due_ns = now_ns
+        if len(grants) == len(member.peers):
+            # Every replica compared logs and left all earlier terms, so what these incarnations forgot is irrelevant.
+            for peer, grant in grants.items():
+                progress = self._progress[peer]
+                progress.incarnation, progress.is_counted = grant.incarnation, True
+                progress.recovery_index = self.first_index
+        member.clock.start_leading(grants.values(), len(member.members), log.get_position(log.last_index).time_ns)
+
+    @property
+    def is_ready(self) -> bool:
+        return self._member.applied_index >= self.first_index
+
+    @property
+    def load_grace_ns(self) -> int:
+        grace_ns = round(_LATENESS_FACTOR * self._lateness_ns) - self._member.election_timeout_ns
+        return min(max(grace_ns, 0), self._member.max_load_grace_ns)
+
+    @property
+    def applicable_index(self) -> int:
+        """The last entry to apply. A majority holds every committed one, so a slow disk here delays none for long."""
+        member = self._member
+        lag_ns = member.environment.read_clock() - self._disk_lag_start_ns
+        is_disk_slow = lag_ns > member.election_timeout_ns // _DISK_WAIT_DIVISOR or member.log.jobs.is_blocked
+        return member.log.commit_index if is_disk_slow else member.log.applicable_index
+
+    def handle_reply(self, sender: str, reply: AppendReply | TransferReply | DetachedReply) -> None:
+        progress, now_ns = self._progress[sender], self._member.environment.read_clock()
+        if isinstance(reply, TransferReply):
+            progress.handle_transfer_reply(reply, now_ns)
+        elif isinstance(reply, DetachedReply):
+            progress.handle_detached_reply(reply)
+        else:
+            progress.handle_reply(reply, now_ns)
+            self._required_index = max(self._required_index, progress.recovery_index)
+
+    def list_follower_free_bytes(self) -> list[int]:
+        oldest_ns = self._member.environment.read_clock() - _QUORUM_TIMEOUT_FACTOR * self._member.election_timeout_ns
+        followers = (progress for progress in self._progress.values() if progress.contact_ns >= oldest_ns)
+        return [follower.free_disk_bytes for follower in followers if follower.free_disk_bytes is not None]
+
+    def count_copies_per_disk(self) -> int:
+        disk_ids = [self._member.storage.disk_id, *(progress.disk_id for progress in self._progress.values())]
+        return max((disk_ids.count(disk_id) for disk_id in disk_ids if disk_id is not None), default=1)
+
+    def update_commit_index(self) -> None:
+        member, log = self._member, self._member.log
+        voters = (progress for progress in self._progress.values() if progress.is_counted)
+        matches = [(max(voter.match_index, voter.detached_index), voter.peer) for voter in voters]
+        holders = []
+        for index, name in sorted([(log.durable_index, member.name), *matches], reverse=True):
+            if index <= log.commit_index:
+                return
+            holders.append(name)
+            if member.has_quorum(holders) and member.may_commit(index):
+                log.commit_index = index
+
+    def replicate(self, now_ns: int) -> int:
+        """Append a batch if one is due, send entries and heartbeats, and return the time of the next of these."""
+        half_life_count = (now_ns - self._replicated_ns) / _LATENESS_HALF_LIFE_FACTOR / self._member.election_timeout_ns
+        lateness_ns = min(now_ns - self._due_ns, self._member.election_timeout_ns)
+        self._lateness_ns, self._replicated_ns = max(self._lateness_ns * 0.5**half_life_count, lateness_ns), now_ns
+        if self._has_batch() and now_ns >= self._batch_ns:
+            self._append_batch(now_ns)
+        due_ns = self._batch_ns if self._has_batch() else NEVER
+        grace_ns, load_grace_ns, is_transfer_active = self._compute_grace(), self.load_grace_ns, False
+        for progress in self._progress.values():
+            pause_ns = load_grace_ns // 2 if progress.transfer and self._has_quorum_without_transfers(now_ns) else 0
+            due_ns = min(due_ns, progress.advance(now_ns, grace_ns, load_grace_ns, pause_ns))
+            if progress.detached_sender is not None or progress.is_far_behind():
+                due_ns = min(due_ns, self._send_detached_entries(progress, now_ns))
+            is_transfer_active |= progress.transfer is not None and progress.transfer.source.snapshot is not None
+        self._snapshotter.is_transfer_active = is_transfer_active
+        self._due_ns = max(due_ns, now_ns)
+        return min(due_ns, self._snapshot_ns or NEVER, self._handover_deadline_ns)
+
+    def prepare_snapshot(self, now_ns: int) -> bool:
+        """Warn the followers that creating a snapshot will stall this process. Return True once the warning is out."""
+        if self._snapshot_ns is None:
+            # The driver transmits between calls to `advance`.
+            self._snapshot_ns = now_ns + self._member.election_timeout_ns // 100
+        if now_ns < self._snapshot_ns:
+            return False
+        self._snapshot_ns = None
+        return True
+
+    def cancel_snapshot(self) -> None:
+        self._snapshot_ns = None
+
+    def find_resignation_reason(self, now_ns: int) -> str | None:
+        """Return why this replica can no longer lead, if so."""
+        member, log, timeout_ns = self._member, self._member.log, self._member.election_timeout_ns
+        if now_ns - self._advanced_ns > timeout_ns // 2:
+            # This process was stalled, so replies may be waiting in its inbox.
+            self._resumed_ns = now_ns
+        self._advanced_ns = now_ns
+        if member.applied_index != self._applied_index or member.applied_index == log.commit_index:
+            self._applied_index, self._applying_ns = member.applied_index, now_ns
+        if member.applier.fragment_count >= _LONG_COMMAND_FRAGMENT_COUNT:
+            # The followers stall on this command after the leader has.
+            self._stall_end_ns = now_ns + _MAX_GRACE_FACTOR * timeout_ns
+        self._measure_disk_lag(now_ns)
+        if now_ns - self._disk_failure_ns > timeout_ns or (
+            log.jobs.is_blocked and not self._has_quorum_of_followers(now_ns)
+        ):
+            return "its disk rejects writes"
+        if self._has_faster_majority(now_ns):
+            return SLOW_QUORUM
+        if now_ns - max(self._applying_ns, self._resumed_ns) > _APPLY_TIMEOUT_FACTOR * timeout_ns:
+            return "its disk is too slow to apply committed entries"
+        oldest_ns = now_ns - _QUORUM_TIMEOUT_FACTOR * timeout_ns - member.compute_stall_grace_ns()
+        if max(self._resumed_ns, self._stall_end_ns) >= oldest_ns:
+            return None
+        reachable = [peer for peer, item in self._progress.items() if item.is_counted and item.contact_ns >= oldest_ns]
+        return None if member.has_quorum([member.name, *reachable]) else NO_QUORUM
+
+    def request_handover(self, now_ns: int, peer: str | None = None) -> bool:
+        """Start a handover to `peer`, by default the most advanced voter. Return False if none is close enough."""
+        if peer is not None:
+            return self._start_handover(self._progress[peer], now_ns)
+        successors = sorted(self._progress.values(), key=lambda progress: progress.applied_index, reverse=True)
+        return any(self._start_handover(successor, now_ns) for successor in successors)
+
+    def advance_handover(self, now_ns: int) -> bool:
+        """Drain the log to the successor. Return True once it has been told to take over."""
+        member, preferred = self._member, self._progress.get(self._member.preferred_leader or "")
+        is_disk_failing = member.log.jobs.is_blocked or member.is_bulk_stalled()
+        if self._successor is None and (now_ns >= self._disk_handover_ns or is_disk_failing):
+            if self.request_handover(now_ns):
+                self._disk_handover_ns = now_ns + _DISK_LAG_FACTOR * member.election_timeout_ns
+        elif self._successor is None and preferred is not None and not member.is_preference_suspended:
+            if preferred.match_index >= member.log.commit_index and self._has_fast_link(preferred, now_ns):
+                self._preferred_current_ns = now_ns
+            # As leader, a replica whose disk or link stays behind the commits would hand over again.
+            if not self._is_caught_up(preferred) or now_ns - self._preferred_current_ns > member.election_timeout_ns:
+                preferred.stable_since_ns = now_ns
+            stable_ns = preferred.contact_ns - preferred.stable_since_ns
+            exponent = min(member.preferred_handover_count, _MAX_HANDOVER_EXPONENT)
+            if stable_ns >= _HANDOVER_STABILITY_FACTOR * member.election_timeout_ns << exponent:
+                self._start_handover(preferred, now_ns)
+        successor = self._successor
+        if successor is None:
+            return False
+        if successor.is_counted and successor.match_index == member.applied_index == member.log.last_index:
+            member.send(successor.peer, TimeoutNow(member.term))
+            if successor is preferred:
+                member.preferred_handover_count += 1
+                member.preferred_handover_ns = now_ns
+            return True
+        if now_ns >= self._handover_deadline_ns:
+            self._successor, self._handover_deadline_ns, successor.stable_since_ns = None, NEVER, now_ns
+        return False
+
+    def _send_detached_entries(self, progress: PeerProgress, now_ns: int) -> int:
+        """Send the newest entries to a voter that is far behind, for as long as no majority commits without it."""
+        member, commit_index = self._member, self._member.log.commit_index
+        sender = progress.detached_sender
+        start_index = commit_index if sender is None else sender.start_index
+        holders = [item.peer for item in self._progress.values() if item.is_counted and item.match_index > start_index]
+        is_storing = progress.is_counted and now_ns - progress.contact_ns < member.election_timeout_ns
+        is_blocked = self._measure_wait_ns(commit_index) > member.election_timeout_ns // _COMMIT_WAIT_DIVISOR
+        if member.log.durable_index > start_index:
+            holders.append(member.name)
+        if progress.match_index >= commit_index or member.has_quorum(holders):
+            progress.detached_sender = None
+        elif sender is None and is_storing and is_blocked:
+            progress.detached_sender = DetachedSender(member, progress.peer)
+        return NEVER if progress.detached_sender is None else progress.detached_sender.advance(now_ns)
+
+    def _measure_disk_lag(self, now_ns: int) -> None:
+        """Compare this disk with the followers' disks, so that equally slow ones cause no handover."""
+        member, log = self._member, self._member.log
+        self._disk_failure_ns = min(self._disk_failure_ns, now_ns) if log.jobs.is_blocked else NEVER
+        if log.durable_index >= log.commit_index:
+            self._disk_lag_start_ns = self._disk_handover_ns = NEVER
+        elif self._disk_lag_start_ns == NEVER:
+            commit_ns = self._measure_wait_ns(log.durable_index)
+            self._disk_lag_start_ns = now_ns
+            self._disk_handover_ns = now_ns + _DISK_LAG_FACTOR * max(commit_ns, member.election_timeout_ns)
+
+    def _has_faster_majority(self, now_ns: int) -> bool:
+        """Return whether an entry waits for a slow disk, while followers that store it could elect another leader.
+
+        A handover would need that commit. A leader whose first entry waited stays, so that no replicas take turns.
+        """
+        member, log, index = self._member, self._member.log, self._member.log.commit_index + 1
+        holders = [item for item in self._progress.values() if item.is_counted and item.match_index >= index]
+        if not holders:
+            return False
+        if (stored_index := max(item.match_index for item in holders)) != self._stored_index:
+            # Only a newly stored entry shows a follower's latency. Older ones have also waited for the slow disk.
+            self._stored_index, self._storage_latency_ns = stored_index, self._measure_wait_ns(stored_index - 1)
+        if index != self._blocked_index:
+            self._blocked_index, self._blocked_since_ns = index, now_ns
+        max_wait_ns = _DISK_LAG_FACTOR * max(self._storage_latency_ns, member.election_timeout_ns)
+        if now_ns - self._blocked_since_ns < max_wait_ns:
+            return False
+        self._was_elected_slow |= index <= self.first_index
+        names, reached_names = {item.peer for item in holders}, {member.name}
+        if log.durable_index >= index:
+            names.add(member.name)
+            # A follower that still answers probes its peers because its appends are late. `LinkProber` judges that.
+            reached_names |= {peer for peer, item in self._progress.items() if now_ns - item.contact_ns < max_wait_ns}
+        has_majority = any(member.has_quorum(names | ({*item.campaigners} - reached_names)) for item in holders)
+        return has_majority and not self._was_elected_slow
+
+    def _has_fast_link(self, progress: PeerProgress, now_ns: int) -> bool:
+        was_slow = now_ns < self._member.slow_link_ends_ns.get(progress.peer, 0)
+        return not was_slow and progress.round_trip_ns <= self._member.election_timeout_ns
+
+    def _measure_wait_ns(self, stored_index: int) -> int:
+        """Return the age of the oldest entry in memory that a replica with `stored_index` lacks."""
+        log = self._member.log
+        if stored_index >= log.last_index:
+            return 0
+        return self._member.clock.read_leader_time() - log.get_position(max(stored_index + 1, log.base.index)).time_ns
+
+    def _start_handover(self, successor: PeerProgress, now_ns: int) -> bool:
+        member = self._member
+        is_reachable = now_ns - successor.contact_ns < 2 * member.heartbeat_interval_ns
+        is_reachable &= successor.free_disk_bytes is not None and not successor.is_bulk_stalled
+        if not (successor.is_counted and is_reachable and self._is_caught_up(successor)) or self.proposals.split_offset:
+            return False
+        self._successor, self._handover_deadline_ns = successor, now_ns + member.election_timeout_ns // 2
+        return True
+
+    def _has_quorum_without_transfers(self, now_ns: int) -> bool:
+        """Otherwise nothing commits until a transfer ends, so none may be slowed."""
+        return 2 * self._count_storing_followers(now_ns) >= len(self._progress)
+
+    def _has_quorum_of_followers(self, now_ns: int) -> bool:
+        return 2 * self._count_storing_followers(now_ns) > len(self._member.members)
+
+    def _count_storing_followers(self, now_ns: int) -> int:
+        return sum(
+            progress.is_counted and progress.transfer is None and progress.free_disk_bytes is not None
+            for progress in self._progress.values()
+            if now_ns - progress.contact_ns < self._member.election_timeout_ns + self.load_grace_ns
+        )
+
+    def _is_caught_up(self, progress: PeerProgress) -> bool:
+        expected_index = self._member.log.commit_index if self.deltas is None else self.deltas.base_index
+        is_disk_slow = self._measure_wait_ns(progress.match_index) > self._member.election_timeout_ns
+        return progress.applied_index + _HANDOVER_MAX_LAG >= expected_index and not is_disk_slow
+
+    def _compute_grace(self) -> int:
+        """Return the extension of the election timeout that covers a snapshot or a very long command."""
+        timeout_ns = self._member.election_timeout_ns
+        if self._member.applier.fragment_count >= _LONG_COMMAND_FRAGMENT_COUNT:
+            return _MAX_GRACE_FACTOR * timeout_ns
+        if self._snapshot_ns is None:
+            return 0
+        grace_ns = max(2 * self._snapshotter.last_duration_ns, round(_MIN_GRACE_FACTOR * timeout_ns))
+        return min(grace_ns, _MAX_GRACE_FACTOR * timeout_ns, self._member.max_snapshot_grace_ns)
+
+    def _has_batch(self) -> bool:
+        member, log = self._member, self._member.log
+        if log.last_index < self.first_index:
+            return True
+        if self._successor is not None or not (self.proposals.waiting or log.last_index < self._required_index):
+            return False
+        if member.applied_index < (applicable_index := self.applicable_index):
+            # Entries must not queue for a slow state machine. Proposals that wait instead share one entry.
+            return False
+        return log.count_bytes(applicable_index, log.last_index) < member.limits.window_bytes
+
+    def _append_batch(self, now_ns: int) -> None:
+        member, log, proposals = self._member, self._member.log, self.proposals
+        commands = proposals.take_batch(log.last_index + 1, member.limits.message_bytes)
+        log.append(Entry(member.term, member.clock.read_leader_time(), commands, proposals.split_offset > 0))
+        # A full entry is not worth waiting for a larger one.
+        self._batch_ns = now_ns + (0 if proposals.waiting else self.batch_interval_ns)

@@ -1,0 +1,205 @@
+"""What replicas send each other. An `incarnation` is a random number that identifies one process lifetime."""
+
+import msgspec
+
+from qlease.storage.detached_log import EntryRun
+from qlease.storage.encoding import Entry, Position
+from qlease.storage.records.rows import Row
+
+
+class Message(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """`term` is the sender's current term."""
+
+    term: int
+
+
+class History(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The sender's last committed entry. `term_starts` encodes the positions of some first entries of terms."""
+
+    commit_index: int = 0
+    commit_time_ns: int = 0
+    term_starts: bytes = b""
+    commit_term: int = 0
+
+
+class VoteRequest(Message, frozen=True, tag=0):
+    """A pre-vote asks about `term + 1` and changes no state.
+
+    `overrides_priority` asks the preferred leader to grant it at a cold start, because only that grant is missing.
+    """
+
+    election_id: int
+    is_pre_vote: bool
+    is_voter: bool
+    last_term: int
+    last_index: int
+    overrides_priority: bool = False
+    history: History = History()
+
+
+class VoteReply(Message, frozen=True, tag=1):
+    election_id: int
+    is_granted: bool
+    is_voter: bool
+    incarnation: int
+    log_time_ns: int | None
+    wall_time_ns: int
+    # False if the replica could not read its log, has set aside a more recent one than the candidate's, or cannot
+    # store this vote.
+    is_disk_usable: bool = True
+
+
+class Append(Message, frozen=True, tag=2):
+    """Entries or a heartbeat.
+
+    The follower with `incarnation` becomes a voter when a nonzero `recovery_index` is committed and on its disk.
+    `generation` counts the leader's retransmissions. `grace_ns` extends the election timeout, ahead of a stall.
+    """
+
+    previous_index: int
+    previous_term: int
+    entries: list[Entry]
+    commit_index: int
+    log_time_ns: int
+    generation: int
+    incarnation: int
+    recovery_index: int
+    grace_ns: int
+    round_trip_ns: int = 0
+    is_follower_heard: bool = True
+    history: History = History()
+
+
+class AppendReply(Message, frozen=True, tag=3):
+    """`match_index` is durable. After a rejection, `retry_index` is the index after which the leader should resend.
+
+    Transfers to this incarnation, from any leader, have stored the rows up to `transferred_index`.
+    """
+
+    incarnation: int
+    is_voter: bool
+    generation: int
+    match_index: int
+    applied_index: int
+    retry_index: int | None
+    transferred_index: int = 0
+    # None if the disk rejects writes, which makes the replica a failed one.
+    free_disk_bytes: int | None = None
+    disk_id: int | None = None
+    # The voters that have recently sent this follower a pre-vote or a probe: they reach it, but not the leader.
+    campaigners: tuple[str, ...] = ()
+    # The `log_time_ns` of the latest append.
+    append_time_ns: int = 0
+    is_bulk_stalled: bool = False
+
+
+class TimeoutNow(Message, frozen=True, tag=4):
+    """Tells a follower with the whole log to start an election without a pre-vote."""
+
+
+class TransferChunk(Message, frozen=True, tag=5):
+    """A piece of an encoded list of rows or, if `position` is set, of the snapshot's state.
+
+    `received_count` repeats the highest value in the follower's replies.
+    """
+
+    incarnation: int
+    transfer_id: int
+    sequence: int
+    received_count: int
+    content: bytes
+    is_last: bool
+    position: Position | None
+
+
+class TransferReply(Message, frozen=True, tag=6):
+    """Counts consecutive chunks. A `received_count` of None tells the leader to start another transfer."""
+
+    transfer_id: int
+    received_count: int | None
+    stored_count: int
+
+
+class RowRequest(Message, frozen=True, tag=7):
+    """Asks for a copy of a corrupt row."""
+
+    key: str
+    min_version: int
+
+
+class RowReply(Message, frozen=True, tag=8):
+    row: Row
+
+
+class Delta(Message, frozen=True, tag=9):
+    """What applying the committed entries after `base_index` up to `index` changed, and how long that took."""
+
+    base_index: int
+    index: int
+    apply_time_ns: int
+    rows: list[Row]
+    data: bytes
+
+
+class DetachedAppend(Message, frozen=True, tag=10):
+    """Entries, or a heartbeat, that the follower's log need not reach. The run follows an earlier one or a commit."""
+
+    run: EntryRun
+    generation: int
+
+
+class DetachedReply(Message, frozen=True, tag=11):
+    """Each entry up to `stored_index` is on the follower's disk, or was committed without it."""
+
+    incarnation: int
+    generation: int
+    stored_index: int
+    is_rejected: bool
+
+
+class LogExtension(Message, frozen=True, tag=12):
+    """Detached entries for a candidate whose log is less recent."""
+
+    run: EntryRun
+
+
+class Probe(Message, frozen=True, tag=13):
+    """From a follower that finds its leader slow or unreachable. Only one that finds it slow replies."""
+
+    deadline_ns: int
+    padding: bytes
+
+
+class ProbeReply(Message, frozen=True, tag=14):
+    deadline_ns: int
+
+
+class HistoryConflict(Message, frozen=True, tag=15):
+    """The answer to a candidate that has another history."""
+
+    history: History
+
+
+_decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
+    VoteRequest
+    | VoteReply
+    | Append
+    | AppendReply
+    | TimeoutNow
+    | TransferChunk
+    | TransferReply
+    | RowRequest
+    | RowReply
+    | Delta
+    | DetachedAppend
+    | DetachedReply
+    | LogExtension
+    | Probe
+    | ProbeReply
+    | HistoryConflict
+)
+
+
+def decode_message(payload: bytes) -> Message:
+    """Return the message in a `Kind.CONSENSUS` payload."""
+    return _decoder.decode(memoryview(payload)[1:])

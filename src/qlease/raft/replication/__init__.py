@@ -1,0 +1,1 @@
+"""How a leader's entries, deltas, snapshots and records reach its followers."""

@@ -1,0 +1,1 @@
+"""Runs sans-I/O nodes on sockets, timers and child processes."""

@@ -1,0 +1,1 @@
+"""Chooses shots and methods at submission."""

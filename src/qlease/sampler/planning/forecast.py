@@ -1,0 +1,88 @@
+"""Predict the record of a run that has not happened yet, so that its sampling can be planned."""
+
+import statistics
+
+import msgspec
+import numpy as np
+
+from qlease.model.circuit import view_int32
+from qlease.model.fidelity import compute_pair_fidelity
+from qlease.model.graph import ProgramGraph
+from qlease.model.part_graph import REMOTE, decode_part_graph
+from qlease.model.program import CompiledProgram
+from qlease.model.results import SamplingJob
+from qlease.model.testbed import Testbed
+from qlease.sampler.circuit.operations import Integers
+
+# The placement is unknown, and some routes have several hops.
+_MEAN_HOP_COUNT = 1.5
+
+
+def forecast_job(program: CompiledProgram, testbed: Testbed) -> SamplingJob:
+    """Return one typical execution of `program`, without shots."""
+    circuit, parts, demand = program.circuit, program.parts, program.demand
+    job = SamplingJob("", circuit, 1, 0, program.ideal, None, b"", b"", b"")
+    if program.ideal:
+        return job
+    first_qubits, second_qubits = view_int32(circuit.first_qubits), view_int32(circuit.second_qubits)
+    qubits = np.stack([first_qubits, np.where(second_qubits < 0, first_qubits, second_qubits)], axis=1)
+    operation_parts = np.array(parts, dtype=np.int32)[qubits]
+    remote_operations = np.flatnonzero(operation_parts[:, 0] != operation_parts[:, 1]).astype(np.int32)
+    generation_ns = 0.0
+    if len(remote_operations) and testbed.links:
+        generation_ns = statistics.fmean(link.mean_generation_ns for link in testbed.links)
+        link_fidelity = statistics.fmean(link.initial_fidelity for link in testbed.links)
+        fidelity = compute_pair_fidelity([link_fidelity], generation_ns, testbed.coherence_ns) ** _MEAN_HOP_COUNT
+        job = msgspec.structs.replace(
+            job,
+            operation_numbers=remote_operations.tobytes(),
+            residuals=bytes(len(remote_operations)),
+            fidelities=np.full(len(remote_operations), fidelity).tobytes(),
+        )
+    if not testbed.has_qubit_noise:
+        return job
+    relay_ns = 2 * statistics.fmean(processor.one_way_delay_ns for processor in testbed.processors)
+    processors = np.array(demand.pinned_processors or range(max(parts) + 1), dtype=np.int32) % len(testbed.processors)
+    specs = tuple(testbed.processors)
+    if demand.pinned_processors is None:
+        # Any processor may be chosen, and relaxation decides which methods apply.
+        specs = (max(specs, key=lambda spec: spec.noise),) * len(specs)
+    durations_ns = _list_durations_ns(program, testbed, processors.tolist(), round(generation_ns + relay_ns))
+    is_repeated = program.executions > 1 or (circuit.points is not None and circuit.points.count > 1)
+    return msgspec.structs.replace(
+        job,
+        executed_times_ns=_compute_end_times_ns(program.graph, durations_ns, is_repeated).tobytes(),
+        processors=processors[operation_parts].tobytes(),
+        processor_specs=specs,
+    )
+
+
+def _list_durations_ns(program: CompiledProgram, testbed: Testbed, processors: list[int], remote_ns: int) -> Integers:
+    """Return the duration of each operation, if each part runs on `processors[part]`."""
+    durations_ns = np.zeros(program.circuit.operation_count, dtype=np.int64)
+    for part, processor in zip(map(decode_part_graph, program.graph.parts), processors, strict=True):
+        spec, operations = testbed.processors[processor], np.frombuffer(part.operations, np.int32)
+        kinds = np.minimum(np.frombuffer(part.kinds, np.int32), REMOTE)
+        durations_ns[operations] = np.array([spec.gate_duration_ns, spec.measurement_duration_ns, remote_ns])[kinds]
+        delays = operations[np.frombuffer(part.delay_rows, np.int32)]
+        durations_ns[delays] = np.frombuffer(part.delay_durations_ns, np.int64)
+    return durations_ns
+
+
+def _compute_end_times_ns(graph: ProgramGraph, durations_ns: Integers, is_repeated: bool) -> Integers:
+    """Return when each operation of one execution ends, if it starts as soon as its predecessors have ended.
+
+    If `is_repeated`, that is the second execution, in which each qubit starts when it has finished the first.
+    """
+    count = len(durations_ns)
+    sources = np.repeat(np.arange(count), np.diff(view_int32(graph.successor_starts)))
+    targets = sources + view_int32(graph.successor_steps)
+    if is_repeated:
+        sources, targets = (np.concatenate([indices, indices + count]) for indices in (sources, targets))
+        durations_ns = np.tile(durations_ns, 2)
+    sources, targets = sources[is_inside := targets < len(durations_ns)], targets[is_inside]
+    end_times_ns: list[int] = durations_ns.tolist()
+    for source, target, duration_ns in zip(sources.data, targets.data, durations_ns[targets].data, strict=True):
+        end_times_ns[target] = max(end_times_ns[target], end_times_ns[source] + duration_ns)
+    last_times_ns = np.array(end_times_ns[-count:], dtype=np.int64)
+    return last_times_ns - int((last_times_ns - durations_ns[:count]).min(initial=max(end_times_ns, default=0)))

@@ -1,0 +1,1 @@
+"""Accepts or refuses a program."""

@@ -1,0 +1,301 @@
+"""Accepts a program with a deadline only if it will meet it, and leaves the earlier deadlines attainable."""
+
+import copy
+import heapq
+from collections.abc import Callable, Sequence
+from functools import partial
+
+import numpy as np
+
+from qlease.model.errors import ProgramRefusedError
+from qlease.model.program import Demand
+from qlease.model.time_units import SECOND
+from qlease.protocol.pacing import (
+    DEADLINE_SAFETY_FACTOR,
+    MIN_WINDOW_DIVISOR,
+    USER_WINDOW_FACTOR,
+    compute_deadline_window,
+)
+from qlease.scheduler.admission.batch_planner import ProgramSequence
+from qlease.scheduler.admission.conditions import Conditions, build_refusal
+from qlease.scheduler.admission.estimate import (
+    add_network_time_s,
+    compute_delay_factors,
+    estimate_host_time_s,
+    estimate_lease_time_s,
+    estimate_network_time_s,
+    estimate_reserve_s,
+    estimate_run_time_s,
+    estimate_worker_cpu_s,
+)
+from qlease.scheduler.performance.footprint import Footprint
+from qlease.scheduler.performance.load import Load
+from qlease.scheduler.performance.network import Network
+from qlease.scheduler.placement.planner import describe_qubit_shortage
+from qlease.scheduler.reservations.deadline_guard import DeadlineGuard
+from qlease.scheduler.reservations.deadline_schedule import TOLERANCE_S, DeadlineSchedule, Reservation
+from qlease.scheduler.reservations.dispatch import Dispatcher
+from qlease.scheduler.reservations.preemption import get_time_slice_s
+from qlease.scheduler.reservations.table import Blocker, ScheduledProgram
+
+# With this many parallel operations on a link, a program keeps a backlog of requests there.
+_MIN_BACKLOG = 6
+# A refusal names the real network if that takes more than this share of the needed time.
+_MIN_REPORTED_NETWORK_SHARE = 0.25
+# Deadlines that reserve resources for more than this multiple of `max_backlog_s` must stay within their user's share.
+LONG_RESERVATION_FACTOR = 10
+
+
+class DeadlineChecker:
+    """`network` has every device in service. A `count` above 1 is a batch of that many like programs.
+
+    `sequences` hold all programs of one submission, the largest first.
+    """
+
+    def __init__(self, dispatcher: Dispatcher, network: Network, conditions: Conditions, shard_count: int) -> None:
+        self._queue = dispatcher.queue
+        self._table = dispatcher.table
+        self._capacity = dispatcher.capacity
+        self._guard: DeadlineGuard = dispatcher.deadlines
+        self._link_hold = dispatcher.link_hold
+        self._network = network
+        self._max_backlog_s = network.model.settings.max_backlog_s * network.testbed.spec.time_scale
+        self._conditions = conditions
+        self._max_user_window = network.model.settings.lease_window * USER_WINDOW_FACTOR * shard_count
+
+    def check_idle_testbed(self, sequences: Sequence[ProgramSequence], deadline_s: float) -> None:
+        """These refusals are permanent, so they omit the measured round trips, which can change."""
+        network, program, footprint = self._network, sequences[0].programs[0], sequences[0].plan.footprint
+        demand, count = program.demand, sum(len(sequence.programs) for sequence in sequences)
+        estimate_time_s = partial(estimate_run_time_s, network, demand, load=Load(network))
+        needed_s = self._estimate_needed_s([self._guard.build_reservation(program, footprint)], estimate_time_s)
+        if needed_s > deadline_s:
+            raise ProgramRefusedError(
+                f"deadline_s = {deadline_s:g} cannot be met: on an idle testbed the program needs {needed_s:.3g} s "
+                f"with a safety margin (dependency chain {footprint.chain_s:.3g} s, busiest link "
+                f"{(footprint.work_s * compute_delay_factors(network, footprint)).max(initial=0):.3g} s, "
+                f"lease window {estimate_lease_time_s(network, demand):.3g} s, "
+                f"workers {estimate_host_time_s(network, demand, footprint):.3g} s, "
+                f"sampling {demand.sampling_cost_s:.3g} s, failover {network.model.failover_ns / SECOND:.3g} s)"
+                f"{self._describe_sampling_remedy(demand, 1, needed_s - deadline_s)}"
+            )
+        if count == 1:
+            return
+        wait_s = self._guard.sampling.compute_batch_wait_s(demand, count)
+        reservations = [
+            item._replace(alone_s=item.wave_count * estimate_time_s(item.footprint))
+            for item in self._build_reservations(sequences)
+        ]
+        needed_s = wait_s + self._estimate_needed_s(reservations, estimate_time_s)
+        if needed_s > deadline_s:
+            raise ProgramRefusedError(
+                f"deadline_s = {deadline_s:g} cannot be met: on an idle testbed the {count} programs of the batch "
+                f"need {needed_s:.3g} s with a safety margin"
+                f"{self._describe_sampling_remedy(demand, count, needed_s - deadline_s)}"
+            )
+        if wait_s > (max_wait_s := self._guard.sampling.compute_max_wait_s(demand)):
+            raise ProgramRefusedError(
+                f"deadline_s = {deadline_s:g} cannot be met: the {count} programs of the batch would wait up to "
+                f"{wait_s:.3g} s for a sampler (limit {max_wait_s:.3g} s); a later deadline_s allows more"
+            )
+        if (window := count * self._compute_reserved_window(demand)) > self._max_user_window:
+            raise ProgramRefusedError(
+                f"deadline_s = {deadline_s:g} cannot be met: the {count} programs of the batch would need leases for "
+                f"{window:,} operations at a time (limit {self._max_user_window:,}); a later deadline_s needs fewer"
+            )
+
+    def check_present_load(
+        self, sequences: Sequence[ProgramSequence], deadline_s: float, blocker: Blocker | None
+    ) -> None:
+        programs = [program for sequence in sequences for program in sequence.programs]
+        program, demand, count = programs[0], programs[0].demand, len(programs)
+        reservations = self._build_reservations(sequences)
+        needed_s = self._estimate_needed_s(reservations, lambda item: self._estimate_run_time_s(demand, item))
+        if needed_s > deadline_s:
+            detail = f"under the present load the program needs {needed_s:.3g} s, but deadline_s = {deadline_s:g}"
+            network_s = max(
+                item.wave_count * estimate_network_time_s(self._network, demand, item.footprint)
+                for item in reservations
+            )
+            if network_s > _MIN_REPORTED_NETWORK_SHARE * needed_s:
+                detail += f"; the measured round trips between its workers and relays take {network_s:.3g} s"
+            raise build_refusal("link", detail, needed_s - deadline_s)
+        if demand.sampling_cost_s > 0:
+            needed_s += self._check_sampling(program, count, deadline_s - needed_s)
+        self._check_lease_windows(program, count)
+        if blocker is not None:
+            self._check_wait(program, blocker, deadline_s - needed_s)
+        self._check_schedule(reservations, programs)
+
+    def check_user_share(self, program: ScheduledProgram, footprint: Footprint, count: int) -> None:
+        """Deadlines override fair sharing, so a user's long ones get at most the share beside one other user."""
+        weight = self._table.get_user(program.user).weight
+        limit, share = weight / (weight + 1), self._compute_reserved_share(program, footprint, count)
+        if not share:
+            return
+        suffix = f"(limit {limit:.1%} at weight {weight:g}); a later deadline_s reserves less"
+        if share > limit:
+            raise ProgramRefusedError(
+                f"until its deadline the submission would reserve {share:.1%} of the testbed {suffix}"
+            )
+        own = [item for item in self._guard.get_schedule().reservations if item.program.user == program.user]
+        share += sum(self._compute_reserved_share(item.program, item.footprint, item.wave_count) for item in own)
+        if share > limit:
+            detail = f"the long deadlines of user {program.user} would reserve {share:.1%} of the testbed {suffix}"
+            raise build_refusal("quota", detail, min(item.program.remaining_s for item in own))
+
+    def check_reserved_resources(self, program: ScheduledProgram) -> None:
+        """Refuse a program that would wait beyond `max_backlog_s` for deadlines that cannot be suspended for it."""
+        slice_s = get_time_slice_s(self._table.is_short(program)) * self._network.testbed.spec.time_scale
+        fixed = [
+            item
+            for item in self._guard.get_schedule().reservations
+            if item.alone_s > self._max_backlog_s and not self._guard.can_suspend(item.program, program, slice_s)
+        ]
+        if not fixed:
+            return
+        wait_s = min(item.alone_s for item in fixed)
+        detail = (
+            f"programs with deadlines run for at least {wait_s:.0f} s more (max_backlog_s is {self._max_backlog_s:g} s)"
+        )
+        free = (self._network.data_qubits - self._guard.sum_data_qubits(fixed)).clip(min=0)
+        if shortage := describe_qubit_shortage(program.demand, free):
+            raise build_refusal("data qubits", f"{detail}, and beside them {shortage}", wait_s)
+        if len(fixed) >= self._capacity.max_running_count:
+            raise build_refusal("queue", f"{len(fixed)} {detail}", wait_s)
+
+    def _compute_reserved_share(self, program: ScheduledProgram, footprint: Footprint, count: float) -> float:
+        """Return the mean share of its dominant resource that a long submission needs until its deadline, or 0."""
+        time_s = count * DEADLINE_SAFETY_FACTOR * footprint.duration_s
+        if time_s <= LONG_RESERVATION_FACTOR * self._max_backlog_s or program.demand.deadline_s is None:
+            return 0.0
+        link_share = footprint.link_work_s / footprint.duration_s / max(self._network.link_count, 1)
+        share = max(self._queue.compute_qubit_share(program), link_share, 1 / self._capacity.max_running_count)
+        return share * time_s / program.demand.deadline_s
+
+    def _check_sampling(self, program: ScheduledProgram, count: int, slack_s: float) -> float:
+        """Return the program's wait for a sampler. It must fit `slack_s`, and its sampling make no deadline late."""
+        guard, demand, added = self._guard, program.demand, [program] * count
+        wait_s = guard.sampling.compute_waits_s(added).get(program.id, 0.0)
+        max_wait_s = min(slack_s, guard.sampling.compute_max_wait_s(demand))
+        # A deadline is no way to pass the user's own backlog.
+        fair_wait_s = self._conditions.estimate_sampling_wait_s(self._table, program.user, demand.sampling_cost_s)
+        for time_s, limit_s in ((wait_s, max_wait_s), (fair_wait_s, slack_s)):
+            if time_s > limit_s + TOLERANCE_S:
+                detail = (
+                    f"the program could wait {time_s:.3g} s for a sampler, but deadline_s = {demand.deadline_s:g} "
+                    f"allows {limit_s:.3g} s"
+                )
+                raise build_refusal("sampler backlog", detail, time_s - limit_s)
+        schedule = guard.get_schedule()
+        slacks_s = {
+            other.id: schedule.latest_starts_s[index] - guard.now_s for other, index in schedule.indexes.items()
+        }
+        if late := guard.sampling.find_late_job(added, slacks_s):
+            left_s = late.due_at_s - guard.now_s
+            detail = f"a program that needs a sampler has {left_s:.3g} s to its deadline, which would not suffice"
+            raise build_refusal("sampler backlog", detail, late.due_at_s - program.due_at_s)
+        return wait_s
+
+    def _check_schedule(self, reservations: list[Reservation], programs: list[ScheduledProgram]) -> None:
+        """Every deadline must be attainable even if the programs that do not yield to it go first."""
+        guard = self._guard
+        schedule, late = guard.extend_schedule(reservations, programs)
+        if late is not None:
+            left_s = late.due_at_s - guard.now_s
+            detail = f"a program on the same links has {left_s:.3g} s to its deadline, which would not suffice"
+            raise build_refusal("link", detail, late.remaining_s)
+        for reservation in reservations:
+            index = schedule.indexes[reservation.program]
+            needed_s, lateness_s = schedule.needed_s[index], guard.now_s - schedule.latest_starts_s[index]
+            if needed_s > reservation.alone_s + TOLERANCE_S and lateness_s > 0:
+                total_s = reservation.program.due_at_s - schedule.latest_starts_s[index]
+                detail = f"beside the earlier deadlines the program needs {total_s:.3g} s"
+                raise build_refusal("link", detail, lateness_s)
+            self._link_hold.check_deadline(schedule, index)
+
+    def _build_reservations(self, sequences: Sequence[ProgramSequence]) -> list[Reservation]:
+        return [self._guard.build_reservation(items[0], plan.footprint, len(items)) for items, plan in sequences]
+
+    def _estimate_needed_s(
+        self, reservations: list[Reservation], estimate_time_s: Callable[[Footprint], float]
+    ) -> float:
+        """Return the time of the longest of one submission's `reservations` beside the others, with its margins."""
+        network, demand = self._network, reservations[0].program.demand
+        footprints = [item.footprint for item in reservations for _ in range(round(item.wave_count))]
+        cpu_s, needed_s = estimate_worker_cpu_s(network, footprints), 0.0
+        for item, shared_s in zip(reservations, DeadlineSchedule(network, reservations).needed_s.tolist(), strict=True):
+            time_s = max(item.wave_count * estimate_time_s(item.footprint) + shared_s - item.alone_s, cpu_s)
+            reserve_s = estimate_reserve_s(network, demand, item.footprint, time_s)
+            needed_s = max(needed_s, DEADLINE_SAFETY_FACTOR * time_s + reserve_s)
+        return needed_s
+
+    def _compute_reserved_window(self, demand: Demand) -> int:
+        """Return the lease window that the deadline needs, or 0 if every program gets that much."""
+        settings = self._network.model.settings
+        window = compute_deadline_window(settings, self._network.testbed, demand)
+        return window if window > settings.lease_window // MIN_WINDOW_DIVISOR else 0
+
+    def _check_lease_windows(self, program: ScheduledProgram, count: int) -> None:
+        """A shard never narrows the window that a deadline needs, so admission bounds their sum for each user."""
+        settings, testbed, table = self._network.model.settings, self._network.testbed, self._table
+        if not (window := count * self._compute_reserved_window(program.demand)):
+            return
+        others = [other for other in table.programs.values() if other.user == program.user]
+        window += sum(compute_deadline_window(settings, testbed, other.demand) for other in others)
+        if window > self._max_user_window:
+            detail = (
+                f"the deadlines of user {program.user} would need leases for {window:,} operations at a time "
+                f"(limit {self._max_user_window:,}); a later deadline_s needs fewer"
+            )
+            retry_after_s = min(other.remaining_s for other in others if other.demand.deadline_s is not None)
+            raise build_refusal("lease window", detail, retry_after_s)
+
+    def _check_wait(self, program: ScheduledProgram, blocker: Blocker, slack_s: float) -> None:
+        """The program may wait only for the next programs to end, and only in its user's turn."""
+        table = self._table
+        rank = 1 + sum(other.demand.deadline_s is not None for other in table.list_waiting())
+        ends_s = heapq.nsmallest(rank, map(self._estimate_remaining_s, table.list_running()))
+        wait_s = DEADLINE_SAFETY_FACTOR * max(ends_s, default=0.0)
+        can_wait = blocker.resource != "data qubits" and blocker.device is None and len(ends_s) == rank
+        if not can_wait or wait_s > slack_s or not self._queue.is_next_in_turn(program.user):
+            detail = f"{blocker.message}, and the program would not start in time for its deadline"
+            raise build_refusal(blocker.resource, detail, wait_s)
+
+    def _describe_sampling_remedy(self, demand: Demand, program_count: int, excess_s: float) -> str:
+        """Return the suffix of a refusal, which is empty unless the time reserved for sampling covers `excess_s`."""
+        reserved_s = self._guard.sampling.compute_batch_wait_s(demand, program_count + 1)
+        if reserved_s < excess_s:
+            return ""
+        remedy = f"; {reserved_s:.3g} s of that is reserved for sampling, so raise deadline_s or request fewer shots"
+        if any(spec.noise.relaxation_rate for spec in self._network.testbed.processors):
+            remedy += " (exact relaxation can dominate the sampling cost, and is planned regardless of deadline_s)"
+        return remedy
+
+    def _estimate_remaining_s(self, program: ScheduledProgram) -> float:
+        assert program.plan is not None
+        utilization = self._table.running_load.utilization[program.plan.footprint.resources]
+        return program.remaining_s * float(utilization.max(initial=1))
+
+    def _compute_competing_load(self, footprint: Footprint) -> Load:
+        """A deadline's one-hop requests go first, and while they have a backlog, bookings get at most half a link."""
+        load = self._table.running_load
+        if footprint.mean_hop_count > 1:
+            return load
+        max_utilization = np.full_like(load.utilization, np.inf)
+        max_utilization[footprint.resources[footprint.work_s >= _MIN_BACKLOG * footprint.chain_s]] = 1
+        max_utilization += self._guard.get_schedule().utilization
+        load = copy.copy(load)
+        load.utilization = np.minimum(load.utilization, max_utilization)
+        return load
+
+    def _estimate_run_time_s(self, demand: Demand, footprint: Footprint) -> float:
+        duration_s = estimate_run_time_s(self._network, demand, footprint, self._compute_competing_load(footprint))
+        duration_s = add_network_time_s(self._network, demand, footprint, duration_s)
+        if capacity := self._conditions.capacity:
+            # A saturated cluster gives each running program about an equal share of its goodput.
+            running = self._table.list_running()
+            backlog = sum(other.remaining_fraction * other.demand.remote_operation_count for other in running)
+            count = demand.remote_operation_count
+            duration_s = max(duration_s, min(count * (len(running) + 1), backlog + count) / capacity)
+        return duration_s

@@ -1,0 +1,207 @@
+"""Accepts a program only if it can finish. When the queue fills, the users with the most in it are refused first."""
+
+from qlease.model.errors import ProgramRefusedError
+from qlease.model.program import Demand
+from qlease.scheduler.admission.batch_planner import ProgramSequence
+from qlease.scheduler.admission.conditions import (
+    MAX_RETRY_AFTER_S,
+    Conditions,
+    build_refusal,
+    estimate_circuit_bytes,
+    estimate_disk_bytes,
+)
+from qlease.scheduler.admission.deadlines import DeadlineChecker
+from qlease.scheduler.admission.memory import MemoryBudget
+from qlease.scheduler.admission.route_latency import check_route_latency
+from qlease.scheduler.performance.footprint import Footprint
+from qlease.scheduler.performance.load import Load
+from qlease.scheduler.performance.network import Network
+from qlease.scheduler.placement.planner import Plan, Steps, plan_on_idle_network
+from qlease.scheduler.reservations.dispatch import MAX_INTERACTIVE_COUNT, Dispatcher
+from qlease.scheduler.reservations.table import Blocker, ScheduledProgram
+
+# The share of the queue that a user may hold per unit of weight is (QUEUE_SHARE_FACTOR x its free share) to the power
+# of QUEUE_SHARE_EXPONENT. One user alone fills about 7/8 of it, and a user with none waiting is refused only when it is
+# full. With an exponent of 1, two floods in a row would leave no room for others.
+QUEUE_SHARE_FACTOR = 8
+QUEUE_SHARE_EXPONENT = 3
+
+
+class Admission:
+    """Admission control for the programs of one `Dispatcher`."""
+
+    def __init__(self, dispatcher: Dispatcher, shard_count: int = 1, memory: MemoryBudget | None = None) -> None:
+        self.conditions = Conditions()
+        self.memory = memory or MemoryBudget(dispatcher.table)
+        self._dispatcher = dispatcher
+        self._shard_count = shard_count
+        self._table = dispatcher.table
+        self._complete_network = Network(dispatcher.network.model)
+        self._deadlines = DeadlineChecker(dispatcher, self._complete_network, self.conditions, shard_count)
+        self._settings = dispatcher.network.model.settings
+        self._max_backlog_s = self._settings.max_backlog_s * dispatcher.network.testbed.spec.time_scale
+
+    def check_user(self, user: str, *, may_be_short: bool = False) -> None:
+        """Raise `OverloadedError` if a program of `user` would not be admitted now, whatever it needs."""
+        self.conditions.check_disk(self._settings)
+        self._check_quota(user)
+        is_interactive = may_be_short and self._table.short_running_counts[user] < MAX_INTERACTIVE_COUNT
+        blocker = self._dispatcher.capacity.check_running_count(ignores_soft_limits=is_interactive)
+        if blocker is not None and not self._dispatcher.can_bypass(blocker, user):
+            self._check_queue(user, blocker, is_interactive)
+
+    def exceeds_quota(self, user: str, new_count: int) -> bool:
+        quota = self._table.get_user(user).max_active_programs
+        return quota is not None and self._count_unfinished(user) + new_count > quota
+
+    def plan_admission(self, program: ScheduledProgram) -> Steps[tuple[Plan, Blocker | None]]:
+        """Return a plan for a new program and what it must wait for. Raise if it is impossible for now or for good."""
+        plan, blocker = yield from self._dispatcher.plan_start(program)
+        if plan is None:
+            assert blocker is not None
+            if self._dispatcher.network.is_complete:
+                raise ProgramRefusedError(blocker.message)
+            yield from self._plan_on_idle_testbed(program.demand)
+            raise build_refusal("devices", f"devices are down or drained: {blocker.message}", 10.0)
+        return plan, blocker
+
+    def admit_program(self, *members: ScheduledProgram) -> Steps[None]:
+        """Add a program, or all programs of a batch, to the table, or raise and add none. Known IDs stay as they are.
+
+        The first, which is the largest, starts if possible. The dispatcher starts the others, and unless they have a
+        deadline, also plans them.
+        """
+        table = self._table
+        if not (programs := [member for member in members if member.id not in table.programs]):
+            return
+        program, demand = programs[0], programs[0].demand
+        self._dispatcher.deadlines.advance_time(program.admitted_at_s)
+        self.memory.check_programs(programs)
+        self.check_user(program.user, may_be_short=self._dispatcher.is_interactive(program))
+        network, batches, copies = self._dispatcher.network, self._dispatcher.batches, list[Plan]()
+        if demand.deadline_s is not None:
+            copies = yield from self._plan_deadline(programs, demand.deadline_s)
+        plan, blocker = yield from self.plan_admission(program)
+        is_outdated = bool(copies) and network is not self._dispatcher.network
+        if is_outdated or any(member.id in table.programs for member in programs):
+            yield from self.admit_program(*programs)
+            return
+        # Other programs may have been admitted between the steps above.
+        self.memory.check_programs(programs)
+        self._check_quota(program.user, len(programs))
+        disk_bytes = estimate_disk_bytes(member.demand for member in programs) + estimate_circuit_bytes(programs)
+        self.conditions.check_disk_reservation(self._settings, disk_bytes, self._shard_count)
+        self._check_conditions(program, plan)
+        program.plan, program.blocker = plan, blocker
+        sequences: list[ProgramSequence] = []
+        if demand.deadline_s is not None:
+            plans = batches.select_fitting_plans([plan, *copies], 1)
+            sequences = batches.build_sequences(programs, plans, table.running_load)
+            self._deadlines.check_user_share(program, plan.footprint, len(programs))
+            self._deadlines.check_present_load(sequences, demand.deadline_s, blocker)
+        elif blocker is not None:
+            self._deadlines.check_reserved_resources(program)
+        self._check_waiting_programs(program, plan.footprint, len(programs))
+        self.conditions.reserved_disk_bytes += disk_bytes
+        for member in programs:
+            self._dispatcher.add_program(member)
+            self.memory.add_program(member)
+        if len(programs) > 1:
+            for sequence in sequences:
+                table.set_sequence(*sequence)
+        if blocker is None:
+            self._dispatcher.start_program(program, plan, program.admitted_at_s)
+
+    def estimate_queue_wait_s(self, user: str) -> float:
+        """Return the time until one running program has ended, plus that of the programs which start first."""
+        running = self._table.list_running()
+        return min((program.remaining_s for program in running), default=0.0) + self._dispatcher.queue.estimate_wait_s(
+            user
+        )
+
+    def _plan_deadline(self, programs: list[ScheduledProgram], deadline_s: float) -> Steps[list[Plan]]:
+        """Raise if an idle testbed would miss `deadline_s`. Return the plans that may run beside the first program."""
+        dispatcher, batches, network = self._dispatcher, self._dispatcher.batches, self._complete_network
+        plan = yield from self._plan_on_idle_testbed(programs[0].demand)
+        self._deadlines.check_idle_testbed([ProgramSequence(programs[:1], plan)], deadline_s)
+        if len(programs) == 1:
+            return []
+        plans = (yield from batches.plan_copies(network, programs, network.data_qubits, is_idle=True)) or [plan]
+        self._deadlines.check_idle_testbed(batches.build_sequences(programs, plans, Load(network)), deadline_s)
+        if self._table.programs or not dispatcher.network.is_complete or dispatcher.avoided_processors:
+            plans = yield from dispatcher.plan_batch(programs)
+        return plans[1:]
+
+    def _plan_on_idle_testbed(self, demand: Demand) -> Steps[Plan]:
+        """Plan with every device in service, so that a refusal is permanent."""
+        return plan_on_idle_network(self._dispatcher.policy, self._complete_network, demand)
+
+    def _check_conditions(self, program: ScheduledProgram, plan: Plan) -> None:
+        settings, table, footprint = self._settings, self._table, plan.footprint
+        if settings.is_pooling and footprint.pair_count:
+            spare_ns = footprint.min_window_ns + self._complete_network.model.margin_ns
+            self.conditions.check_commit_latency(footprint, spare_ns, is_idle=not table.running_count)
+        check_route_latency(self._complete_network.model, plan.placement)
+        if program.demand.sampling_cost_s > 0:
+            self.conditions.check_sampler_backlog(
+                table, program.user, self._max_backlog_s, settings.max_running_programs
+            )
+
+    def _count_unfinished(self, user: str) -> int:
+        return self._table.active_counts[user] + self.conditions.sampling_counts[user]
+
+    def _check_quota(self, user: str, new_count: int = 1) -> None:
+        if self.exceeds_quota(user, new_count):
+            count, quota = self._count_unfinished(user), self._table.get_user(user).max_active_programs
+            remaining_s = (program.remaining_s for program in self._table.list_running() if program.user == user)
+            detail = f"user {user} has {count} unfinished programs, and max_active_programs is {quota}"
+            detail += f", but the batch has {new_count} more" if new_count > 1 else ""
+            default_s = (
+                self.conditions.sampler_backlogs_s.get(user, 0.0)
+                if self.conditions.sampling_counts[user]
+                else MAX_RETRY_AFTER_S
+            )
+            raise build_refusal("quota", detail, min(remaining_s, default=default_s))
+
+    def _check_waiting_programs(self, program: ScheduledProgram, footprint: Footprint, count: int) -> None:
+        """Check the queue for those of `count` programs like `program` that cannot start now.
+
+        A batch is no backlog of its own, so an idle cluster takes all of it.
+        """
+        dispatcher, blocker, waiting_count = self._dispatcher, program.blocker, count
+        if blocker is None:
+            if count == 1 or not self._table.programs:
+                return
+            is_pinned = program.demand.pinned_processors is not None
+            if (waiting_count := count - dispatcher.capacity.count_startable_copies(footprint, is_pinned)) <= 0:
+                return
+            shortage = Blocker("data qubits", f"the data qubits do not suffice for all {count} programs of the batch")
+            blocker = dispatcher.capacity.check_running_count(count - 1) or shortage
+        pinned_wait_s = dispatcher.queue.estimate_pinned_wait_s(program)
+        self._check_queue(program.user, blocker, dispatcher.is_interactive(program), pinned_wait_s, waiting_count)
+
+    def _check_queue(
+        self, user: str, blocker: Blocker, is_interactive: bool, pinned_wait_s: float = 0.0, new_count: int = 1
+    ) -> None:
+        """The queue also takes the programs that only a lowered running limit keeps from running.
+
+        A few interactive programs of each user may exceed its limit, up to twice that in all.
+        """
+        queue, capacity, limit = self._dispatcher.queue, self._dispatcher.capacity, self._settings.max_queued_programs
+        if limit:
+            limit += capacity.max_running_count - capacity.running_limit
+        count, own_count = self._table.waiting_count, queue.count_programs(user)
+        if is_interactive and own_count + new_count <= MAX_INTERACTIVE_COUNT and count + new_count <= 2 * limit:
+            return
+        share = (QUEUE_SHARE_FACTOR * (limit - count - new_count + 1) / max(limit, 1)) ** QUEUE_SHARE_EXPONENT
+        if own_count + new_count - 1 >= share * limit * self._table.get_user(user).weight:
+            detail = f"{blocker.message}, and the queue holds {count} of {limit} programs, {own_count} of user {user}"
+            detail += f", but {new_count} programs of the batch would wait" if new_count > 1 else ""
+            raise build_refusal(blocker.resource, detail, queue.total_cost_s / QUEUE_SHARE_FACTOR)
+        is_long = own_count > 0 and queue.total_cost_s > self._max_backlog_s
+        if (wait_s := max(queue.estimate_wait_s(user) if is_long else 0.0, pinned_wait_s)) > self._max_backlog_s:
+            detail = (
+                f"{blocker.message}, and another program of user {user} would wait {wait_s:.0f} s "
+                f"(max_backlog_s is {self._max_backlog_s:g} s)"
+            )
+            raise build_refusal(blocker.resource, detail, wait_s - 0.9 * self._max_backlog_s)

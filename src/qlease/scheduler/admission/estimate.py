@@ -1,0 +1,168 @@
+"""How long a placed program takes beside the programs that already run."""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+from scipy.special import gammainccinv
+
+from qlease.model.program import Demand
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.catalog_api import Estimate
+from qlease.protocol.pacing import DEADLINE_SAFETY_FACTOR, choose_pacing, compute_lease_window
+from qlease.scheduler.admission.sampling_deadlines import compute_sampling_reserve_s
+from qlease.scheduler.performance.footprint import Footprint
+from qlease.scheduler.performance.load import Load
+from qlease.scheduler.performance.network import FloatArray, Network
+from qlease.scheduler.placement.planner import Plan
+
+# The first lease and the last report: commits, batching and one coordinator round trip. A `time_scale` below 1
+# does not speed up the hosts.
+_START_AND_FINISH_NS = 60 * MILLISECOND
+# A closed queueing network stays below the lesser of its bounds where they are close. The norm with this exponent
+# of the chain time and the busiest resource's time interpolates between them.
+_NORM_EXPONENT = 1.7
+# A booking needs one period that is free on every hop, so a busy route is slower than a single link. The
+# excess is this factor times the logarithm of the hop count.
+_ROUTE_CONTENTION_FACTOR = 0.4
+# Devices choose among an edge's routes by their calendars, so the busiest gets more than its planned share.
+_ROUTE_IMBALANCE_FACTOR = 1.1
+# The real time that workers need for a one-hop pair and for a booked one, and for each hop of a booking on the chain.
+# These are upper values from a current server's cores; see journal/bug-deadline-ignored-host-time.md.
+_HOST_PAIR_S = 70e-6
+_HOST_BOOKED_PAIR_S = 250e-6
+_HOST_BOOKED_HOP_S = 800e-6
+# The real round trips on each hop for which an operation waits: with one hop, with a booking, and with a slot claim.
+# See journal/bug-deadline-ignored-network-latency.md.
+_ONE_HOP_ROUND_TRIP_COUNT = 1.5
+_BOOKED_ROUND_TRIP_COUNT = 1.125
+_CLAIMED_ROUND_TRIP_COUNT = 3.0
+# The round trips between a worker and the coordinators for the plan, the first lease and the last report.
+_START_AND_FINISH_ROUND_TRIP_COUNT = 8
+_MAX_CONCURRENT_BOOKING_COUNT = 4
+# The probability with which the random generation times of a program may exceed what its deadline allows for them.
+_GENERATION_OVERRUN_PROBABILITY = 1e-4
+
+
+def compute_delay_factors(network: Network, footprint: Footprint) -> FloatArray:
+    """Return, for each of its resources, the factor by which work there delays a program with `footprint`."""
+    route_factor = 1 + _ROUTE_CONTENTION_FACTOR * math.log(max(footprint.mean_hop_count, 1))
+    if footprint.has_alternative_routes:
+        route_factor *= _ROUTE_IMBALANCE_FACTOR
+    return route_factor * network.get_backlog_factors(footprint.mean_hop_count > 1)[footprint.resources]
+
+
+def estimate_start_and_finish_s(network: Network) -> float:
+    return max(network.testbed.scale(_START_AND_FINISH_NS), _START_AND_FINISH_NS) / SECOND
+
+
+def estimate_duration_s(network: Network, footprint: Footprint, load: Load, phase_factor: float = 1.0) -> float:
+    """Return the expected time of a program while the programs of `load` share its resources."""
+    resources = footprint.resources
+    # Other programs take their share of a resource for as long as this one runs, or until their work ends.
+    competing_s = np.minimum(load.backlog_s[resources], load.utilization[resources] * footprint.duration_s)
+    resource_s = float(((footprint.work_s + competing_s) * compute_delay_factors(network, footprint)).max(initial=0))
+    duration_s = float(np.linalg.norm([footprint.chain_s, resource_s], _NORM_EXPONENT))
+    return phase_factor * duration_s + estimate_start_and_finish_s(network)
+
+
+def estimate_lease_time_s(network: Network, demand: Demand) -> float:
+    """Return the time that the lease window alone takes. It dominates when nearly all operations are local.
+
+    The window advances once per cycle of a report, its commit, the next lease's commit and a round trip.
+    """
+    pacing = choose_pacing(1, 1, 0)
+    cycle_s = (pacing.report_interval_ns + 2 * pacing.hold_ns) / SECOND + 2 * float(network.one_way_delay_s.max())
+    return max(demand.operation_count / compute_lease_window(network.model.settings, 1) - 1, 0) * cycle_s
+
+
+def estimate_host_time_s(network: Network, demand: Demand, footprint: Footprint) -> float:
+    """Return the real time that the workers need, however fast the declared devices are."""
+    if not network.model.has_real_hosts or not footprint.pair_count:
+        return 0.0
+    chain_s = (footprint.mean_hop_count > 1) * demand.remote_depth * footprint.mean_hop_count * _HOST_BOOKED_HOP_S
+    return float(max(estimate_worker_cpu_s(network, [footprint]), chain_s))
+
+
+def estimate_worker_cpu_s(network: Network, footprints: Sequence[Footprint]) -> float:
+    """Return the CPU time of each worker for the pairs of all `footprints`."""
+    if not network.model.has_real_hosts or not network.link_count:
+        return 0.0
+    resources = np.unique(np.concatenate([footprint.resources for footprint in footprints]))
+    # The links may be on as few workers as can host them. Two that exchange bookings are no faster than one.
+    worker_count = np.count_nonzero(resources < network.link_count) * network.model.worker_count / network.link_count
+    pair_s, booked_pair_s = _HOST_PAIR_S / max(worker_count, 1), _HOST_BOOKED_PAIR_S / max(worker_count / 2, 1)
+    return float(sum(item.pair_count * (booked_pair_s if item.mean_hop_count > 1 else pair_s) for item in footprints))
+
+
+def estimate_run_time_s(network: Network, demand: Demand, footprint: Footprint, load: Load) -> float:
+    """Return `estimate_duration_s`, extended where the lease window or the workers also limit the program."""
+    bounds_s = [
+        estimate_duration_s(network, footprint, load, demand.phase_factor),
+        estimate_lease_time_s(network, demand),
+    ]
+    return max(float(np.linalg.norm(bounds_s, _NORM_EXPONENT)), estimate_host_time_s(network, demand, footprint))
+
+
+def estimate_network_time_s(network: Network, demand: Demand, footprint: Footprint) -> float:
+    """Return the time that the measured round trips take, however fast the declared devices are."""
+    round_trips, is_booked = network.model.round_trips, footprint.mean_hop_count > 1
+    relay_trip_count = demand.correction_wait_count + _START_AND_FINISH_ROUND_TRIP_COUNT
+    relay_s = relay_trip_count * int(round_trips.relays_ns[footprint.processors].max(initial=0)) / SECOND
+    links = footprint.resources[footprint.resources < network.link_count]
+    round_trips_s = round_trips.links_ns[links] / SECOND
+    if not round_trips_s.any():
+        return relay_s
+    pair_counts = footprint.work_s[: len(links)] / network.generation_s[links]
+    trip_count = _ONE_HOP_ROUND_TRIP_COUNT
+    if is_booked:
+        pair_counts /= network.model.settings.booked_work_factor
+        trip_count = _CLAIMED_ROUND_TRIP_COUNT if footprint.has_slot_claims else _BOOKED_ROUND_TRIP_COUNT
+    # The chain may consist of the operations on the slowest links.
+    depth, step_pair_count = max(demand.remote_depth, 1), footprint.pair_count / demand.remote_operation_count
+    attempt_count = step_pair_count / footprint.mean_hop_count
+    step_counts = np.minimum(pair_counts / depth, attempt_count)
+    route_s = min(step_counts @ round_trips_s, step_pair_count * round_trips_s.max())
+    # A booking starts only when a request and its herald can have crossed the slowest hop.
+    # What the pair lifetime cannot hold of the later messages delays the start further.
+    lead_s = attempt_count * round_trips_s.max()
+    lead_s += max(route_s + lead_s - attempt_count * network.testbed.lifetime_ns / SECOND, 0)
+    step_s = trip_count * route_s + is_booked * lead_s
+    # A booking holds its slots for the whole step. A one-hop operation does so only with slots that are lent on demand.
+    slot_counts = network.dedicated_slot_counts[network.link_ends[links]].min(axis=1)
+    serial_counts = (pair_counts / attempt_count - depth) / slot_counts.clip(1, _MAX_CONCURRENT_BOOKING_COUNT)
+    serial_count = serial_counts[(round_trips_s > 0) & (is_booked | (slot_counts == 0))].max(initial=0)
+    return float((depth + serial_count) * step_s + relay_s)
+
+
+def add_network_time_s(network: Network, demand: Demand, footprint: Footprint, run_time_s: float) -> float:
+    """Return `run_time_s` with the measured round trips. Workers compute ahead, so the two overlap."""
+    network_s = estimate_network_time_s(network, demand, footprint)
+    return float((run_time_s**_NORM_EXPONENT + network_s**_NORM_EXPONENT) ** (1 / _NORM_EXPONENT))
+
+
+def estimate_reserve_s(network: Network, demand: Demand, footprint: Footprint, run_time_s: float) -> float:
+    """Return what a deadline must allow beyond `DEADLINE_SAFETY_FACTOR` times `run_time_s`.
+
+    That is the sampling, one failover, and the upper tail of the generation times where the factor does not cover it.
+    """
+    tail_s = 0.0
+    if pair_s := footprint.max_pair_s:
+        # The sum of this many exponential generation times has a gamma distribution.
+        count = max(min(run_time_s / pair_s, demand.remote_operation_count), 1)
+        tail_s = pair_s * (float(gammainccinv(count, _GENERATION_OVERRUN_PROBABILITY)) - count)
+    uncovered_s = max(tail_s - (DEADLINE_SAFETY_FACTOR - 1) * run_time_s, 0)
+    return compute_sampling_reserve_s(demand.sampling_cost_s, network.model.failover_ns / SECOND) + uncovered_s
+
+
+def build_estimate(network: Network, demand: Demand, plan: Plan, load: Load, queue_wait_s: float) -> Estimate:
+    run_time_s = estimate_run_time_s(network, demand, plan.footprint, load)
+    return Estimate(
+        placement=plan.placement,
+        remote_operation_count=demand.remote_operation_count,
+        mean_hop_count=plan.footprint.mean_hop_count,
+        pair_count=plan.footprint.pair_count,
+        queue_wait_s=queue_wait_s,
+        duration_s=add_network_time_s(network, demand, plan.footprint, run_time_s),
+        mean_remote_fidelity=plan.footprint.mean_fidelity,
+    )

@@ -1,0 +1,74 @@
+"""The sum of many programs' footprints."""
+
+import numpy as np
+
+from qlease.scheduler.performance.footprint import Footprint
+from qlease.scheduler.performance.network import Network
+from qlease.scheduler.performance.queueing import Contention, QueueingModel
+from qlease.scheduler.placement.region import MAX_FULL_SEARCH_SIZE
+
+# Solving the queueing model takes time in proportion to the running programs. A large testbed therefore keeps a
+# solution until this share of them has started or ended.
+MAX_CHANGED_SHARE = 0.03
+
+
+class Load:
+    """The sum of some programs' footprints.
+
+    Per resource: `utilization` (above 1, the programs contend), `backlog_s` (their remaining work),
+    `queue_s` (see `Footprint.queue_share`) and `program_counts`. Per processor: `data_qubits`.
+    """
+
+    def __init__(self, network: Network) -> None:
+        self.utilization = np.zeros(network.resource_count)
+        self.backlog_s = np.zeros(network.resource_count)
+        self.queue_s = np.zeros(network.resource_count)
+        self.program_counts = np.zeros(network.resource_count, dtype=np.intp)
+        self.data_qubits = np.zeros(network.processor_count, dtype=np.intp)
+        self._queueing_model = QueueingModel(network)
+        self._keeps_contention = network.processor_count > MAX_FULL_SEARCH_SIZE
+        self._contention: Contention | None = None
+        self._footprint_count = self._change_count = 0
+
+    def add_footprint(self, footprint: Footprint, remaining_fraction: float, sign: int = 1) -> None:
+        """Add `footprint`, or remove it if `sign` is -1."""
+        resources = footprint.resources
+        self.program_counts[resources] += sign
+        self.utilization[resources] += sign * footprint.utilization
+        self.backlog_s[resources] += sign * remaining_fraction * footprint.work_s
+        self.queue_s[resources] += sign * footprint.queue_s
+        self.data_qubits[footprint.processors] += sign * footprint.qubit_counts
+        # An unused resource is reset to exactly 0, so rounding errors do not accumulate.
+        unused = resources[self.program_counts[resources] == 0]
+        self.utilization[unused] = self.backlog_s[unused] = self.queue_s[unused] = 0
+        if len(resources):
+            self._queueing_model.add_footprint(footprint, sign)
+            if sign > 0:
+                self._queueing_model.set_remaining_fraction(footprint, remaining_fraction)
+            self._footprint_count += sign
+            if self._contention is not None:
+                self._adjust_contention(self._contention, footprint, sign)
+
+    def update_remaining_fraction(self, footprint: Footprint, old_fraction: float, new_fraction: float) -> None:
+        self.backlog_s[footprint.resources] += (new_fraction - old_fraction) * footprint.work_s
+        if len(footprint.resources):
+            self._queueing_model.set_remaining_fraction(footprint, new_fraction)
+
+    def estimate_contention(self) -> Contention:
+        if self._contention is None:
+            self._contention = self._queueing_model.update_contention()
+            self._change_count = 0
+        contention = self._contention
+        if not self._keeps_contention:
+            self._contention = None
+        return contention
+
+    def _adjust_contention(self, contention: Contention, footprint: Footprint, sign: int) -> None:
+        """Apply one change to the queues of a kept solution, so that the next programs do not choose the same links."""
+        self._change_count += 1
+        if self._change_count > MAX_CHANGED_SHARE * self._footprint_count:
+            self._contention = None
+            return
+        queue_lengths = contention.queue_lengths.copy()
+        queue_lengths[footprint.resources] *= (1 + footprint.utilization) ** sign
+        self._contention = contention._replace(queue_lengths=queue_lengths)

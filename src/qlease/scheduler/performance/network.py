@@ -1,0 +1,121 @@
+"""The part of a testbed that is in service, as the arrays and adjacency lists that the policies read."""
+
+import functools
+from collections.abc import Set
+
+import numpy as np
+from numpy.typing import NDArray
+
+from qlease.model.slots import count_dedicated_slots
+from qlease.model.time_units import MICROSECOND, SECOND
+from qlease.scheduler.performance.link_rate import compute_link_factor, compute_processor_factor
+from qlease.scheduler.performance.noise import PlacementNoise
+from qlease.scheduler.performance.route_model import RouteModel
+from qlease.scheduler.performance.slot_blocking import SlotBlocking
+
+FloatArray = NDArray[np.float64]
+IntArray = NDArray[np.intp]
+BoolArray = NDArray[np.bool_]
+
+UNREACHABLE = 1_000_000
+_CACHED_SOURCE_COUNT = 512
+
+
+def compute_mean(values: FloatArray) -> float:
+    """Return the mean of `values`, or 0 if there are none."""
+    return float(values.sum()) / max(len(values), 1)
+
+
+class Network:
+    """An immutable view of a testbed without `excluded_processors` and `excluded_links`. Times are in seconds.
+
+    A *resource* is a link or the communication qubits of one processor. Resource `i` is link `i` for
+    `i < link_count`, and otherwise processor `i - link_count`.
+
+    `neighbors[a]` maps each processor that a link in service joins to `a` to that link's index.
+    """
+
+    def __init__(
+        self, model: RouteModel, excluded_processors: Set[int] = frozenset(), excluded_links: Set[int] = frozenset()
+    ) -> None:
+        testbed = model.testbed
+        self.model = model
+        self.testbed = testbed
+        self.noise = PlacementNoise(testbed)
+        self.processor_count = len(testbed.processors)
+        self.link_count = len(testbed.links)
+        self.resource_count = self.link_count + self.processor_count
+        self.excluded_processors, self.excluded_links = frozenset(excluded_processors), frozenset(excluded_links)
+        self.is_complete = not excluded_processors and not excluded_links
+
+        self.is_processor_available = np.array([i not in excluded_processors for i in range(self.processor_count)])
+        self.data_qubits: IntArray = np.array([spec.data_qubits for spec in testbed.processors], dtype=np.intp)
+        self.one_way_delay_s: FloatArray = np.array([spec.one_way_delay_ns for spec in testbed.processors]) / SECOND
+        self.measurement_ns: IntArray = np.array(
+            [spec.gate_duration_ns + spec.measurement_duration_ns for spec in testbed.processors]
+        )
+        self.max_measurement_ns = int(self.measurement_ns.max())
+        # By processor, what a gate and a measurement take beyond the testbed's default durations.
+        defaults_ns = [
+            testbed.scale(us * MICROSECOND)
+            for us in (testbed.spec.gate_duration_us, testbed.spec.measurement_duration_us)
+        ]
+        durations_ns = np.array([(spec.gate_duration_ns, spec.measurement_duration_ns) for spec in testbed.processors])
+        self.excess_durations_s: FloatArray = (durations_ns - defaults_ns) / SECOND
+        self.can_swap = [spec.communication_qubits >= 2 for spec in testbed.processors]
+
+        self.link_ends: IntArray = np.array([link.ends for link in testbed.links], dtype=np.intp).reshape(-1, 2)
+        self.is_link_available: BoolArray = np.logical_and(*self.is_processor_available[self.link_ends.T])
+        self.is_link_available[list(excluded_links)] = False
+        self.generation_s: FloatArray = np.array([link.mean_generation_ns for link in testbed.links]) / SECOND
+        self.link_delay_s: FloatArray = np.array([link.delay_ns for link in testbed.links]) / SECOND
+        self.typical_generation_s = float(np.median(self.generation_s)) if testbed.links else 1.0
+        self.typical_link_delay_s = float(np.median(self.link_delay_s)) if testbed.links else 0.0
+        self.degrees: IntArray = np.bincount(self.link_ends.ravel(), minlength=self.processor_count)
+        self.slot_counts: IntArray = np.array([spec.communication_qubits for spec in testbed.processors])
+        self.dedicated_slot_counts = np.array([count_dedicated_slots(testbed, i) for i in range(self.processor_count)])
+        self.slot_blocking = SlotBlocking(testbed, self.link_ends)
+        holding_s = self.generation_s + 2 * self.link_delay_s + self.max_measurement_ns / SECOND
+        if model.settings.is_pooling:
+            holding_s += self.one_way_delay_s[self.link_ends].sum(axis=1) + model.margin_ns / SECOND / 2
+        # slot_work_s[link, end] is the share of that end's communication qubits that one pair takes, times the time.
+        self.slot_work_s: FloatArray = holding_s[:, None] / self.slot_counts[self.link_ends]
+        # By resource, the typical work of one pair.
+        typical_holding_s = float(np.median(holding_s)) if testbed.links else 1.0
+        self.service_s: FloatArray = np.concatenate([self.generation_s, typical_holding_s / self.slot_counts])
+        self._reuse_ns: list[float] = ((holding_s - self.generation_s) * SECOND).tolist()
+        self.get_backlog_factors = functools.cache(self._compute_backlog_factors)
+        self.nominal_pair_s = self.typical_generation_s + 2 * self.typical_link_delay_s
+        self.nominal_correction_s = 2 * float(self.one_way_delay_s.mean())
+
+        is_available = self.is_link_available.tolist()
+        self.neighbors = [
+            {end: link for end, link in links.items() if is_available[link]} for links in testbed.neighbors
+        ]
+        self.get_hop_counts = functools.lru_cache(_CACHED_SOURCE_COUNT)(self._compute_hop_counts)
+
+    def describe_resource(self, resource: int) -> str:
+        if resource < self.link_count:
+            return "link {}-{}".format(*self.testbed.links[resource].ends)
+        return f"the communication qubits of processor {resource - self.link_count}"
+
+    def _compute_backlog_factors(self, is_booked: bool) -> FloatArray:
+        """Return, by resource, the factor by which a shortage of communication qubits lengthens a backlog."""
+        testbed = self.testbed
+        links = zip(testbed.links, self._reuse_ns, strict=True)
+        factors = [compute_link_factor(self.model, link, reuse_ns, is_booked=is_booked) for link, reuse_ns in links]
+        factors += [compute_processor_factor(testbed, i) if is_booked else 1.0 for i in range(self.processor_count)]
+        return np.array(factors)
+
+    def _compute_hop_counts(self, source: int) -> list[int]:
+        """Return the fewest hops from `source` to each processor, or `UNREACHABLE`."""
+        hop_counts = [UNREACHABLE] * self.processor_count
+        hop_counts[source] = 0
+        queue = [source]
+        for processor in queue:
+            if processor == source or self.can_swap[processor]:
+                for neighbor in self.neighbors[processor]:
+                    if hop_counts[neighbor] == UNREACHABLE:
+                        hop_counts[neighbor] = hop_counts[processor] + 1
+                        queue.append(neighbor)
+        return hop_counts

@@ -1,0 +1,1 @@
+"""Chooses a program's processors and routes."""

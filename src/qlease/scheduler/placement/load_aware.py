@@ -1,0 +1,108 @@
+"""The default policy: embed the part graph where it adds the least to the durations of all programs."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from qlease.scheduler.performance.footprint import estimate_nominal_times
+from qlease.scheduler.performance.network import FloatArray, Network, compute_mean
+from qlease.scheduler.placement.embedding import EmbeddingProblem, solve_embedding
+from qlease.scheduler.placement.region import Region, get_whole_region, select_region
+from qlease.scheduler.policy import PlacementPolicy, PlacementRequest
+
+# The weight of a program's own latency against the time that it costs the others.
+LATENCY_WEIGHT = 2.0
+# The price of one more hop: this many typical generation times, plus this many mean external prices of a link.
+HOP_PENALTY = 16.0
+HOP_EXTERNAL_PENALTY = 1.5
+# A hop of a longer route costs other programs more than a one-hop pair: it goes first, and its halves wait in slots.
+HOP_EXTERNAL_FACTOR = 2.0
+# The hops of a route wait in parallel, so each counts with this share of its wait.
+HOP_WAIT_SHARE = 0.7
+# The price, in steps, of all data qubits of a processor is the first number times its occupancy to the power of the
+# second. Only the last free qubits are expensive, since a later program may need exactly them to close a cycle.
+DATA_QUBIT_PRICE = 35.0
+DATA_QUBIT_EXPONENT = 9
+_UNUSABLE_PRICE = 1e7
+# A pair that routing has refused is worse than one that only the estimate excludes.
+_REFUSED_PRICE = 1e10
+
+
+class LoadAwarePolicy(PlacementPolicy):
+    """Minimizes the time that one step of the program takes, plus the time that it costs the other programs."""
+
+    def choose_processors(self, request: PlacementRequest) -> Sequence[int]:
+        network, qubit_counts = request.network, request.demand.qubit_counts
+        fits = request.free_data_qubits >= max(qubit_counts)
+        link_load = request.utilization[: network.link_count]
+        if request.unusable_pairs:
+            region = get_whole_region(network)
+        else:
+            region = select_region(network, len(qubit_counts), fits, link_load, request.home_hop_counts)
+        distances, hop_price = self.compute_distances(request, region)
+        distances.flat[region.unusable_pairs] += _UNUSABLE_PRICE * request.contention.step_s
+        for pair in request.unusable_pairs:
+            positions = np.flatnonzero(np.isin(region.processors, pair))
+            distances[np.ix_(positions, positions)] += _REFUSED_PRICE * request.contention.step_s
+        np.fill_diagonal(distances, 0)
+        part_costs = _compute_part_costs(request)[:, region.processors]
+        problem = EmbeddingProblem(_build_weights(request), part_costs, distances, region.hop_counts, hop_price)
+        processors: list[int] = region.processors[solve_embedding(problem)].tolist()
+        return processors
+
+    def compute_distances(self, request: PlacementRequest, region: Region) -> tuple[FloatArray, float]:
+        """Return the price of an edge between each two processors of `region`, and the mean price of a further hop."""
+        network, prices = request.network, request.link_prices
+        external_s = request.demand.parallelism * (prices.link_external_s + prices.slot_external_s)
+        idle_penalty_s = _compute_idle_hop_price_s(network)
+        penalty_s = idle_penalty_s + HOP_EXTERNAL_PENALTY * compute_mean(external_s)
+        hop_prices_s = network.generation_s + HOP_WAIT_SHARE * prices.wait_s + HOP_EXTERNAL_FACTOR * external_s
+        noise_prices_s = idle_penalty_s * network.noise.link_excess
+        hop_prices_s += penalty_s + noise_prices_s
+        distances = region.compute_route_prices(hop_prices_s, len(request.demand.qubit_counts)) - penalty_s
+        # A step is the root mean square of the latencies. The price is its tangent at the expected step.
+        pair_times_s = network.generation_s + prices.wait_s
+        mean_pair_time_s = compute_mean(pair_times_s)
+        # Only this share of the steps waits for the coordinator path. A Clifford program waits once, at its end.
+        wait_share = request.demand.correction_wait_count / max(request.demand.remote_depth, 1)
+        own_step_s = mean_pair_time_s + wait_share * network.nominal_correction_s
+        latency_price = LATENCY_WEIGHT / (2 * max(request.contention.step_s, own_step_s))
+        delays_s = wait_share * network.one_way_delay_s[region.processors]
+        relays_s = delays_s[:, None] + delays_s
+        distances += latency_price * (relays_s + mean_pair_time_s) ** 2
+        links, (firsts, seconds) = region.links, region.link_ends
+        one_hop_prices = latency_price * (relays_s[firsts, seconds] + pair_times_s[links]) ** 2
+        distances[firsts, seconds] = distances[seconds, firsts] = one_hop_prices + (external_s + noise_prices_s)[links]
+        return distances, compute_mean(hop_prices_s)
+
+
+def _compute_idle_hop_price_s(network: Network) -> float:
+    """A further hop doubles a route's pairs and errors, so however fast the links are, no relay delay is worth one."""
+    return max(HOP_PENALTY * network.typical_generation_s, 2 * network.nominal_correction_s)
+
+
+def _build_weights(request: PlacementRequest) -> FloatArray:
+    """Return the symmetric matrix of each edge's share of the remote operations."""
+    part_count = len(request.demand.qubit_counts)
+    weights = np.zeros((part_count, part_count))
+    edges = np.array(request.demand.edges, dtype=np.intp).reshape(-1, 3)
+    weights[edges[:, 0], edges[:, 1]] = edges[:, 2] / max(edges[:, 2].sum(), 1)
+    return weights + weights.T
+
+
+def _compute_part_costs(request: PlacementRequest) -> FloatArray:
+    """Return the price of each part's data qubits and of their noise and speed, on each processor."""
+    qubit_counts = np.array(request.demand.qubit_counts)[:, None]
+    capacities = np.maximum(request.network.data_qubits, 1)
+    occupancies = 1 - (request.free_data_qubits - qubit_counts) / capacities
+    costs = DATA_QUBIT_PRICE * request.contention.step_s * qubit_counts / capacities * occupancies**DATA_QUBIT_EXPONENT
+    network, demand = request.network, request.demand
+    if network.noise.has_uneven_processors:
+        excess = network.noise.compute_part_excess(demand, estimate_nominal_times(network, demand)[1])
+        costs += _compute_idle_hop_price_s(network) * excess
+    if demand.part_depths:
+        # A remote operation takes one gate and one measurement at each end.
+        step_counts = np.array(demand.part_depths) / max(demand.remote_depth, 1) + bool(demand.remote_depth)
+        excess_s = step_counts @ network.excess_durations_s.T
+        costs += LATENCY_WEIGHT * (excess_s - excess_s.min(axis=1, keepdims=True))
+    return np.where(qubit_counts <= request.free_data_qubits, costs, np.inf)

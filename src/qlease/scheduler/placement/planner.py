@@ -1,0 +1,222 @@
+"""Runs a placement policy in short steps, validates its choices and explains why a program cannot be placed."""
+
+import dataclasses
+import itertools
+import logging
+import pkgutil
+from collections.abc import Generator, Sequence
+from typing import NamedTuple, TypeVar
+
+import numpy as np
+
+from qlease.model.errors import InvalidInputError, ProgramRefusedError
+from qlease.model.program import Demand, Placement
+from qlease.scheduler.performance.footprint import Footprint, FootprintBuilder
+from qlease.scheduler.performance.load import Load
+from qlease.scheduler.performance.network import IntArray, Network
+from qlease.scheduler.performance.route_model import Route
+from qlease.scheduler.placement.load_aware import LoadAwarePolicy
+from qlease.scheduler.placement.routing import find_static_route
+from qlease.scheduler.placement.shortest_path import ShortestPathPolicy
+from qlease.scheduler.policy import PlacementPolicy, PlacementRequest
+
+T = TypeVar("T")
+# A computation that yields every few milliseconds, so that its caller's event loop keeps running.
+Steps = Generator[None, None, T]
+
+BUILT_IN_POLICIES: dict[str, type[PlacementPolicy]] = {
+    "load-aware": LoadAwarePolicy,
+    "shortest-path": ShortestPathPolicy,
+}
+_HOPS_PER_STEP = 150
+_MAX_CHEAP_EDGE_COUNT = 64
+# Further placements after one without a usable route, of a program that is cheap to plan and of one that is costly.
+_MAX_RETRY_COUNT = 24
+_MAX_COSTLY_RETRY_COUNT = 2
+
+_logger = logging.getLogger(__name__)
+
+
+class Plan(NamedTuple):
+    placement: Placement
+    footprint: Footprint
+
+
+class _UnusableRouteError(ProgramRefusedError):
+    """No usable route joins the two processors of `pair`."""
+
+    def __init__(self, message: str, pair: tuple[int, int]) -> None:
+        super().__init__(message)
+        self.pair = pair
+
+
+def load_policy(name: str) -> PlacementPolicy:
+    """Return the built-in policy called `name`, or an instance of the class that "module:Class" names."""
+    if name in BUILT_IN_POLICIES:
+        return BUILT_IN_POLICIES[name]()
+    expected = f"{', '.join(BUILT_IN_POLICIES)} or module:Class"
+    try:
+        policy_class = pkgutil.resolve_name(name)
+    except (ImportError, AttributeError, ValueError) as error:
+        raise InvalidInputError(f"cannot load placement policy {name!r} (expected {expected}): {error}") from error
+    if not (isinstance(policy_class, type) and issubclass(policy_class, PlacementPolicy)):
+        raise InvalidInputError(f"placement policy {name!r} is not a subclass of PlacementPolicy")
+    return policy_class()
+
+
+def is_costly_to_plan(demand: Demand) -> bool:
+    """Return whether planning `demand` takes many steps."""
+    return len(demand.edges) > _MAX_CHEAP_EDGE_COUNT
+
+
+def plan_program(
+    policy: PlacementPolicy,
+    network: Network,
+    demand: Demand,
+    load: Load,
+    free_data_qubits: IntArray,
+    home_hop_counts: IntArray | None = None,
+) -> Steps[Plan]:
+    """Place and route `demand`, or raise `ProgramRefusedError` with the numbers."""
+    free = np.where(network.is_processor_available, free_data_qubits, -1)
+    if shortage := describe_qubit_shortage(demand, free):
+        raise ProgramRefusedError(shortage)
+    request = PlacementRequest(demand, network, load.utilization, free, load.estimate_contention(), home_hop_counts)
+    try:
+        return (yield from _search_placements(policy, request))
+    except ProgramRefusedError:
+        if demand.pinned_processors is not None or not load.utilization.any():
+            raise
+    # Avoiding load may have spread the parts further apart than the pair lifetime allows.
+    yield
+    return (yield from plan_program(policy, network, demand, Load(network), free, home_hop_counts))
+
+
+def plan_on_idle_network(policy: PlacementPolicy, network: Network, demand: Demand) -> Steps[Plan]:
+    return plan_program(policy, network, demand, Load(network), network.data_qubits)
+
+
+def measure_placement(network: Network, demand: Demand, placement: Placement) -> Steps[Plan]:
+    """Return the plan of a placement that was made earlier."""
+    builder = FootprintBuilder(network, demand, placement.processors)
+    for index, ((_, _, operation_count), routes) in enumerate(zip(demand.edges, placement.routes, strict=True), 1):
+        builder.add_edge(routes, operation_count)
+        if index % 16 == 0:
+            yield
+    return Plan(placement, builder.build_footprint())
+
+
+def describe_qubit_shortage(demand: Demand, free_data_qubits: IntArray) -> str | None:
+    """Return why the parts of `demand` do not fit, or None. A processor that is out of service has -1 free."""
+    if demand.pinned_processors is not None:
+        for processor, qubit_count in zip(demand.pinned_processors, demand.qubit_counts, strict=True):
+            if not 0 <= processor < len(free_data_qubits):
+                return (
+                    f"pinned processor {processor} does not exist: the testbed has {len(free_data_qubits)} processors"
+                )
+            if free_data_qubits[processor] < 0:
+                return f"pinned processor {processor} is down or drained"
+            if qubit_count > free_data_qubits[processor]:
+                return f"pinned processor {processor} has {free_data_qubits[processor]} data qubits, not {qubit_count}"
+        return None
+    available = np.sort(free_data_qubits[free_data_qubits >= 0])[::-1].tolist()
+    if len(demand.qubit_counts) > len(available):
+        return f"the program needs {len(demand.qubit_counts)} processors, but {len(available)} are in service"
+    for rank, qubit_count in enumerate(sorted(demand.qubit_counts, reverse=True)):
+        if qubit_count > available[rank]:
+            return (
+                f"the program needs {rank + 1} processor(s) with at least {qubit_count} data qubits, but {rank} "
+                f"have that many and the next has {available[rank]}"
+            )
+    return None
+
+
+def _search_placements(policy: PlacementPolicy, request: PlacementRequest) -> Steps[Plan]:
+    """Apply `policy` until its choice has usable routes. Each refusal corrects the policy's estimate of that."""
+    messages = []
+    for _ in range(1 + (_MAX_COSTLY_RETRY_COUNT if is_costly_to_plan(request.demand) else _MAX_RETRY_COUNT)):
+        try:
+            return (yield from _apply_policy(policy, request))
+        except _UnusableRouteError as error:
+            messages.append(error.message)
+            if request.demand.pinned_processors is not None or error.pair in request.unusable_pairs:
+                break
+            request = dataclasses.replace(request, unusable_pairs=request.unusable_pairs | {error.pair})
+        yield
+    raise ProgramRefusedError(messages[0])
+
+
+def _apply_policy(policy: PlacementPolicy, request: PlacementRequest) -> Steps[Plan]:
+    try:
+        return (yield from _build_plan(policy, request))
+    except ProgramRefusedError:
+        raise
+    except Exception as error:
+        # A researcher's policy must not be able to stop the catalog.
+        _logger.exception("placement policy %s failed", type(policy).__name__)
+        raise ProgramRefusedError(f"placement policy {type(policy).__name__} failed: {error!r}") from error
+
+
+def _build_plan(policy: PlacementPolicy, request: PlacementRequest) -> Steps[Plan]:
+    demand = request.demand
+    processors = demand.pinned_processors or _choose_processors(policy, request)
+    if len(processors) > 16:
+        yield
+    builder = FootprintBuilder(request.network, demand, processors)
+    routes: list[tuple[Route, ...]] = [()] * len(demand.edges)
+    hop_count = 0
+    # Neighbors have no choice of route, so their load is known before the others choose.
+    neighbors = request.network.neighbors
+    ranks = [(processors[second] not in neighbors[processors[first]], -count) for first, second, count in demand.edges]
+    for index in sorted(range(len(ranks)), key=ranks.__getitem__):
+        first, second, operation_count = demand.edges[index]
+        routes[index] = _choose_routes(policy, request, processors[first], processors[second], operation_count)
+        builder.add_edge(routes[index], operation_count)
+        hop_count += sum(map(len, routes[index]))
+        if hop_count > _HOPS_PER_STEP:
+            hop_count = 0
+            yield
+    return Plan(Placement(processors, tuple(routes)), builder.build_footprint())
+
+
+def _choose_processors(policy: PlacementPolicy, request: PlacementRequest) -> tuple[int, ...]:
+    qubit_counts, free = request.demand.qubit_counts, request.free_data_qubits
+    processors = tuple(map(int, policy.choose_processors(request))) if qubit_counts else ()
+    if not len(qubit_counts) == len(processors) == len(set(processors)):
+        raise ValueError(f"processors {processors} are not {len(qubit_counts)} distinct indices")
+    for processor, qubit_count in zip(processors, qubit_counts, strict=True):
+        if not 0 <= processor < len(free) or free[processor] < qubit_count:
+            raise ValueError(f"processor {processor} does not have {qubit_count} free data qubits")
+    return processors
+
+
+def _choose_routes(
+    policy: PlacementPolicy, request: PlacementRequest, source: int, destination: int, operation_count: int
+) -> tuple[Route, ...]:
+    network = request.network
+    chosen = policy.choose_routes(request, source, destination, operation_count)
+    routes = [_validate_route(network, route, source, destination) for route in chosen]
+    if usable := tuple(route for route in routes if network.model.get_profile(route).is_usable):
+        return usable
+    route, pair = find_static_route(network, source, destination), (min(source, destination), max(source, destination))
+    if route is None:
+        raise _UnusableRouteError(
+            f"no route joins processor {source} to processor {destination} over links in service and swapping "
+            "processors with at least 2 communication qubits",
+            pair,
+        )
+    if not network.model.get_profile(route).is_usable:
+        raise _UnusableRouteError(f"no usable route: {network.model.describe_defect(route)}", pair)
+    return (route,)
+
+
+def _validate_route(network: Network, processors: Sequence[int], source: int, destination: int) -> Route:
+    route = tuple(map(int, processors))
+    if (
+        route[:1] + route[-1:] != (source, destination)
+        or len(set(route)) != len(route)
+        or not all(second in network.neighbors[first] for first, second in itertools.pairwise(route))
+        or not all(network.can_swap[processor] for processor in route[1:-1])
+    ):
+        raise ValueError(f"{route} is not a route from processor {source} to processor {destination}")
+    return route

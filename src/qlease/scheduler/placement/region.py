@@ -1,0 +1,152 @@
+"""The processors that one placement search covers, with the tables that do not depend on load."""
+
+import functools
+from typing import NamedTuple
+
+import numpy as np
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import shortest_path
+
+from qlease.model.time_units import SECOND
+from qlease.scheduler.performance.network import UNREACHABLE, BoolArray, FloatArray, IntArray, Network, compute_mean
+
+# Above `MAX_FULL_SEARCH_SIZE` processors, the search covers only `REGION_SIZE` around the least loaded neighborhood.
+MAX_FULL_SEARCH_SIZE = 128
+REGION_SIZE = 40
+# A region moves one hop from its shard's home for this much less link utilization; see journal/connections.md.
+HOME_HOP_LOAD = 0.1
+_CACHED_REGION_COUNT = 512
+_MIN_EXACT_HOP_COUNT = 3
+_MAX_EXACT_HOP_COUNT = 8
+# Keeps the weight of a link without delay positive.
+_MIN_DELAY_S = 1e-15
+
+
+class _Layer(NamedTuple):
+    """The last hops of all shortest routes of one length. Pairs are flat indices into a square matrix.
+
+    Candidate `i` extends the route of pair `prefixes[i]` over link `links[i]`, and joins pair `pairs[i]`.
+    """
+
+    pairs: IntArray
+    prefixes: IntArray
+    links: IntArray
+
+
+class Region:
+    """The subgraph that `processors` induce. Its matrices are indexed by position in `processors`."""
+
+    def __init__(self, network: Network, processors: IntArray) -> None:
+        self._network = network
+        self.processors = processors
+        size = len(processors)
+        positions = np.full(network.processor_count, -1)
+        positions[processors] = np.arange(size)
+        ends = positions[network.link_ends]
+        self.links = np.flatnonzero(network.is_link_available & (ends >= 0).all(axis=1))
+        self.link_ends = ends[self.links].T
+        graph = csr_array((np.ones(len(self.links)), tuple(self.link_ends.astype(np.int32))), shape=(size, size))
+        self.hop_counts: FloatArray = np.minimum(shortest_path(graph, directed=False, unweighted=True), UNREACHABLE)
+        self.max_hop_count = int(self.hop_counts[self.hop_counts < UNREACHABLE].max())
+        self.unusable_pairs = np.flatnonzero(self._find_unusable_pairs())
+        self._get_layer = functools.cache(self._build_layer)
+
+    def compute_route_prices(self, link_prices: FloatArray, part_count: int) -> FloatArray:
+        """Return the price of the cheapest route with the fewest hops between each two processors.
+
+        A good embedding of `part_count` parts has few long routes. Their price is an estimate: the highest exact one
+        plus a mean link price for each further hop.
+        """
+        exact_hop_count = min(max(part_count // 3, _MIN_EXACT_HOP_COUNT), _MAX_EXACT_HOP_COUNT)
+        prices = np.where(self.hop_counts.ravel() > 0, np.inf, 0.0)
+        max_price = 0.0
+        for hop_count in range(1, min(exact_hop_count, self.max_hop_count) + 1):
+            layer = self._get_layer(hop_count)
+            np.minimum.at(prices, layer.pairs, prices[layer.prefixes] + link_prices[layer.links])
+            max_price = float(prices[layer.pairs].max())
+        further_counts = self.hop_counts - exact_hop_count
+        mean_price = compute_mean(link_prices[self.links])
+        return np.where(
+            further_counts > 0, max_price + further_counts * mean_price, prices.reshape(further_counts.shape)
+        )
+
+    def _build_layer(self, hop_count: int) -> _Layer:
+        size = len(self.processors)
+        tails, heads = np.concatenate([self.link_ends, self.link_ends[::-1]], axis=1)
+        is_last_hop = (self.hop_counts[:, tails] == hop_count - 1) & (self.hop_counts[:, heads] == hop_count)
+        sources, arcs = np.nonzero(is_last_hop)
+        return _Layer(sources * size + heads[arcs], sources * size + tails[arcs], self.links[arcs % len(self.links)])
+
+    def _find_unusable_pairs(self) -> BoolArray:
+        """Estimate which pairs of processors no route joins within the pair lifetime. Routing decides exactly."""
+        network = self._network
+        delays_s = network.one_way_delay_s[self.processors]
+        budget_s = (network.testbed.lifetime_ns - network.model.margin_ns) / SECOND
+        measurements_s = network.measurement_ns[self.processors] / SECOND
+        windows_s = budget_s - delays_s[:, None] - delays_s - np.maximum(measurements_s[:, None], measurements_s)
+        windows_s -= self._compute_route_delays_s()
+        if network.model.settings.is_pooling:
+            # The reservation is a second trip over the same path, with a margin of its own.
+            windows_s = 2 * windows_s - budget_s - network.model.margin_ns / SECOND
+        hop_counts = np.maximum(self.hop_counts, 1)
+        spread = hop_counts - 1 if network.model.settings.swapping == "sequential" else np.log(hop_counts)
+        is_unusable: BoolArray = (windows_s < spread * network.typical_generation_s) & (self.hop_counts > 0)
+        return is_unusable
+
+    def _compute_route_delays_s(self) -> FloatArray:
+        """Return the least propagation delay between each two processors, over those that can swap."""
+        size = len(self.processors)
+        tails, heads = np.concatenate([self.link_ends, self.link_ends[::-1]], axis=1).astype(np.int32)
+        delays_s = np.tile(self._network.link_delay_s[self.links], 2) + _MIN_DELAY_S
+        # A processor that cannot swap is entered at a second vertex, which no arc leaves.
+        targets = np.arange(size, dtype=np.int32) + np.int32(size) * ~np.array(self._network.can_swap)[self.processors]
+        graph = csr_array((delays_s, (tails, targets[heads])), shape=(2 * size, 2 * size))
+        route_delays_s: FloatArray = shortest_path(graph, "D", indices=np.arange(size))[:, targets]
+        return route_delays_s
+
+
+def select_region(
+    network: Network, part_count: int, fits: BoolArray, link_load: FloatArray, home_hop_counts: IntArray | None
+) -> Region:
+    """Return all processors, or those nearest to the neighborhood with the least `link_load`.
+
+    `fits` marks the processors that have enough free data qubits for any of the `part_count` parts. Each of a
+    neighborhood's `home_hop_counts` counts as `HOME_HOP_LOAD` more load.
+    """
+    size = max(REGION_SIZE, min(4 * part_count, 96), part_count * 3 // 2)
+    if network.processor_count > max(MAX_FULL_SEARCH_SIZE, size * 4 // 3) and fits.sum() >= part_count:
+        loads = _compute_neighborhood_loads(network, link_load)
+        if home_hop_counts is not None:
+            loads += HOME_HOP_LOAD * home_hop_counts
+        center = int(np.where(fits & (network.degrees > 0), loads, np.inf).argmin())
+        # Only small regions are worth their memory.
+        region = (_get_small_region if size == REGION_SIZE else _build_region)(network, center, size)
+        if fits[region.processors].sum() >= part_count:
+            return region
+    return get_whole_region(network)
+
+
+def _compute_neighborhood_loads(network: Network, link_load: FloatArray) -> FloatArray:
+    """Return, by processor, a weighted mean of the loads of the links within three hops."""
+    firsts, seconds = network.link_ends.T
+    count = network.processor_count
+    link_load = np.where(network.is_link_available, link_load, 2.0)
+    divisors = np.maximum(network.degrees, 1)
+    for _ in range(3):
+        scores: FloatArray = (np.bincount(firsts, link_load, count) + np.bincount(seconds, link_load, count)) / divisors
+        link_load = (scores[firsts] + scores[seconds]) / 2
+    return scores
+
+
+def _build_region(network: Network, center: int, size: int) -> Region:
+    hop_counts = np.array(network.get_hop_counts(center))
+    nearest = hop_counts.argsort(kind="stable")[:size]
+    return Region(network, np.sort(nearest[hop_counts[nearest] < UNREACHABLE]))
+
+
+_get_small_region = functools.lru_cache(_CACHED_REGION_COUNT)(_build_region)
+
+
+@functools.lru_cache(4)
+def get_whole_region(network: Network) -> Region:
+    return Region(network, np.arange(network.processor_count))

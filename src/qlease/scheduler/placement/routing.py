@@ -1,0 +1,154 @@
+"""Link prices, and routes that are cheap under them."""
+
+import heapq
+import math
+
+from qlease.scheduler.performance.network import UNREACHABLE, FloatArray, Network, compute_mean
+from qlease.scheduler.performance.queueing import LinkPrices
+from qlease.scheduler.performance.route_model import Route
+
+MAX_ROUTE_COUNT = 6
+# An edge gets one more route per this many operations.
+OPERATIONS_PER_ROUTE = 12
+# Routes with several swaps each hold slots while they wait for others. Where a swapping processor has fewer slots than
+# this, the routes of one edge block each other until their pairs expire, so the edge gets only one.
+MIN_MULTI_ROUTE_SLOT_COUNT = 4
+# The price of one more hop, in typical generation times. It keeps routes minimal unless links are congested.
+HOP_PENALTY = 30.0
+# In the same unit, the price of communication qubits that cost other programs as much as the mean link does.
+SLOT_PRICE = 5.0
+_MIN_EXTERNAL_PRICE = 0.05
+# Neighbors may take a detour only if their link is this many times slower than a typical one, or worse than two hops.
+WEAK_LINK_FACTOR = 6.0
+# The coefficients of `compute_congestion`.
+QUADRATIC_PRICE = 2.0
+CUBIC_PRICE = 4.0
+
+
+def compute_congestion(relative_load: FloatArray | float) -> FloatArray | float:
+    """Return the cost of a second of work on a resource: the work itself and the queueing that it meets and causes."""
+    return 1 + relative_load * relative_load * (QUADRATIC_PRICE + CUBIC_PRICE * relative_load)
+
+
+def find_route(
+    network: Network,
+    source: int,
+    destination: int,
+    prices: list[float],
+    min_price: float,
+    max_delay_ns: float = math.inf,
+) -> Route | None:
+    """Return the cheapest route by A* search, or None.
+
+    `prices` is indexed by link and is at least `min_price`. A swapping processor needs two communication qubits and
+    a one-way coordinator delay of at most `max_delay_ns`.
+    """
+    hop_counts = network.get_hop_counts(destination)
+    if hop_counts[source] == UNREACHABLE:
+        return None
+    processors = network.testbed.processors
+    costs = {source: 0.0}
+    previous: dict[int, int] = {}
+    heap = [(0.0, 0.0, source)]
+    while heap:
+        _, negative_cost, processor = heapq.heappop(heap)
+        cost = -negative_cost
+        if processor == destination:
+            route = [destination]
+            while route[-1] != source:
+                route.append(previous[route[-1]])
+            return tuple(reversed(route))
+        if cost > costs[processor]:
+            continue
+        if processor != source:
+            spec = processors[processor]
+            if spec.communication_qubits < 2 or spec.one_way_delay_ns > max_delay_ns:
+                continue
+            cost /= spec.swap_success_probability
+        for neighbor, link in network.neighbors[processor].items():
+            new_cost = cost + prices[link]
+            if new_cost < costs.get(neighbor, math.inf):
+                costs[neighbor] = new_cost
+                previous[neighbor] = processor
+                heapq.heappush(heap, (new_cost + min_price * hop_counts[neighbor], -new_cost, neighbor))
+    return None
+
+
+def find_static_route(network: Network, source: int, destination: int) -> Route | None:
+    """Return a usable route regardless of load. Without one, return the best unusable route; None if disconnected.
+
+    The fewest hops are tried first, then the least generation time, then only ever faster swapping processors.
+    """
+    shortest = find_route(network, source, destination, [1.0] * network.link_count, 1.0)
+    if shortest is None or network.model.get_profile(shortest).is_usable:
+        return shortest
+    prices = network.generation_s.tolist()
+    delays_ns = sorted({spec.one_way_delay_ns for spec in network.testbed.processors}, reverse=True)
+    for max_delay_ns in delays_ns[:: max(1, len(delays_ns) // 8)]:
+        route = find_route(network, source, destination, prices, min(prices), max_delay_ns)
+        if route is None:
+            break
+        if network.model.get_profile(route).is_usable:
+            return route
+    return shortest
+
+
+class LoadAwareRouter:
+    """Routes the edges of one program. Each chosen route raises the prices that the next one sees.
+
+    Links are priced by planned load, which spreads long routes better than the queueing model's prices do.
+    """
+
+    def __init__(self, network: Network, utilization: FloatArray, prices: LinkPrices, duration_s: float) -> None:
+        self._network = network
+        typical_s = network.typical_generation_s
+        # On a saturated testbed only differences from the mean load matter.
+        load_unit = max(1.0, compute_mean(utilization[: network.link_count]))
+        link_load = utilization[: network.link_count] / load_unit
+        # On an idle testbed the program's own load only breaks ties, so it never pays for a detour with fidelity.
+        own_weight = min(1.0, 0.25 + compute_mean(link_load))
+        self._load_per_work_s = own_weight * network.model.settings.booked_work_factor / duration_s / load_unit
+        mean_price_s = max(compute_mean(prices.link_external_s), _MIN_EXTERNAL_PRICE * typical_s)
+        self._link_load = link_load
+        hop_prices = HOP_PENALTY * (1 + network.noise.link_excess)
+        self._fixed_prices = (hop_prices + SLOT_PRICE * prices.slot_external_s / mean_price_s) * typical_s
+        total_prices = self._fixed_prices + network.generation_s * compute_congestion(link_load)
+        self._prices: list[float] = total_prices.tolist()
+        self._min_price = float(total_prices.min(initial=math.inf))
+
+    def choose_routes(self, source: int, destination: int, operation_count: int) -> list[Route]:
+        """Return usable routes that share `operation_count` operations equally; empty if none was found."""
+        direct = (source, destination)
+        if self._is_direct_link_adequate(direct):
+            self._add_load(direct, operation_count / self._network.model.settings.booked_work_factor)
+            return [direct]
+        route_count = min(MAX_ROUTE_COUNT, 1 + operation_count // OPERATIONS_PER_ROUTE)
+        routes: list[Route] = []
+        for _ in range(route_count):
+            route = find_route(self._network, source, destination, self._prices, self._min_price)
+            if route is None or not self._network.model.get_profile(route).is_usable:
+                break
+            if len(route) > 3 and self._network.slot_counts[list(route[1:-1])].min() < MIN_MULTI_ROUTE_SLOT_COUNT:
+                if not routes:
+                    self._add_load(route, operation_count)
+                    return [route]
+                break
+            self._add_load(route, operation_count / route_count)
+            routes.append(route)
+        return routes[:1] if len(set(routes)) == 1 else routes
+
+    def _is_direct_link_adequate(self, route: Route) -> bool:
+        """Neighbors keep their own link however loaded it is, since a detour takes several pairs from other links."""
+        network = self._network
+        link = network.neighbors[route[0]].get(route[1])
+        if link is None or not network.model.get_profile(route).is_usable:
+            return False
+        is_noisy = network.noise.link_excess.item(link) > 1
+        return not is_noisy and network.generation_s.item(link) <= WEAK_LINK_FACTOR * network.typical_generation_s
+
+    def _add_load(self, route: Route, operation_count: float) -> None:
+        for link in self._network.model.get_profile(route).links:
+            generation_s = self._network.generation_s.item(link)
+            load = self._link_load.item(link) + operation_count * generation_s * self._load_per_work_s
+            self._link_load[link] = load
+            self._prices[link] = self._fixed_prices.item(link) + generation_s * float(compute_congestion(load))

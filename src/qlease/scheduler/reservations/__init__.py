@@ -1,0 +1,1 @@
+"""Starts, suspends and reserves resources for admitted programs."""

@@ -1,0 +1,102 @@
+"""How much the testbed and its hosts run at once. Light users' programs bypass saturated links."""
+
+import numpy as np
+
+from qlease.scheduler.performance.footprint import Footprint
+from qlease.scheduler.performance.network import FloatArray, IntArray, Network
+from qlease.scheduler.performance.queueing import compute_usable_link_share
+from qlease.scheduler.reservations.table import Blocker, ProgramTable
+
+# Fewer programs than this could not keep every link busy, so link load never limits the testbed to fewer.
+PROGRAMS_PER_LINK = 1.25
+MIN_PROGRAM_COUNT = 32
+# Beyond this mean link load more programs add no goodput, and fragment the data qubits, which costs hops.
+SATURATED_UTILIZATION = 1.25
+# A user is light while the programs of users who are no heavier are fewer than this share of those that saturate the
+# links. Light programs count toward saturation up to the second share, which leaves the rest to the start queue.
+LIGHT_SHARE = 0.35
+MAX_COUNTED_LIGHT_SHARE = 0.75
+# Behind hubs, the same load on the links' usable capacity needs fewer programs. They fill the data qubits of the best
+# connected processors, so it is a limit too once this share of all processors has reached the occupancy.
+FULL_PROCESSOR_SHARE = 0.03
+FULL_OCCUPANCY = 0.95
+# A resource is hot when its load exceeds this floor plus HOT_FACTOR times the mean over the links.
+HOT_UTILIZATION = 3.0
+HOT_FACTOR = 4.0
+
+
+class Capacity:
+    """`running_limit` is what the hosts sustain, at most `max_running_programs`.
+
+    Only that setting and the data qubits are hard limits. The others protect goodput.
+    """
+
+    def __init__(self, network: Network, table: ProgramTable) -> None:
+        self.max_running_count = self.running_limit = network.model.settings.max_running_programs
+        self._network = network
+        self._table = table
+        self._saturating_count = max(MIN_PROGRAM_COUNT, PROGRAMS_PER_LINK * network.link_count)
+        self._usable_link_share = compute_usable_link_share(network)
+
+    @property
+    def max_light_count(self) -> float:
+        """The number of running programs, in the order of their users' usage, that count as light."""
+        return LIGHT_SHARE * min(self._saturating_count, max(self._table.running_count, 1))
+
+    def check_running_count(self, starting_count: int = 0, *, ignores_soft_limits: bool = False) -> Blocker | None:
+        """Return what keeps another program from running, once `starting_count` more have started."""
+        count = self._table.running_count + starting_count
+        if count >= self.max_running_count and (ignores_soft_limits or self.running_limit == self.max_running_count):
+            return Blocker("queue", f"{self._table.running_count} programs are running")
+        if ignores_soft_limits:
+            return None
+        if count >= self.running_limit:
+            message = f"the hosts' CPU time limits the cluster to {self.running_limit} running programs"
+            return Blocker("worker CPU", message)
+        excess_count = max(self._table.light_count - round(MAX_COUNTED_LIGHT_SHARE * self._saturating_count), 0)
+        if self._is_saturated(count - excess_count):
+            return Blocker("link", f"{count} running programs saturate the links")
+        return None
+
+    def count_startable_copies(self, footprint: Footprint, is_pinned: bool, *, is_idle: bool = False) -> int:
+        """Return how many programs like `footprint` the running limit and the data qubits let start, now or if idle."""
+        table, needed = self._table, footprint.qubit_counts.clip(min=1)
+        free = self._network.data_qubits - (0 if is_idle else table.running_load.data_qubits)
+        if is_pinned:
+            copy_count = (free[footprint.processors] // needed).min()
+        else:
+            copy_count = (free // needed.max()).sum() // len(needed)
+        return max(min(int(copy_count), self.running_limit - (0 if is_idle else table.running_count)), 0)
+
+    def check_hot_resources(self, footprint: Footprint) -> Blocker | None:
+        """More programs on a hot link gain no throughput, and would use up the running limit of the whole testbed."""
+        utilization = self._table.running_load.utilization
+        if (resource := find_hot_resource(footprint, utilization, self._table.get_mean_utilization())) is None:
+            return None
+        name = self._network.describe_resource(resource)
+        return Blocker("link", f"the load on {name} is {utilization[resource]:.1f} times capacity", resource)
+
+    def _is_saturated(self, count: int) -> bool:
+        load = self._table.get_mean_utilization() / SATURATED_UTILIZATION
+        if count >= self._saturating_count and load >= 1:
+            return True
+        if count < MIN_PROGRAM_COUNT or load < self._usable_link_share:
+            return False
+        is_full = self._table.running_load.data_qubits > FULL_OCCUPANCY * self._network.data_qubits
+        return bool(np.count_nonzero(is_full) > FULL_PROCESSOR_SHARE * self._network.processor_count)
+
+
+def find_hot_resource(footprint: Footprint, utilization: FloatArray, mean_link_utilization: float) -> int | None:
+    if not len(footprint.resources):
+        return None
+    resource = int(footprint.resources[utilization[footprint.resources].argmax()])
+    return resource if utilization[resource] > HOT_UTILIZATION + HOT_FACTOR * mean_link_utilization else None
+
+
+def check_data_qubits(footprint: Footprint, free_data_qubits: IntArray) -> Blocker | None:
+    free = free_data_qubits[footprint.processors]
+    if (free >= footprint.qubit_counts).all():
+        return None
+    part = int((free - footprint.qubit_counts).argmin())
+    processor, needed_count = footprint.processors[part], footprint.qubit_counts[part]
+    return Blocker("data qubits", f"processor {processor} has {free[part]} free data qubits, {needed_count} are needed")

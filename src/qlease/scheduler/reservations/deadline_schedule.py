@@ -1,0 +1,162 @@
+"""How long each admitted deadline can still wait, and which other programs would make it late.
+
+Devices do not order bookings by deadline, so every bound here assumes that the other programs go first. A program
+*yields* to a deadline if it has none, or could stay suspended until that one is due.
+See journal/bug-missed-deadlines.md.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from qlease.protocol.pacing import DEADLINE_SAFETY_FACTOR
+from qlease.scheduler.performance.footprint import Footprint
+from qlease.scheduler.performance.load import Load
+from qlease.scheduler.performance.network import FloatArray, IntArray, Network
+from qlease.scheduler.reservations.table import ScheduledProgram
+
+# The time from a delay of a program until its competitors have stopped: a report, a status, a review and two commits.
+REACTION_S = 0.5
+# Programs that yield may use up this much of the safety margin before they count as a conflict.
+_CONFLICT_FACTOR = 1.1
+# A deadline's one-hop requests overtake a queue of other one-hop requests that is no longer than this.
+_MAX_OVERTAKEN_QUEUE_S = 0.06
+# Work of this many typical generation times is no conflict, so that a Bell circuit always starts.
+_NEGLIGIBLE_PAIR_COUNT = 5
+# A smaller delay is a rounding error.
+TOLERANCE_S = 1e-3
+
+
+class Reservation(NamedTuple):
+    """A program with a deadline, which still needs `alone_s` on an idle testbed, and must end `reserve_s` early.
+
+    It stands for `wave_count` programs of its batch in succession, each with `footprint`.
+    `delay_factors` are those of `compute_delay_factors`. The sampling of other deadlines adds `sampling_wait_s` to
+    its reserve.
+    """
+
+    program: ScheduledProgram
+    footprint: Footprint
+    delay_factors: FloatArray
+    alone_s: float
+    reserve_s: float
+    wave_count: float = 1.0
+    sampling_wait_s: float = 0.0
+
+
+class Conflict(NamedTuple):
+    """`program` would be late because of the load on `resource`."""
+
+    program: ScheduledProgram
+    resource: int
+
+
+class DeadlineSchedule:
+    """An immutable analysis of `reservations`. An *entry* is one resource of one reservation.
+
+    `needed_s` is a program's remaining time beside those that do not yield to it. To meet its deadline with the safety
+    margin, it must have only those beside it from the log time `latest_starts_s`. `utilization` is by resource.
+    """
+
+    def __init__(self, network: Network, reservations: Sequence[Reservation]) -> None:
+        self.reservations = reservations
+        self.indexes = {item.program: index for index, item in enumerate(reservations)}
+        self.reaction_s = REACTION_S * max(network.testbed.spec.time_scale, 1.0)
+        self._network = network
+        programs, footprints = [item.program for item in reservations], [item.footprint for item in reservations]
+        entry_counts = np.array([len(footprint.resources) for footprint in footprints], np.intp)
+        # By entry, the index of its reservation and its resource.
+        self._rows = rows = np.arange(len(footprints)).repeat(entry_counts)
+        self._resources: IntArray = np.concatenate([np.zeros(0, np.intp), *(f.resources for f in footprints)])
+        work_s = np.concatenate([np.zeros(0), *(footprint.work_s for footprint in footprints)])
+        self._factors = np.concatenate([np.zeros(0), *(item.delay_factors for item in reservations)])
+        self._factors *= network.slot_blocking.factors[self._resources]
+        is_one_hop = np.array([footprint.mean_hop_count <= 1 for footprint in footprints], np.bool_)[rows]
+        self._can_overtake = is_one_hop & ~network.slot_blocking.is_chained[self._resources]
+        self._own_queues_s = work_s * np.array([footprint.queue_share for footprint in footprints])[rows]
+        self._due_s = np.array([item.program.due_at_s - item.reserve_s - item.sampling_wait_s for item in reservations])
+
+        fractions = np.array([program.remaining_fraction for program in programs])[rows]
+        waves = np.array([item.wave_count for item in reservations])[rows]
+        utilization = work_s / np.array([footprint.duration_s for footprint in footprints])[rows]
+        own = np.stack([work_s * (fractions + waves - 1), utilization])
+        self.utilization = np.bincount(self._resources, utilization, network.resource_count)
+        alone_s = np.array([item.alone_s for item in reservations])
+        # Merged links serve one pair at a time, so each contributes its work at its own factor.
+        merged = network.slot_blocking.merge_chained_links(self._resources)
+        weights = np.where(merged == self._resources, 1.0, self._factors)
+        own *= weights
+        totals = np.stack([np.bincount(merged, values)[merged] for values in own])
+        # `alone_s` already has the waits of a program's links for each other.
+        groups = np.unique(rows * network.resource_count + merged, return_inverse=True)[1]
+        own_totals = np.stack([np.bincount(groups, values)[groups] for values in own])
+        everyone_s = self._bound_times_s(alone_s, (totals - own_totals) / weights)
+        self._yields_until_s = self._due_s - DEADLINE_SAFETY_FACTOR * everyone_s - self.reaction_s
+        self.needed_s = self._bound_times_s(alone_s, (self._sum_unyielding(merged, own) - own_totals) / weights)
+        self.latest_starts_s = self._due_s - DEADLINE_SAFETY_FACTOR * self.needed_s
+        is_running = np.array([program.is_running for program in programs])[rows]
+        running = np.stack([work_s * fractions, utilization]) * is_running
+        self._running_unyielding = self._sum_unyielding(self._resources, running)
+
+    def is_yielding(self, program: ScheduledProgram, index: int) -> bool:
+        """Return whether `program` may be suspended until the deadline of reservation `index`."""
+        own_index = self.indexes.get(program)
+        return own_index is None or bool(self._yields_until_s[own_index] > self._due_s[index])
+
+    def list_urgent(self, time_s: float) -> IntArray:
+        """Return the reservations whose competitors must be stopped by a decision at `time_s`."""
+        return np.flatnonzero(self.latest_starts_s < time_s + self.reaction_s)
+
+    def find_conflict(
+        self, indexes: IntArray, load: Load, now_s: float, added: Footprint | None = None, has_lead: bool = False
+    ) -> Conflict | None:
+        """Return one of the reservations `indexes` that the yielding programs of `load` could make late.
+
+        With `added`, which is about to start, only its resources count. `has_lead` says that it has a deadline too.
+        """
+        if not len(indexes):
+            return None
+        totals, is_examined = np.stack([load.backlog_s, load.utilization, load.queue_s]), np.isin(self._rows, indexes)
+        if added is not None:
+            totals[:, added.resources] += (added.work_s, added.utilization, added.work_s if has_lead else added.queue_s)
+            is_examined &= np.isin(self._resources, added.resources)
+        totals = totals[:, self._resources]
+        delays_s = self._bound_delays_s(self.needed_s, totals[:2] - self._running_unyielding)
+        spare_s = ((self._due_s - now_s) / _CONFLICT_FACTOR - self.needed_s)[self._rows]
+        max_queue_s = _MAX_OVERTAKEN_QUEUE_S * self._network.testbed.spec.time_scale
+        overtakes = self._can_overtake & (spare_s > 0) & (totals[2] - self._own_queues_s <= max_queue_s)
+        tolerated_s = np.maximum(spare_s, _NEGLIGIBLE_PAIR_COUNT * self._network.typical_generation_s)
+        excess_s = (delays_s - tolerated_s) * (is_examined & ~overtakes)
+        if excess_s.max(initial=0) <= 0:
+            return None
+        entry = excess_s.argmax()
+        return Conflict(self.reservations[self._rows[entry]].program, int(self._resources[entry]))
+
+    def _sum_unyielding(self, resources: IntArray, loads: FloatArray) -> FloatArray:
+        """Return, by entry, the sum of `loads` over its resource's entries that do not yield to it, itself too."""
+        sorted_s = np.sort(self._yields_until_s)
+        first_keys = resources * len(sorted_s)
+        keys = first_keys + sorted_s.searchsorted(self._yields_until_s)[self._rows]
+        end_keys = first_keys + sorted_s.searchsorted(self._due_s, side="right")[self._rows]
+        order = keys.argsort()
+        sums = np.pad(loads[:, order].cumsum(axis=1), ((0, 0), (1, 0)))
+        starts, ends = keys[order].searchsorted([first_keys, end_keys])
+        differences: FloatArray = sums[:, ends] - sums[:, starts]
+        return differences
+
+    def _bound_times_s(self, alone_s: FloatArray, others: FloatArray) -> FloatArray:
+        """Return each reservation's time with its longest delay at one resource."""
+        delays_s = np.zeros(len(alone_s))
+        np.maximum.at(delays_s, self._rows, self._bound_delays_s(alone_s, others))
+        return alone_s + delays_s
+
+    def _bound_delays_s(self, durations_s: FloatArray, others: FloatArray) -> FloatArray:
+        """Return each entry's delay by `others`, which are a backlog and a utilization.
+
+        Programs that go first take their share of the time for as long as the delayed one runs, or until they end.
+        """
+        backlog_s, utilization = others.clip(min=0) * self._factors
+        shared_s = durations_s[self._rows] * utilization / np.maximum(1 - utilization, 1e-12)
+        delays_s: FloatArray = np.minimum(backlog_s, shared_s)
+        return delays_s

@@ -1,0 +1,1 @@
+"""The record store: large, cold replicated data in SQLite."""

@@ -1,0 +1,105 @@
+"""A row of the record store, its checksum, and its positions in the digest tree."""
+
+import hashlib
+import re
+import zlib
+from collections import defaultdict
+from collections.abc import Iterable
+from typing import Final
+
+import msgspec
+import zstandard
+
+from qlease.storage.records.digest_tree import Node, Scope, list_nodes
+
+KEY_SCOPE: Final = Scope(0, (0, 49, 56))
+VERSION_SCOPE: Final = Scope(1, (0, 8, 16, 24, 32))
+# An order is a time in microseconds.
+_ORDER_SHIFTS: Final = (0, 20, 28, 36, 44)
+_CATEGORY_PATTERN: Final = re.compile(r"[^/:]*[/:]")
+_COMPRESSION_LEVEL: Final = 1
+_ROW_OVERHEAD_BYTES: Final = 100
+
+
+class RowHeader(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A row without its value. `has_value` is 0 in a tombstone, and otherwise 1."""
+
+    key: str
+    owner: str
+    order: int
+    version: int
+    checksum: int
+    has_value: int
+
+    @property
+    def category(self) -> str | None:
+        """The start of the key by which the row is listed. A tombstone and a row of order 0 are not listed."""
+        if not (self.order and self.has_value):
+            return None
+        return match.group() if (match := _CATEGORY_PATTERN.match(self.key)) else ""
+
+    def compute_fingerprint(self) -> int:
+        return int.from_bytes(hashlib.blake2b(msgspec.msgpack.encode(self), digest_size=4).digest()) + 1
+
+
+class Row(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A stored record. `version` is the log index that wrote it; `compressed_value` is None in a tombstone."""
+
+    key: str
+    owner: str
+    order: int
+    version: int
+    checksum: int
+    compressed_value: bytes | None
+
+    @property
+    def header(self) -> RowHeader:
+        has_value = int(self.compressed_value is not None)
+        return RowHeader(self.key, self.owner, self.order, self.version, self.checksum, has_value)
+
+    def compute_checksum(self) -> int:
+        fields = (self.key, self.owner, self.order, self.version, self.compressed_value is None)
+        return zlib.crc32(self.compressed_value or b"", zlib.crc32(msgspec.msgpack.encode(fields)))
+
+    def is_intact(self) -> bool:
+        return self.checksum == self.compute_checksum()
+
+    def decompress_value(self) -> bytes | None:
+        return None if self.compressed_value is None else zstandard.decompress(self.compressed_value)
+
+    def estimate_size(self) -> int:
+        return _ROW_OVERHEAD_BYTES + len(self.key) + len(self.compressed_value or b"")
+
+
+def build_row(key: str, owner: str, order: int, version: int, value: bytes | None) -> Row:
+    row = Row(key, owner, order, version, 0, None if value is None else zstandard.compress(value, _COMPRESSION_LEVEL))
+    return msgspec.structs.replace(row, checksum=row.compute_checksum())
+
+
+def is_category(prefix: str) -> bool:
+    """Return whether `prefix` ends at its first `/` or `:`."""
+    return _CATEGORY_PATTERN.fullmatch(prefix) is not None
+
+
+def hash_name(name: object, salt: bytes) -> int:
+    """Return a position or the number of a scope. `salt` keeps users from choosing names that collide."""
+    return int.from_bytes(hashlib.blake2b(msgspec.msgpack.encode(name), digest_size=8, key=salt).digest()) >> 1
+
+
+def get_order_scope(category: str, owner: str | None, salt: bytes) -> Scope:
+    return Scope(hash_name((category, owner), salt), _ORDER_SHIFTS)
+
+
+def compute_differences(added: Iterable[RowHeader], removed: Iterable[RowHeader], salt: bytes) -> dict[Node, int]:
+    """Return by how much each node of the digest tree changes."""
+    differences: dict[Node, int] = defaultdict(int)
+    for sign, headers in ((1, added), (-1, removed)):
+        for header in headers:
+            nodes = list_nodes(KEY_SCOPE, hash_name(header.key, salt)) + list_nodes(VERSION_SCOPE, header.version)
+            if (category := header.category) is not None:
+                for owner in (None, header.owner):
+                    nodes += list_nodes(get_order_scope(category, owner, salt), header.order)
+            difference = sign * header.compute_fingerprint()
+            for node in nodes:
+                differences[node] += difference
+    return differences

@@ -1,1 +1,0 @@
-"""Framing, timers, authentication and requests between nodes."""

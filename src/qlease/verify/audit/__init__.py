@@ -1,0 +1,1 @@
+"""Checks of the promises against stored data, traces and client records."""

@@ -1,0 +1,386 @@
+"""The audit of a cluster's data directory, running or stopped. It only reads.
+
+Replicas and trace files are first split by program into a temporary directory, and then each program is checked.
+The sources are read in the order clients, ledger, traces, so that each holds whatever the one before depends on.
+"""
+
+import contextlib
+import functools
+import itertools
+import os
+import tempfile
+import time
+from collections import defaultdict
+from collections.abc import Collection, Sequence
+from concurrent.futures import Executor
+from pathlib import Path
+from typing import Any, Final, NamedTuple
+
+import msgspec
+
+from qlease.cluster.handle import ClusterHandle
+from qlease.cluster.launcher import open_cluster
+from qlease.cluster.node.trace_file import ABANDONED_SUFFIX, is_trace_closed, list_trace_files, read_trace_records
+from qlease.cluster.options import count_usable_cores
+from qlease.cluster.supervisor.control import NotRunningError
+from qlease.devices.trace import LocalTrace, PairTrace, ProgramTrace
+from qlease.model.errors import InvalidInputError
+from qlease.model.testbed import Testbed
+from qlease.model.time_units import SECOND
+from qlease.protocol.layout import get_node_index
+from qlease.runtime.network.framing import ProtocolError
+from qlease.verify.audit.audit_records import (
+    has_node_stopped,
+    read_client_records,
+    read_consensus_events,
+    read_first_start_time,
+    read_isolations,
+    read_outages,
+)
+from qlease.verify.audit.declared_time import ProcessorChecker
+from qlease.verify.audit.evidence import AuditReport, DeviceEvent, Outage, ShardContext, StoredProgram, Violation
+from qlease.verify.audit.injected_isolations import list_pair_isolations
+from qlease.verify.audit.late_intervals import FinalTimes, build_late_intervals, collect_final_times
+from qlease.verify.audit.lines import decode_trace
+from qlease.verify.audit.program_audit import ProgramEvidence, audit_program
+from qlease.verify.audit.replica_checks import check_program_presence, read_replica
+from qlease.verify.audit.replica_reader import ReplicaExport, decode_program
+from qlease.verify.audit.trace_checks import get_program_id
+from qlease.verify.audit.trace_gaps import TraceExtent, list_trace_gaps, list_untraced_periods
+from qlease.verify.history import ClientRecord
+from qlease.verify.parallel import open_executor
+
+# How long a running worker's report may take to reach the replica's disk.
+REPORT_DELAY_NS: Final = 2 * SECOND
+TRACE_BATCH_RECORDS: Final = 200_000
+BYTES_PER_PROCESS: Final = 4 << 20
+
+
+class _TraceSource(NamedTuple):
+    """Events of `path` from monotonic time `unreported_from_ns` on may be missing from the ledger."""
+
+    path: Path
+    number: int
+    worker: int
+    is_complete: bool
+    unreported_from_ns: int
+
+
+class _ProgramTask(NamedTuple):
+    """The copies are names of files in `work_directory`."""
+
+    program_id: str
+    work_directory: Path
+    copies: dict[str, bytes | None]
+    committed_copies: dict[str, bytes | None]
+    client_records: list[ClientRecord]
+    trace_sources: list[_TraceSource] | None
+    context: ShardContext
+
+
+def audit_cluster(
+    data_directory: str | os.PathLike[str],
+    *,
+    outages: Sequence[Outage] = (),
+    process_count: int | None = None,
+    running_nodes: Collection[str] | None = None,
+    has_complete_traces: bool = False,
+    shards: Sequence[int] = (),
+) -> AuditReport:
+    """Check every stored program. `outages` adds to the recorded ones; `running_nodes` overrides the supervisor.
+
+    `has_complete_traces` declares that no worker lost power, so that no missing trace record is excused. With
+    `shards`, only their programs are checked, and only their replicas are needed.
+    """
+    cluster = open_cluster(data_directory)
+    all_shards = range(cluster.layout.shard_count)
+    if unknown_shards := [shard for shard in shards if shard not in all_shards]:
+        raise InvalidInputError(f"shard {unknown_shards[0]} does not exist; the shards are 0 to {all_shards[-1]}")
+    if running_nodes is None:
+        running_nodes = _list_running_nodes(cluster)
+    if process_count is None:
+        size = sum(path.stat().st_size for path in cluster.directory.nodes.glob("*/*") if path.exists())
+        process_count = min(count_usable_cores(), 1 + size // BYTES_PER_PROCESS)
+    with tempfile.TemporaryDirectory(prefix="qlease-audit-") as path, open_executor(process_count) as executor:
+        auditor = _Auditor(cluster, Path(path), executor, running_nodes, outages)
+        return auditor.run(shards or all_shards, has_complete_traces)
+
+
+def _list_running_nodes(cluster: ClusterHandle) -> list[str]:
+    with contextlib.suppress(NotRunningError):
+        return [name for name, process in cluster.get_processes().items() if process.pid]
+    return []
+
+
+class _Auditor:
+    def __init__(
+        self,
+        cluster: ClusterHandle,
+        work_directory: Path,
+        executor: Executor,
+        running_nodes: Collection[str],
+        outages: Sequence[Outage],
+    ) -> None:
+        self._cluster = cluster
+        self._layout = cluster.layout
+        self._testbed = Testbed(cluster.layout.testbed)
+        self._work_directory = work_directory
+        self._executor = executor
+        self._running_nodes = running_nodes
+        self._outages = outages
+        self._report = AuditReport()
+        self._client_records: defaultdict[str, list[ClientRecord]] = defaultdict(list)
+        self._trace_sources: defaultdict[str, list[_TraceSource]] = defaultdict(list)
+        self._trace_extents: list[TraceExtent] = []
+        self._intact_catalog_count = 0
+        self._has_stopped = not running_nodes and all(
+            has_node_stopped(cluster.directory, name) for name in self._layout.list_workers()
+        )
+        # By program and pair.
+        self._isolations: defaultdict[str, dict[str, list[Outage]]] = defaultdict(dict)
+
+    def run(self, shards: Sequence[int], has_complete_traces: bool) -> AuditReport:
+        for record in read_client_records(self._cluster.directory):
+            self._client_records[record.program_id].append(record)
+        started_ns = time.monotonic_ns()
+        groups = {shard: self._layout.list_ledger_replicas(shard) for shard in shards}
+        names = [name for group in groups.values() for name in group]
+        if has_catalog := len(groups) == self._layout.shard_count:
+            names += self._layout.list_catalog_replicas()
+        exports = self._export_replicas(names, committed_only=False)
+        if has_catalog:
+            self._check_majority("catalog", self._layout.list_catalog_replicas(), self._intact_catalog_count)
+        self._split_traces(started_ns, has_complete_traces)
+        tasks = [
+            task
+            for shard, group in groups.items()
+            for task in self._list_tasks(shard, {name: exports[name] for name in group if name in exports})
+        ]
+        late_shards = set()
+        for task, report in zip(tasks, self._executor.map(_audit_task, tasks), strict=True):
+            self._report.merge(report)
+            if "P5" in report.violation_counts:
+                late_shards.add(self._layout.get_shard(task.program_id))
+        for shard in sorted(late_shards):
+            self._add_late_intervals(shard, tasks)
+        self._report.add_count("replicas", len(exports))
+        self._report.add_count("unreadable_replicas", sum(map(len, groups.values())) - len(exports))
+        return self._report
+
+    def _add_late_intervals(self, shard: int, tasks: list[_ProgramTask]) -> None:
+        shard_tasks = [task for task in tasks if self._layout.get_shard(task.program_id) == shard]
+        programs = list(self._executor.map(_read_final_times, shard_tasks))
+        directory, replicas = self._cluster.directory, self._layout.list_ledger_replicas(shard)
+        events = read_consensus_events(directory, replicas)
+        first_start_times = {name: read_first_start_time(directory, name) for name in replicas}
+        self._report.late_intervals += build_late_intervals(shard, programs, events, first_start_times)
+
+    def _export_replicas(self, names: list[str], committed_only: bool) -> dict[str, ReplicaExport]:
+        """Return the exports of the readable ledger replicas among `names`, and report the damaged replicas."""
+        futures = {
+            name: self._executor.submit(
+                read_replica,
+                self._cluster.directory.get_node_directory(name),
+                self._layout,
+                name in self._running_nodes,
+                committed_only,
+                self._work_directory,
+            )
+            for name in names
+        }
+        exports = {}
+        for name, future in futures.items():
+            export, damage, is_intact_catalog = future.result()
+            self._intact_catalog_count += is_intact_catalog
+            if damage is not None:
+                self._report.add_violation(Violation("P3", f"replica {name}", f"it is damaged: {damage}"))
+            elif export is not None:
+                exports[name] = export
+        return exports
+
+    def _split_traces(self, started_ns: int, has_complete_traces: bool) -> None:
+        sources: list[_TraceSource] = []
+        for worker in self._layout.list_workers():
+            paths = list_trace_files(self._cluster.directory.get_node_directory(worker))
+            for path in paths:
+                is_running = path == paths[-1] and worker in self._running_nodes and self._cluster.config.is_local
+                unreported_from_ns = started_ns - self._testbed.scale(REPORT_DELAY_NS) if is_running else 0
+                is_complete = has_complete_traces or is_running or is_trace_closed(path)
+                is_complete &= not path.name.endswith(ABANDONED_SUFFIX)
+                sources.append(
+                    _TraceSource(path, len(sources), get_node_index(worker), is_complete, unreported_from_ns)
+                )
+        futures = [
+            self._executor.submit(_split_trace_file, source, self._work_directory, self._testbed) for source in sources
+        ]
+        for source, future in zip(sources, futures, strict=True):
+            created_at = int(source.path.name.partition(".")[0]) / SECOND
+            extent = TraceExtent(source.worker, created_at, source.is_complete, {})
+            self._trace_extents.append(extent)
+            try:
+                ranges_ns, violations = future.result()
+            except (ProtocolError, msgspec.DecodeError, UnicodeDecodeError) as error:
+                raise InvalidInputError(
+                    f"{source.path} is corrupt ({error}); truncate it to 0 bytes to audit without its records"
+                ) from None
+            for violation in violations:
+                self._report.add_violation(violation)
+            for program_id, times_ns in ranges_ns.items():
+                self._trace_sources[program_id].append(source)
+                if times_ns is not None:
+                    _extend_range(extent.times_ns, self._layout.get_shard(program_id), times_ns)
+        self._find_isolations(sources)
+
+    def _find_isolations(self, sources: list[_TraceSource]) -> None:
+        if faults := read_isolations(self._cluster.directory):
+            paths = [source.path for source in sources]
+            worker_faults = [[fault for fault in faults if fault.worker == source.worker] for source in sources]
+            for isolations in self._executor.map(
+                list_pair_isolations, paths, worker_faults, [self._layout] * len(paths)
+            ):
+                for pair_id, periods in isolations.items():
+                    self._isolations[get_program_id(pair_id)].setdefault(pair_id, []).extend(periods)
+
+    def _check_majority(self, subject: str, replicas: Sequence[str], readable_count: int) -> int:
+        """Report a group without a readable majority, and return its expected number of replicas."""
+        # A backup has one replica of each group.
+        replica_count = 1 if self._cluster.directory.manifest_file.exists() else len(replicas)
+        if 2 * readable_count <= replica_count:
+            message = f"only {readable_count} of its {replica_count} replicas are readable"
+            self._report.add_violation(Violation("P3", subject, message))
+        return replica_count
+
+    def _list_tasks(self, shard: int, exports: dict[str, ReplicaExport]) -> list[_ProgramTask]:
+        replicas = self._layout.list_ledger_replicas(shard)
+        replica_count = self._check_majority(f"shard {shard}", replicas, len(exports))
+        if not exports:
+            return []
+        newest = exports[newest_name := max(exports, key=lambda name: exports[name].position)]
+        # A log that ends in the newest one's term is a prefix of it. Any other may end in overwritten entries.
+        stale_names = [name for name, export in exports.items() if export.position[0] != newest.position[0]]
+        committed = self._export_replicas(stale_names, committed_only=True)
+        if not self._running_nodes:
+            self._check_commit_indices(shard, exports, replica_count)
+        prefixes = {name: export for name, export in exports.items() if name not in stale_names} | committed
+        for violation in check_program_presence(prefixes):
+            self._report.add_violation(violation)
+        context = ShardContext(
+            self._testbed,
+            replica_count,
+            newest_name,
+            newest.now,
+            (),
+            self._cluster.config.is_local,
+            list(list_trace_gaps(self._trace_extents, shard, self._layout, self._testbed)),
+            self._layout.settings.correction_mode != "wait",
+            [name for name, export in exports.items() if export.position == newest.position],
+            list(list_untraced_periods(self._trace_extents, shard, self._layout, self._testbed)),
+            self._has_stopped,
+        )
+        tasks = [
+            _ProgramTask(
+                program_id,
+                self._work_directory,
+                {name: export.programs.get(program_id) for name, export in exports.items()},
+                {name: committed[name].programs.get(program_id) if name in committed else None for name in stale_names},
+                self._client_records.get(program_id, []),
+                self._trace_sources.get(program_id),
+                context,
+            )
+            for program_id in sorted({*newest.programs, *self._client_records, *self._trace_sources})
+            if self._layout.get_shard(program_id) == shard
+            and (program_id in newest.programs or program_id not in newest.deleted_ids)
+        ]
+
+        @functools.cache
+        def list_commit_times() -> list[float]:
+            return sorted({time for times in self._executor.map(_read_commit_times, tasks) for time in times})
+
+        outages = [*self._outages, *read_outages(self._cluster.directory, shard, replicas, list_commit_times)]
+        return [
+            task._replace(
+                context=context._replace(outages=outages, list_isolations=self._isolations[task.program_id].get)
+            )
+            for task in tasks
+        ]
+
+    def _check_commit_indices(self, shard: int, exports: dict[str, ReplicaExport], replica_count: int) -> None:
+        commit_index = max(export.commit_index for export in exports.values())
+        holders = [name for name, export in exports.items() if export.has_entry(commit_index)]
+        if 2 * len(holders) <= replica_count:
+            message = f"log entry {commit_index} is committed, but it is stored only on {', '.join(holders)}"
+            self._report.add_violation(Violation("P3", f"shard {shard}", message))
+
+
+def _extend_range(ranges: dict[Any, Any], key: object, values: Collection[int]) -> None:
+    bounds = (*(ranges.get(key) or ()), min(values), max(values))
+    ranges[key] = (min(bounds), max(bounds))
+
+
+def _split_trace_file(
+    source: _TraceSource, work_directory: Path, testbed: Testbed
+) -> tuple[dict[str, tuple[int, int] | None], list[Violation]]:
+    """Write the records of each program to a file of their own, as JSON lines.
+
+    Return their ranges of log time, if they have pairs, and the violations of the processors' slots and decisions.
+    """
+    checker = ProcessorChecker(testbed)
+    times_ns: dict[str, tuple[int, int] | None] = {}
+    records, encoder = read_trace_records(source.path), msgspec.json.Encoder()
+    while True:
+        batches: defaultdict[str, list[ProgramTrace]] = defaultdict(list)
+        if not (decoded := list(map(decode_trace, itertools.islice(records, TRACE_BATCH_RECORDS)))):
+            return times_ns, list(checker.list_violations())
+        checker.add_records(decoded)
+        for record in decoded:
+            if isinstance(record, LocalTrace):
+                batches[record.program_id].append(record)
+            elif isinstance(record, PairTrace):
+                batches[get_program_id(record.pair_id)].append(record)
+        for program_id, batch in batches.items():
+            times_ns.setdefault(program_id, None)
+            if batch_times_ns := [record.time_ns for record in batch if not isinstance(record, LocalTrace)]:
+                _extend_range(times_ns, program_id, batch_times_ns)
+            with (work_directory / f"{program_id}.{source.number}").open("ab") as file:
+                file.write(encoder.encode_lines(batch))
+
+
+def _read_traces(task: _ProgramTask) -> tuple[list[DeviceEvent] | None, list[LocalTrace]]:
+    events, local_traces = [], []
+    for source in task.trace_sources or ():
+        content = (task.work_directory / f"{task.program_id}.{source.number}").read_bytes()
+        for record in msgspec.json.Decoder(ProgramTrace).decode_lines(content):
+            if isinstance(record, LocalTrace):
+                local_traces.append(record)
+            else:
+                may_be_unreported = record.clock_ns >= source.unreported_from_ns
+                events.append(DeviceEvent(record, record.clock_ns, source.number, may_be_unreported))
+    return None if task.trace_sources is None else events, local_traces
+
+
+def _read_program(task: _ProgramTask, digest: bytes) -> StoredProgram:
+    return decode_program((task.work_directory / digest.hex()).read_bytes())
+
+
+def _read_final_times(task: _ProgramTask) -> FinalTimes:
+    digest = task.copies[task.context.newest_replica]
+    return collect_final_times(_read_program(task, digest), task.context) if digest else FinalTimes([], set())
+
+
+def _read_commit_times(task: _ProgramTask) -> set[float]:
+    """Return the times at which the program's confirmed final states committed."""
+    if (digest := task.copies[task.context.newest_replica]) is None:
+        return set()
+    program = _read_program(task, digest)
+    return {pair.finalized_at for pair in program.pairs[: program.readable_pair_count] if pair.finalized_at}
+
+
+def _audit_task(task: _ProgramTask) -> AuditReport:
+    digests = {digest for digest in (*task.copies.values(), *task.committed_copies.values()) if digest}
+    programs = {digest: _read_program(task, digest) for digest in digests}
+    copies, committed_copies = (
+        {name: programs[digest] if digest else None for name, digest in digests_by_replica.items()}
+        for digests_by_replica in (task.copies, task.committed_copies)
+    )
+    evidence = ProgramEvidence(copies, committed_copies, task.client_records, *_read_traces(task))
+    return audit_program(evidence, task.context)

@@ -1,0 +1,99 @@
+"""Checks of whole replicas (P3): that their files are intact, and that each holds every program that it should."""
+
+import contextlib
+import hashlib
+import shutil
+import tempfile
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import Final, NamedTuple
+
+import msgspec
+
+from qlease.model.errors import QleaseError
+from qlease.protocol.layout import Layout, get_role
+from qlease.raft.inspection import InconsistentReplicaError, verify_replica
+from qlease.storage.damage import DAMAGED_PREFIX
+from qlease.storage.encoding import NewerFormatError
+from qlease.storage.recovery import SNAPSHOT_FILE
+from qlease.storage.transfer_marker import TRANSFER_MARKER_FILE
+from qlease.verify.audit.evidence import Violation
+from qlease.verify.audit.replica_reader import ReplicaExport, export_replica
+
+# `submitted_at` can precede the time of its log entry by one microsecond for each shard.
+_SUBMISSION_MARGIN_S: Final = 0.001
+
+
+class ReplicaReading(NamedTuple):
+    """`export` is None for a catalog replica, and for one that is absent, catching up or damaged."""
+
+    export: ReplicaExport | None = None
+    damage: str | None = None
+    is_intact_catalog: bool = False
+
+
+def read_replica(
+    directory: Path, layout: Layout, is_running: bool, committed_only: bool, work_directory: Path
+) -> ReplicaReading:
+    """Verify and export a replica. Each program goes to a file that is named by its digest, so equal copies share one.
+
+    A stopped replica is read from a copy, because even a read-only SQLite connection creates and changes files.
+    """
+
+    def store_program(encoded: bytes) -> bytes:
+        digest = hashlib.sha256(encoded).digest()
+        with contextlib.suppress(FileExistsError), (work_directory / digest.hex()).open("xb") as file:
+            file.write(encoded)
+        return digest
+
+    if not _has_replica_data(directory):
+        return ReplicaReading()
+    with tempfile.TemporaryDirectory(dir=work_directory) as temporary_path:
+        source = directory if is_running else _copy_files(directory, Path(temporary_path) / directory.name)
+        had_transfer = (source / TRANSFER_MARKER_FILE).exists()
+        try:
+            if not committed_only:
+                verify_replica(source)
+            if get_role(directory.name) != "ledger":
+                return ReplicaReading(is_intact_catalog=True)
+            return ReplicaReading(export_replica(source, layout, committed_only, store_program))
+        except NewerFormatError as error:
+            raise NewerFormatError(f"{directory}: {error.message}") from None
+        except (QleaseError, msgspec.DecodeError) as error:
+            had_transfer |= (source / TRANSFER_MARKER_FILE).exists()
+            if had_transfer and isinstance(error, InconsistentReplicaError):
+                return ReplicaReading()
+            return ReplicaReading(damage=str(error).replace(str(source), str(directory)))
+
+
+def check_program_presence(exports: Mapping[str, ReplicaExport]) -> Iterator[Violation]:
+    """Check that each replica holds the programs and the deletions up to its position. All must be of one history."""
+    submission_times = {key: time for export in exports.values() for key, time in export.submission_times.items()}
+    for program_id, submitted_at in sorted(submission_times.items()):
+        holders = [name for name, export in exports.items() if program_id in export.programs]
+        indices = [exports[name].position[1] for name in holders]
+        missing_names, deleting_names = [], []
+        for name, export in exports.items():
+            if program_id in export.deleted_ids:
+                deleting_names += [name] if export.position[1] <= max(indices) else []
+            elif name not in holders and (
+                export.position[1] >= min(indices) or export.now > submitted_at + _SUBMISSION_MARGIN_S
+            ):
+                missing_names.append(name)
+        for names, problem in ((missing_names, "missing from"), (deleting_names, "deleted on")):
+            if names:
+                message = f"it is {problem} {', '.join(names)}, but stored on {', '.join(holders)}"
+                yield Violation("P3", f"program {program_id}", message)
+
+
+def _has_replica_data(directory: Path) -> bool:
+    patterns = ("records.*", "log-*", SNAPSHOT_FILE, f"{DAMAGED_PREFIX}*")
+    return any(path for pattern in patterns for path in directory.glob(pattern))
+
+
+def _copy_files(directory: Path, output_directory: Path) -> Path:
+    output_directory.mkdir()
+    for path in directory.iterdir():
+        if path.is_file() and not path.name.startswith(DAMAGED_PREFIX):
+            shutil.copyfile(path, output_directory / path.name)
+    return output_directory

@@ -1,0 +1,119 @@
+"""Reads a ledger replica's programs. This is the audit's only use of the ledger's code."""
+
+import contextlib
+from collections.abc import Callable, Iterator
+from functools import partial
+from pathlib import Path
+from typing import Final, NamedTuple
+
+import msgspec
+
+from qlease.ledger.archive.pages import PairPage, ResultPage, iterate_pairs, iterate_results
+from qlease.ledger.archive.programs import ArchivedProgram, StoredCircuit
+from qlease.ledger.leader.queries import LedgerQueries
+from qlease.ledger.state.machine import LedgerState
+from qlease.model.program import ProgramStatus
+from qlease.protocol.layout import Layout, get_node_index
+from qlease.raft.inspection import LoadedReplica, load_memory_disk, load_replica
+from qlease.storage.detached_log import read_detached_segments
+from qlease.storage.file_system import DiskFileSystem
+from qlease.storage.memory_storage import MemoryDisk
+from qlease.verify.audit.evidence import StoredProgram
+
+_ALL_PROGRAMS: Final = 1 << 40
+
+
+class ReplicaExport(NamedTuple):
+    """`position` has the log's last term and the last replayed index. `now` is that entry's time in Unix seconds."""
+
+    position: tuple[int, int]
+    commit_index: int
+    now: float
+    programs: dict[str, bytes]
+    submission_times: dict[str, float]
+    deleted_ids: frozenset[str]
+    detached_indices: tuple[range, ...] = ()
+
+    def has_entry(self, index: int) -> bool:
+        return self.position[1] >= index or any(index in indices for indices in self.detached_indices)
+
+
+class _ProgramPages(msgspec.Struct):
+    status: ProgramStatus
+    circuit: StoredCircuit
+    result_pages: list[ResultPage]
+    pair_pages: list[PairPage]
+    epoch_end_times: dict[int, float]
+    readable_pair_count: int
+
+
+def export_replica(
+    directory: Path, layout: Layout, committed_only: bool, store_program: Callable[[bytes], bytes]
+) -> ReplicaExport:
+    """Replay the replica in `directory`. `programs` holds what `store_program` returns for each encoded program."""
+    create_state = partial(LedgerState, layout, get_node_index(directory.name))
+    with contextlib.closing(load_replica(directory, create_state, committed_only=committed_only)) as replica:
+        export = _export_programs(replica, store_program)
+    segments = read_detached_segments(DiskFileSystem(directory))
+    return export._replace(detached_indices=tuple(range(item.previous[1] + 1, item.end[1] + 1) for item in segments))
+
+
+def export_simulated_replica(
+    disk: MemoryDisk, layout: Layout, shard: int, state_type: type[LedgerState] = LedgerState
+) -> ReplicaExport:
+    """Replay the replica on `disk`. `programs` holds the encoded programs."""
+    with contextlib.closing(load_memory_disk(disk, partial(state_type, layout, shard))) as replica:
+        return _export_programs(replica, bytes)
+
+
+def decode_program(encoded: bytes) -> StoredProgram:
+    pages = msgspec.msgpack.decode(encoded, type=_ProgramPages)
+    return StoredProgram(
+        pages.status,
+        pages.circuit.circuit,
+        pages.circuit.parts,
+        [result for page in pages.result_pages for result in iterate_results(page)],
+        [pair for page in pages.pair_pages for pair in iterate_pairs(page)],
+        pages.epoch_end_times,
+        pages.readable_pair_count,
+    )
+
+
+def _export_programs(replica: LoadedReplica[LedgerState], store_program: Callable[[bytes], bytes]) -> ReplicaExport:
+    state = replica.state_machine
+    statuses = LedgerQueries(state).list_statuses(None, _ALL_PROGRAMS, None)
+    # Tombstones are not in the index, which a prefix without its separator bypasses.
+    tombstones = replica.records.scan("deleted", None, None, _ALL_PROGRAMS)
+    return ReplicaExport(
+        (replica.last_term, replica.applied_index),
+        replica.commit_index,
+        state.record.time_us / 1e6,
+        {status.id: store_program(_encode_program(state, status.id)) for status in statuses},
+        {status.id: status.submitted_at for status in statuses},
+        frozenset(key.removeprefix("deleted/") for key, _, _ in tombstones),
+    )
+
+
+def _encode_program(state: LedgerState, program_id: str) -> bytes:
+    queries = LedgerQueries(state)
+    program = queries.find_program(program_id, None)
+    runs = program.runs if isinstance(program, ArchivedProgram) else program.record.runs.values()
+    readable_pair_count = list(_iterate_pair_pages(queries, program_id))[-1].next_start
+    if not isinstance(program, ArchivedProgram):
+        program.confirm_commit(state.record.time_us, state.record.time_us, not state.record.has_herald_numbers)
+    return msgspec.msgpack.encode(
+        _ProgramPages(
+            queries.load_status(program_id),
+            queries.load_circuit(program_id),
+            list(queries.iterate_result_pages(program_id)),
+            list(_iterate_pair_pages(queries, program_id)),
+            {run.epoch: (run.finalized_us or run.revoked_us) / 1e6 for run in runs if run.revoked_us is not None},
+            readable_pair_count,
+        )
+    )
+
+
+def _iterate_pair_pages(queries: LedgerQueries, program_id: str) -> Iterator[PairPage]:
+    yield (page := queries.read_pairs(program_id, None, 0))
+    while not page.is_last:
+        yield (page := queries.read_pairs(program_id, None, page.next_start))

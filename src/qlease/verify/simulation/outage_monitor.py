@@ -1,0 +1,77 @@
+"""Records when no majority of a simulated shard could write. That time does not count toward P5's limit."""
+
+import itertools
+import math
+from typing import Final
+
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.verify.audit.evidence import Outage
+from qlease.verify.simulated_cluster import SimulatedCluster
+from qlease.verify.simulation.isolation_monitor import FaultSample
+
+INTERVAL_NS: Final = 10 * MILLISECOND
+
+
+class OutageMonitor:
+    """Decides from the injected faults alone, and never from whether the shard made progress.
+
+    The leader is consulted only to convert simulator time to log time, which can jump during an outage.
+    """
+
+    def __init__(self, cluster: SimulatedCluster, shard: int) -> None:
+        self._cluster = cluster
+        self._simulator = cluster.simulator
+        self._replicas = cluster.layout.list_ledger_replicas(shard)
+        self._outages: list[Outage] = []
+        self.samples: list[FaultSample] = []
+        self._log_offset_ns = 0
+        self._open_start: float | None = None
+        self._last_unavailable_ns = 0
+        self._sample_availability()
+
+    def list_outages(self) -> list[Outage]:
+        return self._outages if self._open_start is None else [*self._outages, Outage(self._open_start, math.inf)]
+
+    def _sample_availability(self) -> None:
+        now_ns = self._simulator.time_ns
+        if not has_majority(self._cluster, self._replicas):
+            self._last_unavailable_ns = now_ns
+            if self._open_start is None:
+                self._open_start = (now_ns - INTERVAL_NS + self._log_offset_ns) / SECOND
+        elif self._update_log_offset() and self._open_start is not None:
+            end = (self._last_unavailable_ns + INTERVAL_NS + self._log_offset_ns) / SECOND
+            self._outages.append(Outage(self._open_start, max(end, self._open_start)))
+            self._open_start = None
+        self._sample_faults()
+        self._simulator.schedule(now_ns + INTERVAL_NS, self._sample_availability)
+
+    def _sample_faults(self) -> None:
+        simulator, now_ns = self._simulator, self._simulator.time_ns
+        running = {
+            host.process for name, host in simulator.hosts.items() if host.process and simulator.is_running(name)
+        }
+        if self.samples and running == self.samples[-1].running_processes:
+            running = self.samples[-1].running_processes
+        paths, leader = simulator.find_faulty_paths(now_ns - INTERVAL_NS), self._cluster.find_leader(self._replicas)
+        self.samples.append(FaultSample(now_ns, (now_ns + self._log_offset_ns) / SECOND, running, paths, leader))
+
+    def _update_log_offset(self) -> bool:
+        leader = self._cluster.find_leader(self._replicas)
+        if leader is None or (process := self._simulator.hosts[leader].process) is None:
+            return False
+        self._log_offset_ns = self._simulator.get_node(leader).replica.clock.read_time() - process.local_time_ns
+        return True
+
+
+def has_majority(cluster: SimulatedCluster, group: list[str]) -> bool:
+    """Return whether a majority of voters could elect one of them, or all replicas could hold a unanimous election."""
+    is_reachable, healthy = cluster.simulator.is_reachable, list(filter(cluster.can_write, group))
+    if healthy == group and all(itertools.starmap(is_reachable, itertools.permutations(group, 2))):
+        return True
+    logs = {name: cluster.simulator.get_node(name).replica.log for name in healthy if cluster.is_voter(name)}
+    positions = {name: (log.get_term(log.last_index), log.last_index) for name, log in logs.items()}
+    for name, position in positions.items():
+        peers = [peer for peer in logs if peer == name or (is_reachable(name, peer) and is_reachable(peer, name))]
+        if 2 * sum(positions[peer] <= position for peer in peers) > len(group):
+            return True
+    return False

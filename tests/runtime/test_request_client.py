@@ -1,0 +1,141 @@
+"""The request client against scripted replicas, on a virtual clock."""
+
+import random
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+from qlease.model.errors import NotFoundError, UnavailableError
+from qlease.model.time_units import MILLISECOND
+from qlease.protocol.ledger_api import GetProgram
+from qlease.raft.service import GetReplicaStatus, ReplicaStatus
+from qlease.runtime.rpc.client import RequestClient
+from qlease.runtime.rpc.requests import decode_request
+
+REPLICAS = ("a", "b", "c")
+DECODER = msgspec.msgpack.Decoder(GetProgram | GetReplicaStatus)
+
+
+class ScriptedGroup:
+    """The client's environment. The leader answers with its name, and never answers a long poll."""
+
+    def __init__(self, leader):
+        self.name, self.random = "client", random.Random(1)
+        self.time_ms, self.leader, self.term = 0, leader, 1
+        self.silent_replicas = set()
+        self.requests, self.results, self.leader_requests = [], [], []
+        self.sent_count = 0
+        self.client = RequestClient(self)
+
+    def read_clock(self):
+        return self.time_ms * MILLISECOND
+
+    def send(self, destination, payload):
+        self.sent_count += 1
+        self.requests.append((destination, payload))
+
+    def call(self, program_id="1", wait_ms=0, timeout_ms=5000):
+        request = GetProgram(program_id, None, wait_ms)
+        return self.client.call(REPLICAS, request, str, self.results.append, timeout_ms * MILLISECOND)
+
+    def run_for(self, duration_ms):
+        due_ns = 0
+        for _ in range(duration_ms):
+            self.time_ms += 1
+            requests, self.requests = self.requests, []
+            for destination, payload in requests:
+                if destination not in self.silent_replicas:
+                    self._serve_request(destination, payload)
+            if requests or due_ns <= self.read_clock():
+                due_ns = self.client.advance()
+
+    def _serve_request(self, name, payload):
+        server = SimpleNamespace(send=lambda _, response: self.client.handle_message(name, response))
+        request, reply = decode_request(server, self.name, payload, DECODER)
+        if isinstance(request, GetReplicaStatus):
+            reply.send(ReplicaStatus(self.leader, self.term, name == self.leader, True, 0, 0))
+        elif name != self.leader:
+            reply.redirect(self.leader)
+        elif request.program_id == "missing":
+            reply.fail(NotFoundError("no such program"))
+        else:
+            self.leader_requests.append((name, request.wait_ms))
+            if not request.wait_ms:
+                reply.send(name)
+
+
+@pytest.mark.parametrize("leader", REPLICAS)
+def test_leader_is_found_and_remembered(leader):
+    group = ScriptedGroup(leader)
+    group.call()
+    group.run_for(5)
+    group.sent_count = 0
+    group.call()
+    group.run_for(500)
+    assert group.results == [leader, leader]
+    assert group.sent_count == 1
+
+
+def test_redirect_is_followed_without_a_timer():
+    group = ScriptedGroup("a")
+    group.call()
+    group.run_for(5)
+    group.leader, group.term = "c", 2
+    group.call()
+    group.run_for(3)
+    assert group.results == ["a", "c"]
+
+
+def test_long_poll_moves_from_a_paused_leader_with_its_remaining_wait():
+    group = ScriptedGroup("a")
+    group.call(wait_ms=3000)
+    group.run_for(1000)
+    group.silent_replicas.add("a")
+    group.run_for(150)
+    group.leader, group.term = "b", 2
+    group.run_for(50)
+    assert [name for name, _ in group.leader_requests] == ["a", "b"]
+    assert 1800 <= group.leader_requests[1][1] <= 1850
+
+
+def test_long_poll_is_resent_to_a_reelected_leader():
+    group = ScriptedGroup("a")
+    group.call(wait_ms=3000)
+    group.run_for(500)
+    group.term = 2
+    group.run_for(110)
+    assert [name for name, _ in group.leader_requests] == ["a", "a"]
+
+
+def test_lost_request_is_retried():
+    group = ScriptedGroup("a")
+    group.call()
+    group.requests.clear()
+    group.run_for(450)
+    assert group.results == ["a"]
+
+
+def test_call_times_out_once_and_without_a_redirect_loop():
+    group = ScriptedGroup(None)
+    group.call(timeout_ms=1000)
+    group.run_for(999)
+    assert group.results == []
+    group.run_for(2000)
+    assert [type(result) for result in group.results] == [UnavailableError]
+    assert group.sent_count < 100
+
+
+def test_error_keeps_its_type():
+    group = ScriptedGroup("b")
+    group.call("missing")
+    group.run_for(5)
+    assert [(type(error), error.message) for error in group.results] == [(NotFoundError, "no such program")]
+
+
+def test_cancelled_call_has_no_callback():
+    group = ScriptedGroup("a")
+    group.client.cancel(group.call())
+    group.run_for(6000)
+    assert group.results == []
+    assert group.sent_count == 1
