@@ -22,7 +22,7 @@ Three faults had one cause: a gateway decided, and a replicated group later comm
 - The catalog checks the caller's token hash when it applies a change. A retransmission whose first copy replaced the caller's own token or role is
   recognized by its result already being in place.
 - A shard's change carries the version of the credentials that authorized it. A revocation commits a minimum version in every shard before it is
-  acknowledged, which [at first](bug-revocation-acknowledged-early.md) waited at most 2 s. The version follows log time, so a catalog that lost its log can exceed it again.
+  acknowledged, which [at first](bugs/revocation-acknowledged-early.md) waited at most 2 s. The version follows log time, so a catalog that lost its log can exceed it again.
 - A deleted program leaves a tombstone. Nothing in a plain HTTP request tells a late copy from a new use of the key, so the key stays used.
 - A possible retry is refused only after its shard has committed the refusal. A later request must name that refusal, which a gateway does only if the
   request is younger. The gateway knows when its event loop last ran, so it dates a request that it reads after a stall from the start of the stall.

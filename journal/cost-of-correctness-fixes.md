@@ -22,7 +22,7 @@ qlease experiment failover --run kill --trials 2
 
 Goodput is unchanged, because the links limit it on this machine. CPU time grew by about 18%, so a machine that was limited by its cores loses goodput.
 
-The relays account for 30 to 47% of that, since they now keep [copies of heralds](bug-final-state-listed-late.md). Their time per operation grew from 5 to 13 us for `adjacent`, from 38 to 71 us for `mixed`
+The relays account for 30 to 47% of that, since they now keep [copies of heralds](bugs/final-state-listed-late.md). Their time per operation grew from 5 to 13 us for `adjacent`, from 38 to 71 us for `mixed`
 and from 60 to 315 us for `pinned`, and their resident memory from 38 MiB to between 85 and 146 MiB. The planner's cost model was fitted to 0.5.0 on one-core hosts, and has not been measured again.
 
 ## After the fairness, deadline and storage fixes
@@ -62,4 +62,4 @@ At ac48d06, all five experiments passed in one run each on 32 idle cores, `failo
 | Recovery from a kill at peak goodput, ms | 158; 192; 142 | 164; 188; 163 |
 | Until the restarted replicas vote, s | 2.32; 1.59; 1.62 | 3.67; 3.58; 3.58 |
 
-[The record database's journal](bug-damaged-record-store.md#cost) has the disk space and the restart times with 100,000 programs.
+[The record database's journal](bugs/damaged-record-store.md#cost) has the disk space and the restart times with 100,000 programs.

@@ -31,4 +31,4 @@ So after 200,000 expansion steps, the rest of a loop is translated to a Python f
 The six loops of `tests/compiler/test_dry_run.py` are refused in 0.18 to 0.78 s of CPU time, against 7.0 to 11.3 s (one run each).
 A legal loop of 100,000 iterations took 1.32 s against 1.09 s, on a machine whose noise is as large. Of 12,000 random loops, no valid one was refused at limits equal to its work.
 
-A `break` that depends on a value that is [not evaluated](bug-documented-input-refused.md) ends the dry run, so that loop is still refused only at a limit.
+A `break` that depends on a value that is [not evaluated](bugs/documented-input-refused.md) ends the dry run, so that loop is still refused only at a limit.

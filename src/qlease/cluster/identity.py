@@ -1,4 +1,4 @@
-"""Binds each replica's directory to its cluster, layout and group. See journal/bug-data-of-another-cluster.md.
+"""Binds each replica's directory to its cluster, layout and group. See journal/bugs/data-of-another-cluster.md.
 
 A log's terms and indices cannot show that, because every group counts from 1.
 """

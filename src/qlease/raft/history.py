@@ -2,7 +2,7 @@
 
 Both count on from the same term and index, so only log time distinguishes their entries. In one history, a committed
 index has one time, times never decrease, and a term has one first entry, committed or not.
-See journal/bug-replica-of-abandoned-history.md.
+See journal/bugs/replica-of-abandoned-history.md.
 """
 
 from bisect import bisect_right

@@ -1,7 +1,7 @@
 """The newest entries of a voter that is far behind, stored apart from its log until that reaches them.
 
 They let the voter count toward a majority while it catches up. Each run of them starts after a committed entry, so in
-any majority some log can be extended to the run's end. See journal/bug-catch-up-delays-commits.md.
+any majority some log can be extended to the run's end. See journal/bugs/catch-up-delays-commits.md.
 """
 
 from collections.abc import Callable

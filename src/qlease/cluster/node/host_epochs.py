@@ -1,4 +1,4 @@
-"""The epochs that a node knows, from its cluster file or from peers. See journal/bug-stale-cluster-file.md."""
+"""The epochs that a node knows, from its cluster file or from peers. See journal/bugs/stale-cluster-file.md."""
 
 import contextlib
 import logging

@@ -1,6 +1,6 @@
 """The starts and exits of a deployment's replicas, from which the audit infers outages. Their hosts keep no log files.
 
-They are JSON lines with the fields of a node's log. See journal/bug-audit-of-deployment-lacked-outages.md.
+They are JSON lines with the fields of a node's log. See journal/bugs/audit-of-deployment-lacked-outages.md.
 """
 
 import asyncio

@@ -1,4 +1,4 @@
-"""Decides whether the log of a replica without an identity is its group's. See journal/bug-data-of-another-cluster.md.
+"""Decides whether the log of a replica without an identity is its group's. See journal/bugs/data-of-another-cluster.md.
 
 Log time has nanoseconds, so two logs that share a `Position` have one origin. Without one, a log may be foreign.
 """

@@ -1,4 +1,4 @@
-"""Finds the replicas of an earlier release that lack rows. See journal/bug-upgrade-trusted-missing-rows.md.
+"""Finds the replicas of an earlier release that lack rows. See journal/bugs/upgrade-trusted-missing-rows.md.
 
 The conversion certifies whatever rows a database has, so only a peer can show beforehand that some are missing.
 """

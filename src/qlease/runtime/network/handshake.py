@@ -14,7 +14,7 @@ import msgspec
 from qlease.runtime.network.framing import ProtocolError
 
 # Raise it in every release that changes a message between nodes or a logged command.
-PROTOCOL_VERSION: Final = 8
+PROTOCOL_VERSION: Final = 9
 MAX_HANDSHAKE_BYTES: Final = 512
 NONCE_BYTES: Final = 16
 

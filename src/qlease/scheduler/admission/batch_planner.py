@@ -1,7 +1,7 @@
 """Divides a batch with a deadline into *sequences*: programs that run one after another with one reserved plan.
 
 The plans fit the data qubits and the running limit together, so the batch's time follows from the resources that it
-will really use. See journal/bug-batch-deadline-assumed-equal-links.md.
+will really use. See journal/bugs/batch-deadline-assumed-equal-links.md.
 """
 
 from collections.abc import Callable, Sequence

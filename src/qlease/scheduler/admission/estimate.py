@@ -28,12 +28,12 @@ _ROUTE_CONTENTION_FACTOR = 0.4
 # Devices choose among an edge's routes by their calendars, so the busiest gets more than its planned share.
 _ROUTE_IMBALANCE_FACTOR = 1.1
 # The real time that workers need for a one-hop pair and for a booked one, and for each hop of a booking on the chain.
-# These are upper values from a current server's cores; see journal/bug-deadline-ignored-host-time.md.
+# These are upper values from a current server's cores; see journal/bugs/deadline-ignored-host-time.md.
 _HOST_PAIR_S = 70e-6
 _HOST_BOOKED_PAIR_S = 250e-6
 _HOST_BOOKED_HOP_S = 800e-6
 # The real round trips on each hop for which an operation waits: with one hop, with a booking, and with a slot claim.
-# See journal/bug-deadline-ignored-network-latency.md.
+# See journal/bugs/deadline-ignored-network-latency.md.
 _ONE_HOP_ROUND_TRIP_COUNT = 1.5
 _BOOKED_ROUND_TRIP_COUNT = 1.125
 _CLAIMED_ROUND_TRIP_COUNT = 3.0

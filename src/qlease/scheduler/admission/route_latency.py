@@ -45,7 +45,7 @@ def describe_route_latency(model: RouteModel, routes: set[Route]) -> str | None:
 
 
 def _is_too_slow(model: RouteModel, route: Route) -> bool:
-    """Return whether the real messages of one attempt outlast its pairs; see journal/bug-accepted-on-slow-route.md."""
+    """Return whether the real messages of one attempt outlast its pairs; see journal/bugs/accepted-on-slow-route.md."""
     testbed, settings = model.testbed, model.settings
     hops_ns = model.round_trips.links_ns[list(model.get_profile(route).links)].tolist()
     needed_ns: int = sum(hops_ns)

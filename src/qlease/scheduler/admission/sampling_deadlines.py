@@ -1,7 +1,7 @@
 """How long before its deadline a program must leave the testbed, given the sampling of the other deadlines.
 
 Any sampler may claim any job, so the bounds hold even if all jobs share one core, earliest deadline first.
-See `qlease.protocol.sampling_urgency` and journal/bug-deadline-lost-its-sampler.md.
+See `qlease.protocol.sampling_urgency` and journal/bugs/deadline-lost-its-sampler.md.
 """
 
 from collections.abc import Sequence

@@ -1,7 +1,7 @@
 """Delays between neighboring processors that have too few communication qubits to dedicate one to each link.
 
 A link between two of them holds a slot of one end while it waits for a slot of the other. With one slot at each, these
-waits form chains, in which as few as one link generates. See journal/bug-deadline-ignored-blocked-slots.md.
+waits form chains, in which as few as one link generates. See journal/bugs/deadline-ignored-blocked-slots.md.
 """
 
 import numpy as np

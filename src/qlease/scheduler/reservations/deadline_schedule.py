@@ -2,7 +2,7 @@
 
 Devices do not order bookings by deadline, so every bound here assumes that the other programs go first. A program
 *yields* to a deadline if it has none, or could stay suspended until that one is due.
-See journal/bug-missed-deadlines.md.
+See journal/bugs/missed-deadlines.md.
 """
 
 from collections.abc import Sequence

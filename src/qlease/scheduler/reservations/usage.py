@@ -1,7 +1,7 @@
 """Ranks users by their recent usage, so that light users' programs go first while the links are saturated.
 
 Fair queueing alone gives a light user one of the running programs, which saturated links slow as much as any other.
-See journal/bug-overload-slows-light-users.md.
+See journal/bugs/overload-slows-light-users.md.
 """
 
 from bisect import bisect_right

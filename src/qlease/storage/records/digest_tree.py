@@ -1,4 +1,4 @@
-"""Proves that a range query returned every row of its range, and no other; see journal/bug-damaged-record-store.md.
+"""Proves that a range query returned every row of its range, and no other; see journal/bugs/damaged-record-store.md.
 
 Each row adds its *fingerprint* at one integer position of each *scope*, which is an order in which rows are read. A
 node holds the sum of the positions that are equal after a right shift. A few nodes thus cover everything outside a

@@ -37,7 +37,7 @@ COMMIT;
 # SQLite's `user_version` has no checksum. Every later format must therefore keep this header in `coverage.state`.
 _STATE_HEADER: Final = encode_frame(("qlease", TABLE_VERSION))
 _HEADERS_PER_BATCH: Final = 20_000
-# Upper estimates; see journal/bug-upgrade-on-full-disk.md.
+# Upper estimates; see journal/bugs/upgrade-on-full-disk.md.
 # With a longer write-ahead log, a checkpoint writes each index page once for more rows; see
 # journal/ledger-memory-growth.md.
 CHECKPOINT_PAGE_COUNT: Final = 8000

@@ -111,7 +111,7 @@ def find_listing_fault(
 ) -> str | None:
     """Return `ISOLATION_CAUSE` if a read of `pair_id` showed a final state in time, and only isolations made it late.
 
-    See journal/bug-final-state-listed-late.md.
+    See journal/bugs/final-state-listed-late.md.
     """
     limit_s, revoked_at = get_finalization_limit_s(context.testbed), program.epoch_end_times.get(get_epoch(pair_id))
     if revoked_at is None or revoked_at > extend_deadline(heralded_at, limit_s, context.outages):

@@ -1,0 +1,29 @@
+# Pairs are late when several faults coincide
+
+Open. Found by the simulator: of seeds 6000000 to 6004999 and 7000000 to 7019999, 18 broke P5. Seed 5004160 is from an earlier run.
+Seven are fixed: five had [copies that expired](herald-copies-expired-in-outage.md), and two [a holder that no replica reached](herald-holder-unreachable.md).
+The readings below come from each seed's terms, leaders and holders of copies. None has been confirmed by a fix.
+
+| Seed | What happened |
+|---|---|
+| 5004160 | Four of five replicas could send only to each other for 2 s, so their leader reached no worker or relay |
+| 6000000 | The leader was cut off while half of the other replicas' messages took up to 400 ms, and the election took 0.5 s |
+| 6000034 | After a restart of every coordinator, a replica that could not send to one worker won, and handed over after 1.07 s |
+| 6002950 | A leader with a slow disk handed over, its successor was paused, and a worker's messages were delayed. Pairs were 26 ms late |
+| 6003236 | Every node crashed after a jump of a wall clock. The last pairs had no surviving copy |
+| 6004485 | A unanimous election needed a disk with 600 ms for each write, and took several terms |
+| 7001019 | Five restarts of most replicas within 0.7 s, with a slow disk. Pairs were 37 ms late |
+| 7010015 | After a restart of all, no replica reached a worker for 1.8 s |
+| 7012504 | A unanimous election took 1 s while one replica lost 30% of its messages |
+| 7015205 | After a restart of all, the only record was a delayed message that reached a new worker, which knew nothing of its run |
+| 7018504 | A leader with a slow disk was partly cut off, and the election took 0.6 s |
+| 7018755 | A worker, two of its relays and the leader were killed, and the election ran on links that delay messages |
+
+The limit of 1.04 s has room for one timeout and one election. Most of these cases need more steps, or slower ones.
+
+Test: `tests/verify/test_open_seeds.py`.
+
+Seed 8100537 is late only by its timestamps. A restarted majority took log time from wall clocks that were 1.4 s behind the survivor's estimate, and the survivor then led.
+Its full disk was a wrong guess. Letting followers step their estimates back was not tried, because leases rely on them. Seeds 8200024 and 9000460 have a worker whose heralds are all behind a partition or lost.
+
+Of the 20,000 seeds from 10000000 on, 11 broke P5 at cef9b80, and none broke another promise: 10003628, 10004241, 10004850, 10006075, 10007673, 10008164, 10010461, 10014768, 10015482, 10018001 and 10019616. They were not traced.
