@@ -10,6 +10,7 @@ from qlease.model.testbed import LinkOverride
 from qlease.protocol.catalog_api import Estimate, EstimateProgram
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.analysis.circuits import HEADER, TESTBED
+from tests.expected_failures import expect_failure
 from tests.verify.harness import build_line_testbed
 from tests.verify.test_lone_programs import build_chains
 
@@ -58,9 +59,7 @@ def test_estimate_has_storage_times_for_pools_of_reliable_links():
     assert estimated <= actual
 
 
-@pytest.mark.xfail(
-    reason="the route model has no term for a pair's wait in its pool", raises=AssertionError, strict=True
-)
+@expect_failure("the route model has no term for a pair's wait in its pool", "estimated == pytest.approx")
 def test_estimate_has_the_fidelity_of_pools():
     fields = {"success_probability": 1, "attempt_period_us": 10_000, "memory_coherence_ms": 100}
     estimated, actual = measure_fidelities(Settings(policy="reserve-after-herald"), **fields)

@@ -20,6 +20,7 @@ from qlease.protocol.catalog_api import (
 )
 from qlease.protocol.ledger_api import MemoryStatus, PlaceProgram
 from tests.catalog.harness import CatalogCluster
+from tests.expected_failures import expect_failure
 from tests.scheduler.demands import build_demand, build_line_spec
 
 MEMBER_IDS = [f"{index:024x}" for index in range(100, 106)]
@@ -144,9 +145,7 @@ def test_delayed_creation_waits_through_an_election_until_the_quota_allows_it():
     assert delayed.placement is not None
 
 
-@pytest.mark.xfail(
-    reason="a shard stores a delayed creation whose admission has lapsed", raises=AssertionError, strict=True
-)
+@expect_failure("a shard stores a delayed creation whose admission has lapsed", "len(cluster.programs) == 1")
 def test_delayed_creation_is_not_queued_beyond_the_quota():
     cluster, _, _ = create_program_beyond_quota()
     assert len(cluster.programs) == 1

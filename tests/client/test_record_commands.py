@@ -11,6 +11,7 @@ from qlease.analysis import rerun_record
 from tests.analysis.test_record_files import read_files
 from tests.analysis.test_studies import run_command
 from tests.client.test_batches import BINDINGS, OPTIONS, SOURCE
+from tests.expected_failures import expect_failure
 
 pytestmark = pytest.mark.cluster
 
@@ -67,7 +68,7 @@ def test_download_of_a_batch_does_not_replace_the_record_of_its_deleted_program(
         "save",
         pytest.param(
             "export_tables",
-            marks=pytest.mark.xfail(reason="tables name no run", raises=pytest.fail.Exception, strict=True),
+            marks=expect_failure("tables name no run", 'match="lacks 1"', pytest.fail.Exception),
         ),
     ],
 )

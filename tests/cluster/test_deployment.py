@@ -44,6 +44,7 @@ from tests.cluster.harness import (
     wait_until,
 )
 from tests.cluster.test_identity import replace_directory
+from tests.expected_failures import expect_failure
 from tests.migrations.test_histories import ARCHIVES, History
 
 pytestmark = pytest.mark.cluster
@@ -133,10 +134,8 @@ def check_init_founds_no_group(cluster, hosts_directory, hosts, message):
     assert not cluster.directory.founders_file.exists()
 
 
-UNOBSERVED_DEPLOYMENT = pytest.mark.xfail(
-    reason="new hosts and an unused plan equal a new deployment",
-    raises=(pytest.fail.Exception, AssertionError),
-    strict=True,
+UNOBSERVED_DEPLOYMENT = expect_failure(
+    "new hosts and an unused plan equal a new deployment", "pytest.raises(QleaseError", pytest.fail.Exception
 )
 
 

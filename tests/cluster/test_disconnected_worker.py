@@ -8,6 +8,7 @@ from qlease.model.time_units import SECOND
 from qlease.protocol.ownership import Owner
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.cluster.test_worker_failover import MOVE_LIMIT_NS, check_outcome, list_owners, start_program
+from tests.expected_failures import expect_failure
 from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program, wait_for_results
 
 
@@ -170,7 +171,7 @@ def test_worker_that_keeps_losing_few_messages_moves(loss_probability):
     assert get_owners(cluster) == {"worker-1": Owner("spare-0", 1)}
 
 
-@pytest.mark.xfail(reason="too few of its pings are lost to tell", raises=AssertionError, strict=True)
+@expect_failure("too few of its pings are lost to tell", "1.5 * durations_ns[0]")
 def test_worker_that_loses_few_messages_moves_or_keeps_its_speed():
     durations_ns = []
     for loss_probability in (0, 0.02):

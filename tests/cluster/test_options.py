@@ -20,6 +20,7 @@ from qlease.cluster.supervisor.ports import PortBindings
 from qlease.model.errors import InvalidInputError
 from qlease.model.testbed import BUILT_IN_TESTBEDS
 from qlease.runtime.network.framing import encode_frame
+from tests.expected_failures import expect_failure
 
 SMALL = BUILT_IN_TESTBEDS["small"]
 
@@ -139,7 +140,7 @@ def test_trace_that_cannot_be_created_is_marked_when_the_disk_recovers(tmp_path,
     assert path.name.endswith(ABANDONED_SUFFIX)
 
 
-@pytest.mark.xfail(reason="only a file tells the audit of a lost trace", raises=AssertionError, strict=True)
+@expect_failure("only a file tells the audit of a lost trace", "not all(map(is_trace_closed")
 def test_trace_is_marked_if_the_disk_recovers_after_the_worker_has_exited(tmp_path):
     TraceWriter(directory := tmp_path / "worker-0").close()
     directory.mkdir()

@@ -6,9 +6,10 @@ import pytest
 
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
+from tests.expected_failures import expect_failure
 from tests.verify.harness import build_line_testbed
 
-LIMITED_GRACE = pytest.mark.xfail(reason="P5 limits the election timeout", raises=AssertionError, strict=True)
+LIMITED_GRACE = expect_failure("P5 limits the election timeout", "first_term <= 2")
 
 
 @pytest.mark.parametrize("group_index", [0, pytest.param(1, marks=LIMITED_GRACE)], ids=["catalog", "shard"])

@@ -9,6 +9,7 @@ from qlease.compiler import limits
 from qlease.compiler.builder import CircuitBuilder
 from qlease.compiler.source import parse_source
 from qlease.model.errors import InvalidInputError, LimitExceededError
+from tests.expected_failures import expect_failure
 
 HEADER = 'OPENQASM 3; include "stdgates.inc"; qubit[2] q; bit[2] c; c = measure q; def f(qubit a) { x a; h a; }'
 RUNAWAY_LOOPS = [
@@ -65,7 +66,7 @@ def test_runaway_loop_that_tests_a_function_of_bits_is_refused_early(builders, m
     assert builders[-1].get_work()[1] < 2 * limits.UNCHECKED_STEPS
 
 
-@pytest.mark.xfail(reason="the dry run does not evaluate slices", raises=AssertionError, strict=True)
+@expect_failure("the dry run does not evaluate slices", "2 * limits.UNCHECKED_STEPS")
 def test_runaway_loop_that_tests_a_slice_is_refused_early(builders, monkeypatch):
     monkeypatch.setattr(limits, "MAX_OPERATIONS", 20_000)
     with pytest.raises(LimitExceededError):

@@ -13,6 +13,7 @@ from qlease.model.results import SamplingJob
 from qlease.sampler.circuit.conditions import evaluate_condition
 from qlease.sampler.sampling import sample_counts
 from tests.compiler.reference import QASM3
+from tests.expected_failures import expect_error
 from tests.sampler.circuits import assert_probabilities
 
 BIT_COUNT = 6
@@ -116,6 +117,6 @@ def test_popcount_of_measured_bits_matches_the_number_of_ones(width):
     assert evaluate_condition(condition, masks, all_shots) == all_shots & -(2 << width // 2)
 
 
-@pytest.mark.xfail(reason="a condition is a tree, which shares no partial sum", raises=LimitExceededError, strict=True)
+@expect_error("a condition is a tree, which shares no partial sum", LimitExceededError, "expansion steps")
 def test_running_count_of_many_measured_bits():
     parse_source(HEADER + "uint[8] n = 0; for int i in [1:24] { if (run_attempt(a)) n += uint[8](1); } c = n > 3;")

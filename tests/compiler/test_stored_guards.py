@@ -9,6 +9,7 @@ from qlease.model.results import SamplingJob
 from qlease.sampler.sampling import sample_counts
 from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.compiler.reference import QASM3
+from tests.expected_failures import expect_error
 from tests.verify.harness import create_cluster
 
 
@@ -115,7 +116,7 @@ def test_bit_that_every_arm_initializes_to_one_is_a_constant(statements):
     assert sample_outcomes(parse_guarded_source(statements)) == {"0 0", "1 1"}
 
 
-@pytest.mark.xfail(reason="a read does not use the enclosing guards", raises=InvalidInputError, strict=True)
+@expect_error("a read does not use the enclosing guards", InvalidInputError, "depends on a measurement")
 def test_first_value_is_a_constant_under_a_later_equal_guard():
     assert sample_outcomes(parse_guarded_source("int k; if (c) k = 1; if (c) x q[k];")) == {"0 0", "1 1"}
 

@@ -11,6 +11,7 @@ from qlease.model.testbed import TestbedSpec, build_grid_links
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.audit import SimulatedAuditor
+from tests.expected_failures import expect_failure
 from tests.verify.harness import build_line_testbed, submit_mirror_program
 from tests.verify.test_lone_programs import build_chains
 
@@ -173,7 +174,7 @@ def test_refusal_for_a_slow_path_covers_only_its_routes_and_ends_with_the_latenc
     assert [job.status.state for job in jobs[1:]] == ["completed"] * 2
 
 
-@pytest.mark.xfail(reason="admission only approximates the usable latency", raises=AssertionError, strict=True)
+@expect_failure("admission only approximates the usable latency", 'state == "completed"')
 def test_program_just_below_the_refused_latency_finishes():
     testbed = build_line_testbed(4, coordinator_round_trip_ms=(5, 5), communication_qubits=2)
     cluster = create_cluster(testbed, 4, unavailable_timeout_s=5)
@@ -258,13 +259,13 @@ def test_contended_routes_with_one_slow_hop_cause_no_rollback():
     assert [count_rollbacks_of_contended_routes(testbed, ends, 18, seed) for seed in range(4)] == [0] * 4
 
 
-@pytest.mark.xfail(reason="a swap does not know of other hops' heralds in transit", raises=AssertionError, strict=True)
+@expect_failure("a swap does not know of other hops' heralds in transit", "assert not any(count_rollbacks")
 def test_contended_routes_with_several_slow_hops_cause_no_rollback():
     testbed, ends = TestbedSpec(9, build_grid_links(3, 3)), [(0, 8), (5, 0), (6, 2), (8, 3)]
     assert not any(count_rollbacks_of_contended_routes(testbed, ends, 24, seed) for seed in range(1, 7))
 
 
-@pytest.mark.xfail(reason="the time limit of P5 bounds the lookahead", raises=AssertionError, strict=True)
+@expect_failure("the time limit of P5 bounds the lookahead", "job.refusal is None")
 def test_latency_between_workers_makes_no_route_unusable():
     job = run_at_time_scale("reserve-ahead", 130, 1)
     assert job.refusal is None

@@ -1,8 +1,7 @@
-import pytest
-
 from qlease.experiments.hold_and_wait import simulate_crossing_routes
 from qlease.experiments.results import ExperimentOptions
 from qlease.model.testbed import TestbedSpec, build_grid_links
+from tests.expected_failures import expect_failure
 
 
 def list_missed_figures(program_count, **fields):
@@ -18,6 +17,6 @@ def test_four_slots_consume_95_percent_of_their_pairs():
     assert "consumed_share" not in list_missed_figures(24, communication_qubits=4)
 
 
-@pytest.mark.xfail(reason="a program waits until others free its data qubits", raises=AssertionError, strict=True)
+@expect_failure("a program waits until others free its data qubits", "longest_queue_wait_s")
 def test_program_that_is_pinned_to_a_full_processor_starts_within_two_seconds():
     assert "longest_queue_wait_s" not in list_missed_figures(40, data_qubits=12)

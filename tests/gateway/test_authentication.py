@@ -14,6 +14,7 @@ from qlease.protocol.catalog_api import GetCredentials, User
 from qlease.protocol.layout import Layout
 from qlease.protocol.ledger_api import GetMinCredentialVersions, ListPrograms
 from qlease.protocol.tokens import hash_token
+from tests.expected_failures import expect_failure
 from tests.gateway.fakes import FakeCluster
 
 
@@ -165,7 +166,7 @@ def test_token_that_is_issued_during_a_refresh_is_accepted():
     asyncio.run(run_scenario(TokenCache()))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without the catalog, each read waits for every shard")
+@expect_failure("without the catalog, each read waits for every shard", "len(timeouts) < 20")
 def test_read_does_not_wait_for_an_unrelated_shard_while_the_catalog_is_down(gateway):
     async def get_versions(request, replicas):
         if replicas not in read_replicas:

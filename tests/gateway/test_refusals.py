@@ -8,6 +8,7 @@ from qlease.model.errors import LimitExceededError, OverloadedError
 from qlease.model.program import FIRST_ATTEMPT_HEADER, derive_program_id
 from qlease.protocol.catalog_api import AdmitProgram
 from qlease.protocol.ledger_api import GetProgram, StoredRefusal
+from tests.expected_failures import expect_failure
 from tests.gateway.harness import assert_error, format_request, wait_until
 
 BODY = '{"source":"circuit"}'
@@ -64,7 +65,7 @@ def test_declared_first_attempt_creates_no_program_after_a_refusal_even_on_a_new
     assert not gateway.cluster.programs
 
 
-@pytest.mark.xfail(reason="its bytes equal those of a retry after Retry-After", raises=AssertionError, strict=True)
+@expect_failure("its bytes equal those of a retry after Retry-After", "not gateway.cluster.programs")
 def test_undeclared_first_attempt_that_a_proxy_delivers_on_a_new_connection_creates_no_program(gateway):
     async def get_old_refusal(request, replicas):
         return StoredRefusal(gateway.cluster.refusal_times[request.program_id], 60.0)

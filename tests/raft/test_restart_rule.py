@@ -5,6 +5,7 @@ import pytest
 from qlease.protocol.node import Kind, encode_payload
 from qlease.raft.messages import Append, AppendReply, VoteReply, VoteRequest
 from qlease.storage.memory_storage import MemoryDisk
+from tests.expected_failures import expect_failure
 from tests.raft.harness import Group
 from tests.raft.test_random_faults import VotesBeforeCatchUp
 
@@ -229,7 +230,7 @@ def test_preferred_leader_wins_a_cold_start_however_late_the_last_replica_starts
         assert group.start(late_name).wait_for_leader().name == "a"
 
 
-@pytest.mark.xfail(reason="only all logs together show that no disk is old", raises=AssertionError, strict=True)
+@expect_failure("only all logs together show that no disk is old", "run_until(group.find_leader, 3000)")
 def test_cold_start_needs_only_a_majority_of_replicas():
     group = Group(5).start()
     group.commit(3)

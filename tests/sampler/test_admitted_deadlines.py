@@ -17,6 +17,7 @@ from qlease.protocol.ledger_api import SamplingClaim
 from qlease.sampler.service import node as service
 from qlease.sampler.service.job_source import encode_outputs
 from qlease.scheduler.performance.route_model import RouteModel
+from tests.expected_failures import expect_failure
 from tests.sampler.test_service import COUNTS, FakeProcess, FakeProcesses, FakeShards, build_claim, create_layout
 from tests.scheduler.demands import build_demand
 from tests.scheduler.test_admission import Scheduler
@@ -170,7 +171,7 @@ def test_job_that_is_not_urgent_keeps_a_share_beside_urgent_ones():
     assert end_times_s[1] < 6
 
 
-@pytest.mark.xfail(reason="admission assumes that a sampler has a whole core", raises=AssertionError, strict=True)
+@expect_failure("admission assumes that a sampler has a whole core", "assert list_late_programs(")
 def test_tight_deadline_is_met_by_a_sampler_that_shares_its_core():
     programs = [Program("first", 3, 5.5, remote_count=40)]
     assert list_late_programs(programs, run_programs(programs, core_share=0.5)) == []

@@ -10,6 +10,7 @@ from qlease.model.program import Submission
 from qlease.model.time_units import MILLISECOND
 from qlease.sampler.planning.forecast import forecast_job
 from tests.compiler.reference import QASM3
+from tests.expected_failures import expect_failure
 
 TESTBED = testbeds.Testbed(testbeds.TestbedSpec(t1_ms=10_000))
 
@@ -48,7 +49,7 @@ def test_qubit_that_finishes_an_execution_early_waits_in_the_next(gate, options)
     assert end_times_ms == pytest.approx([0, 100, 200, 200], abs=2)
 
 
-@pytest.mark.xfail(reason="only the second execution is forecast", raises=AssertionError, strict=True)
+@expect_failure("only the second execution is forecast", "end_times_ms[0] > 30")
 @pytest.mark.parametrize(
     "body",
     ["x q; delay[100ms] a; cx q, a; delay[100ms] q;", "x q; cx q, a; cx a, b; delay[100ms] b;"],

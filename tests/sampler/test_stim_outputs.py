@@ -17,6 +17,7 @@ from qlease.sampler.noise.run_noise import NoiseModel
 from qlease.sampler.parities import pack_parities, sample_with_stim
 from qlease.sampler.sampling import iterate_batches
 from qlease.sampler.stim_export import format_stim_circuit
+from tests.expected_failures import expect_failure
 from tests.sampler.circuits import assert_same_distribution, build_job
 from tests.sampler.test_qubit_noise import NOISY_SPEC
 
@@ -119,7 +120,7 @@ def test_example_decodes_a_better_link_to_fewer_logical_errors():
         "H 0\nMX !0\nHERALDED_ERASE(0) 1\nMR !1\nMPP !X0*Z1\nMZZ !1 2",
         pytest.param(
             "M 0\nMPAD(1) 0",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a noisy MPAD is exported first"),
+            marks=expect_failure("a noisy MPAD is exported first", "== measurements.tolist()"),
         ),
     ],
 )

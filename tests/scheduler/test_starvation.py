@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from qlease.model.errors import OverloadedError
+from tests.expected_failures import expect_failure
 from tests.scheduler.demands import build_demand, build_line_spec
 from tests.scheduler.test_admission import Scheduler
 from tests.scheduler.test_deadline_guard import FLOOD, LINE, build_idle_demand, run_for
@@ -89,10 +90,10 @@ def test_link_hold_refuses_only_the_deadlines_that_would_extend_the_wait():
     assert scheduler.admit_program("carol", replace(tight, deadline_s=5.0)).is_running
 
 
-IGNORED_DURATION = pytest.mark.xfail(reason="preemption ignores durations", raises=AssertionError, strict=True)
+IGNORED_DURATION = "preemption ignores durations"
 
 
-@IGNORED_DURATION
+@expect_failure(IGNORED_DURATION, "program.is_running and not")
 @pytest.mark.parametrize("duration_s", [0.01, 10])
 @pytest.mark.parametrize(("held_counts", "qubit_count"), [([9], 8), ([2] * 8, 1)], ids=["one holder", "eight holders"])
 def test_long_program_yields_data_qubits_to_a_user_who_needs_fewer(held_counts, qubit_count, duration_s):
@@ -110,7 +111,7 @@ def test_long_program_yields_data_qubits_to_a_user_who_needs_fewer(held_counts, 
     assert sum(holder.preemption_count for holder in holders) == 1
 
 
-@IGNORED_DURATION
+@expect_failure(IGNORED_DURATION, "assert program.is_running")
 def test_long_programs_of_two_users_yield_to_one_program():
     scheduler = Scheduler(build_line_spec(2, data_qubits=16))
     for index in range(2):
@@ -129,7 +130,7 @@ def test_slightly_larger_holder_continues_if_it_ends_soon_or_the_claimant_is_lon
     assert not holder.preemption_count
 
 
-@IGNORED_DURATION
+@expect_failure(IGNORED_DURATION, "assert program.has_started")
 def test_short_program_starts_although_a_long_one_holds_fewer_data_qubits_than_it_needs():
     scheduler = Scheduler(build_line_spec(2, data_qubits=16))
     scheduler.admit_program("ada", build_idle_demand(10_000, (0,), 8))

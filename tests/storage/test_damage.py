@@ -13,6 +13,7 @@ from qlease.raft.messages import Append
 from qlease.storage.disk_storage import CORRUPTION_MARKER_FILE, RECORDS_FILE, DiskStorage, request_force_recovery
 from qlease.storage.encoding import FILE_HEADER, CorruptionError, Entry, LogFrame, NewerFormatError, encode_frame
 from qlease.storage.memory_storage import MemoryDisk, MemoryStorage
+from tests.expected_failures import expect_failure
 from tests.storage.damage_sweep import DiskGroup, list_writes, run_damage
 from tests.storage.test_disk_storage import FIXTURE_DIRECTORY
 
@@ -215,9 +216,7 @@ def test_forced_recovery_without_any_snapshot_keeps_a_copy_of_the_records(group)
     assert force_group_without_snapshots(group) == count_rows(group.root / "a" / f"salvaged-{RECORDS_FILE}") > 0
 
 
-@pytest.mark.xfail(
-    reason="records cannot be served without the state that covers them", raises=AssertionError, strict=True
-)
+@expect_failure("records cannot be served without the state that covers them", "== count_rows(")
 def test_forced_recovery_without_any_snapshot_serves_the_records(group):
     assert force_group_without_snapshots(group) == count_rows(group.root / "a" / RECORDS_FILE)
 

@@ -58,6 +58,16 @@ def wait_for_results(cluster, job, timeout_ns):
         assert cluster.time_ns < deadline_ns
 
 
+def assert_no_violation(report):
+    """Assert each way to break P5 apart from the other promises, so that `expect_failure` can name one of them."""
+    assert [item for item in report.violations if item.promise != "P5"] == []
+    unlisted_pairs = [item for item in report.violations if "never listed" in item.message]
+    late_pairs = [item for item in report.violations if "was live for" in item.message]
+    assert [item for item in report.violations if item not in unlisted_pairs + late_pairs] == []
+    assert not unlisted_pairs
+    assert not late_pairs
+
+
 def write_data_directory(cluster, path):
     directory = ClusterDirectory(path)
     with contextlib.closing(PortBindings()) as bindings:

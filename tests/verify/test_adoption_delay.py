@@ -4,9 +4,10 @@ import pytest
 
 from qlease.model.time_units import SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
+from tests.expected_failures import expect_failure
 from tests.verify.harness import build_line_testbed, submit_mirror_program, wait_for_results
 
-LIFETIME_WAIT = pytest.mark.xfail(reason="a new owner waits for one pair lifetime", raises=AssertionError, strict=True)
+LIFETIME_WAIT = expect_failure("a new owner waits for one pair lifetime", "> operation_count")
 
 
 @pytest.mark.parametrize(

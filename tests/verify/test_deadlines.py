@@ -10,6 +10,7 @@ from qlease.model.settings import Settings
 from qlease.model.testbed import LinkOverride, TestbedSpec, build_grid_links
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
+from tests.expected_failures import expect_failure
 from tests.verify.deadline_mixes import run_mix
 from tests.verify.harness import build_line_testbed
 
@@ -202,7 +203,7 @@ def test_tightest_deadline_is_met_on_fast_links():
     assert measure_lateness_s(cluster, submit_with_tightest_deadline(cluster, build_submission(1, 32, 100))) <= 0
 
 
-@pytest.mark.xfail(reason="the reserve covers one election", raises=AssertionError, strict=True)
+@expect_failure("the reserve covers one election", "assert measure_lateness_s(")
 def test_tightest_deadline_is_met_after_successive_elections():
     cluster = SimulatedCluster(build_layout(build_line_testbed(2), coordinator_count=7))
     cluster.wait_until_ready()
@@ -237,7 +238,7 @@ def test_new_catalog_leader_allows_for_a_slow_network(shape):
     assert "the measured round trips" in str(job.refusal)
 
 
-@pytest.mark.xfail(reason="some runs take far more round trips than the estimate", raises=AssertionError, strict=True)
+@expect_failure("some runs take far more round trips than the estimate", "assert measure_lateness_s(")
 def test_tightest_deadline_is_met_with_sequential_swaps_and_one_very_slow_hop():
     layout = build_layout(build_line_testbed(5), 2, coordinator_count=1, settings=Settings(swapping="sequential"))
     for seed in range(30):
@@ -274,7 +275,7 @@ def run_beside_a_long_delay(statements, deadline_s, qubit_count, gate_count, **f
     return measure_lateness_s(cluster, job), short_job.status.finished_at - short_job.status.submitted_at
 
 
-@pytest.mark.xfail(reason="a share of the nominal path is applied to the real one", raises=AssertionError, strict=True)
+@expect_failure("a share of the nominal path is applied to the real one", "[0] <= 0")
 def test_suspension_allows_for_a_long_delay_after_gates_on_a_fast_link():
     fields = {"attempt_period_us": 40_000, "success_probability": 1}
     links = (LinkOverride((0, 1), attempt_period_us=400),)
@@ -282,7 +283,7 @@ def test_suspension_allows_for_a_long_delay_after_gates_on_a_fast_link():
     assert run_beside_a_long_delay(statements, 45.0, 8, 1, link_overrides=links, **fields)[0] <= 0
 
 
-@pytest.mark.xfail(reason="a running delay counts as if it had to restart", raises=AssertionError, strict=True)
+@expect_failure("a running delay counts as if it had to restart", "[1] < 5")
 def test_deadline_in_a_long_delay_leaves_its_idle_link_to_others():
     statements = f"{'cx q[0], q[1];' * 200} delay[40s] q[1]; x q[1]; {'delay[1s] q[0]; x q[0];' * 40}"
     assert run_beside_a_long_delay(statements, 55.0, 2, 100)[1] < 5

@@ -13,6 +13,7 @@ from qlease.protocol.relay_choice import list_candidates
 from qlease.verify.audit.pair_checks import ISOLATION_CAUSE
 from qlease.verify.simulation.audit import SimulatedAuditor
 from qlease.verify.simulation.simulator import START_UNIX_NS, NetworkFaults
+from tests.expected_failures import expect_failure
 from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program, wait_for_results
 from tests.verify.test_lost_heralds import (
     LINK,
@@ -252,7 +253,7 @@ def test_pair_of_an_isolated_worker_is_dated_when_it_is_listed():
     assert {(item.promise, item.cause) for item in report.violations} == {("P5", ISOLATION_CAUSE)}
 
 
-@pytest.mark.xfail(reason="no message about these heralds leaves the worker", raises=AssertionError, strict=True)
+@expect_failure("no message about these heralds leaves the worker", "== expected_ids")
 def test_heralds_of_an_isolated_worker_are_listed_within_the_limit():
     cluster, _, job = start_program()
     isolate_worker(cluster, WORKER)

@@ -14,18 +14,16 @@ from qlease.model.time_units import SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.workloads.bounds import TestbedCapacity
 from qlease.workloads.generation import Phase
+from tests.expected_failures import expect_failure
 
 PHASE_S = 8
 
 
-# The slowdown is about 2.2, so a small change of timing can bring it under the limit.
-QUEUED_LIGHT_USERS = pytest.mark.xfail(
-    reason="light users wait for the running limit", raises=AssertionError, strict=False
-)
+QUEUED_LIGHT_USERS = expect_failure("light users wait for the running limit", "<= MAX_SLOWDOWN")
 
 
 # Slow hosts lower the running limit, as the second value does.
-@pytest.mark.parametrize("running_limit", [Settings().max_running_programs, pytest.param(12, marks=QUEUED_LIGHT_USERS)])
+@pytest.mark.parametrize("running_limit", [Settings().max_running_programs, pytest.param(9, marks=QUEUED_LIGHT_USERS)])
 def test_burst_slows_light_users_at_most_twofold(running_limit):
     spec = TestbedSpec(processor_count=16, links=build_grid_links(4, 4))
     phases = (Phase("before", 0.5, NORMAL_LOAD, 0.0), Phase("burst", 0.5, BURST_LOAD, FLOOD_SHARE))

@@ -3,8 +3,10 @@
 import pytest
 
 from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.verify.audit.evidence import AuditReport
 from qlease.verify.simulation.audit import SimulatedAuditor
-from tests.verify.harness import create_cluster, submit_mirror_program, wait_for_results
+from tests.expected_failures import expect_failure
+from tests.verify.harness import assert_no_violation, create_cluster, submit_mirror_program, wait_for_results
 from tests.verify.test_finality import LEADER, drop_reports, start_program
 
 FOLLOWERS = [f"ledger-0-c{index}" for index in range(1, 5)]
@@ -60,8 +62,9 @@ def test_pairs_are_final_in_time_although_each_step_of_a_new_leader_is_slow():
     assert auditor.audit_after_recovery().violations == []
 
 
-@pytest.mark.xfail(reason="the limit holds a worker's timeout and one election", raises=AssertionError, strict=True)
+@expect_failure("the limit holds a worker's timeout and one election", "assert not late_pairs")
 def test_pairs_of_a_silent_worker_are_final_in_time_through_two_silent_leader_failures():
+    report = AuditReport()
     for delay_ms in range(440, 500, 10):
         cluster, auditor, _ = start_program({})
         drop_reports(cluster, "worker-1")
@@ -74,4 +77,5 @@ def test_pairs_of_a_silent_worker_are_final_in_time_through_two_silent_leader_fa
         cluster.simulator.interceptor = None
         for name in (LEADER, successor):
             cluster.start_node(name)
-        assert auditor.audit_after_recovery().violations == []
+        report.merge(auditor.audit_after_recovery())
+    assert_no_violation(report)

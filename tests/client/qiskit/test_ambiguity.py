@@ -14,6 +14,7 @@ from qlease import QleaseBackend
 from qlease.client.qiskit.source import export_circuit, export_parameterized
 from qlease.client.qiskit_definitions import inline_definitions
 from qlease.model.errors import InvalidInputError
+from tests.expected_failures import expect_error
 
 AMPLITUDE_FAMILIES = {
     "narrow_gaussian": lambda rng, indices: np.exp(-rng.uniform(2, 10) * (indices - indices.mean()) ** 2),
@@ -172,7 +173,7 @@ def test_wrong_global_phase_matters_only_under_a_control():
         export_circuit(controlled)
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="every cx counts as derived from the wrong synthesis")
+@expect_error("every cx counts as derived from the wrong synthesis", InvalidInputError, "may have derived from")
 def test_distribution_followed_by_one_cx_is_accepted():
     suffix = QuantumCircuit(3)
     suffix.cx(0, 1)

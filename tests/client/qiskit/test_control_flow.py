@@ -18,6 +18,7 @@ from qlease.model.circuit import Gate, view_int32
 from qlease.model.errors import InvalidInputError
 from qlease.model.results import SamplingJob
 from qlease.sampler.sampling import sample_counts
+from tests.expected_failures import expect_error
 
 
 def list_outcomes(source):
@@ -310,7 +311,7 @@ def test_transpile_refuses_a_jump_that_it_could_reorder(options):
             transpile(circuit, QleaseBackend(), **options)
 
 
-@pytest.mark.xfail(raises=TranspilerError, strict=True, reason="the init stage uses the target, which has no jumps")
+@expect_error("the init stage uses the target, which has no jumps", TranspilerError, "Unable to translate.*break_loop")
 def test_default_transpile_keeps_a_jump_on_three_qubits():
     circuit = QuantumCircuit(3, 3)
     with circuit.for_loop(range(2)):

@@ -37,6 +37,7 @@ from qlease.client.qiskit.source import export_circuit, export_parameterized
 from qlease.client.submissions import build_submission
 from qlease.compiler.source import parse_source
 from qlease.model.errors import InvalidInputError
+from tests.expected_failures import expect_error, expect_failure
 
 WEAK_RXX = RXXGate(5e-5).to_matrix()
 ROTATIONS = [RYGate(angle).to_matrix() for angle in (1e-7, 1e-9, np.pi / 2, 1e-7)]
@@ -188,13 +189,13 @@ def test_inexact_controlled_gate_with_assigned_parameter():
         assert_equal_up_to_phase(Operator(export_and_load(circuit)).data, add_control(RXXGate(0.30005).to_matrix()))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Qiskit discards the matrix before the export")
+@expect_failure("Qiskit discards the matrix before the export", "actual * phase - expected")
 def test_inverse_of_a_multiplexer():
     exported = export_and_load(build_circuit(UCGate(ROTATIONS).inverse()))
     assert_equal_up_to_phase(Operator(exported).data, scipy.linalg.block_diag(*ROTATIONS).conj().T)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="transpile expands the matrix before the export")
+@expect_failure("transpile expands the matrix before the export", "actual * phase - expected")
 def test_transpiled_controlled_circuit():
     amplitudes = build_gaussian(3, 100)
     circuit = QuantumCircuit(4)
@@ -327,7 +328,7 @@ def test_gate_beside_its_wrong_expansion_is_refused(name, optimization_level):
         export_and_load(build_round_trip(gate, INVERSE_EXPANSIONS[name](gate)), optimization_level)
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="standard gates do not show where they came from")
+@expect_error("standard gates do not show where they came from", InvalidInputError, "may have derived from")
 def test_gate_beside_the_expansion_of_another_state_is_accepted():
     other = build_circuit(StatePreparation(random_statevector(8, seed=1)).inverse()).decompose(reps=9)
     actual = Statevector(export_and_load(build_round_trip(StatePreparation(WRONG_SIGN_STATE), other)))
@@ -380,7 +381,7 @@ def test_gate_beside_the_decomposed_matrix_of_its_wrong_expansion_is_refused():
         export_and_load(build_round_trip(gate, inverse))
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="a matrix does not show where it came from")
+@expect_error("a matrix does not show where it came from", InvalidInputError, "may have derived from")
 def test_gate_beside_an_unrelated_unitary_is_accepted():
     unitary = UnitaryGate(np.fft.fft(np.eye(8), norm="ortho"))
     assert export_and_load(build_round_trip(StatePreparation(WRONG_SIGN_STATE), unitary)).num_qubits == 3
@@ -413,13 +414,13 @@ def test_transpiled_decomposition_of_an_inverse_state_preparation(depth):
     assert Statevector(amplitudes).evolve(exported).probabilities()[0] == pytest.approx(1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="transpile removes nearly identical gates")
+@expect_failure("transpile removes nearly identical gates", "approx(5e-7")
 def test_transpile_keeps_a_very_small_angle():
     (circuit := QuantumCircuit(2)).rxx(1e-6, 0, 1)
     assert abs(Operator(export_and_load(circuit, 2)).data[3, 0]) == pytest.approx(5e-7, rel=1e-3)
 
 
-ANCILLA_FAILURE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="transpile takes idle qubits to be 0")
+ANCILLA_FAILURE = expect_failure("transpile takes idle qubits to be 0", "probabilities()[-1]")
 
 
 @pytest.mark.parametrize("is_initially_zero", [False, pytest.param(True, marks=ANCILLA_FAILURE)])

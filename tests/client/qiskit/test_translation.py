@@ -13,6 +13,7 @@ from qlease import QleaseBackend
 from qlease.client.qiskit import backend as qiskit_backend
 from qlease.client.qiskit.source import export_circuit
 from qlease.model.errors import InvalidInputError
+from tests.expected_failures import expect_error
 
 TROTTER_STEP = PauliEvolutionGate(SparsePauliOp(["ZZ", "XI", "IX", "II"], [1, 0.5, 0.3, 0.2]), 0.7)
 MODIFIERS = {
@@ -92,13 +93,13 @@ def test_annotated_root_with_an_unbound_parameter_is_expanded_by_the_export():
     assert Operator(qasm3.loads(export_circuit(transpiled.assign_parameters([0.6])))).equiv(RXXGate(0.3))
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="transpile keeps an annotated gate that has a matrix")
+@expect_error("transpile keeps an annotated gate that has a matrix", InvalidInputError, "one Trotter step")
 def test_annotated_evolution_beside_a_matrix_is_accepted():
     gate = build_circuit(TROTTER_STEP, UnitaryGate(RXXGate(0.3))).to_gate().control(1, annotated=True)
     assert "cx" in export_circuit(transpile_for_backend(build_circuit(gate)))
 
 
-@pytest.mark.xfail(strict=True, raises=qasm3.QASM3ExporterError, reason="transpile keeps an annotated matrix")
+@expect_error("transpile keeps an annotated matrix", qasm3.QASM3ExporterError, "non-unitary subroutine calls")
 def test_annotated_matrix_is_serializable():
     circuit = build_circuit(UnitaryGate(RXXGate(0.3)).control(1, annotated=True))
     assert Operator(qasm3.loads(qasm3.dumps(transpile_for_backend(circuit)))).equiv(Operator(circuit))
