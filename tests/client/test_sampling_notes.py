@@ -15,7 +15,7 @@ from qlease.sampler.planning.plan import APPROXIMATION_NOTE
 from tests.client.stub_gateway import build_status
 from tests.client.test_failover import connect
 from tests.client.test_interruptions import build_circuit
-from tests.sampler.test_equivalence import RELAXING_SPEC, build_wide_source
+from tests.sampler.circuits import RELAXING_SPEC, build_wide_source
 
 NOTE = "approximate counts: test"
 
@@ -47,7 +47,7 @@ def test_batch_prints_the_note_of_any_program(capsys):
 
 
 def test_exported_and_plotted_counts_have_the_note(tmp_path):
-    record = simulate_program(build_wide_source(), RELAXING_SPEC, shots=10, processor_count=1)
+    record = simulate_program(build_wide_source(), RELAXING_SPEC, shots=10, processor_count=1, relaxation="twirled")
     record.export_tables(tmp_path, "csv")
     assert set(pd.read_csv(tmp_path / "counts.csv")["sampling_note"]) == {APPROXIMATION_NOTE}
     assert "Approximate" in plot_counts(record).axes[0].get_title("right")
@@ -63,6 +63,7 @@ def test_sweep_has_the_note_of_each_point(capsys):
         functions={"key_count": len},
         shots=10,
         processor_count=1,
+        relaxation="twirled",
     )
     assert [*result.summary["sampling_note"], *result.trials["sampling_note"]] == 3 * [APPROXIMATION_NOTE]
     assert "Approximate" in result.plot_metric("key_count").axes[0].get_title("right")

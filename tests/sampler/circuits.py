@@ -1,6 +1,7 @@
 """Builders of circuits and jobs, and the Qiskit Aer oracle."""
 
 import math
+from random import Random
 from typing import NamedTuple
 
 import numpy as np
@@ -11,10 +12,13 @@ from qiskit_aer.noise import pauli_error
 
 from qlease.model.circuit import PARAMETER_COUNTS, Circuit, Condition, Gate, tabulate_noise, view_int32
 from qlease.model.results import SamplingJob
+from qlease.model.testbed import TestbedSpec
 from qlease.sampler.planning.plan import plan_sampling
+from tests.compiler.reference import QASM3
 
 BRANCHING_METHODS = ("state vector", "sparse state vector", "matrix-product state", "linear matrix-product state")
 METHODS = ("stabilizer", *BRANCHING_METHODS)
+RELAXING_SPEC = TestbedSpec(processor_count=2, links=((0, 1),), t1_ms=100)
 
 
 class Operation(NamedTuple):
@@ -24,6 +28,13 @@ class Operation(NamedTuple):
     clbit: int = -1
     angles: tuple[float, ...] = ()
     condition: Condition | None = None
+
+
+def build_wide_source(ending=""):
+    """Return a Clifford circuit that is too entangled for any method with exact relaxation."""
+    generator = Random(1)
+    layer = "h q;" + "".join("cz q[{}], q[{}];".format(*generator.sample(range(60), 2)) for _ in range(120))
+    return f"{QASM3}qubit[60] q; bit[60] c; {layer * 4} c = measure q; {ending}"
 
 
 def measure_qubits(count):

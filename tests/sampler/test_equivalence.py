@@ -1,7 +1,6 @@
 """Equivalent circuits give equal counts on noisy testbeds. Programs run through the compiler, devices and sampler."""
 
 import math
-import random
 
 import numpy as np
 import pytest
@@ -14,10 +13,9 @@ from qlease.analysis.virtual import VirtualCluster
 from qlease.model.testbed import ProcessorOverride, TestbedSpec
 from qlease.sampler.planning.plan import APPROXIMATION_NOTE
 from tests.compiler.reference import QASM3
-from tests.sampler.circuits import assert_probabilities, assert_same_distribution
+from tests.sampler.circuits import RELAXING_SPEC, assert_probabilities, assert_same_distribution, build_wide_source
 
-SPEC = TestbedSpec(processor_count=2, links=((0, 1),))
-RELAXING_SPEC = replace(SPEC, t1_ms=100)
+SPEC = replace(RELAXING_SPEC, t1_ms=None)
 NOISY_SPEC = replace(RELAXING_SPEC, t2_ms=120, one_qubit_gate_error=0.02, two_qubit_gate_error=0.02, readout_error=0.05)
 
 LONG_LOOP = "qubit u; bit done; for int i in [1:12] if (!done) {{ h u; done = measure u; z u; }}"
@@ -142,16 +140,9 @@ def test_relaxation_between_gates_is_exact_alone_and_in_a_batch(gates):
     assert alone.sampling_note is None
 
 
-def build_wide_source(ending=""):
-    """Return a Clifford circuit that is too entangled for any method with exact relaxation."""
-    generator = random.Random(1)
-    layer = "h q;" + "".join("cz q[{}], q[{}];".format(*generator.sample(range(60), 2)) for _ in range(120))
-    return f"{QASM3}qubit[60] q; bit[60] c; {layer * 4} c = measure q; {ending}"
-
-
 def test_relaxation_is_exact_in_a_wide_clifford_circuit():
     source = build_wide_source("qubit r; bit d; x r; delay[200ms] r; z r; d = measure r;")
-    counts = run_source(RELAXING_SPEC, source, 1000, processor_count=1).counts
+    counts = run_source(RELAXING_SPEC, source, 1000, processor_count=1, relaxation="twirled").counts
     assert sum(count for key, count in counts.items() if key[0] == "1") / 1000 == pytest.approx(math.exp(-2), abs=0.05)
 
 
@@ -159,22 +150,15 @@ def test_relaxation_is_exact_in_a_wide_clifford_circuit():
 def test_an_independent_qubit_relaxes_exactly_beside_a_twirled_component(partition):
     fan_out = "for int i in [30:59] cx q[0], q[i]; c = measure q;"
     source = build_wide_source(fan_out + "qubit r; bit d; x r; delay[200ms] r; t r; d = measure r;")
-    result = run_source(replace(RELAXING_SPEC, data_qubits=100), source, 1000, partition=partition, optimize=True)
+    result = run_source(
+        replace(RELAXING_SPEC, data_qubits=100), source, 1000, partition=partition, optimize=True, relaxation="twirled"
+    )
     assert (result.source_operation_count is not None) == any(partition)
     assert result.sampling_note == APPROXIMATION_NOTE
     assert compute_one_probability(result.counts, 61) == pytest.approx(math.exp(-2), abs=0.05)
 
 
-@pytest.mark.parametrize(
-    "t2_ms",
-    [
-        60,
-        100,
-        pytest.param(
-            200, marks=pytest.mark.xfail(reason="damping is no Clifford channel", raises=AssertionError, strict=True)
-        ),
-    ],
-)
+@pytest.mark.parametrize("t2_ms", [60, 100])
 def test_relaxation_is_exact_within_a_wide_clifford_component(t2_ms):
     source = build_wide_source("qubit r; bit d; x r; cz q[0], r; delay[200ms] r; cz r, q[1]; d = measure r;")
     result = run_source(replace(RELAXING_SPEC, t2_ms=t2_ms), source, 1000, processor_count=1)
@@ -191,7 +175,10 @@ def test_large_repetition_code_relaxes_exactly_with_t1_alone():
 
 def test_twirled_counts_say_that_they_are_approximate():
     source = build_wide_source()
-    assert run_source(RELAXING_SPEC, source, 1000, processor_count=1).sampling_note == APPROXIMATION_NOTE
+    assert (
+        run_source(RELAXING_SPEC, source, 1000, processor_count=1, relaxation="twirled").sampling_note
+        == APPROXIMATION_NOTE
+    )
     assert run_source(replace(SPEC, t2_ms=100), source, 1000, processor_count=1).sampling_note is None
 
 
@@ -299,7 +286,7 @@ def test_a_program_that_starts_by_storing_a_bit_does_not_start_early():
 
 def test_an_excitation_relaxes_exactly_beside_twirled_relaxation():
     source = build_wide_source(f"qubit r; bit d;{format_bit_flip(0.5, 'r')}delay[100ms] r; z r; d = measure r;")
-    result = run_source(RELAXING_SPEC, source, 2000, processor_count=1)
+    result = run_source(RELAXING_SPEC, source, 2000, processor_count=1, relaxation="twirled")
     assert result.sampling_note == APPROXIMATION_NOTE
     assert compute_one_probability(result.counts, 61) == pytest.approx(0.5 / math.e, abs=0.04)
 

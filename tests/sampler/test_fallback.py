@@ -106,12 +106,22 @@ def test_counts_are_absent_after_the_limit_on_cpu_time(monkeypatch):
 
 @pytest.mark.parametrize("is_exact", [False, True])
 def test_relaxation_that_is_twirled_only_in_the_sampler_is_noted(monkeypatch, is_exact):
-    """An earlier release planned the job, or its exact relaxation does not fit after all."""
+    """Twirling is allowed, and release 0.5.0 planned the job, or its exact relaxation does not fit after all."""
     monkeypatch.setattr(meter, "MAX_STATE_BYTES", 1)
     job = build_scheduled_job([(Gate.H, 0), (Gate.H, 0), *measure_qubits(1)], [[0, 5, 5]], TestbedSpec(t1_ms=10), 100)
     outputs = decode_outputs(replace(job, is_relaxation_exact=is_exact, methods=("sparse state vector",), note="first"))
     assert sum(outputs.counts.values()) == 100
     assert outputs.reduction == (100, f"first; {APPROXIMATION_NOTE}")
+
+
+def test_exact_relaxation_that_does_not_fit_after_all_gives_no_counts(monkeypatch):
+    monkeypatch.setattr(meter, "MAX_STATE_BYTES", 1)
+    job = build_scheduled_job([(Gate.H, 0), (Gate.H, 0), *measure_qubits(1)], [[0, 5, 5]], TestbedSpec(t1_ms=10), 100)
+    job = replace(job, is_relaxation_exact=True, is_twirling_allowed=False, methods=("sparse state vector",))
+    outputs = decode_outputs(job)
+    shots, note = outputs.reduction
+    assert outputs.counts is None and shots == 0
+    assert 'relaxation="twirled"' in note
 
 
 def measure_peak_bytes(job):

@@ -15,8 +15,9 @@ from qlease.client.local_cluster import LocalCluster
 from qlease.client.records.record import BatchRecord, Engine, ProgramRecord, Provenance, load_record
 from qlease.client.records.record_layout import is_member_directory
 from qlease.client.stim_outputs import decode_detection_events
+from qlease.client.submissions import build_submission
 from qlease.model.errors import InvalidInputError
-from qlease.model.program import PARITIES_OUTPUT, Submission
+from qlease.model.program import PARITIES_OUTPUT, Relaxation, Submission
 from qlease.model.schema import convert_document
 from qlease.model.settings import Settings
 
@@ -24,15 +25,20 @@ Record = ProgramRecord | BatchRecord
 
 
 def rerun_record(
-    record: Record | str | os.PathLike[str], *, engine: Engine | None = None, client: Client | None = None
+    record: Record | str | os.PathLike[str],
+    *,
+    engine: Engine | None = None,
+    client: Client | None = None,
+    relaxation: Relaxation | None = None,
 ) -> Record:
     """Run a record's submission again with its testbed, settings and seed, and return the new record.
 
     It runs on `client`, and otherwise on `engine`, by default the record's. Within one version of qlease the
     simulator repeats a run exactly. A cluster's timing varies, and with it the pair noise.
+    `relaxation` replaces that field of the submission.
     """
     record = record if isinstance(record, Record) else load_rerun_record(record)
-    plan = plan_rerun(record, "cluster" if client else engine)
+    plan = plan_rerun(record, "cluster" if client else engine, relaxation)
     with open_runner(record, engine, client) as runner:
         submit = runner.submit_batch if plan.is_batch else runner.submit
         return plan.fetch_record(submit(plan.submission))
@@ -51,12 +57,14 @@ class RerunPlan(NamedTuple):
         return handle.fetch_record()
 
 
-def plan_rerun(record: Record, engine: Engine | None) -> RerunPlan:
+def plan_rerun(record: Record, engine: Engine | None, relaxation: Relaxation | None = None) -> RerunPlan:
     """A batch's programs share links, so the simulator repeats one of them exactly only beside the others."""
     batch_submission = get_provenance(record).batch_submission
     if isinstance(record, ProgramRecord) and record.status.points and batch_submission and engine != "cluster":
-        return RerunPlan(batch_submission, True, record.status.points.first)
-    return RerunPlan(get_submission(record), isinstance(record, BatchRecord))
+        plan = RerunPlan(batch_submission, True, record.status.points.first)
+    else:
+        plan = RerunPlan(get_submission(record), isinstance(record, BatchRecord))
+    return plan._replace(submission=build_submission(plan.submission, relaxation=relaxation)) if relaxation else plan
 
 
 def load_rerun_record(directory: str | os.PathLike[str]) -> Record:

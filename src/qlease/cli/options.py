@@ -5,6 +5,8 @@ from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
+from qlease.model.program import Relaxation
+
 if TYPE_CHECKING:
     from qlease.client.client import Client
 
@@ -34,6 +36,10 @@ ExecutionsOption = Annotated[
     int, typer.Option("--executions", min=1, metavar="N", help="Times that the circuit runs on the testbed.")
 ]
 IdealOption = Annotated[bool, typer.Option("--ideal", help="Sample without pair noise.")]
+RelaxationOption = Annotated[
+    Relaxation,
+    typer.Option("--relaxation", help="twirled allows approximate counts if exact T1 decay is too costly to sample."),
+]
 OptimizeOption = Annotated[
     bool | None,
     typer.Option(

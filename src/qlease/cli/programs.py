@@ -8,6 +8,7 @@ from typing import Annotated
 import typer
 
 from qlease.cli import options, output
+from qlease.model.program import Relaxation
 
 
 def register_commands(app: typer.Typer) -> None:
@@ -32,6 +33,7 @@ def run_program(
     shots: options.ShotsOption = None,
     executions: options.ExecutionsOption = 1,
     ideal: options.IdealOption = False,
+    relaxation: options.RelaxationOption = "exact",
     optimize: options.OptimizeOption = None,
     seed: options.SeedOption = None,
     deadline: options.DeadlineOption = None,
@@ -59,6 +61,7 @@ def run_program(
         shots=shots,
         executions=executions,
         ideal=ideal,
+        relaxation=relaxation,
         optimize=optimize,
         seed=seed,
         deadline_s=deadline,
@@ -79,6 +82,7 @@ def rerun_program(
     directory: Annotated[Path, typer.Argument(metavar="DIR", help="The --output-directory of an earlier run.")],
     url: Annotated[str | None, typer.Option("--url", metavar="URL", help="Run on this cluster instead.")] = None,
     engine: options.EngineOption = None,
+    relaxation: Annotated[Relaxation | None, typer.Option(help="Replace the record's value of this field.")] = None,
     output_directory: options.OutputDirectoryOption = None,
     as_json: options.JsonOption = False,
 ) -> None:
@@ -92,7 +96,7 @@ def rerun_program(
     if url and engine == "simulator":
         raise typer.BadParameter("--url and --engine simulator exclude each other")
     saved = rerun.load_rerun_record(directory)
-    plan = rerun.plan_rerun(saved, "cluster" if url else engine)
+    plan = rerun.plan_rerun(saved, "cluster" if url else engine, relaxation)
     if output_directory is not None:
         # Only the simulator repeats a program with its ID and points, so that it can replace itself in its batch.
         if plan.point is None:
@@ -122,6 +126,7 @@ def submit_program(
     shots: options.ShotsOption = None,
     executions: options.ExecutionsOption = 1,
     ideal: options.IdealOption = False,
+    relaxation: options.RelaxationOption = "exact",
     optimize: options.OptimizeOption = None,
     seed: options.SeedOption = None,
     deadline: options.DeadlineOption = None,
@@ -145,6 +150,7 @@ def submit_program(
         shots=shots,
         executions=executions,
         ideal=ideal,
+        relaxation=relaxation,
         optimize=optimize,
         seed=seed,
         deadline_s=deadline,
@@ -169,6 +175,7 @@ def estimate_program(
     shots: options.ShotsOption = None,
     executions: options.ExecutionsOption = 1,
     ideal: options.IdealOption = False,
+    relaxation: options.RelaxationOption = "exact",
     optimize: options.OptimizeOption = None,
     as_json: options.JsonOption = False,
 ) -> None:
@@ -183,6 +190,7 @@ def estimate_program(
         shots=shots,
         executions=executions,
         ideal=ideal,
+        relaxation=relaxation,
         optimize=optimize,
     )
     with interrupt_on_termination(), open_cluster(url, testbed, submission) as client:

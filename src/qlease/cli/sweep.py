@@ -13,6 +13,7 @@ import typer
 
 from qlease.cli import options, output
 from qlease.model.errors import InvalidInputError
+from qlease.model.program import Relaxation
 
 if TYPE_CHECKING:
     from qlease.analysis.sweep_result import SweepResult
@@ -43,6 +44,7 @@ def sweep_parameters(
     ] = None,
     shots: options.ShotsOption = None,
     ideal: options.IdealOption = False,
+    relaxation: Annotated[Relaxation | None, typer.Option(help="twirled allows approximate counts [exact].")] = None,
     seeds: Annotated[int, typer.Option(min=1, max=100_000, metavar="N", help="Trials per point.")] = 5,
     seed: Annotated[int, typer.Option(min=0, max=2**62, metavar="N", help="Seed of each point's first trial.")] = 1,
     engine: Annotated[
@@ -90,6 +92,7 @@ def sweep_parameters(
         "optimize": optimize,
         "shots": shots,
         "ideal": ideal or None,
+        "relaxation": relaxation,
         "executions": executions,
     }
     result = run_sweep(

@@ -11,7 +11,7 @@ import msgspec
 from qlease.client.bindings import load_bindings
 from qlease.client.sources import CircuitInput, convert_number, load_partition, load_source
 from qlease.model.errors import InvalidInputError
-from qlease.model.program import Submission
+from qlease.model.program import Relaxation, Submission
 from qlease.model.schema import check_keys
 
 Bindings: TypeAlias = Mapping[Any, Iterable[float]] | Iterable[Iterable[float]] | str | os.PathLike[str]
@@ -26,6 +26,7 @@ class SubmissionOptions(TypedDict, total=False):
     executions: int
     shots: int | None
     ideal: bool
+    relaxation: Relaxation
     optimize: bool | None
     deadline_s: float | None
     seed: int | None

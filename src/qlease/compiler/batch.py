@@ -14,7 +14,7 @@ from qlease.model.batch import MAX_PROGRAMS
 from qlease.model.circuit import Points
 from qlease.model.errors import LimitExceededError, ProgramRefusedError
 from qlease.model.program import MAX_TOTAL_OPERATIONS, CompiledProgram
-from qlease.sampler.planning.plan import EXPLICIT_BUDGET_S, MAX_COUNTS_BYTES, compute_counts_bytes
+from qlease.sampler.planning.plan import EXPLICIT_BUDGET_S, MAX_COUNTS_BYTES, TWIRLING_ADVICE, compute_counts_bytes
 
 # Each program mostly waits for corrections, so this many also pay on a testbed with few links; see journal/batches.md.
 _PROGRAM_COUNT = 96
@@ -54,9 +54,12 @@ def _choose_program_size(program: CompiledProgram, point_count: int, max_program
     limit, max_size = min(max_sizes.items(), key=lambda item: item[1])
     if max(max_size, 1) < min_size:
         error_type = ProgramRefusedError if "sampling" in limit or "counts" in limit else LimitExceededError
+        has_relaxation = any(spec.noise.relaxation_rate for spec in program.processor_specs)
+        can_twirl = "sampling" in limit and has_relaxation and not program.is_twirling_allowed
         raise error_type(
             f"{point_count:,} points exceed the limit of {limit} in each of {max_program_count} programs; "
             f"submit at most {max(max_size, 1) * max_program_count:,} points at a time"
+            + (f"; {TWIRLING_ADVICE}" if can_twirl else "")
         )
     program_count = min(_PROGRAM_COUNT, max(1, _MAX_CONDITION_TERMS // max(1, program.circuit.count_condition_terms())))
     size = max(min_size, min(max_size, max(math.ceil(point_count / program_count), _MIN_POINTS_PER_PROGRAM)))

@@ -76,7 +76,16 @@ def _compile_point(submission: Submission, testbed: Testbed, corrections: Correc
     )
     graph, demand = build(circuit, partition.parts)
     written = CompiledProgram(
-        circuit, partition.parts, graph, demand, executions, 0, submission.ideal, submission.seed, name=submission.name
+        circuit,
+        partition.parts,
+        graph,
+        demand,
+        executions,
+        0,
+        submission.ideal,
+        submission.seed,
+        name=submission.name,
+        is_twirling_allowed=submission.relaxation == "twirled",
     )
     rewriting = rewrite_submission(circuit, partition, submission, testbed)
     if not rewriting:

@@ -12,6 +12,9 @@ from qlease.model.testbed import ProcessorSpec
 ProgramState = Literal["queued", "running", "completed", "failed", "cancelled"]
 FINAL_STATES = frozenset({"completed", "failed", "cancelled"})
 
+# "twirled" allows the Pauli approximation of relaxation where the exact channel exceeds the sampling budget.
+Relaxation = Literal["exact", "twirled"]
+
 # With this header, a submission declares that no earlier request with its idempotency key can have been accepted.
 FIRST_ATTEMPT_HEADER = "Qlease-First-Attempt"
 
@@ -44,6 +47,7 @@ class Submission(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     name: str | None = None
     optimize: bool | None = None
     bindings: dict[str, tuple[float, ...]] | None = None
+    relaxation: Relaxation = "exact"
 
     @property
     def is_optimized(self) -> bool:
@@ -138,6 +142,8 @@ class CompiledProgram(msgspec.Struct, frozen=True):
     # `SamplingPlan.is_relaxation_exact` and `.twirled_qubits`.
     is_relaxation_exact: bool = False
     twirled_qubits: tuple[int, ...] = ()
+    # Whether the submission's `relaxation` is "twirled". The default is that of programs stored up to release 0.6.0.
+    is_twirling_allowed: bool = True
 
 
 class Placement(msgspec.Struct, frozen=True):

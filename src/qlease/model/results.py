@@ -128,3 +128,5 @@ class SamplingJob(msgspec.Struct, frozen=True):
     # In the job of a later point of a program: the two columns for the execution before the job's first.
     previous_times_ns: bytes = b""
     previous_leads_ns: bytes = b""
+    # `CompiledProgram.is_twirling_allowed`.
+    is_twirling_allowed: bool = True

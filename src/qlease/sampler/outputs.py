@@ -16,6 +16,7 @@ from qlease.sampler.planning.plan import (
     APPROXIMATION_NOTE,
     MAX_COUNTS_BYTES,
     MAX_EXPORTED_SIZE,
+    TWIRLING_ADVICE,
     compute_counts_bytes,
     compute_parity_bytes,
     join_notes,
@@ -46,14 +47,13 @@ def sample_outputs(job: SamplingJob) -> bytes:
     try:
         return _sample_job(job)
     except LimitExceededError as error:
-        reason = error.message
-        if not (job.is_relaxation_exact and NoiseModel(twirled := _twirl_relaxation(job)).is_twirled):
-            return encode_outputs(None, reduction=(0, f"too large to sample: {reason}"))
-    return sample_outputs(twirled)
-
-
-def _twirl_relaxation(job: SamplingJob) -> SamplingJob:
-    return msgspec.structs.replace(job, is_relaxation_exact=False, methods=())
+        note = f"too large to sample: {error.message}"
+    twirled_job = msgspec.structs.replace(job, is_relaxation_exact=False, methods=())
+    if job.is_relaxation_exact and NoiseModel(twirled_job).is_twirled:
+        if job.is_twirling_allowed:
+            return sample_outputs(twirled_job)
+        note = join_notes(note, TWIRLING_ADVICE)
+    return encode_outputs(None, reduction=(0, note))
 
 
 def _sample_job(job: SamplingJob) -> bytes:

@@ -32,7 +32,16 @@ from qlease.model.program import FINAL_STATES, ProgramStatus, Submission
 from qlease.model.schema import check_keys
 from qlease.model.testbed import TestbedSpec
 
-_SUBMISSION_OPTIONS = ("partition", "processor_count", "pinned", "executions", "ideal", "optimize", "deadline_s")
+_SUBMISSION_OPTIONS = (
+    "partition",
+    "processor_count",
+    "pinned",
+    "executions",
+    "ideal",
+    "relaxation",
+    "optimize",
+    "deadline_s",
+)
 RUN_OPTIONS = (*_SUBMISSION_OPTIONS, "admission_timeout_s")
 _MAX_NAME_LENGTH = 100
 _TIMING_ONLY_NOTE = "timing only"
@@ -112,6 +121,7 @@ class QleaseBackend(BackendV2):  # type: ignore[misc]
             pinned=False,
             executions=1,
             ideal=False,
+            relaxation="exact",
             optimize=None,
             deadline_s=None,
             admission_timeout_s=600.0,

@@ -188,6 +188,7 @@ def build_sampling_job(program_id: str, program: CompiledProgram, summaries: Ite
         processors=summary.processors[order].tobytes() if program.processor_specs else b"",
         is_relaxation_exact=program.is_relaxation_exact,
         twirled_qubits=program.twirled_qubits,
+        is_twirling_allowed=program.is_twirling_allowed,
         note=program.sampling_note,
         start_times_ns=np.concatenate(starts).tobytes(),
         end_leads_ns=end_leads_ns.tobytes(),

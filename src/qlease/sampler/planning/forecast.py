@@ -54,6 +54,8 @@ def forecast_job(program: CompiledProgram, testbed: Testbed) -> SamplingJob:
         executed_times_ns=_compute_end_times_ns(program.graph, durations_ns, is_repeated).tobytes(),
         processors=processors[operation_parts].tobytes(),
         processor_specs=specs,
+        is_relaxation_exact=not program.is_twirling_allowed,
+        is_twirling_allowed=program.is_twirling_allowed,
     )
 
 

@@ -32,6 +32,7 @@ APPROXIMATION_NOTE = (
     "approximate counts: relaxation (T1) between gates is replaced by its Pauli twirl, which decays to a mixed state "
     "instead of 0, because the exact channel is too costly for this circuit and number of shots"
 )
+TWIRLING_ADVICE = '`relaxation="twirled"` allows an approximation of relaxation (T1) that may need less'
 
 # With `shots` omitted, the budget is the time for this many shots, within the range below.
 _USEFUL_SHOTS = 256
@@ -39,8 +40,8 @@ _MIN_DEFAULT_BUDGET_S = 5.0
 _MAX_DEFAULT_BUDGET_S = 30.0
 # A single shot shows no distribution, so it gets only the least budget.
 _MIN_LONG_BUDGET_SHOTS = 2
-# Exact relaxation is not planned for a component, which takes trial runs, unless the budget has this much for each
-# operation of a shot, counting at most `DEFAULT_SHOTS`.
+# If twirling is allowed, exact relaxation is not planned for a component, which takes trial runs, unless the budget has
+# this much for each operation of a shot, counting at most `DEFAULT_SHOTS`.
 _MIN_EXACT_OPERATION_S = 1e-7
 
 
@@ -158,7 +159,8 @@ class CostEstimator:
             kind = "this circuit"
         else:
             component = self._noisy_circuit.components[index]
-            gates = "Clifford gates" if component.is_clifford else "non-Clifford gates"
+            gates = "Clifford gates" if component.operations.is_clifford.all() else "non-Clifford gates"
+            gates += " and exact relaxation" if component.is_damping.any() else ""
             kind = f"{component.operations.qubit_count:,} connected qubits with {gates}"
             if math.isinf(costs_s[index]):
                 return f"for {kind}, {self._explain_memory_excess(index, shots)}"
@@ -189,7 +191,9 @@ class CostEstimator:
 def plan_sampling(forecast: SamplingJob, executions: int, shots: int | None) -> SamplingPlan:
     """Return the plan for `shots`, or for as many as the default budget allows if it is None.
 
-    `forecast` comes from `forecast_job`. Raise `ProgramRefusedError` if explicit `shots` do not fit.
+    `forecast` comes from `forecast_job`. Unless its `is_relaxation_exact`, the shots are chosen for twirled relaxation,
+    and the components that fit the budget are then made exact.
+    Raise `ProgramRefusedError` if explicit `shots` do not fit.
     """
     circuit = forecast.circuit
     if shots == 0:
@@ -198,14 +202,8 @@ def plan_sampling(forecast: SamplingJob, executions: int, shots: int | None) -> 
         return SamplingPlan(0, 0.0, "timing only: the circuit has no classical bits")
     requested_shots, noisy_circuit = shots or DEFAULT_SHOTS, NoisyCircuit(forecast)
     estimator = CostEstimator(circuit, noisy_circuit, requested_shots, executions)
-    budget_s = EXPLICIT_BUDGET_S
-    if shots is None:
-        # The margin includes further shots that share the simulations of these.
-        budget_s = min(
-            max(1.1 * estimator.estimate_cost_s(_USEFUL_SHOTS), _MIN_DEFAULT_BUDGET_S), _MAX_DEFAULT_BUDGET_S
-        )
-        if estimator.estimate_cost_s(_MIN_LONG_BUDGET_SHOTS) > budget_s:
-            budget_s = _MIN_DEFAULT_BUDGET_S
+    has_damping = any(component.is_damping.any() for component in noisy_circuit.components)
+    budget_s = _choose_default_budget_s(estimator, has_damping) if shots is None else EXPLICIT_BUDGET_S
     max_shots = estimator.find_max_shots(requested_shots, budget_s)
     note = None
     if max_shots < requested_shots:
@@ -217,6 +215,8 @@ def plan_sampling(forecast: SamplingJob, executions: int, shots: int | None) -> 
                 len(part.error_rows) and not part.is_clifford for part in noisy_circuit.components
             ):
                 advice += "; `ideal` sampling may need less"
+            if has_damping:
+                advice += f"; {TWIRLING_ADVICE}"
         if shots is not None:
             alternative = f"request at most {max_shots:,} shots" if max_shots else "omit `shots` to run without counts"
             raise ProgramRefusedError(f"too large to sample: {reason}; {alternative}{advice}")
@@ -241,6 +241,14 @@ def plan_sampling(forecast: SamplingJob, executions: int, shots: int | None) -> 
 def join_notes(*notes: str | None) -> str:
     """Return one `sampling_note` with each of `notes` that is not None."""
     return "; ".join(filter(None, notes))
+
+
+def _choose_default_budget_s(estimator: CostEstimator, has_damping: bool) -> float:
+    """Return the budget for omitted `shots`. Exact relaxation between gates gets the maximum."""
+    # The margin includes further shots that share the simulations of these.
+    useful_s = math.inf if has_damping else 1.1 * estimator.estimate_cost_s(_USEFUL_SHOTS)
+    budget_s = min(max(useful_s, _MIN_DEFAULT_BUDGET_S), _MAX_DEFAULT_BUDGET_S)
+    return budget_s if estimator.estimate_cost_s(_MIN_LONG_BUDGET_SHOTS) <= budget_s else _MIN_DEFAULT_BUDGET_S
 
 
 def _plan_exact_relaxation(
