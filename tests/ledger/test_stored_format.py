@@ -154,7 +154,7 @@ def test_later_version_is_refused(directory, layout):
     with contextlib.closing(load_replica(directory / "ledger-0-c0", partial(LedgerState, layout, 0))) as replica:
         state = replica.state_machine
     state.record.format_version += 1
-    with pytest.raises(QleaseError, match="format version 6"):
+    with pytest.raises(QleaseError, match="format version 7"):
         state.restore_snapshot(b"".join(state.create_snapshot()))
 
 

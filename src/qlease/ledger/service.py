@@ -68,6 +68,7 @@ Request = (
     | api.HasTombstone
     | api.PlaceProgram
     | api.FailProgram
+    | api.RecordLosses
     | api.SetRetention
     | api.RevokeCredentials
     | api.RefuseProgram
@@ -249,6 +250,8 @@ class LedgerService(ReplicatedService):
                 self._after_barrier(reply, lambda: self._delete_program(request, reply))
             case api.AbandonProgram():
                 self._after_barrier(reply, lambda: self._abandon_program(request, reply))
+            case api.RecordLosses():
+                self._after_barrier(reply, lambda: self._record_losses(request, reply))
             case api.HasTombstone(program_id, user):
                 self._read_in_turn(reply, user, lambda: self.state.archive.is_deleted(program_id))
             case api.GetDemand(program_id):
@@ -357,6 +360,16 @@ class LedgerService(ReplicatedService):
             command = commands.Abandon(program_id, self.state.record.archived_count, request.caller)
             self.commit(encode_command(command), reply)
 
+    def _record_losses(self, request: api.RecordLosses, reply: Reply) -> None:
+        archive = self.state.archive
+        programs = [
+            program
+            for program in request.programs
+            if archive.is_lost(program.program_id)
+            or not (archive.is_deleted(program.program_id) or archive.find_program(program.program_id))
+        ]
+        self.commit(encode_command(api.RecordLosses(programs)), reply)
+
     def _cancel_program(self, request: api.CancelProgram, reply: Reply) -> None:
         self.queries.find_program(request.program_id, request.user)
         self._commit_then_answer(request, reply, lambda: self.queries.get_status(request.program_id, None))
@@ -427,11 +440,11 @@ class LedgerService(ReplicatedService):
         return is_needed
 
     def _build_status(self, omitted_workers: frozenset[int]) -> api.ShardStatus:
-        state = self.state
+        state, now_ns = self.state, self.replica.read_log_time()
         return api.ShardStatus(
             leader=self.environment.name,
             revision=state.record.revision,
-            time_ns=self.replica.read_log_time(),
+            time_ns=now_ns,
             programs=self.queries.list_progress(),
             workers=self._leases.list_statuses(omitted_workers) if self._leases else {},
             silent_workers=self._leases.list_silent_workers() if self._leases else [],
@@ -444,6 +457,7 @@ class LedgerService(ReplicatedService):
             memory=self.queries.measure_memory(),
             retention_version=state.record.retention_version,
             credential_version=max(state.record.min_credential_versions.values(), default=0),
+            recovery_age_ns=now_ns - 1000 * state.record.recovered_us if state.record.is_awaiting_losses else None,
         )
 
 

@@ -194,6 +194,22 @@ class FailProgram(LedgerRequest, frozen=True):
     submitted_us: int | None = None
 
 
+class LostProgram(msgspec.Struct, frozen=True, array_like=True):
+    """What the catalog knows of an unfinished program. `admitted_us` is in its log time."""
+
+    program_id: str
+    user: str
+    admitted_us: int = 0
+    operation_count: int = 0
+    remote_operation_count: int = 0
+
+
+class RecordLosses(LedgerRequest, frozen=True):
+    """-> None. If the shard has a `recovery_age_ns`, store those of `programs` that it lacks as failed."""
+
+    programs: list[LostProgram]
+
+
 class SetRetention(LedgerRequest, frozen=True, tag="SetRetention5"):
     """Delete programs `retention_s` after their submission, once finished; None keeps them -> None.
 
@@ -372,3 +388,5 @@ class ShardStatus(msgspec.Struct, frozen=True):
     retention_version: int = 0
     # The highest `RevokeCredentials.version` that the shard has applied.
     credential_version: int = 0
+    # If the shard was rebuilt from its records and needs a `RecordLosses`, the time since its first entry.
+    recovery_age_ns: int | None = None

@@ -11,7 +11,7 @@ from qlease.model.program import Demand
 from qlease.model.time_units import MICROSECOND, SECOND
 from qlease.protocol.catalog_api import ADMISSION_LAPSE_S, AdmitProgram
 from qlease.protocol.layout import Layout
-from qlease.protocol.ledger_api import PlaceProgram, ProgramDemand, ProgramProgress
+from qlease.protocol.ledger_api import LostProgram, PlaceProgram, ProgramDemand, ProgramProgress
 from qlease.protocol.node import Environment
 from qlease.raft.replica import Replica
 from qlease.runtime.rpc.client import RequestClient
@@ -158,6 +158,20 @@ class ProgramKeeper:
             self._release_programs(released)
         assert shard.status is not None
         self.memory.update_shard(shard.index, shard.status.memory, shard.programs)
+
+    def list_unfinished_programs(self, shard: int, min_age_s: float) -> list[LostProgram]:
+        programs = {
+            program_id: (program.user, self.read_time_s() - program.age_s, program.demand)
+            for program_id, program in self.sampling.list_programs()
+            if self._layout.get_shard(program_id) == shard
+        }
+        for program_id in sorted(self._shard_ids[shard]):
+            if (admitted := self.table.programs[program_id]).admitted_at_s <= self.read_time_s() - min_age_s:
+                programs[program_id] = admitted.user, admitted.admitted_at_s, admitted.demand
+        return [
+            LostProgram(program_id, user, round(1e6 * time_s), demand.operation_count, demand.remote_operation_count)
+            for program_id, (user, time_s, demand) in programs.items()
+        ]
 
     def handle_demand(self, progress: ProgramProgress, demand: ProgramDemand) -> None:
         known = self.table.programs.get(progress.program_id)

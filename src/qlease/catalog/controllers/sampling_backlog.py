@@ -28,6 +28,9 @@ class SamplingBacklog:
             if not self.counts[user]:
                 del self.counts[user]
 
+    def list_programs(self) -> list[tuple[str, ProgramDemand]]:
+        return list(self._programs.items())
+
     def list_demands(self) -> list[Demand]:
         return [program.demand for program in self._programs.values()]
 

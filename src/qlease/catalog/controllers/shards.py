@@ -13,9 +13,11 @@ from qlease.protocol.ledger_api import (
     GetDemand,
     GetShardStatus,
     LedgerRequest,
+    LostProgram,
     PlaceProgram,
     ProgramDemand,
     ProgramProgress,
+    RecordLosses,
     SetRetention,
     ShardStatus,
 )
@@ -39,6 +41,9 @@ class ShardListener(Protocol):
         """Return the replicated record of a program that is still admitted."""
 
     def handle_status(self, shard: "ShardFollower") -> None: ...
+
+    def list_unfinished_programs(self, shard: int, min_age_s: float) -> list[LostProgram]:
+        """Return the programs of `shard` that were admitted `min_age_s` ago or earlier, unless they have finished."""
 
     def handle_demand(self, progress: ProgramProgress, demand: ProgramDemand) -> None:
         """Accept what the shard itself stores for a program, which may be unknown or differ from its admission."""
@@ -82,6 +87,7 @@ class ShardFollower:
         self._history: deque[tuple[int, dict[str, int]]] = deque()
         self._confirmed_ids: set[str] = set()
         self._pending_ids: set[str] = set()
+        self._lost_ids: set[str] = set()
         self._delivered_versions: dict[str, int] = {}
 
     @property
@@ -185,9 +191,14 @@ class ShardFollower:
         self._is_polling = False
         if isinstance(result, QleaseError):
             return
+        if result.recovery_age_ns is not None:
+            self._send_losses(result.recovery_age_ns)
+            return
         previous, self.programs = self.programs, {progress.program_id: progress for progress in result.programs}
         # A short program can start and end between two polls.
         self.departed_ids = (previous.keys() - self.programs.keys()).union(result.finished_ids)
+        self.departed_ids |= self._lost_ids - self.programs.keys()
+        self._lost_ids.clear()
         for program_id, progress in previous.items():
             # A lower version means that the program was deleted and submitted again under the same ID.
             if (
@@ -206,6 +217,18 @@ class ShardFollower:
         self._listener.handle_status(self)
         for program_id in self.programs:
             self.reconcile_program(program_id)
+
+    def _send_losses(self, recovery_age_ns: int) -> None:
+        """The next poll waits for the response. No program is released meanwhile, so a new leader lists the same."""
+
+        def handle_result(result: object) -> None:
+            self._is_polling = False
+            if not isinstance(result, QleaseError):
+                self._lost_ids = {program.program_id for program in programs}
+
+        self._is_polling = True
+        programs = self._listener.list_unfinished_programs(self.index, recovery_age_ns / SECOND)
+        self._call(RecordLosses(programs), None, handle_result)
 
     def _handle_demand(self, request: GetDemand, demand: ProgramDemand) -> None:
         self._confirmed_ids.add(request.program_id)

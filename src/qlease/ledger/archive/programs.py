@@ -1,13 +1,13 @@
 """What a shard keeps in its record store: pages as they fill, and the rest of a program once it has finished."""
 
 from bisect import bisect_right
-from typing import Literal, TypeVar
+from typing import Final, Literal, TypeVar
 
 import msgspec
 
 from qlease.ledger.archive.blob_store import StoredBlob, is_migrated
 from qlease.ledger.archive.pages import Page
-from qlease.ledger.state.records import FORMAT_VERSION, RunRecord
+from qlease.ledger.state.records import FORMAT_VERSION, RowWrite, RunRecord
 from qlease.model.circuit import Circuit
 from qlease.model.errors import NotFoundError
 from qlease.model.program import Counts, ProgramStatus
@@ -15,6 +15,12 @@ from qlease.storage.records.store import RecordStore
 
 PageType = TypeVar("PageType", bound=Page)
 PageKind = Literal["results", "pairs"]
+
+# The values of a `deleted/` row.
+DELETED_TOMBSTONE: Final = b"\x01"
+LOST_TOMBSTONE: Final = b"\x02"
+# That of a lost program, which matches every submission.
+UNKNOWN_DIGEST: Final = b""
 
 
 class StoredCircuit(msgspec.Struct):
@@ -53,17 +59,32 @@ class Archive:
         self._records.put(f"counts/{status.id}", msgspec.msgpack.encode(counts))
         self._records.put(f"program/{status.id}", msgspec.msgpack.encode(program), status.user, submitted_us)
 
+    def put_lost_program(self, program: ArchivedProgram, submitted_us: int) -> None:
+        self._records.delete(f"deleted/{program.status.id}")
+        self.put_program(program, None, submitted_us)
+
+    def put_rows(self, writes: list[RowWrite]) -> None:
+        for write in writes:
+            if write.value is None:
+                self._records.delete(write.key)
+            else:
+                self._records.put(write.key, write.value, write.owner, write.order)
+
     def delete(self, program_id: str) -> None:
         """Delete a program, but not its pages and blobs, which are too many for one step.
 
         A tombstone remains, so that no delayed submission creates the program again.
         """
-        self._records.put(f"deleted/{program_id}", b"\x01")
+        self._records.put(f"deleted/{program_id}", DELETED_TOMBSTONE)
         for kind in ("program", "counts", "circuit"):
             self._records.delete(f"{kind}/{program_id}")
 
     def is_deleted(self, program_id: str) -> bool:
         return self._records.get(f"deleted/{program_id}") is not None
+
+    def is_lost(self, program_id: str) -> bool:
+        """Return whether the program's tombstone is from a forced recovery, which also lost the name of its user."""
+        return self._records.get(f"deleted/{program_id}") == LOST_TOMBSTONE
 
     def find_program(self, program_id: str) -> ArchivedProgram | None:
         data = self._records.get(f"program/{program_id}")

@@ -7,9 +7,10 @@ import msgspec
 
 from qlease.ledger.archive.blob_store import PROGRAM_BLOB, UNSTORED_NUMBER, StoredBlob, is_migrated
 from qlease.ledger.archive.pages import EpochLease, PairPage, ResultPage, repair_executed_times
-from qlease.ledger.archive.programs import ArchivedProgram, StoredCircuit
+from qlease.ledger.archive.programs import UNKNOWN_DIGEST, ArchivedProgram, StoredCircuit
 from qlease.ledger.leader.sampling_claims import compute_sampling_time_s
 from qlease.ledger.memory import PROCESS_MEMORY, estimate_program_bytes
+from qlease.ledger.state.losses import build_awaiting_error
 from qlease.ledger.state.machine import LedgerState
 from qlease.ledger.state.program import Program
 from qlease.model.errors import ConflictError, NotFoundError
@@ -32,13 +33,21 @@ class LedgerQueries:
         if program is not None:
             owner = program.record.user if isinstance(program, Program) else program.status.user
             if user in (None, owner):
-                if digest not in (None, program.record.digest if isinstance(program, Program) else program.digest):
+                stored_digest = program.record.digest if isinstance(program, Program) else program.digest
+                if digest is not None and stored_digest not in (digest, UNKNOWN_DIGEST):
                     raise ConflictError(f"the idempotency key belongs to program {program_id}, which has another body")
                 return program
-        elif digest is not None and self._archive.is_deleted(program_id):
-            raise ConflictError(
-                f"the idempotency key belongs to program {program_id}, which was deleted; use a new key"
-            )
+        elif self._state.record.is_awaiting_losses:
+            raise build_awaiting_error()
+        elif self._archive.is_deleted(program_id):
+            is_lost = self._archive.is_lost(program_id)
+            cause = "lost in a forced recovery" if is_lost else "deleted"
+            if digest is not None:
+                raise ConflictError(
+                    f"the idempotency key belongs to program {program_id}, which was {cause}; use a new key"
+                )
+            if is_lost:
+                raise NotFoundError(f"program {program_id} was {cause}")
         raise NotFoundError(f"program {program_id} does not exist")
 
     def find_status(self, program_id: str, digest: bytes) -> ProgramStatus | None:

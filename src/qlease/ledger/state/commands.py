@@ -128,6 +128,7 @@ Command = (
     | ledger_api.CancelProgram
     | ledger_api.PlaceProgram
     | ledger_api.FailProgram
+    | ledger_api.RecordLosses
     | ledger_api.CommitCounts
     | ledger_api.WriteBlob
     | ledger_api.SetRetention

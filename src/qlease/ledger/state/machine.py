@@ -118,7 +118,7 @@ class LedgerState:
 
     def apply(self, command: bytes, time_ns: int) -> object:
         """Execute `command`. A report's rows wait for `finish_entry`, or for the next command that may end a run."""
-        self.record.time_us = time_ns // 1000
+        self._start_step(time_ns)
         if command[0] == Kind.REPORT:
             self._intake.apply_report(decode_report(command))
         elif command[0] == format2.REPORT_KIND:
@@ -130,8 +130,8 @@ class LedgerState:
         return None
 
     def finish_entry(self, index: int, time_ns: int) -> None:
-        record = self.record
-        record.time_us = now_us = time_ns // 1000
+        self._start_step(time_ns)
+        record, now_us = self.record, time_ns // 1000
         self._runs.finish_entry()
         self.blobs.collect_garbage(now_us)
         if any(program.has_unconfirmed_states for program in self.programs.values()):
@@ -175,6 +175,13 @@ class LedgerState:
         for program in self.programs.values():
             program.confirm_commit(entry_us, commit_us, is_backdating=not self.record.has_herald_numbers)
 
+    def _start_step(self, time_ns: int) -> None:
+        record = self.record
+        record.time_us = time_ns // 1000
+        if record.is_awaiting_losses and not record.recovered_us:
+            self.archive.put_rows(record.pending_writes)
+            record.pending_writes, record.recovered_us = [], record.time_us
+
     def _load_record(self, record: ShardRecord, blobs: BlobStore) -> None:
         self._record, self.blobs = record, blobs
         self._mirror = self._delta_writer = None
@@ -217,6 +224,8 @@ class LedgerState:
                 return self._create_program(command)
             case commands.Abandon():
                 return self._registry.abandon_program(command)
+            case ledger_api.RecordLosses():
+                self._registry.record_losses(command)
             case commands.Delete():
                 self._registry.delete_records(command)
             case ledger_api.WriteBlob():

@@ -1,10 +1,11 @@
 """The programs that a shard holds in memory, from their upload until they are archived or deleted."""
 
 from collections.abc import Iterable
+from operator import attrgetter
 
 from qlease.ledger.archive.blob_store import PROGRAM_BLOB, BlobStore, StoredBlob
 from qlease.ledger.archive.programs import Archive, ArchivedProgram
-from qlease.ledger.state import access, commands
+from qlease.ledger.state import access, commands, losses
 from qlease.ledger.state.joining import ReportJoiner
 from qlease.ledger.state.program import Program
 from qlease.ledger.state.records import HistoryRecord, LiveProgramRecord, ProgressRecord, ShardRecord
@@ -61,10 +62,7 @@ class ProgramRegistry:
         if (stored := self._store_program(request)) is None:
             return UnavailableError(f"the upload of program {request.program_id} was interrupted for too long")
         self._blobs.finish_deletions(request.program_id)
-        # Distinct times let a listing resume exactly. Each shard has its own residue modulo `time_stride`.
-        earliest_us = max(record.time_us - command.time_stride + 1, record.last_submitted_us + 1)
-        offset_us = (self._layout.get_shard(request.program_id) - earliest_us) % command.time_stride
-        record.last_submitted_us = submitted_us = earliest_us + offset_us
+        submitted_us = self._allocate_submission_time(request.program_id, record.time_us, command.time_stride)
         record.programs[request.program_id] = program_record = LiveProgramRecord(
             request.program_id,
             request.user,
@@ -91,6 +89,21 @@ class ProgramRegistry:
         self._archive.delete(command.program_id)
         self._record_archival(command.program_id)
         return None
+
+    def record_losses(self, command: ledger_api.RecordLosses) -> None:
+        """Archive each program of `command` as failed. The leader has left out those that the archive knows."""
+        record = self._record
+        if not record.is_awaiting_losses:
+            return
+        for lost in sorted(command.programs, key=attrgetter("admitted_us")):
+            time_us = min(lost.admitted_us, record.time_us)
+            submitted_us = self._allocate_submission_time(lost.program_id, time_us, self._layout.shard_count)
+            program = losses.build_lost_program(lost, submitted_us, max(record.time_us, submitted_us))
+            self._archive.put_lost_program(program, submitted_us)
+            self._record_archival(lost.program_id)
+            record.counters["programs_failed"] = record.counters.get("programs_failed", 0) + 1
+        record.is_awaiting_losses = False
+        record.revision += 1
 
     def write_blob(self, command: ledger_api.WriteBlob) -> int:
         """Return the next piece that the writer should send. One whose blob is of no use is told to stop."""
@@ -138,6 +151,13 @@ class ProgramRegistry:
         for stored in command.blobs.values():
             self._blobs.delete_blob(stored)
 
+    def _allocate_submission_time(self, program_id: str, time_us: int, time_stride: int) -> int:
+        """Distinct times let a listing resume exactly. Each shard has its own residue modulo `time_stride`."""
+        earliest_us = max(time_us - time_stride + 1, self._record.last_submitted_us + 1)
+        offset_us = (self._layout.get_shard(program_id) - earliest_us) % time_stride
+        self._record.last_submitted_us = earliest_us + offset_us
+        return self._record.last_submitted_us
+
     def _compute_herald_deadline_us(self, finished_us: int) -> int:
         """Return the log time until which open workers can report the heralds of a program that has finished.
 
@@ -147,6 +167,8 @@ class ProgramRegistry:
         return max(finished_us, self._record.resumed_us) + scale_duration(OPEN_WORKER_LINGER_NS) // 1000
 
     def _find_archival_error(self, program_id: str, seen_archived_count: int) -> QleaseError | None:
+        if self._record.is_awaiting_losses:
+            return losses.build_awaiting_error()
         count = self._record.archived_count - seen_archived_count
         if count and (count > REMEMBERED_ARCHIVE_COUNT or program_id in self._record.recently_archived[-count:]):
             return UnavailableError(f"program {program_id} may have been archived since the request arrived")

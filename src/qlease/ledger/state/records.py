@@ -10,7 +10,7 @@ from qlease.protocol.reports import HeraldReport, Outcome, ReadyReport
 
 # Of pages and archived programs.
 FORMAT_VERSION = 3
-SNAPSHOT_VERSION = 5
+SNAPSHOT_VERSION = 6
 
 
 class OpenPair(msgspec.Struct, array_like=True, gc=False, order=True):
@@ -164,6 +164,15 @@ class WorkerRecord(msgspec.Struct, array_like=True):
     listed_heralds: dict[int, list[int]] = {}
 
 
+class RowWrite(msgspec.Struct, array_like=True):
+    """A write to the record store. A `value` of None deletes the row."""
+
+    key: str
+    value: bytes | None
+    owner: str = ""
+    order: int = 0
+
+
 class ShardRecord(msgspec.Struct):
     """`counters` covers the programs that have left memory, and `recently_archived` lists the last of them.
 
@@ -171,6 +180,8 @@ class ShardRecord(msgspec.Struct):
     final state unconfirmed. `refusals` has the time of each recently refused program ID, oldest first.
     While `run_limit` runs are live, a placed program waits for its run. `changes` is for `Format4SetRetention`.
     `has_herald_numbers` is that of the last `StartTerm`. `resumed_us` is the time of the first sweep after an outage.
+    Only a state that `salvage` has rebuilt `is_awaiting_losses`. Its first entry applies `pending_writes`, and has the
+    time `recovered_us`.
     """
 
     format_version: int = SNAPSHOT_VERSION
@@ -196,3 +207,6 @@ class ShardRecord(msgspec.Struct):
     retention_version: int = 0
     has_herald_numbers: bool = False
     resumed_us: int = 0
+    pending_writes: list[RowWrite] = []
+    is_awaiting_losses: bool = False
+    recovered_us: int = 0

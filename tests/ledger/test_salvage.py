@@ -1,0 +1,192 @@
+"""A shard whose snapshots and logs are gone starts from a state that is rebuilt from its record table."""
+
+import sqlite3
+from types import NoneType
+
+import pytest
+from msgspec.structs import replace
+
+from qlease.ledger.salvage import get_last_time_ns, rebuild_snapshot_state
+from qlease.model.errors import ConflictError, NotFoundError
+from qlease.model.program import ProgramStatus
+from qlease.model.time_units import SECOND
+from qlease.protocol import ledger_api as api
+from qlease.protocol.program_codec import encode_program
+from qlease.storage.encoding import Position, Snapshot, StorageError, encode_snapshot
+from qlease.storage.memory_storage import MemoryDisk
+from qlease.storage.records.table import RecordTable
+from qlease.storage.recovery import SNAPSHOT_FILE
+from tests.verify.harness import create_cluster, submit_mirror_program
+
+
+@pytest.fixture
+def cluster():
+    return create_cluster()
+
+
+def call_shard(cluster, request, response_type=NoneType):
+    return cluster.call(cluster.groups[1], request, response_type)
+
+
+def archive_programs(cluster, count):
+    jobs = [submit_mirror_program(cluster) for _ in range(count)]
+    assert cluster.run_until_done()
+    cluster.simulator.run_for(5 * SECOND)
+    return jobs
+
+
+def read_program(cluster, job):
+    return cluster.get_status(job), cluster.read_results(job), cluster.read_pairs(job)
+
+
+def list_statuses(cluster):
+    return call_shard(cluster, api.ListPrograms(None, 100, None), list[ProgramStatus])
+
+
+def read_rows(cluster):
+    return list(RecordTable(cluster.disks[cluster.find_leader(cluster.groups[1])].database).iterate_rows())
+
+
+def list_keys(cluster):
+    cluster.simulator.run_for(5 * SECOND)
+    return {row.key for row in read_rows(cluster) if row.compressed_value is not None}
+
+
+def create_table(rows, database=None):
+    table = RecordTable(database or sqlite3.connect(":memory:"))
+    table.create_schema()
+    table.write_rows(rows, max(row.version for row in rows))
+    return table
+
+
+def salvage_shard(cluster, rows):
+    """Restart every replica with only `rows` and the state that they give, and restart the workers."""
+    names = [*cluster.groups[1], *cluster.layout.list_workers()]
+    for name in names:
+        cluster.crash_node(name)
+    for name in cluster.groups[1]:
+        disk = cluster.disks[name] = MemoryDisk()
+        table = create_table(rows, disk.database)
+        state = rebuild_snapshot_state(cluster.layout, 0, table)
+        position = Position(table.get_max_version(), 1, get_last_time_ns(state))
+        disk.files[SNAPSHOT_FILE] = bytearray(b"".join(encode_snapshot(Snapshot(position, state))))
+    for name in names:
+        cluster.start_node(name)
+    assert cluster.simulator.wait_until(lambda: cluster.find_leader(cluster.groups[1]), 30 * SECOND)
+
+
+def corrupt_rows(rows, key):
+    assert key in {row.key for row in rows}
+    return [replace(row, compressed_value=b"corrupt") if row.key == key else row for row in rows]
+
+
+def remove_rows(rows, key):
+    assert key in {row.key for row in rows}
+    return [row for row in rows if row.key != key]
+
+
+def resubmit_program(cluster, job, digest):
+    request = api.CreateProgram(job.id, job.user, digest, encode_program(job.program))
+    return call_shard(cluster, request, ProgramStatus)
+
+
+def get_state(cluster):
+    return cluster.simulator.get_node(cluster.find_leader(cluster.groups[1])).state
+
+
+def test_archived_programs_are_served_and_new_ones_overwrite_nothing(cluster):
+    jobs = archive_programs(cluster, 3)
+    expected_programs = [read_program(cluster, job) for job in jobs]
+    expected_statuses, expected_counters = list_statuses(cluster), get_state(cluster).count_events()
+    digest, rows = get_state(cluster).archive.find_program(jobs[0].id).digest, read_rows(cluster)
+    salvage_shard(cluster, rows)
+    assert list_statuses(cluster) == expected_statuses
+    assert get_state(cluster).count_events() == expected_counters
+    assert resubmit_program(cluster, jobs[0], digest) == expected_programs[0][0]
+    with pytest.raises(ConflictError, match="another body"):
+        resubmit_program(cluster, jobs[0], b"other")
+    (job,) = archive_programs(cluster, 1)
+    assert list(cluster.get_status(job).counts) == [job.expected]
+    assert [read_program(cluster, job) for job in jobs] == expected_programs
+    assert set(rows) < set(read_rows(cluster))
+
+
+def test_deletion_and_retention_leave_only_tombstones(cluster):
+    jobs = archive_programs(cluster, 3)
+    call_shard(cluster, api.DeleteProgram(jobs[0].id, None))
+    cluster.simulator.run_for(2 * SECOND)
+    salvage_shard(cluster, read_rows(cluster))
+    with pytest.raises(ConflictError, match="was deleted"):
+        resubmit_program(cluster, jobs[0], b"digest")
+    call_shard(cluster, api.DeleteProgram(jobs[1].id, jobs[1].user))
+    assert [status.id for status in list_statuses(cluster)] == [jobs[2].id]
+    call_shard(cluster, api.SetRetention(1.0, 1))
+    assert list_keys(cluster) == {f"deleted/{job.id}" for job in jobs}
+
+
+@pytest.mark.parametrize("restarts_catalog", [False, True])
+@pytest.mark.parametrize("wait_s", [0, 3])
+def test_unfinished_program_fails_with_a_reason_and_leaves_no_rows(cluster, restarts_catalog, wait_s):
+    archive_programs(cluster, 1)
+    expected_keys = list_keys(cluster)
+    job = submit_mirror_program(cluster, (0,) * 30 + (1,), 500, executions=400)
+    assert cluster.simulator.wait_until(lambda: job.status, 5 * SECOND)
+    cluster.simulator.run_for(wait_s * SECOND)
+    rows = read_rows(cluster)
+    assert any(job.id in row.key for row in rows) == bool(wait_s)
+    for name in cluster.groups[0] * restarts_catalog:
+        cluster.crash_node(name)
+    salvage_shard(cluster, rows)
+    # Until the catalog has listed the program, its client must get neither 404 nor a second run.
+    cluster.simulator.run_for(2 * SECOND)
+    for name in cluster.groups[0] * restarts_catalog:
+        cluster.start_node(name)
+    status = resubmit_program(cluster, job, b"digest")
+    assert (status.state, status.user) == ("failed", job.user) and "lost in a forced recovery" in status.error
+    assert (cluster.read_results(job), cluster.read_pairs(job)) == ([], [])
+    assert list_keys(cluster) == expected_keys | {f"program/{job.id}", f"counts/{job.id}"}
+    assert not cluster.simulator.get_node(cluster.find_leader(cluster.groups[0])).state.programs
+    (new_job,) = archive_programs(cluster, 1)
+    assert list(cluster.get_status(new_job).counts) == [new_job.expected]
+
+
+@pytest.mark.parametrize("damage_rows", [corrupt_rows, remove_rows])
+def test_damaged_rows_affect_only_their_own_programs(cluster, damage_rows):
+    intact, no_program, no_counts, no_page, deleted = jobs = archive_programs(cluster, 5)
+    expected_program, expected_pairs = read_program(cluster, intact), cluster.read_pairs(no_page)
+    call_shard(cluster, api.DeleteProgram(deleted.id, None))
+    cluster.simulator.run_for(2 * SECOND)
+    rows = read_rows(cluster)
+    for key in (
+        f"program/{no_program.id}",
+        f"counts/{no_counts.id}",
+        f"results/{no_page.id}/0",
+        f"deleted/{deleted.id}",
+    ):
+        rows = damage_rows(rows, key)
+    salvage_shard(cluster, rows)
+    assert read_program(cluster, intact) == expected_program
+    assert "counts were lost" in cluster.get_status(no_counts).error
+    assert cluster.read_pairs(no_page) == expected_pairs
+    with pytest.raises(NotFoundError, match="record results/"):
+        cluster.read_results(no_page)
+    with pytest.raises(ConflictError, match="was deleted"):
+        resubmit_program(cluster, deleted, b"digest")
+    if damage_rows is corrupt_rows:
+        assert "lost in a forced recovery" in resubmit_program(cluster, no_program, b"digest").error
+    else:
+        with pytest.raises(NotFoundError, match="lost in a forced recovery"):
+            cluster.get_status(no_program)
+        with pytest.raises(ConflictError, match="lost in a forced recovery"):
+            resubmit_program(cluster, no_program, b"digest")
+    call_shard(cluster, api.SetRetention(1.0, 1))
+    assert list_keys(cluster) == {f"deleted/{job.id}" for job in jobs}
+
+
+def test_equal_rows_give_equal_bytes_and_another_shard_is_refused(cluster):
+    jobs = archive_programs(cluster, 4)
+    rows = remove_rows(corrupt_rows(read_rows(cluster), f"counts/{jobs[0].id}"), f"program/{jobs[1].id}")
+    states = {rebuild_snapshot_state(cluster.layout, 0, create_table(ordered)) for ordered in (rows, rows[::-1])}
+    assert len(states) == 1
+    with pytest.raises(StorageError, match="expected shard 1"):
+        rebuild_snapshot_state(cluster.layout, 1, create_table(rows))
