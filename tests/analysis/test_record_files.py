@@ -1,20 +1,22 @@
-"""A record is whole and from one run, and saving it changes no file of the user."""
+"""A record is whole and from one run, and saving or exporting it changes no existing file."""
 
+import dataclasses
 import json
 from pathlib import Path
 
+import pyarrow as pa
 import pytest
 
 import qlease
 from qlease.analysis.rerun import list_differences, rerun_record
-from qlease.client.records import record as record_module
-from qlease.client.records.output_directory import INDEX_NAME
+from qlease.client.records import tables
 from tests.analysis.circuits import TESTBED
 from tests.analysis.test_studies import run_command
 
 PLAIN_STIM = "H 0\nCX 0 1\nM 0 1\n"
 DETECTOR_STIM = "H 0\nCX 0 1\nX_ERROR({}) 1\nM 0 1\nDETECTOR rec[-1] rec[-2]\n"
 ROTATION = 'OPENQASM 3; include "stdgates.inc"; input float a; qubit[2] q; bit[2] c; rx(a) q[0]; c = measure q;'
+OUTPUT_FORMATS = ("record", "parquet", "csv", "json")
 SIMULATOR = ("--engine", "simulator", "--testbed", "small")
 
 
@@ -29,7 +31,8 @@ def records():
     cluster = qlease.VirtualCluster(TESTBED, seed=1)
     sources = {"plain": PLAIN_STIM, "noisy": DETECTOR_STIM.format(0.4), "quiet": DETECTOR_STIM.format(0.1)}
     records = {name: cluster.submit(source).fetch_record() for name, source in sources.items()}
-    return records | {"batch": cluster.submit_batch(ROTATION, {"a": range(40)}, shots=4).fetch_record()}
+    batch = cluster.submit_batch(ROTATION, {"a": range(40)}, shots=4).fetch_record()
+    return records | {"batch": batch, "partial_batch": dataclasses.replace(batch, programs=batch.programs[:-1])}
 
 
 def read_files(directory="."):
@@ -42,8 +45,7 @@ def test_run_keeps_files_with_the_names_of_outputs_that_it_does_not_have():
     for name in ("noisy_circuit.stim", "batch.json", "detection_events.npz"):
         Path(name).write_text(PLAIN_STIM)
     before = read_files()
-    for _ in range(2):
-        run_command("run", "noisy_circuit.stim", *SIMULATOR, "-o", ".")
+    run_command("run", "noisy_circuit.stim", *SIMULATOR, "-o", ".")
     assert before.items() < read_files().items()
     assert qlease.load_record(".").status.state == "completed"
 
@@ -66,42 +68,69 @@ def test_run_is_refused_before_it_starts_if_it_would_replace_a_file(files, argum
     assert (read_files(), capsys.readouterr().out) == (before, "")
 
 
-def test_run_does_not_remove_its_input_from_an_earlier_record(records):
+@pytest.mark.parametrize("command", [["run", "saved/noisy_circuit.stim", *SIMULATOR], ["rerun", "saved"]])
+def test_run_is_refused_before_it_starts_if_the_directory_has_a_record(records, command, capsys):
     records["noisy"].save("saved")
-    run_command("run", "saved/noisy_circuit.stim", *SIMULATOR, "-o", "saved", status=2)
+    before = read_files()
+    run_command(*command, "-o", "saved", status=2)
+    assert (read_files(), capsys.readouterr().out) == (before, "")
 
 
-def test_changed_file_of_a_record_stays(records):
-    records["noisy"].save("saved")
-    Path("saved/noisy_circuit.stim").write_text(PLAIN_STIM)
-    with pytest.raises(qlease.InvalidInputError, match=r"noisy_circuit\.stim"):
-        records["quiet"].save("saved")
-    records["plain"].save("saved")
-    assert Path("saved/noisy_circuit.stim").read_text() == PLAIN_STIM
+def write_record(record, output_format, directory="saved"):
+    return record.save(directory) if output_format == "record" else record.export_tables(directory, output_format)
 
 
-@pytest.mark.parametrize("has_index", [True, False])
+@pytest.mark.parametrize("output_format", OUTPUT_FORMATS)
 @pytest.mark.parametrize(
-    ("first", "second"), [("noisy", "quiet"), ("noisy", "plain"), ("noisy", "batch"), ("batch", "noisy")]
+    ("first", "second"),
+    [("noisy", "quiet"), ("noisy", "plain"), ("noisy", "batch"), ("batch", "noisy"), ("batch", "partial_batch")],
 )
-def test_record_replaces_the_whole_earlier_record(records, first, second, has_index):
-    records[first].save("reused")
-    if not has_index:
-        Path("reused", INDEX_NAME).unlink()
-    for directory in ("reused", "new"):
-        records[second].save(directory)
-    assert read_files("reused") == read_files("new")
+def test_output_of_other_data_is_refused_and_changes_nothing(records, first, second, output_format):
+    write_record(records[first], output_format)
+    before = read_files()
+    with pytest.raises(qlease.InvalidInputError, match="choose another output directory"):
+        write_record(records[second], output_format)
+    assert read_files() == before
+
+
+@pytest.mark.parametrize("output_format", OUTPUT_FORMATS)
+@pytest.mark.parametrize("name", ["noisy", "batch"])
+def test_repeated_output_completes_an_interrupted_one(records, name, output_format, monkeypatch):
+    def interrupt_second_file(path, **options):
+        if path.name.startswith("pairs."):
+            raise KeyboardInterrupt
+
+    write_record(records[name], output_format, "expected")
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(Path, "touch", interrupt_second_file)
+        write_record(records[name], output_format)
+    assert {}.items() < read_files("saved").items() < read_files("expected").items()
+    with pytest.raises(qlease.InvalidInputError, match="not a saved program"):
+        qlease.load_record("saved")
+    for _ in range(2):
+        write_record(records[name], output_format)
+        assert read_files("saved") == read_files("expected")
+
+
+def test_file_that_another_writer_creates_after_the_check_stays(records, monkeypatch):
+    def create_file(directory, names):
+        Path("saved/results.csv").write_text("concurrent")
+
+    monkeypatch.setattr("qlease.client.records.output_directory.check_names_unused", create_file)
+    with pytest.raises(FileExistsError):
+        write_record(records["plain"], "csv")
+    assert read_files("saved") == {"results.csv": b"concurrent"}
 
 
 @pytest.mark.parametrize("command", [["rerun"], ["export"], ["export", "--format", "csv"]])
-def test_commands_write_the_detection_events_of_their_own_run(records, command):
-    for name in ("quiet", "noisy", "plain"):
-        records[name].save(name)
-        run_command(*command, name, "-o", "target")
-        files = read_files("target")
-        for output_name in ("detection_events.npz", "noisy_circuit.stim"):
-            assert files.get(output_name) == records[name].stim_outputs.get(output_name)
-            assert (output_name in files) == (name != "plain")
+@pytest.mark.parametrize("name", ["noisy", "plain"])
+def test_commands_write_the_detection_events_of_their_own_run(records, command, name):
+    records[name].save(name)
+    run_command(*command, name, "-o", "target")
+    files = read_files("target")
+    for output_name in ("detection_events.npz", "noisy_circuit.stim"):
+        assert files.get(output_name) == records[name].stim_outputs.get(output_name)
+        assert (output_name in files) == (name != "plain")
 
 
 def test_export_replaces_neither_another_record_nor_a_users_table(records):
@@ -116,16 +145,26 @@ def test_export_replaces_neither_another_record_nor_a_users_table(records):
     assert read_files() == before
 
 
-def test_failed_save_keeps_the_earlier_record(records, monkeypatch):
-    def fail_write(table, path):
+def test_failed_write_keeps_the_table_that_it_would_replace(monkeypatch):
+    def fail_write(table, file):
         raise OSError("No space left on device")
 
-    records["noisy"].save("saved")
-    before = read_files()
-    monkeypatch.setattr(record_module, "write_table", fail_write)
+    for value in (1, 2):
+        tables.write_table(pa.table({"value": [value]}), "table.csv")
+    monkeypatch.setattr(pa.csv, "write_csv", fail_write)
     with pytest.raises(OSError, match="No space"):
-        records["plain"].save("saved")
-    assert read_files() == before
+        tables.write_table(pa.table({"value": [3]}), "table.csv")
+    assert read_files() == {"table.csv": b'"value"\n2\n'}
+
+
+def test_plot_replaces_only_a_file_that_is_named(records):
+    records["plain"].save("saved")
+    Path("counts.png").write_text("drawing")
+    run_command("plot", "saved", "--kind", "counts", status=2)
+    assert Path("counts.png").read_text() == "drawing"
+    for arguments in (["-o", "counts.png"], []):
+        run_command("plot", "saved", "--kind", "counts", *arguments)
+        assert Path("counts.png").read_bytes().startswith(b"\x89PNG")
 
 
 def test_rerun_compares_the_detection_events(records):

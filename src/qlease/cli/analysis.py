@@ -64,12 +64,20 @@ def plot_program(
 ) -> None:
     """Plot a program's timeline, critical path, pair ages, link use and counts."""
     from qlease.analysis import figures, plots
+    from qlease.client.records.output_directory import add_files, replace_file
 
-    output_file = output_file or Path(f"{kind}.png")
-    figures.check_figure_path(output_file)
-    output_file.parent.mkdir(parents=True, exist_ok=True)
-    getattr(plots, f"plot_{kind.replace('-', '_')}")(_read_record(program, url)).savefig(output_file)
-    print(f"Wrote {output_file}")
+    path = output_file or Path(f"{kind}.png")
+    figures.check_figure_path(path)
+    path.parent.mkdir(parents=True, exist_ok=True)
+    figure = getattr(plots, f"plot_{kind.replace('-', '_')}")(_read_record(program, url))
+    if output_file is None:
+        try:
+            add_files(path.parent, {path.name: figure.savefig})
+        except InvalidInputError:
+            raise InvalidInputError(f"{path} exists; pass --output {path} to replace it, or another name") from None
+    else:
+        replace_file(path, figure.savefig)
+    print(f"Wrote {path}")
 
 
 def export_program(

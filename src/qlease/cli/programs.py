@@ -50,7 +50,7 @@ def run_program(
     """
     from qlease.cli.submission import interrupt_on_termination, open_runner, read_submission, report_run, run_submission
     from qlease.client.handles import check_completion
-    from qlease.client.records.record_layout import check_outside_batch, check_record_directory
+    from qlease.client.records.record_layout import check_record_directory
 
     submission = read_submission(
         circuit,
@@ -68,10 +68,7 @@ def run_program(
         name=name,
     )
     if output_directory is not None:
-        check_outside_batch(output_directory)
-        check_record_directory(
-            output_directory, submission, [circuit, bindings, partition], is_batch=bindings is not None
-        )
+        check_record_directory(output_directory, submission, is_batch=bindings is not None)
     with interrupt_on_termination(), open_runner(url, testbed, engine, submission) as runner:
         handle = run_submission(runner, submission, bool(url) and engine != "simulator", admission_timeout)
         report_run(handle, output_directory, as_json)
@@ -91,16 +88,13 @@ def rerun_program(
     from qlease.cli.submission import interrupt_on_termination, run_submission
     from qlease.client.handles import check_completion
     from qlease.client.records.record import BatchRecord
-    from qlease.client.records.record_layout import check_outside_batch, check_record_directory
+    from qlease.client.records.record_layout import check_record_directory
 
     if url and engine == "simulator":
         raise typer.BadParameter("--url and --engine simulator exclude each other")
     saved = rerun.load_rerun_record(directory)
     plan = rerun.plan_rerun(saved, "cluster" if url else engine, relaxation)
     if output_directory is not None:
-        # Only the simulator repeats a program with its ID and points, so that it can replace itself in its batch.
-        if plan.point is None:
-            check_outside_batch(output_directory)
         check_record_directory(output_directory, rerun.get_submission(saved), is_batch=isinstance(saved, BatchRecord))
     with ExitStack() as stack:
         stack.enter_context(interrupt_on_termination())

@@ -4,38 +4,33 @@ import dataclasses
 import functools
 import os
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterable, Mapping
-from contextlib import suppress
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal, Self, TypeVar
+from typing import TYPE_CHECKING, Any, Literal, TypeVar
 
 import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet
 
-from qlease.client.records.output_directory import FileWriters, OutputDirectory
+from qlease.client.records.output_directory import FileWriter, FileWriters, add_files
 from qlease.client.records.record_layout import (
     BATCH_MANIFEST_NAME,
     MANIFEST_NAME,
-    STIM_OUTPUT_NAMES,
-    check_outside_batch,
+    find_manifest_name,
     get_member_name,
-    is_record_file,
-    list_record_files,
     list_saved_outputs,
-    open_record_directory,
 )
 from qlease.client.records.tables import (
     PAIR_SCHEMA,
     RESULT_SCHEMA,
     TABLE_FORMATS,
     build_table,
+    encode_table,
     flatten_lists,
-    write_table,
 )
-from qlease.model.batch import BatchStatus, build_batch_status, find_member_ids
+from qlease.model.batch import BatchStatus, build_batch_status
 from qlease.model.errors import InvalidInputError
 from qlease.model.program import ProgramStatus, Submission
 from qlease.model.results import OperationResult, PairRecord
@@ -86,10 +81,6 @@ class _Manifest(_Version):
     testbed: TestbedSpec
     provenance: Provenance | None = None
 
-    @property
-    def status(self) -> ProgramStatus:
-        return self.program
-
 
 class _BatchManifest(_Version):
     program_count: int
@@ -101,7 +92,7 @@ ManifestType = TypeVar("ManifestType", bound=_Version)
 
 
 class _SavedRecord(ABC):
-    """The files of a record. No method replaces or removes a file that qlease did not write."""
+    """The files of a record. No method replaces or removes a file."""
 
     status: ProgramStatus | BatchStatus
 
@@ -109,38 +100,29 @@ class _SavedRecord(ABC):
     def _list_writers(self, table_format: str, has_manifest: bool) -> FileWriters:
         """A manifest comes last, so an interrupted save never loads as a record."""
 
-    @abstractmethod
-    def _merge_manifests(self, directory: Path, manifests: list[_Manifest]) -> Self:
-        """Return this record with the submissions that `manifests`, which are in `directory`, have of the same run.
-
-        Raise `InvalidInputError` if replacing them would remove part of this run's submission or corrupt a batch.
-        """
-
     def export_tables(self, output_directory: str | os.PathLike[str], table_format: str = "parquet") -> list[Path]:
         """Write the results, pairs and counts as `parquet`, `csv` or `json`, and any Stim outputs. Return the paths.
 
-        They replace an earlier export in that format. A batch has the tables of program N in `program-N`.
+        A batch has the tables of program N in `program-N`. Like `save`, it only adds files to `output_directory`.
         """
         if table_format not in TABLE_FORMATS:
             raise InvalidInputError(f"table_format must be one of {', '.join(TABLE_FORMATS)}, not {table_format!r}")
-        record_names = list_record_files(Path(output_directory))
-        if record_names and load_record(output_directory).status != self.status:
-            raise InvalidInputError(f"{output_directory} holds the record of another run; choose another directory")
-
-        def is_obsolete(name: str) -> bool:
-            return name not in record_names and (name.endswith(f".{table_format}") or name in STIM_OUTPUT_NAMES)
-
-        writers = self._list_writers(table_format, False)
-        return OutputDirectory(output_directory, record_names).write_files(writers, is_obsolete)
+        return self._add_files(Path(output_directory), table_format, False)
 
     def save(self, output_directory: str | os.PathLike[str]) -> None:
-        """Write what `load_record` reads, replacing an earlier record in `output_directory`.
+        """Write what `load_record` reads.
 
-        A record that was downloaded by ID has no submission, and keeps that of an earlier record of the same run.
+        Raise `InvalidInputError` if one of its files exists with other content, or the directory holds another record.
         """
-        directory = Path(output_directory)
-        record = self._merge_manifests(directory, _read_program_manifests(directory))
-        open_record_directory(directory).write_files(record._list_writers("parquet", True), is_record_file)
+        self._add_files(Path(output_directory), "parquet", True)
+
+    def _add_files(self, directory: Path, table_format: str, has_manifest: bool) -> list[Path]:
+        if find_manifest_name(directory) and load_record(directory).status != self.status:
+            raise InvalidInputError(
+                f"{directory} holds the record of another run, or of another state of this run; "
+                "choose another output directory, or remove the earlier files"
+            )
+        return add_files(directory, self._list_writers(table_format, has_manifest))
 
 
 @dataclass(frozen=True, repr=False, eq=False)
@@ -191,15 +173,12 @@ class ProgramRecord(_SavedRecord):
             manifest = _Manifest(RECORD_VERSION, self.status, self.testbed, self.provenance)
             contents[MANIFEST_NAME] = msgspec.json.encode(manifest)
         return {
-            **{f"{name}.{table_format}": functools.partial(write_table, table) for name, table in tables.items()},
+            **{
+                f"{name}.{table_format}": functools.partial(encode_table, table, table_format)
+                for name, table in tables.items()
+            },
             **{name: functools.partial(Path.write_bytes, data=content) for name, content in contents.items()},
         }
-
-    def _merge_manifests(self, directory: Path, manifests: list[_Manifest]) -> Self:
-        (record,) = _restore_provenance([self], directory, manifests)
-        if not any(_identify_run(item) == _identify_run(record) for item in manifests):
-            check_outside_batch(directory)
-        return dataclasses.replace(self, provenance=record.provenance)
 
     def with_provenance(
         self,
@@ -240,8 +219,8 @@ class BatchRecord(_SavedRecord):
         return self.count_table.to_pandas()
 
     def _list_writers(self, table_format: str, has_manifest: bool) -> FileWriters:
-        writers: dict[str, Callable[[Path], object]] = {
-            f"counts.{table_format}": functools.partial(write_table, self.count_table)
+        writers: dict[str, FileWriter] = {
+            f"counts.{table_format}": functools.partial(encode_table, self.count_table, table_format)
         }
         for index, program in enumerate(self.programs):
             for name, write_file in program._list_writers(table_format, has_manifest).items():
@@ -252,26 +231,6 @@ class BatchRecord(_SavedRecord):
             )
             writers[BATCH_MANIFEST_NAME] = functools.partial(Path.write_bytes, data=manifest)
         return writers
-
-    def _list_member_ids(self) -> list[str]:
-        """Return the IDs of all programs of a cluster's batch, including deleted ones."""
-        if self.batch_id is None or not self.programs:
-            return []
-        first = self.programs[0].status
-        return find_member_ids(self.batch_id, int(first.id, 16) - int(self.batch_id, 16), first.points)
-
-    def _merge_manifests(self, directory: Path, manifests: list[_Manifest]) -> Self:
-        check_outside_batch(directory)
-        programs, submission = (
-            _restore_provenance(self.programs, directory, manifests, self._list_member_ids()),
-            self.submission,
-        )
-        if submission is None and programs != self.programs:
-            if BATCH_MANIFEST_NAME in list_record_files(directory):
-                submission = _read_manifest(directory / BATCH_MANIFEST_NAME, _BatchManifest).submission
-            elif (points := programs[0].status.points) and points.count == points.total:
-                submission = _get_submission(programs[0])
-        return dataclasses.replace(self, programs=programs, submission=submission)
 
 
 def build_record(
@@ -290,7 +249,7 @@ def load_record(directory: str | os.PathLike[str]) -> ProgramRecord | BatchRecor
     """Return the record that `save` or `qlease run --output-directory` wrote."""
     try:
         # Beside a program's record, a file with the name of the batch manifest is the user's.
-        if not Path(directory, BATCH_MANIFEST_NAME).exists() or MANIFEST_NAME in list_record_files(Path(directory)):
+        if not Path(directory, BATCH_MANIFEST_NAME).exists() or find_manifest_name(Path(directory)) == MANIFEST_NAME:
             return _load_program(Path(directory))
         manifest = _read_manifest(Path(directory, BATCH_MANIFEST_NAME), _BatchManifest)
         programs = [_load_program(Path(directory, get_member_name(index))) for index in range(manifest.program_count)]
@@ -310,56 +269,6 @@ def _check_point_ranges(programs: list[ProgramRecord], submission: Submission | 
         if points is None or points.first < next_point or point_counts - {points.total}:
             raise ValueError(f"the points of {get_member_name(index)} do not match the rest of the batch")
         point_counts, next_point = {points.total}, points.first + points.count
-
-
-def _get_submission(program: ProgramRecord | _Manifest) -> Submission | None:
-    return program.provenance.submission if program.provenance else None
-
-
-def _identify_program(program: ProgramRecord | _Manifest) -> tuple[str, float]:
-    """After a forced recovery, an idempotency key can give its ID to another program."""
-    return program.status.id, program.status.submitted_at
-
-
-def _identify_run(program: ProgramRecord | _Manifest) -> tuple[object, ...]:
-    """Different runs of the simulator can have the same ID and submission time."""
-    return _identify_program(program), program.status.points, _get_submission(program)
-
-
-def _read_program_manifests(directory: Path) -> list[_Manifest]:
-    """Return the readable program manifests of the record in `directory`."""
-    manifests = []
-    for name in list_record_files(directory):
-        if Path(name).name == MANIFEST_NAME:
-            with suppress(InvalidInputError, msgspec.DecodeError):
-                manifests.append(_read_manifest(directory / name, _Manifest))
-    return manifests
-
-
-def _restore_provenance(
-    programs: list[ProgramRecord], directory: Path, manifests: list[_Manifest], member_ids: Iterable[str] = ()
-) -> list[ProgramRecord]:
-    """Return `programs`, where each one without a submission has the provenance of its manifest, if that has one."""
-    saved = {_identify_program(item): item.provenance for item in manifests if _get_submission(item)}
-    restored = [
-        dataclasses.replace(program, provenance=saved.pop(key))
-        if (key := _identify_program(program)) in saved and _get_submission(program) is None
-        else program
-        for program in programs
-    ]
-    saved_ids, new_ids = {item.status.id for item in manifests}, {program.status.id for program in programs}
-    if any(map(_get_submission, programs)):
-        runs = list(map(_identify_run, programs))
-        is_same_batch = any(_identify_run(item) in runs for item in manifests)
-    else:
-        has_same_program = not set(map(_identify_program, manifests)).isdisjoint(map(_identify_program, programs))
-        is_same_batch = has_same_program or not saved_ids.isdisjoint(member_ids)
-    if is_same_batch and (missing_ids := saved_ids - new_ids):
-        raise InvalidInputError(
-            f"the new record lacks {len(missing_ids)} of the programs that {directory} holds of this batch; "
-            "choose another output directory"
-        )
-    return restored
 
 
 def _load_program(directory: Path) -> ProgramRecord:

@@ -3,6 +3,7 @@
 import io
 import os
 from collections.abc import Iterable
+from functools import partial
 from itertools import islice
 from pathlib import Path
 
@@ -15,6 +16,7 @@ import pyarrow.json
 import pyarrow.parquet
 from numpy.typing import NDArray
 
+from qlease.client.records.output_directory import replace_file
 from qlease.model.errors import InvalidInputError
 
 TABLE_FORMATS = ("parquet", "csv", "json")
@@ -91,9 +93,13 @@ def get_table_format(path: str | os.PathLike[str]) -> str:
 
 
 def write_table(table: pa.Table, path: str | os.PathLike[str]) -> None:
-    """Write Parquet, CSV or a JSON array of objects, as the suffix of `path` says."""
-    table_format = get_table_format(path)
-    with Path(path).open("wb") as file:
+    """Replace `path` atomically by Parquet, CSV or a JSON array of objects, as its suffix says."""
+    replace_file(Path(path), partial(encode_table, table, get_table_format(path)))
+
+
+def encode_table(table: pa.Table, table_format: str, path: Path) -> None:
+    """Write `table` to the new file `path`."""
+    with path.open("wb") as file:
         if table_format == "parquet":
             pyarrow.parquet.write_table(table, file, compression="zstd")
         elif table_format == "csv":
