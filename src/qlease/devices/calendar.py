@@ -5,27 +5,21 @@ Generation times are random, so bookings need not follow each other exactly. A f
 many generation times, which lets a route find a common start sooner at the same rate.
 """
 
-from statistics import median
-
-from qlease.model.slots import MIN_CALENDAR_SLOT_COUNT
+from qlease.model.calendar import (
+    MAX_OVERLAP_COUNT,
+    compute_hub_capacity,
+    compute_median_generation_ns,
+    compute_overlap_count,
+)
 from qlease.model.testbed import Testbed
 
 PERIODS_PER_GENERATION = 3
-MAX_OVERLAP_COUNT = 3
-# A link is behind when its unserved bookings need this share of the pair lifetime, and number at least the minimum.
-BACKLOG_LIFETIME_SHARE = 0.22
-MIN_BACKLOG_LIMIT = 2
 # Past periods are forgotten this many at a time.
 _TRIM_PERIOD_COUNT = 64
 
 
 def compute_period_ns(testbed: Testbed) -> int:
-    return max(1, round(median([link.mean_generation_ns for link in testbed.links] or [0]) / PERIODS_PER_GENERATION))
-
-
-def compute_backlog_limit(testbed: Testbed, link: int) -> int:
-    limit = BACKLOG_LIFETIME_SHARE * testbed.lifetime_ns / testbed.links[link].mean_generation_ns
-    return max(round(limit), MIN_BACKLOG_LIMIT)
+    return max(1, round(compute_median_generation_ns(testbed) / PERIODS_PER_GENERATION))
 
 
 def find_free_period(busy_mask: int, skipped_count: int) -> int:
@@ -65,19 +59,14 @@ class Calendar:
 
     def __init__(self, testbed: Testbed, processor: int, period_ns: int, slack: float) -> None:
         self._links = {
-            link: _Occupancy(min(compute_backlog_limit(testbed, link) - 1, MAX_OVERLAP_COUNT))
-            for link in testbed.neighbors[processor].values()
+            link: _Occupancy(compute_overlap_count(testbed, link)) for link in testbed.neighbors[processor].values()
         }
         self._widths = {
             link: occupancy.capacity * slack * testbed.links[link].mean_generation_ns / period_ns
             for link, occupancy in self._links.items()
         }
-        # A generating link needs one slot, and about one more for the half that waits for its swap.
-        slot_count = testbed.processors[processor].communication_qubits
-        max_link_count = max(2, slot_count // 2)
-        # With slots for only two swaps, a third that overlaps them would leave each of them short of a slot.
-        capacity = slot_count if slot_count == MIN_CALENDAR_SLOT_COUNT else MAX_OVERLAP_COUNT * max_link_count
-        self.books_slots = len(self._links) > max_link_count
+        capacity = compute_hub_capacity(testbed, processor)
+        self.books_slots = capacity > 0
         self._slots = _Occupancy(capacity) if self.books_slots else None
         self._first_period = 0
 

@@ -14,7 +14,6 @@ from qlease.devices.booking import BookingAgent
 from qlease.devices.calendar import (
     PERIODS_PER_GENERATION,
     Calendar,
-    compute_backlog_limit,
     compute_period_ns,
     find_free_period,
 )
@@ -25,6 +24,7 @@ from qlease.devices.open_attempts import OpenAttempts
 from qlease.devices.route_stop import RouteStop
 from qlease.devices.slots import Port
 from qlease.devices.teleportation import Teleporter
+from qlease.model.calendar import RELEASABLE_ATTEMPT_COUNT, compute_backlog_limit
 from qlease.protocol.reports import ATTEMPT_COUNT, Outcome
 
 # The later a release would arrive, the less it saves. Between these transit times, in mean generation times, the
@@ -41,8 +41,6 @@ SPACING_STRETCH = 2.5
 HUB_SLOT_SHARE = 0.6
 # A booking that starts too soon to be refused without waste is refused only at a link that has this many.
 CONFLICT_BOOKING_COUNT = 2
-# Later attempts of an operation are never released, so a long route cannot starve.
-RELEASABLE_ATTEMPT_COUNT = 4
 # With this many busy periods a route is contended, and its bookings start late enough to be refused without waste.
 CONTENDED_PERIOD_COUNT = 4 * PERIODS_PER_GENERATION
 # Such a booking starts this many transit times beyond the events that are computed already, less the slowness.

@@ -23,8 +23,8 @@ from qlease.devices.messages import (
     SlotRecall,
     SlotReturn,
 )
-from qlease.devices.slots import CREDIT_TARGET, lends_on_demand
-from qlease.model.slots import count_dedicated_slots
+from qlease.devices.slots import lends_on_demand
+from qlease.model.slots import CREDIT_TARGET, count_dedicated_slots
 from qlease.model.time_units import MILLISECOND
 from qlease.protocol.reports import RunPlan
 

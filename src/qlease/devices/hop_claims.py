@@ -3,10 +3,9 @@
 from qlease.devices.attempt import Attempt, EndAttempt
 from qlease.devices.booking import BookingAgent
 from qlease.devices.slots import Port
+from qlease.model.calendar import MAX_CLAIMED_REQUEST_COUNT
 from qlease.protocol.reports import ATTEMPT_COUNT
 
-# How many attempts may hold a claim on one link at once.
-CLAIM_DEPTH = 3
 # The longest backoff of `try-release`, in mean generation times.
 MAX_BACKOFF_FACTOR = 16
 
@@ -32,7 +31,7 @@ class HopClaimAgent(BookingAgent):
     reached the maximum. From then on it waits too, because short routes could refill a long one for ever.
     """
 
-    max_request_count = CLAIM_DEPTH
+    max_request_count = MAX_CLAIMED_REQUEST_COUNT
 
     def _should_wait(self, attempt: Attempt) -> bool:
         is_wound_wait = self._host.layout.settings.claim_protocol == "wound-wait"

@@ -9,8 +9,8 @@ from qlease.devices.generator import LinkGenerator
 from qlease.devices.host import KEY_BITS, DeviceHost, Run
 from qlease.devices.messages import Cancel, Herald, OfferedHerald, OfferReceipt, Request
 from qlease.devices.open_report import pack_row
-from qlease.devices.slots import CREDIT_TARGET
 from qlease.devices.trace import HeraldTrace
+from qlease.model.slots import CREDIT_TARGET
 from qlease.protocol.reports import SEQUENCE_COUNT, RunPlan
 
 # A pair of a longer route is given up if the real clock postpones it by more than this share of the coherence time.

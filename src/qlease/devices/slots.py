@@ -18,11 +18,9 @@ from qlease.devices.channel import Channel
 from qlease.devices.host import Sender
 from qlease.devices.messages import Credit, Offer, SlotDemand, SlotReturn
 from qlease.devices.offers import OfferMatcher
-from qlease.model.slots import count_dedicated_slots, count_shared_slots
+from qlease.model.slots import CREDIT_TARGET, count_dedicated_slots, count_shared_slots
 from qlease.model.testbed import Testbed
 
-# One credit for the next pair, and one that covers the time until a used credit is replaced.
-CREDIT_TARGET = 2
 # A booked request's priority is its start less this, so it goes before every one-hop request.
 BOOKED_PRIORITY_OFFSET = 1 << 60
 

@@ -92,6 +92,11 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return max(self.calendar_slack, 1)
 
     @property
+    def has_calendars(self) -> bool:
+        """Whether multi-hop attempts book their links in calendars."""
+        return self.policy == "reserve-ahead" and self.claim_protocol.startswith("calendar")
+
+    @property
     def is_pooling(self) -> bool:
         return self.policy == "reserve-after-herald"
 

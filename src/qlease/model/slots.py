@@ -6,6 +6,8 @@ from itertools import pairwise
 from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed
 
+# One credit for the next pair, and one that covers the time until a used credit is replaced.
+CREDIT_TARGET = 2
 # Many links are seldom busy at once, so with fewer slots than this for each, a processor shares all of its slots.
 MIN_HUB_LINK_COUNT = 6
 MIN_HUB_SLOTS_PER_LINK = 1.5
@@ -40,7 +42,7 @@ def needs_slot_claim(testbed: Testbed, settings: Settings, route: Sequence[int])
     """
     if len(route) == 2 or settings.policy == "greedy":
         return False
-    if settings.is_pooling or settings.swapping == "sequential" or not settings.claim_protocol.startswith("calendar"):
+    if settings.swapping == "sequential" or not settings.has_calendars:
         return True
     if any(testbed.processors[index].communication_qubits < MIN_CALENDAR_SLOT_COUNT for index in route):
         return True

@@ -9,8 +9,8 @@ from qlease.devices.generator import LinkGenerator
 from qlease.devices.host import KEY_BITS, DeviceHost, Run
 from qlease.devices.messages import Eviction, Herald, Request, RoundRequest, Withdrawal
 from qlease.devices.pooling.session import get_pool_session
-from qlease.devices.slots import CREDIT_TARGET
 from qlease.devices.trace import HeraldTrace
+from qlease.model.slots import CREDIT_TARGET
 from qlease.model.time_units import MILLISECOND
 from qlease.protocol.pooling import compute_holding_ns, compute_margin_ns, get_herald_delay_ns
 from qlease.protocol.report_codec import pack_heralds
