@@ -21,9 +21,26 @@ The readings below come from each seed's terms, leaders and holders of copies. N
 
 The limit of 1.04 s has room for one timeout and one election. Most of these cases need more steps, or slower ones.
 
-Test: `tests/verify/test_open_seeds.py`.
-
 Seed 8100537 is late only by its timestamps. A restarted majority took log time from wall clocks that were 1.4 s behind the survivor's estimate, and the survivor then led.
 Its full disk was a wrong guess. Letting followers step their estimates back was not tried, because leases rely on them. Seeds 8200024 and 9000460 have a worker whose heralds are all behind a partition or lost.
 
 Of the 20,000 seeds from 10000000 on, 11 broke P5 at cef9b80, and none broke another promise: 10003628, 10004241, 10004850, 10006075, 10007673, 10008164, 10010461, 10014768, 10015482, 10018001 and 10019616. They were not traced.
+
+## From seeds to scripts
+
+A seed shows its bug only with one release's timing, and its test accepted any failure. `tests/verify/test_combined_faults.py` now scripts
+each cause, and expects only late or only unlisted pairs. The seeds are those of 0.6.0.
+
+| Seeds | Script |
+|---|---|
+| 5004160 | The replicas can send only to each other |
+| 6000034, 7010015 | Restarted replicas cannot send to the workers. An outage of 100 ms does not show it, because the worker still resends its copies; one of 2 s does |
+| 6000000, 10006075 | An election on links with 200 ms of latency. In 10006075 it took 0.56 s, after a full and a slow disk |
+| 6004485 | Elections, then a restart of all with a slow disk. The slow disk alone breaks nothing, because that time is an outage. The election that follows its recovery took up to 0.8 s |
+| 8100537 | A survivor succeeds a majority with slow wall clocks |
+| 6003236 | Every node restarts with a fast wall clock |
+| 8200024 | Two workers are cut off until they move |
+| 9000460 | A worker dies with two relays, and no query reaches the third |
+| 6002950 | Two leaders in turn, in `tests/verify/test_successive_leaders.py` |
+
+Each script of `test_combined_faults.py` failed in the same way with eight simulator seeds and start times.

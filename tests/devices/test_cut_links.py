@@ -9,8 +9,8 @@ from qlease.model.testbed import TestbedSpec
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.devices.test_restart_credits import check_credit_accounts
-from tests.devices.test_unequal_workers import create_cluster, delay_paths
-from tests.verify.harness import build_line_testbed, submit_mirror_program, wait_for_results
+from tests.devices.test_unequal_workers import create_cluster
+from tests.verify.harness import build_line_testbed, delay_paths, submit_mirror_program, wait_for_results
 
 COMPLETE_GRAPH = TestbedSpec(
     processor_count=4, links=tuple(itertools.combinations(range(4), 2)), communication_qubits=2

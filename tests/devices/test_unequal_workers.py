@@ -12,7 +12,7 @@ from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.expected_failures import expect_failure
-from tests.verify.harness import build_line_testbed, submit_mirror_program
+from tests.verify.harness import build_line_testbed, delay_paths, submit_mirror_program
 from tests.verify.test_lone_programs import build_chains
 
 BRANCHED_LINE = TestbedSpec(processor_count=6, links=((0, 1), (1, 2), (2, 3), (3, 4), (2, 5)))
@@ -21,21 +21,6 @@ BRANCHED_LINE = TestbedSpec(processor_count=6, links=((0, 1), (1, 2), (2, 3), (3
 def create_cluster(testbed, worker_count, **settings):
     layout = build_layout(testbed, worker_count, coordinator_count=1, settings=Settings(trace=True, **settings))
     return SimulatedCluster(layout, 1)
-
-
-def delay_paths(cluster, first_names, second_names, delay_ms):
-    """Add `delay_ms` to every message between a node of `first_names` and one of `second_names`."""
-    simulator = cluster.simulator
-    paths = {path for first in first_names for second in second_names for path in ((first, second), (second, first))}
-
-    def delay_message(source, destination, payload):
-        if (source, destination) not in paths:
-            return payload
-        time_ns = simulator.time_ns + round(delay_ms * MILLISECOND)
-        simulator.schedule(time_ns, simulator._deliver, source, destination, payload)
-        return None
-
-    simulator.interceptor = delay_message
 
 
 def pause_periodically(cluster, name, duration_ms, interval_ms):

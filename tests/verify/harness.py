@@ -11,9 +11,10 @@ from qlease.cluster.config import ClusterConfig, write_config
 from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.node.trace_file import TraceWriter
 from qlease.cluster.supervisor.ports import PortBindings
-from qlease.devices.trace import TraceRecord
+from qlease.devices.trace import HeraldTrace, TraceRecord
 from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec
+from qlease.model.time_units import MILLISECOND
 from qlease.protocol import pacing
 from qlease.storage.disk_storage import RECORDS_FILE
 from qlease.verify.audit.audit_records import CLIENT_SUFFIX, append_records, get_audit_directory
@@ -56,6 +57,27 @@ def wait_for_results(cluster, job, timeout_ns):
     deadline_ns = cluster.time_ns + timeout_ns
     while not any(result.pairs for result in cluster.read_results(job)):
         assert cluster.time_ns < deadline_ns
+
+
+def list_heralds(cluster):
+    """Return the record and the simulator time of every herald in the traces."""
+    records = ((decode_trace(item.encoded), item.time_ns) for item in cluster.traces)
+    return [(record, time_ns) for record, time_ns in records if isinstance(record, HeraldTrace)]
+
+
+def delay_paths(cluster, first_names, second_names, delay_ms):
+    """Add `delay_ms` to every message between a node of `first_names` and one of `second_names`."""
+    simulator = cluster.simulator
+    paths = {path for first in first_names for second in second_names for path in ((first, second), (second, first))}
+
+    def delay_message(source, destination, payload):
+        if (source, destination) not in paths:
+            return payload
+        time_ns = simulator.time_ns + round(delay_ms * MILLISECOND)
+        simulator.schedule(time_ns, simulator._deliver, source, destination, payload)
+        return None
+
+    simulator.interceptor = delay_message
 
 
 def assert_no_violation(report):

@@ -2,28 +2,21 @@
 
 import pytest
 
-from qlease.devices.trace import HeraldTrace
 from qlease.model.program import ProgramStatus
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.ledger_api import CancelProgram
-from qlease.verify.audit.lines import decode_trace
 from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.verify.harness import (
     WAITING_SETTINGS,
     build_line_testbed,
     create_cluster,
+    list_heralds,
     submit_mirror_program,
     wait_for_results,
 )
 
 LINK = 1
 NETWORK_LATENCY_NS = MILLISECOND
-
-
-def list_heralds(cluster):
-    """Return the record and the simulator time of every herald in the traces."""
-    records = ((decode_trace(item.encoded), item.time_ns) for item in cluster.traces)
-    return [(record, time_ns) for record, time_ns in records if isinstance(record, HeraldTrace)]
 
 
 def wait_for_herald(cluster):
