@@ -40,6 +40,7 @@ from qlease.protocol.catalog_api import (
     GetCredentials,
     GetMemoryLimit,
     GetRetention,
+    GetTestbed,
     ListUnreachableShards,
     ListUsers,
     RenewAdmissions,
@@ -50,6 +51,7 @@ from qlease.protocol.catalog_api import (
     UpdateUser,
 )
 from qlease.protocol.layout import Layout
+from qlease.protocol.layout_history import AdoptLayout, LayoutGuard, TestbedVersion, fix_layout
 from qlease.protocol.ledger_api import GetWorkerStatus, PlaceProgram
 from qlease.protocol.node import Environment, Kind
 from qlease.protocol.ordering import GetChangeCount
@@ -80,6 +82,7 @@ _Request = (
     | SetDrained
     | SetRetentionPeriod
     | GetRetention
+    | GetTestbed
     | GetClusterStatus
     | GetChangeCount
 )
@@ -102,6 +105,7 @@ class CatalogService(ReplicatedService):
     ) -> None:
         self.state = CatalogState()
         self._layout = layout
+        self._layout_guard = LayoutGuard(layout)
         self._admin_token_hash = admin_token_hash
         self._initial_running_limit = initial_running_limit
         testbed = Testbed(layout.testbed)
@@ -132,6 +136,7 @@ class CatalogService(ReplicatedService):
             batch_interval_ns=MILLISECOND,
         )
         replay_covered_log(self.state, storage)
+        self._layout_guard.check_history(self.state.layouts)
         self.request_slice_ns = _REQUEST_SLICE_NS
         self._standby = Standby(self.replica, self.state, layout, Network(self._model), self._policy)
 
@@ -140,6 +145,7 @@ class CatalogService(ReplicatedService):
         return self._leader
 
     def handle_leadership_change(self, is_leader: bool) -> None:
+        self._layout_guard.check_history(self.state.layouts)
         self._leader = self._upgrade = None
         self._queued_calls.clear()
         self._held_admissions.clear()
@@ -148,6 +154,8 @@ class CatalogService(ReplicatedService):
         elif is_leader:
             if ADMIN_NAME not in self.state.users:
                 self.replica.propose(encode_command(BootstrapAdmin(self._admin_token_hash, SNAPSHOT_VERSION)))
+            if self.state.layouts.fixed is None:
+                self.replica.propose(encode_command(AdoptLayout(fix_layout(self._layout))))
             self._leader = CatalogLeader(
                 self.environment,
                 self._layout,
@@ -178,6 +186,7 @@ class CatalogService(ReplicatedService):
     def advance(self) -> int:
         has_work = self._standby.run_step()
         due_ns = super().advance()
+        self._layout_guard.check_history(self.state.layouts)
         return self.environment.read_clock() + MICROSECOND if has_work else due_ns
 
     def advance_leader(self) -> int:
@@ -214,6 +223,8 @@ class CatalogService(ReplicatedService):
                 self.redirect(reply)
             case GetRetention():
                 self.read(reply, lambda: self._get_retention(leader))
+            case GetTestbed(version):
+                self.read(reply, lambda: self._get_testbed(version))
             case ListUsers():
                 self.read(reply, lambda: sorted(self.state.users.values(), key=lambda user: user.name))
             case ListUnreachableShards(include_congested):
@@ -257,6 +268,10 @@ class CatalogService(ReplicatedService):
     def _get_retention(self, leader: CatalogLeader) -> Retention:
         retention = self.state.administration.retention
         return msgspec.structs.replace(retention, shortest_s=compute_applied_period(retention, leader.keeper.shards))
+
+    def _get_testbed(self, version: int | None) -> TestbedVersion:
+        layouts = self.state.layouts
+        return layouts.get_testbed(layouts.last_version if version is None else version, self._layout)
 
     def _get_changed_credentials(self, known_digest: bytes) -> Credentials | None:
         credentials = self.state.get_credentials()

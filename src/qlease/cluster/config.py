@@ -35,7 +35,7 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True):
     """A cluster that `is_local` runs on one machine, on ports that the launcher chooses; any other has a plan.
 
     The pool sizes are per gateway and per sampler node. `initial_running_limit` is the number of running programs that
-    a plan expects its hosts to sustain; None is any number.
+    a plan expects its hosts to sustain; None is any number. The module `layout_seal` describes that field.
     """
 
     version: int = CLUSTER_FILE_VERSION
@@ -47,6 +47,7 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True):
     layout: Layout
     addresses: dict[str, Address]
     initial_running_limit: int | None = None
+    layout_seal: bytes | None = None
 
     def list_urls(self) -> list[str]:
         scheme = "https" if self.use_tls else "http"

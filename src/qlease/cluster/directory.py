@@ -34,6 +34,7 @@ class ClusterDirectory:
         self.marker_support_file = self.path / "records-starts"
         self.cluster_id_file = self.path / "cluster.id"
         self.start_history_file = self.path / "start-history"
+        self.layout_seal_file = self.path / "layout-seal"
         self.no_restart_file = self.path / "no-restart"
         self.manifest_file = self.path / "manifest.json"
         self.staging_directory = self.path / "incomplete-qlease"

@@ -20,6 +20,7 @@ from qlease.cluster.credentials import create_cluster_secret, create_secrets
 from qlease.cluster.directory import ClusterDirectory, check_file_access, create_directory, tolerate_full_disk
 from qlease.cluster.handle import ClusterHandle, NodeStatus, StorageOutageError
 from qlease.cluster.identity import IdentityChecker, check_data_directory
+from qlease.cluster.layout_seal import check_seal, seal_config
 from qlease.cluster.options import ClusterOptions, build_local_config, count_usable_cores, update_local_config
 from qlease.cluster.supervisor.control import SupervisorOptions, build_supervisor_command, lock_directory
 from qlease.cluster.supervisor.ports import PortBindings
@@ -86,7 +87,8 @@ def _start_supervisor(directory: ClusterDirectory, options: ClusterOptions) -> s
         # An equal file is written too, because that of an earlier release lacks the defaults of later settings.
         is_unchanged = read_config(directory.cluster_file) == config
         with tolerate_full_disk(directory.cluster_file) if is_unchanged else contextlib.nullcontext():
-            write_config(msgspec.structs.replace(config, version=CLUSTER_FILE_VERSION), directory.cluster_file)
+            config = msgspec.structs.replace(seal_config(config), version=CLUSTER_FILE_VERSION)
+            write_config(config, directory.cluster_file)
         if supervisor_options.restart:
             directory.no_restart_file.unlink(missing_ok=True)
         else:
@@ -114,7 +116,8 @@ def _make_room_to_start(directory: ClusterDirectory) -> None:
 
 def _load_or_create_config(directory: ClusterDirectory, options: ClusterOptions) -> ClusterConfig:
     if directory.cluster_file.exists():
-        config = update_local_config(read_config(directory.cluster_file), options)
+        check_seal(stored := read_config(directory.cluster_file), directory.cluster_file, directory)
+        config = update_local_config(stored, options)
     elif directory.nodes.exists():
         raise InvalidInputError(f"{directory.nodes} exists without {directory.cluster_file.name}; restore that file")
     else:

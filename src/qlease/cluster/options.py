@@ -18,29 +18,11 @@ from qlease.model.testbed import Testbed, TestbedSpec
 from qlease.model.testbed_file import validate_testbed
 from qlease.protocol.assignment import assign_devices
 from qlease.protocol.layout import Layout
+from qlease.protocol.layout_history import MUTABLE_SETTINGS
 
 PER_DEVICE: Final = "per-device"
 COORDINATOR_COUNTS: Final = (3, 5, 7)
 MAX_ROLE_COUNT: Final = 256
-# Replicas replay their logs with the other settings, so changing those could change committed state.
-MUTABLE_SETTINGS: Final = frozenset(
-    (
-        "trace",
-        "lookahead_ms",
-        "worker_tick_us",
-        "relay_copy_count",
-        "lease_duration_ms",
-        "worker_timeout_ms",
-        "election_timeout_ms",
-        "placement",
-        "max_running_programs",
-        "max_queued_programs",
-        "max_late_share",
-        "max_backlog_s",
-        "unavailable_timeout_s",
-        "min_free_disk_mib",
-    )
-)
 
 
 @dataclass(frozen=True, kw_only=True)

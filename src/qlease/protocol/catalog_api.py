@@ -181,6 +181,12 @@ class SetRetentionPeriod(_Change, frozen=True):
 ChangeRequest = CreateUser | UpdateUser | SetToken | SetDrained | SetRetentionPeriod
 
 
+class GetTestbed(CatalogRequest, frozen=True):
+    """-> TestbedVersion. A `version` of None is the last."""
+
+    version: int | None = None
+
+
 class GetRetention(CatalogRequest, frozen=True):
     """-> Retention."""
 

@@ -1,4 +1,4 @@
-"""The catalog's replicated state: users, drains and the unfinished programs. The leader decides; this only records."""
+"""The catalog's replicated state: users, drains, testbeds and unfinished programs. The leader decides; this records."""
 
 import hashlib
 
@@ -11,12 +11,13 @@ from qlease.model.errors import QleaseError
 from qlease.model.program import Demand, Placement
 from qlease.model.time_units import MICROSECOND
 from qlease.protocol.catalog_api import ChangeRequest, Credentials, Retention, SetDrained, SetRetentionPeriod, User
+from qlease.protocol.layout_history import AddTestbed, AdoptLayout, LayoutHistory
 from qlease.protocol.ledger_api import PlaceProgram
 from qlease.protocol.ordering import ChangeOrder
 from qlease.protocol.ownership import MoveWorker, Owner, merge_owners
 from qlease.storage.encoding import build_newer_format_error
 
-SNAPSHOT_VERSION = 3
+SNAPSHOT_VERSION = 4
 
 
 class CatalogEntry(msgspec.Struct, frozen=True):
@@ -94,6 +95,7 @@ class _SharedSnapshot(_CatalogSnapshotHeader, kw_only=True):
     programs: list[CatalogEntry]
     credential_version: int = 0
     worker_owners: dict[str, Owner] = {}
+    layouts: LayoutHistory = msgspec.field(default_factory=LayoutHistory)
 
 
 class _Snapshot(_SharedSnapshot, kw_only=True):
@@ -122,16 +124,18 @@ _command_decoder: msgspec.msgpack.Decoder[object] = msgspec.msgpack.Decoder(
     | PutProgram
     | RemovePrograms
     | MoveWorker
+    | AdoptLayout
+    | AddTestbed
     | format2.AnyCommand
 )
 
 
-def encode_command(command: Command | ChangeRequest | MoveWorker) -> bytes:
-    return msgspec.msgpack.encode(command if isinstance(command, Command | MoveWorker) else ApplyChange(command))
+def encode_command(command: Command | ChangeRequest | MoveWorker | AdoptLayout | AddTestbed) -> bytes:
+    return msgspec.msgpack.encode(ApplyChange(command) if isinstance(command, ChangeRequest) else command)
 
 
 class CatalogState:
-    """A `raft.state_machine.StateMachine`. Its size depends only on the users and the unfinished programs.
+    """A `raft.state_machine.StateMachine`. Its size does not depend on the finished programs.
 
     `replay` is None once a leader of the present format has created the cluster or finished its upgrade.
     """
@@ -142,6 +146,7 @@ class CatalogState:
         self.replay: format2.Replay | None = format2.Replay()
         self.programs: dict[str, CatalogEntry] = {}
         self.worker_owners: dict[str, Owner] = {}
+        self.layouts = LayoutHistory()
         self._credentials: Credentials | None = None
         self._credential_version = self._time_us = 0
 
@@ -192,6 +197,7 @@ class CatalogState:
             programs=list(self.programs.values()),
             credential_version=self._credential_version,
             worker_owners=self.worker_owners,
+            layouts=self.layouts,
             administration=administration,
             change_log=self.change_log,
             replay=self.replay,
@@ -209,11 +215,11 @@ class CatalogState:
             snapshot.replay,
         )
         self.programs = {record.program_id: record for record in snapshot.programs}
-        self.worker_owners = snapshot.worker_owners
+        self.worker_owners, self.layouts = snapshot.worker_owners, snapshot.layouts
         self._credential_version = snapshot.credential_version
         self._credentials = None
 
-    def _apply_command(self, command: object) -> User | None:
+    def _apply_command(self, command: object) -> User | QleaseError | None:
         state = self.administration
         match command:
             case PutProgram(record):
@@ -223,6 +229,8 @@ class CatalogState:
                     self.programs.pop(program_id, None)
             case MoveWorker(worker, owner):
                 self.worker_owners = merge_owners(self.worker_owners, {worker: owner})
+            case AdoptLayout() | AddTestbed():
+                return self.layouts.apply_command(command)
             case BootstrapAdmin(token_hash, format_version) if ADMIN_NAME not in self.users:
                 state.create_user(User(ADMIN_NAME, "admin"), token_hash)
                 self.replay = self.replay if format_version <= 2 else None

@@ -23,6 +23,7 @@ from qlease.cluster.directory import (
 )
 from qlease.cluster.handle import ClusterHandle, is_writable_voter
 from qlease.cluster.identity import IdentityChecker, check_data_directory, claim_host_directory
+from qlease.cluster.layout_seal import check_seal, seal_config, store_host_seal
 from qlease.cluster.supervisor.control import SupervisorOptions, build_supervisor_command, lock_directory
 from qlease.migrations.cluster.conversion_space import check_conversion_space
 from qlease.model.errors import ConflictError, InvalidInputError
@@ -52,7 +53,7 @@ def write_deployment(config: ClusterConfig, output_directory: Path) -> None:
     write_file_atomically(directory.marker_support_file, b"")
     issue_certificates(directory, _list_gateway_hosts(config))
     write_file_atomically(directory.path / ANSIBLE_INVENTORY_NAME, _build_ansible_inventory(config))
-    write_config(config, directory.cluster_file)
+    write_config(seal_config(config), directory.cluster_file)
 
 
 def replace_host(plan_directory: Path, old_host: str, new_host: str) -> tuple[list[str], list[str]]:
@@ -97,6 +98,7 @@ def exec_host_supervisor(config_directory: Path, data_directory: Path, host: str
     config = read_config(source.cluster_file)
     if config.is_local:
         raise InvalidInputError(f"{source.path} holds a single-machine cluster; start it with `qlease cluster up`")
+    check_seal(config, source.cluster_file, directory)
     host = _find_host(config, host)
     load_credentials(source, config.use_tls)
     create_directory(directory.path)
@@ -114,6 +116,7 @@ def exec_host_supervisor(config_directory: Path, data_directory: Path, host: str
         _check_replicas_are_assigned(directory, config, host, is_plan_directory)
         check_conversion_space(map(directory.get_node_directory, config.group_nodes_by_host()[host]))
         claim_host_directory(directory, config)
+        store_host_seal(directory, config)
         if not is_plan_directory:
             for link, target in links.items():
                 if not link.is_symlink() or link.readlink() != target:

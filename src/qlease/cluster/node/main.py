@@ -5,6 +5,7 @@ Each role imports its packages when it starts, so a worker never loads what a ga
 
 import asyncio
 import contextlib
+import dataclasses
 import gc
 import logging
 import math
@@ -32,6 +33,7 @@ from qlease.cluster.group_markers import (
     wait_for_catalog_data,
 )
 from qlease.cluster.identity import IdentityChecker
+from qlease.cluster.layout_seal import check_seal
 from qlease.cluster.node import priorities
 from qlease.cluster.node.garbage import collect_garbage_when_idle
 from qlease.cluster.node.host_epochs import HostEpochs
@@ -44,6 +46,7 @@ from qlease.migrations.cluster.log_comparison import StoredPositions, summarize_
 from qlease.migrations.cluster.log_verification import LogVerifier
 from qlease.model.errors import InvalidInputError
 from qlease.protocol.layout import DEVICE_ROLES, Layout, get_role
+from qlease.protocol.layout_history import compute_fingerprints
 from qlease.protocol.node import Environment, Node
 from qlease.runtime.logs import configure_logging
 from qlease.runtime.network.peers import NodeCredentials, PeerNetwork
@@ -206,7 +209,9 @@ async def serve_node(
     config = addresses.config
     if host not in (None, config.addresses[name].host):
         raise InvalidInputError(f"{name} has moved to {config.addresses[name].host}; stop the replaced host {host}")
+    check_seal(config, directory.cluster_file.resolve(), directory)
     credentials = load_credentials(directory, config.use_tls)
+    credentials = dataclasses.replace(credentials, layout_fingerprints=compute_fingerprints(config.layout))
     data_directory = directory.get_node_directory(name)
     create_directory(data_directory)
     epochs = HostEpochs(addresses, name, directory)

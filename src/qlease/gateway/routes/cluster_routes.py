@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import importlib.metadata
+import re
 import time
 from types import NoneType
 from typing import Annotated, TypeVar
@@ -18,8 +19,10 @@ from qlease.gateway.middleware.request_ids import choose_secret_key, derive_requ
 from qlease.gateway.middleware.responses import build_json_response
 from qlease.gateway.monitoring.health import MAX_STATUS_AGE_S, SharedFetch
 from qlease.gateway.monitoring.steps import METRICS_WINDOW_S
-from qlease.model.errors import InvalidInputError, UnavailableError
-from qlease.protocol.catalog_api import GetRetention, Retention, SetDrained, SetRetentionPeriod
+from qlease.model.errors import InvalidInputError, NotFoundError, UnavailableError
+from qlease.model.testbed import TestbedSpec
+from qlease.protocol.catalog_api import GetRetention, GetTestbed, Retention, SetDrained, SetRetentionPeriod
+from qlease.protocol.layout_history import TestbedVersion
 from qlease.protocol.ledger_api import LATENCY_BUCKETS_MS
 from qlease.runtime.step_meter import MAX_WINDOW_S
 
@@ -33,6 +36,10 @@ ProcessorIndex = Annotated[int, Meta(ge=0, le=10**9)]
 
 class ClusterQuery(msgspec.Struct, frozen=True):
     replicas: bool = True
+
+
+class ConfigurationQuery(msgspec.Struct, frozen=True):
+    testbed_version: Annotated[int, Meta(ge=1, le=10**9)] | None = None
 
 
 class StepsQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -80,9 +87,27 @@ async def get_testbed(call: Call) -> web.Response:
     return build_json_response(call.gateway.backend.layout.testbed)
 
 
+async def get_testbed_version(call: Call) -> web.Response:
+    name = call.request.match_info["version"]
+    if not re.fullmatch("latest|[0-9]{1,9}", name):
+        raise NotFoundError(f"testbed version {name[:64]!r} does not exist; a version is a number or `latest`")
+    stored = await call.gateway.backend.call_catalog(
+        GetTestbed(None if name == "latest" else int(name)), TestbedVersion
+    )
+    return build_json_response({"version": stored.version, "testbed": stored.testbed})
+
+
 async def get_configuration(call: Call) -> web.Response:
-    layout = call.gateway.backend.layout
-    return build_json_response({"version": _read_version(), "testbed": layout.testbed, "settings": layout.settings})
+    testbed = await _fetch_testbed(call, decode_query(call.request.query, ConfigurationQuery).testbed_version)
+    settings = call.gateway.backend.layout.settings
+    return build_json_response({"version": _read_version(), "testbed": testbed, "settings": settings})
+
+
+async def _fetch_testbed(call: Call, version: int | None) -> TestbedSpec:
+    """The gateway's own layout has version 1, so that saving a program of that version needs no catalog."""
+    if version in (None, 1):
+        return call.gateway.backend.layout.testbed
+    return (await call.gateway.backend.call_catalog(GetTestbed(version), TestbedVersion)).testbed
 
 
 @functools.cache
@@ -155,6 +180,7 @@ ROUTES: list[Route] = [
     ("GET", "/v1/cluster", get_cluster),
     ("GET", "/v1/cluster/steps", get_steps),
     ("GET", "/v1/testbed", get_testbed),
+    ("GET", "/v1/testbeds/{version}", get_testbed_version),
     ("GET", "/v1/configuration", get_configuration),
     ("GET", "/metrics", get_metrics),
     ("POST", "/v1/drain", set_drained),

@@ -15,7 +15,7 @@ from qlease.runtime.network.framing import ProtocolError
 
 # Raise it in every release that changes a message between nodes or a logged command.
 PROTOCOL_VERSION: Final = 9
-MAX_HANDSHAKE_BYTES: Final = 512
+MAX_HANDSHAKE_BYTES: Final = 1024
 NONCE_BYTES: Final = 16
 
 NodeName = Annotated[str, msgspec.Meta(pattern=r"^[a-z0-9-]{1,100}\Z")]
@@ -35,6 +35,7 @@ class Challenge(msgspec.Struct, frozen=True, array_like=True):
     proof: bytes
     epoch: int = 0
     shared_epochs: dict[str, int] = {}
+    layout_fingerprints: list[int] = []
 
 
 class Handshake:
@@ -42,6 +43,7 @@ class Handshake:
 
     `get_epoch` returns the epoch of a node's address. A peer with an earlier one runs on a host that was replaced.
     `list_shared_epochs` returns the epochs that a peer must know before it sends or receives a message.
+    `layout_fingerprints` has a digest of each fixed value of a node's cluster file. A command has none.
     """
 
     def __init__(
@@ -51,7 +53,9 @@ class Handshake:
         peer_name: str = "",
         get_epoch: Callable[[str], int] = lambda _: 0,
         list_shared_epochs: Callable[[str], dict[str, int]] = lambda _: {},
+        layout_fingerprints: dict[str, int] | None = None,
     ) -> None:
+        self._fingerprints = layout_fingerprints or {}
         self._list_shared_epochs = list_shared_epochs
         # The highest epochs that either side has sent.
         self.shared_epochs = list_shared_epochs(peer_name)
@@ -83,9 +87,11 @@ class Handshake:
         """Return the payload to send next, if any. Raises `ProtocolError` or `msgspec.DecodeError`."""
         if self.is_dialer:
             challenge = msgspec.msgpack.decode(payload, type=Challenge)
-            self._transcript += challenge.nonce + msgspec.msgpack.encode((challenge.epoch, challenge.shared_epochs))
+            fields = challenge.epoch, challenge.shared_epochs, challenge.layout_fingerprints
+            self._transcript += challenge.nonce + msgspec.msgpack.encode(fields)
             self._verify_proof(b"acceptor", challenge.proof)
             self._check_epoch(self.peer_name, challenge.epoch)
+            self._check_fingerprints(challenge.layout_fingerprints)
             self.peer_epoch, self.shared_epochs = challenge.epoch, challenge.shared_epochs
             return self._compute_proof(b"dialer")
         if self._transcript:
@@ -103,13 +109,20 @@ class Handshake:
             for name, epoch in self._list_shared_epochs(hello.source).items()
             if epoch > hello.shared_epochs.get(name, 0)
         }
-        epochs = self._get_epoch(self._local_name), self.shared_epochs
-        self._transcript = payload + self._nonce + msgspec.msgpack.encode(epochs)
-        return msgspec.msgpack.encode(Challenge(self._nonce, self._compute_proof(b"acceptor"), *epochs))
+        fields = self._get_epoch(self._local_name), self.shared_epochs, list(self._fingerprints.values())
+        self._transcript = payload + self._nonce + msgspec.msgpack.encode(fields)
+        return msgspec.msgpack.encode(Challenge(self._nonce, self._compute_proof(b"acceptor"), *fields))
 
     def _check_epoch(self, peer_name: str, epoch: int) -> None:
         if epoch < self._get_epoch(peer_name):
             raise ProtocolError(f"{peer_name} runs on a host that `cluster replace-host` has replaced; stop it")
+
+    def _check_fingerprints(self, peer_fingerprints: list[int]) -> None:
+        pairs = zip(self._fingerprints.items(), peer_fingerprints, strict=False)
+        if keys := [f"layout.{key}" for (key, fingerprint), other in pairs if fingerprint != other]:
+            raise ProtocolError(
+                f"copy the plan's cluster.json to every host; that of {self.peer_name} differs in {', '.join(keys)}"
+            )
 
     def _compute_proof(self, role: bytes) -> bytes:
         return hmac.digest(self._secret, role + self._transcript, "sha256")

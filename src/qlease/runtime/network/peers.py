@@ -27,11 +27,12 @@ LISTEN_BACKLOG: Final = 2048
 
 @dataclass(frozen=True)
 class NodeCredentials:
-    """The cluster secret, and the TLS contexts if node traffic is encrypted."""
+    """The cluster secret, and the TLS contexts if node traffic is encrypted. See `Handshake` for the rest."""
 
     secret: bytes = field(repr=False)
     server_context: ssl.SSLContext | None = None
     client_context: ssl.SSLContext | None = None
+    layout_fingerprints: dict[str, int] | None = None
 
 
 @dataclass
@@ -154,7 +155,8 @@ class PeerNetwork:
         return is_peer_stale or connection.peer_epoch < self.get_epoch(connection.peer_name)
 
     def _create_handshake(self, peer_name: str = "") -> Handshake:
-        return Handshake(self._credentials.secret, self._name, peer_name, self.get_epoch, self.list_shared_epochs)
+        secret, fingerprints = self._credentials.secret, self._credentials.layout_fingerprints
+        return Handshake(secret, self._name, peer_name, self.get_epoch, self.list_shared_epochs, fingerprints)
 
     def _read_inbox(self, inbox: Inbox) -> None:
         inbox.deliver_payloads()
