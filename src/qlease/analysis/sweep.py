@@ -27,6 +27,8 @@ from qlease.client.sources import CircuitInput
 from qlease.client.submissions import SubmissionOptions, build_submission
 from qlease.cluster.options import count_usable_cores
 from qlease.compiler.limits import MAX_SEED
+from qlease.compiler.source import parse_source
+from qlease.model.circuit import view_int32
 from qlease.model.errors import InvalidInputError, LimitExceededError
 from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec
@@ -60,7 +62,8 @@ def run_sweep(
 
     `fixed_values` has parameters with one value at every point, and no column in the result.
     `functions` adds metrics by name: each maps a program's counts to a number, such as an energy. `options` apply to
-    every submission; without `functions`, `shots` defaults to 0. A submission's `seed` is mixed with each trial's.
+    every submission; without `functions`, `shots` defaults to 0 unless a two-qubit gate has a condition.
+    A submission's `seed` is mixed with each trial's.
     The simulator runs trials in `process_count` processes, and the `cluster` engine one at a time. A trial fails if a
     program is unfinished `timeout_s` after the last arrival. `on_progress` receives the finished and the total trial
     count.
@@ -75,7 +78,9 @@ def run_sweep(
         raise InvalidInputError(f"seeds has {duplicates[0]} more than once; the intervals need independent trials")
     functions = dict(functions or {})
     _check_function_names(functions, points[0])
-    spec, jobs = _resolve_subject(subject, testbed, options if functions else {"shots": 0, **options})
+    spec, jobs = _resolve_subject(subject, testbed, options)
+    if not functions and "shots" not in options:
+        jobs = _apply_default_shots(jobs, spec)
     fixed = {key: normalize_value(value) for key, value in (fixed_values or {}).items()}
     # Keys depend on each other, as `link_rate` does on `success_probability`, so all are applied together.
     configurations = [build_configuration(spec, settings, fixed | point) for point in points]
@@ -149,6 +154,19 @@ def _resolve_subject(
         msgspec.structs.replace(job, submission=build_submission(job.submission, **options)) for job in subject.jobs
     ]
     return resolve_testbed(testbed or subject.testbed), jobs
+
+
+def _apply_default_shots(jobs: list[WorkloadJob], spec: TestbedSpec) -> list[WorkloadJob]:
+    """Return `jobs` as timing-only jobs, except those whose fidelity depends on the gates that their shots skip."""
+    replace, shots_by_source = msgspec.structs.replace, dict[str, int | None]()
+    for job in jobs:
+        if (source := job.submission.source) not in shots_by_source:
+            circuit = parse_source(source, job.submission.bindings, spec)
+            can_skip = (view_int32(circuit.condition_indices) >= 0) & (view_int32(circuit.second_qubits) >= 0)
+            shots_by_source[source] = None if can_skip.any() else 0
+    return [
+        replace(job, submission=replace(job.submission, shots=shots_by_source[job.submission.source])) for job in jobs
+    ]
 
 
 def _apply_submission_fields(jobs: list[WorkloadJob], configuration: PointConfiguration) -> list[WorkloadJob]:

@@ -259,7 +259,7 @@ class CommitCounts(LedgerRequest, frozen=True):
     """-> None. The first counts to commit are final. `WriteBlob` must have stored each of `outputs`.
 
     `reduction` is the number of shots and the note, if the sampler drew fewer than were planned.
-    `submitted_us` is that of the claim.
+    `submitted_us` is that of the claim. `fidelity` is the `estimated_fidelity`, if shots can skip remote gates.
     """
 
     program_id: str
@@ -267,6 +267,7 @@ class CommitCounts(LedgerRequest, frozen=True):
     outputs: dict[str, Blob] = {}
     reduction: tuple[int, str] | None = None
     submitted_us: int | None = None
+    fidelity: float | None = None
 
 
 class GetShardStatus(LedgerRequest, frozen=True):

@@ -9,6 +9,7 @@ from qlease.model.errors import InvalidInputError, LimitExceededError
 from qlease.model.program import PARITIES_OUTPUT, STIM_OUTPUT, Counts
 from qlease.model.results import SamplingJob
 from qlease.protocol.program_codec import decode_source
+from qlease.sampler.circuit.trace_bits import FidelityMean
 from qlease.sampler.noise.placements import add_placements
 from qlease.sampler.noise.run_noise import NoiseModel
 from qlease.sampler.parities import encode_parities, pack_parities, sample_with_stim
@@ -58,13 +59,13 @@ def sample_outputs(job: SamplingJob) -> bytes:
 
 def _sample_job(job: SamplingJob) -> bytes:
     counts: Counts | None
-    shots, note, outputs = job.shots, job.note, None
+    shots, note, outputs, fidelity = job.shots, job.note, None, FidelityMean()
     if job.circuit.points is not None:
-        counts = sample_points(job)
+        counts = sample_points(job, fidelity)
     elif compute_parity_bytes(job.circuit, job.shots):
         counts, outputs = _sample_stim_outputs(msgspec.structs.replace(job, limit_s=None))
     else:
-        counts = sample_counts(job)
+        counts = sample_counts(job, fidelity=fidelity)
         if (shots := sum(counts.values())) < job.shots:
             note = (
                 f"shots reduced to {shots:,}: errors entangled the state more than in the trial run, and sampling "
@@ -73,7 +74,9 @@ def _sample_job(job: SamplingJob) -> bytes:
     can_be_twirled = job.processor_specs and (job.twirled_qubits or not job.is_relaxation_exact)
     if can_be_twirled and APPROXIMATION_NOTE not in (note or "") and NoiseModel(job).is_twirled:
         note = join_notes(note, APPROXIMATION_NOTE)
-    return encode_outputs(counts, outputs, (shots, note) if note and note != job.note else None)
+    return encode_outputs(
+        counts, outputs, (shots, note) if note and note != job.note else None, fidelity.compute_mean()
+    )
 
 
 def _sample_stim_outputs(job: SamplingJob) -> tuple[dict[str, int] | None, dict[str, bytes]]:

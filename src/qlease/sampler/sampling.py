@@ -18,6 +18,7 @@ from qlease.sampler.backends.stabilizer import StabilizerSampler, StimSampler
 from qlease.sampler.circuit.conditions import evaluate_condition
 from qlease.sampler.circuit.noisy_circuit import Component, NoisyCircuit
 from qlease.sampler.circuit.operations import Bits, Integers
+from qlease.sampler.circuit.trace_bits import FidelityMean
 from qlease.sampler.noise.channels import Errors
 from qlease.sampler.noise.run_noise import InjectedErrors
 from qlease.sampler.planning.costs import TRIAL_LIMITS_S
@@ -28,11 +29,14 @@ _MAX_LIMITED_BATCH_SHOTS = 128
 
 
 def sample_counts(
-    job: SamplingJob, method: Method | None = None, injected_errors: InjectedErrors | None = None
+    job: SamplingJob,
+    method: Method | None = None,
+    injected_errors: InjectedErrors | None = None,
+    fidelity: FidelityMean | None = None,
 ) -> dict[str, int]:
     """Return the counts, keyed as Qiskit's `get_counts()` does. `method` overrides the choice of the cheapest one."""
     counter = KeyCounter(job.circuit.registers)
-    for clbits in iterate_batches(job, method, injected_errors):
+    for clbits in iterate_batches(job, method, injected_errors, fidelity):
         counter.add_batch(clbits)
     return counter.get_counts()
 
@@ -54,9 +58,12 @@ class KeyCounter:
 
 
 def iterate_batches(
-    job: SamplingJob, method: Method | None = None, injected_errors: InjectedErrors | None = None
+    job: SamplingJob,
+    method: Method | None = None,
+    injected_errors: InjectedErrors | None = None,
+    fidelity: FidelityMean | None = None,
 ) -> Iterator[Bits]:
-    """Yield `clbits[clbit, shot]` for batches of the shots, without the bits that rewriting added.
+    """Yield `clbits[clbit, shot]` for batches of the shots, without added bits. Add them to `fidelity`.
 
     Errors can make a compressed state far more costly than in the trial run. With `job.limit_s`, such a job takes its
     shots in small batches and in random order, and starts none after that limit. No batch is dropped, because that
@@ -74,6 +81,8 @@ def iterate_batches(
         for planned, part, size in zip(methods, circuit.components, retained_bytes, strict=True)
     ]
     order = np.arange(job.shots) if limit_s is None else generator.permutation(job.shots)
+    fidelity = fidelity or FidelityMean()
+    fidelity.start_job(job, circuit.trace_clbits)
     start = 0
     while start < job.shots and (limit_s is None or meter.spent_s < limit_s):
         size = circuit.batch_size
@@ -87,16 +96,17 @@ def iterate_batches(
         if circuit.noise.data_qubits:
             circuit.noise.data_qubits.apply_terminal_noise(clbits, executions, generator)
         _compute_bits(job, clbits)
-        yield clbits[: job.circuit.copies.first_clbit] if job.circuit.copies else clbits
+        fidelity.add_batch(clbits, executions)
+        yield clbits[: job.circuit.copies.first_clbit if job.circuit.copies else job.circuit.clbit_count]
 
 
-def sample_points(job: SamplingJob) -> list[dict[str, int]]:
+def sample_points(job: SamplingJob, fidelity: FidelityMean | None = None) -> list[dict[str, int]]:
     """Return the counts of each point. The point with index i in its batch has the seed `job.seed + i`."""
     points = job.circuit.points
     assert points is not None
     circuit = NoisyCircuit(job)
     if not is_ensemble_suitable(circuit):
-        return list(map(sample_counts, iterate_point_jobs(job)))
+        return [sample_counts(point_job, fidelity=fidelity) for point_job in iterate_point_jobs(job)]
     samplers = [EnsembleSampler(job.circuit, component) for component in circuit.components]
     generators = [_create_generator(compute_point_seed(job, point)) for point in range(points.count)]
     counts = [Counter[bytes]() for _ in generators]

@@ -149,6 +149,7 @@ class LiveProgramRecord(msgspec.Struct):
     weight: float = 1.0
     # As in `CommitCounts`.
     reduction: tuple[int, str] | None = None
+    fidelity: float | None = None
 
 
 class WorkerRecord(msgspec.Struct, array_like=True):

@@ -109,7 +109,7 @@ class BranchingSampler:
         self._control_steps = np.flatnonzero(
             np.append(operations.is_conditional | operations.is_collapse, True)
         ).tolist()
-        self._gates = operations.gates.tolist()
+        self._gates, self._clbits = operations.gates.tolist(), operations.clbits.tolist()
         self._first_qubits, self._second_qubits = operations.first_qubits.tolist(), operations.second_qubits.tolist()
         self._mid_circuit_clbits = np.unique(operations.clbits[operations.clbits >= 0])
 
@@ -211,6 +211,8 @@ class BranchingSampler:
             return None
         if self._gates[step] < Gate.MEASURE:
             branch.state.apply_steps(step, step + 1)
+            if (trace_clbit := self._clbits[step]) >= 0:
+                branch.clbits[trace_clbit] = 1
             return None
         probabilities = branch.state.compute_probabilities(self._first_qubits[step])
         self.random_outcome_count += min(probabilities) > _NEGLIGIBLE_PROBABILITY
@@ -224,7 +226,7 @@ class BranchingSampler:
         step = branch.step - 1
         branch.state.project(self._first_qubits[step], outcome, probabilities[outcome])
         if self._gates[step] == Gate.MEASURE:
-            branch.clbits[self._steps.operations.clbits[step]] = outcome
+            branch.clbits[self._clbits[step]] = outcome
         elif outcome:
             branch.state.apply_x(self._first_qubits[step])
 

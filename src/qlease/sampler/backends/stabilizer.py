@@ -250,6 +250,8 @@ class StabilizerSampler:
             if skipped_value := operations.conditions[operations.condition_indices[row]].skipped_value:
                 value_mask = evaluate_condition(skipped_value, branch.registers, branch.shot_mask)
                 branch.registers[operations.clbits[row]] = value_mask
+            if operations.is_two_qubit_gate[row] and (trace_clbit := operations.clbits[row]) >= 0:
+                branch.registers[trace_clbit] = taken_mask
             if taken_mask == branch.shot_mask:
                 self._run_rows(branch, row, row + 1)
             elif taken_mask:

@@ -11,6 +11,7 @@ from qlease.model.results import SamplingJob
 from qlease.sampler.circuit.components import label_qubits, split_components
 from qlease.sampler.circuit.copies import remove_copies
 from qlease.sampler.circuit.operations import Flags, Floats, Integers, Operations
+from qlease.sampler.circuit.trace_bits import add_trace_bits
 from qlease.sampler.noise.channels import FIRST_DAMPING, KIND_MASK, NO_ERRORS, ROW_SHIFT, Errors
 from qlease.sampler.noise.run_noise import InjectedErrors, NoiseModel
 
@@ -67,6 +68,7 @@ class NoisyCircuit:
         if copies and len(dampings) and _is_copy_connected(self.noise.operations, copies, dampings >> ROW_SHIFT):
             copies = None
         operations, self._error_map = remove_copies(self.noise.operations, copies)
+        operations, self.trace_clbits = add_trace_bits(operations, job)
         self.operations = operations
         if self._error_map is not None:
             indices, rates = self._error_map.map_rates(indices, rates)

@@ -50,6 +50,7 @@ class SamplingOutputs(msgspec.Struct):
     counts: Counts | None
     blobs: dict[str, PackedBlob]
     reduction: tuple[int, str] | None
+    fidelity: float | None = None
 
 
 async def fetch_job(client: ShardCaller, replicas: Sequence[str], claim: SamplingClaim) -> bytes:
@@ -72,14 +73,17 @@ async def fetch_job(client: ShardCaller, replicas: Sequence[str], claim: Samplin
 
 
 def encode_outputs(
-    counts: Counts | None, outputs: dict[str, bytes] | None = None, reduction: tuple[int, str] | None = None
+    counts: Counts | None,
+    outputs: dict[str, bytes] | None = None,
+    reduction: tuple[int, str] | None = None,
+    fidelity: float | None = None,
 ) -> bytes:
     """Return the input of `commit_outputs`. A gateway serves each of `outputs` under its name."""
     blobs = {name: pack_blob(content) for name, content in (outputs or {}).items()}
     if len(encoded_counts := msgspec.json.encode(counts)) <= MAX_INLINE_COUNTS_BYTES:
-        return msgspec.msgpack.encode(SamplingOutputs(counts, blobs, reduction))
+        return msgspec.msgpack.encode(SamplingOutputs(counts, blobs, reduction, fidelity))
     blobs["point_counts" if isinstance(counts, list) else "counts"] = pack_blob(encoded_counts)
-    return msgspec.msgpack.encode(SamplingOutputs(None, blobs, reduction))
+    return msgspec.msgpack.encode(SamplingOutputs(None, blobs, reduction, fidelity))
 
 
 async def commit_outputs(client: ShardCaller, replicas: Sequence[str], claim: SamplingClaim, encoded: bytes) -> None:
@@ -88,5 +92,7 @@ async def commit_outputs(client: ShardCaller, replicas: Sequence[str], claim: Sa
     for packed in outputs.blobs.values():
         await upload_output(client, replicas, claim.program_id, claim.user, packed)
     blobs = {name: packed.blob for name, packed in outputs.blobs.items()}
-    request = CommitCounts(claim.program_id, outputs.counts, blobs, outputs.reduction, claim.submitted_us)
+    request = CommitCounts(
+        claim.program_id, outputs.counts, blobs, outputs.reduction, claim.submitted_us, outputs.fidelity
+    )
     await client.call(replicas, request, NoneType)
