@@ -59,3 +59,34 @@ and 30 s. The state vector also moved to single precision, whose error is far be
 
 Most of the gain is budget, and it has a price: these programs take longer, and a user reaches the limit on sampler backlog with fewer of
 them. On that machine the estimates were 1.2 to 2.6 times too low from 14 qubits up.
+
+## Counting histories by a trial
+A three-qubit circuit that retries up to 20 times was refused as needing 110 s for 20,000 shots, although 10,000 took 0.5 s. The model took
+every mid-circuit measurement and reset for a fair coin, so 80 of them meant one simulation for each shot, and it charged each
+simulation for every conditional gate. In fact 62% of the shots skip everything after the first trial, and share one simulation.
+
+| Option | Result |
+|---|---|
+| A static analysis of the conditions | Cannot see that a measurement is biased or deterministic. Not built. |
+| Knuth's estimator of the tree's size, from the outcomes' probabilities | Unbiased, but needs the probabilities of error patterns, and the stabilizer method has none. Not built. |
+| Sample n shots, and extrapolate by the share of simulations that served one shot (Good-Turing) | An upper bound in expectation, because the number of histories is concave in the shots. It needs two counters, and works for every method. Chosen. |
+
+The first version discounted only the rows that a history skipped. That left the 16-qubit case below at 91 s, because a rare history shares
+its costly retries with others and splits off late. Extrapolating the conditional rows that ran, like the histories, gave 27 s.
+
+A trial runs only above an estimate of 1 s. It starts with 8 shots and grows fourfold while it costs at most 5% of the estimate and 2.5 s.
+Components with damping errors keep the static model, because their executions share no simulation and the forecast has one execution.
+CPU seconds, one run each on a busy machine:
+
+| Circuit | Shots | Estimate before | After | Measured | Planning before | After |
+|---|---|---|---|---|---|---|
+| 20 retries | 20,000 | 110 | 2.9 | 0.35 | 0.02 | 0.10 |
+| 20 retries | 200,000 | 1,100 | 9.8 | 1.6 | 0.02 | 0.40 |
+| 20 retries, every two-qubit gate with 2% errors | 20,000 | 112 | 56 | 21 | 0.02 | 0.07 |
+| 100 retries | 20,000 | 560 | 14 | 2.5 | 0.10 | 0.72 |
+| 10 retries on 16 qubits | 20,000 | 2,390 | 27 | 4.0 | 0.06 | 0.96 |
+| 40 retries, Clifford | 20,000 | 110 | 0.26 | 0.07 | 0.001 | 0.07 |
+| 40 random measurements | 5,000 | 2.4 | 2.4 | 2.0 | 0.01 | 0.04 |
+
+The bound is still up to 8 times too high here, since the slope keeps falling after the trial. The noisy case is costly because an error that a
+shot draws for a skipped gate still splits it from the others.

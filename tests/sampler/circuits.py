@@ -195,3 +195,19 @@ def build_incrementer(bit_count, value):
     for bit in range(bit_count):
         operations += [*decompose_toffoli(bit, bit_count + bit, bit_count + bit + 1), (Gate.CX, bit_count + bit, bit)]
     return build_circuit(operations + measure_qubits(bit_count))
+
+
+def build_retry_source(bound, qubit_count=3, is_clifford=False):
+    """Return a circuit that repeats a trial until `m` is 0, at most `bound` times. Only q[2] is remote from q[0].
+
+    The non-Clifford trial is exercise 4.41 of Nielsen and Chuang, which succeeds with probability 5/8. The Clifford one
+    succeeds with 1/2. The qubits from q[3] on only widen the state.
+    """
+    body = "cx q[0], q[2]; cx q[0], q[2]; h q[0]; s q[0]; cz q[0], q[2]; cz q[0], q[2];"
+    body = body if is_clifford else "ccx q[0], q[1], q[2]; s q[2]; ccx q[0], q[1], q[2]; z q[2];"
+    trial = f"reset q[0:1]; h q[0:1]; {body} h q[0:1]; m = measure q[0:1];"
+    layers = "".join(f"ry(0.{i}) q[{i}]; cz q[{i}], q[{j}];" for i in range(3, qubit_count) for j in range(2, i))
+    return (
+        f"{QASM3}qubit[{qubit_count}] q; bit[2] m; bit c; {layers} h q[2]; {trial}"
+        f"for int i in [2:{bound}] if (m != 0) {{ {trial} }} c = measure q[2];"
+    )

@@ -6,12 +6,18 @@ from random import Random
 
 import pytest
 
+from qlease.compiler.source import parse_source
 from qlease.model.circuit import Gate
 from qlease.model.errors import ProgramRefusedError
+from qlease.sampler.circuit.noisy_circuit import NoisyCircuit
+from qlease.sampler.planning.histories import run_history_trial
 from qlease.sampler.planning.plan import DEFAULT_SHOTS, EXPLICIT_BUDGET_S
+from tests.compiler.reference import QASM3
 from tests.sampler.circuits import (
     build_circuit,
     build_incrementer,
+    build_job,
+    build_retry_source,
     create_mirror_operations,
     measure_qubits,
     plan_circuit,
@@ -117,3 +123,33 @@ def test_plan_and_service_import_no_simulator_library():
         "print({'stim', 'qiskit', 'scipy'} & {*sys.modules})"
     )
     assert subprocess.check_output([sys.executable, "-c", program], text=True).strip() == "set()"
+
+
+@pytest.mark.parametrize(("bound", "is_clifford"), [(20, False), (40, True)])
+def test_retry_circuit_costs_only_the_histories_that_occur(bound, is_clifford):
+    circuit = parse_source(build_retry_source(bound, is_clifford=is_clifford))
+    assert plan_circuit(circuit, 20_000, True, 0).cost_s < 5
+    assert plan_circuit(circuit, None, True, 0).shots == DEFAULT_SHOTS
+
+
+def test_small_trial_bounds_the_histories_of_many_shots():
+    circuit = NoisyCircuit(build_job(parse_source(build_retry_source(20)), 0))
+    small, large = (run_history_trial(circuit, 0, "state vector", shots, 1) for shots in (500, 5000))
+    estimates = small.estimate_counts(5000, int(circuit.operations.is_conditional.sum()))
+    for estimate, measured in zip(estimates, (large.histories, large.taken_rows), strict=True):
+        assert measured.count <= estimate <= 5 * measured.count
+
+
+def test_fair_outcomes_need_a_simulation_for_each_shot():
+    loop = "for int i in [0:399] { h q; t q; cx q[0], q[1]; c[i] = measure q[0]; }"
+    circuit = parse_source(f"{QASM3}qubit[2] q; bit[400] c; {loop}")
+    few_s, many_s = (plan_circuit(circuit, shots, True, 0).cost_s for shots in (100, 10_000))
+    assert many_s == pytest.approx(100 * few_s, rel=0.1)
+
+
+def test_shots_that_a_refusal_names_are_accepted_after_a_trial_of_histories():
+    circuit = parse_source(build_retry_source(40))
+    with pytest.raises(ProgramRefusedError) as refusal:
+        plan_circuit(circuit, 100_000, False, 600)
+    max_shots = int(refusal.value.message.partition("at most ")[2].split()[0].replace(",", ""))
+    assert plan_circuit(circuit, max_shots, False, 600).shots == max_shots

@@ -130,6 +130,7 @@ class BranchingSampler:
                     branch, larger = sorted((branch, sibling), key=lambda side: len(side.shots))
                     pending.append(larger)
                 self._record_bits(branch, clbits, generator)
+                self._meter.histories.add_unit(len(branch.shots))
         decayed_clbits = self._decayed_clbits[errors.indices]
         clbits[decayed_clbits[decayed_clbits >= 0], errors.shots[decayed_clbits >= 0]] = 0
         flipped_clbits = self._flipped_clbits[errors.indices]
@@ -209,6 +210,8 @@ class BranchingSampler:
             if skipped_value := operations.conditions[index].skipped_value:
                 branch.clbits[operations.clbits[step]] = evaluate_condition(skipped_value, branch.clbits)
             return None
+        if index >= 0:
+            self._meter.taken_rows.add_unit(len(branch.shots))
         if self._gates[step] < Gate.MEASURE:
             branch.state.apply_steps(step, step + 1)
             if (trace_clbit := self._clbits[step]) >= 0:

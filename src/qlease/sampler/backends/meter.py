@@ -2,6 +2,7 @@
 
 import math
 import time
+from dataclasses import dataclass
 
 from qlease.model.errors import LimitExceededError
 
@@ -26,6 +27,18 @@ class CpuTimeLimitError(LimitExceededError):
     """A job has taken `MAX_CPU_TIME_S`, far more than its estimate."""
 
 
+@dataclass
+class SharedCount:
+    """Counts units of work that shots share. `singleton_count` of them served a single shot."""
+
+    count: int = 0
+    singleton_count: int = 0
+
+    def add_unit(self, shot_count: int) -> None:
+        self.count += 1
+        self.singleton_count += shot_count == 1
+
+
 class WorkMeter:
     """Costs are modelled CPU seconds and not measured ones, so a trial has the same result on a busy machine.
 
@@ -36,6 +49,8 @@ class WorkMeter:
         self.spent_s = 0.0
         self.peak_bytes = 0.0
         self.limit_s = limit_s
+        # The finished simulations, and the conditional rows that they ran.
+        self.histories, self.taken_rows = SharedCount(), SharedCount()
         self._start_s = self._checked_s = self._checked_progress = 0.0
         self._cpu_deadline_s = time.process_time() + MAX_CPU_TIME_S
 

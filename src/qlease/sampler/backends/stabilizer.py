@@ -208,6 +208,7 @@ class StabilizerSampler:
         results = [0] * len(measured)
         while pending:
             branch = self._run_branch(pending.pop(), pending)
+            self._meter.histories.add_unit(branch.shot_mask.bit_count())
             for index, clbit in enumerate(measured):
                 results[index] |= branch.registers[clbit] & branch.shot_mask
         data = b"".join(result.to_bytes((shot_count + 7) // 8, "little") for result in results)

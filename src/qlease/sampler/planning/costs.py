@@ -20,6 +20,7 @@ from qlease.sampler.backends.sparse import STEP_S, estimate_amplitude_cost
 from qlease.sampler.circuit.noisy_circuit import Component, NoisyCircuit
 from qlease.sampler.circuit.operations import Integers, Operations
 from qlease.sampler.noise.channels import Errors
+from qlease.sampler.planning.histories import HistoryTrial, run_history_trial
 
 # The modelled time of one simulation of the whole circuit, beyond which each trial method gives up.
 # A circuit with errors needs a simulation for most shots, so its limits are a share of these.
@@ -37,6 +38,15 @@ _MIN_BOUNDED_COST_S = 2.0
 # With errors or random outcomes, a trial repeats for this many shots or until it has taken this long.
 _MAX_TRIAL_SHOTS = 6
 _REPEATED_TRIAL_S = 0.1
+# A trial counts the histories of a component that is estimated to cost more than this.
+_MIN_HISTORY_TRIAL_COST_S = 1.0
+# Each such trial may take this share of the estimate so far, up to a limit, and has a multiple of the last one's shots.
+_HISTORY_TRIAL_SHARE = 0.05
+_MAX_HISTORY_TRIAL_S = 2.5
+_MIN_HISTORY_TRIAL_SHOTS = 8
+_HISTORY_TRIAL_GROWTH = 4
+# If more of a trial's shots than this share no simulation, a larger trial is unlikely to lower the estimate.
+_MAX_SINGLETON_SHARE = 0.75
 _WINDOW_COUNT = 4
 _WINDOW_LENGTH = 64
 # Exponents are capped here, far past any budget, so that the estimates stay finite.
@@ -52,6 +62,8 @@ class CostModel:
 
     Shots need separate simulations if they differ in one of `outcome_bits` random mid-circuit decisions or in their
     errors. A shot has an error with `error_probability`, and there are 2 ** `error_bits` error patterns.
+    A `trial` can lower that static estimate. `simulation_s` includes `taken_row_s` for each of `conditional_count`
+    rows, which a shot saves if it skips the row or shares it with others.
     """
 
     method: Method
@@ -62,6 +74,9 @@ class CostModel:
     outcome_bits: int = 0
     error_bits: int = 0
     error_probability: float = 0.0
+    conditional_count: int = 0
+    taken_row_s: float = 0.0
+    trial: HistoryTrial | None = None
 
     def estimate_cost_s(self, shots: int, batch_size: int) -> float:
         """Return the CPU time, or infinity if the states do not fit `MAX_STATE_BYTES`."""
@@ -74,7 +89,12 @@ class CostModel:
         level_count = min(math.log2(max_branch_count), math.log2(2 * branch_count))
         if self.state_bytes * (3 + level_count) > MAX_STATE_BYTES:
             return math.inf
-        return self.setup_s + math.ceil(shots / batch_size) * branch_count * self.simulation_s + shots * self.shot_s
+        batch_s = branch_count * self.simulation_s
+        if self.trial is not None:
+            history_count, taken_count = self.trial.estimate_counts(batch_shots, self.conditional_count)
+            skipping_s = self.simulation_s - self.conditional_count * self.taken_row_s
+            batch_s = min(batch_s, history_count * skipping_s + taken_count * self.taken_row_s)
+        return self.setup_s + math.ceil(shots / batch_size) * batch_s + shots * self.shot_s
 
 
 def list_cost_models(circuit: NoisyCircuit, shots: int) -> list[list[CostModel]]:
@@ -85,7 +105,7 @@ def list_cost_models(circuit: NoisyCircuit, shots: int) -> list[list[CostModel]]
     for index, component in enumerate(circuit.components):
         hit_count = min(circuit.noise.mean_hit_count, float(component.error_rates.sum()))
         if component.is_clifford:
-            candidates.append([_model_stabilizer(component)])
+            candidates.append([_measure_histories(circuit, index, _model_stabilizer(component), shots, 1)])
             continue
         models, share = [model_state_vector(component, hit_count)], len(component.operations) / row_count
         if component.is_tableau_suitable:
@@ -101,8 +121,32 @@ def list_cost_models(circuit: NoisyCircuit, shots: int) -> list[list[CostModel]]
                 models += _run_trial(method, component, hit_count, trial_errors[index], limit_s)
         if len(models) == 1 and models[0].estimate_cost_s(shots, circuit.batch_size) > _MIN_BOUNDED_COST_S * share:
             models += [_bound_matrix_product(component, hit_count), _bound_sparse(component, hit_count)]
+        best = min(models, key=lambda model: model.estimate_cost_s(shots, circuit.batch_size))
+        models[models.index(best)] = _measure_histories(circuit, index, best, shots, share)
         candidates.append(models)
     return candidates
+
+
+def _measure_histories(circuit: NoisyCircuit, index: int, model: CostModel, shots: int, share: float) -> CostModel:
+    """Return `model` with the largest trial of component `index` that pays. It gets `share` of the time for trials."""
+    # Damping splits the shots of different executions, of which a forecast has only one.
+    if not model.outcome_bits or circuit.components[index].is_damping.any():
+        return model
+    batch_size, trial_shots = circuit.batch_size, _MIN_HISTORY_TRIAL_SHOTS
+    while trial_shots < min(shots, batch_size):
+        cost_s = model.estimate_cost_s(shots, batch_size)
+        limit_s = min(_HISTORY_TRIAL_SHARE * cost_s, _MAX_HISTORY_TRIAL_S * share)
+        is_costly = _MIN_HISTORY_TRIAL_COST_S * share < cost_s < math.inf
+        if not is_costly or model.estimate_cost_s(trial_shots, batch_size) > limit_s:
+            break
+        try:
+            trial = run_history_trial(circuit, index, model.method, trial_shots, limit_s)
+        except StateLimitError:
+            break
+        model, trial_shots = dataclasses.replace(model, trial=trial), trial_shots * _HISTORY_TRIAL_GROWTH
+        if trial.histories.singleton_count > max(_MAX_SINGLETON_SHARE * trial.shots, _MIN_HISTORY_TRIAL_SHOTS):
+            break
+    return model
 
 
 def _model_stabilizer(component: Component) -> CostModel:
@@ -167,7 +211,8 @@ def _model_branching(
     """Add the costs of `branching.BranchingSampler` to those of its state. A shot has `hit_count` errors."""
     operations = component.operations
     collapse_count = _count_mid_circuit_collapses(operations)
-    control_s = (collapse_count + int(operations.is_conditional.sum())) * 6e-6 + hit_count * 8e-6
+    conditional_count = int(operations.is_conditional.sum())
+    control_s = (collapse_count + conditional_count) * 6e-6 + hit_count * 8e-6
     control_s += _count_dampings(component) * 2e-5 + _estimate_conditions_s(operations)
     return CostModel(
         method,
@@ -178,6 +223,8 @@ def _model_branching(
         outcome_bits=collapse_count,
         error_bits=len(component.error_rows),
         error_probability=-math.expm1(-max(hit_count - _count_shared_dampings(component), 0)),
+        conditional_count=conditional_count,
+        taken_row_s=4e-6,
     )
 
 
@@ -220,7 +267,9 @@ def model_state_vector(component: Component, hit_count: float) -> CostModel:
     simulation_s = pass_count * (2.5e-6 + amplitude_count * amplitude_s) + event_count * 8**width * 0.2e-9
     model = _model_branching("state vector", component, hit_count, simulation_s, 0, 8 * amplitude_count)
     block_s = len(rows) * (0.6e-6 + 4**width * 3e-9) + block_count * 3e-6 + component.can_err.sum() * 4**width * 3e-9
-    return dataclasses.replace(model, setup_s=model.setup_s + float(block_s))
+    # Each conditional row is a block.
+    taken_row_s = model.taken_row_s + simulation_s / max(pass_count, model.conditional_count)
+    return dataclasses.replace(model, setup_s=model.setup_s + float(block_s), taken_row_s=taken_row_s)
 
 
 def _estimate_block_count(operations: Operations, rows: Integers, width: int) -> float:
