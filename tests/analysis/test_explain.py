@@ -4,15 +4,18 @@ import msgspec
 import pytest
 
 import qlease
-from qlease.analysis import explain_operation, explain_pair, explain_program, simulate_program
+from qlease.analysis import explain_operation, explain_pair, explain_program, plot_overview, simulate_program
+from qlease.analysis.virtual import VirtualJob, start_simulation
 from qlease.cli.main import main
 from qlease.client.records.record import build_record
 from qlease.model.program import Submission
+from qlease.model.settings import Settings
 from qlease.model.testbed import BUILT_IN_TESTBEDS
 from qlease.model.time_units import SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.analysis.circuits import HEADER, TESTBED, WAITING, build_chain
 from tests.analysis.conftest import GROVER
+from tests.verify.harness import build_line_testbed
 
 
 def explain_source(source, testbed=TESTBED, **options):
@@ -54,6 +57,50 @@ def test_independent_gates_wait_for_their_link():
     explanation = explain_source(source, partition=[0] * 100 + [1] * 100)
     assert explanation.path_remote_operation_count == 1
     assert explanation.phases_s["link_wait"] == pytest.approx(99 * 0.002, rel=0.4)
+
+
+def explain_beside_others(other_count, width, hop_count, settings=None, seed=1):
+    """Explain 240 gates in `width` chains, while `other_count` longer programs use the same route."""
+    cluster = start_simulation(build_line_testbed(4, coordinator_round_trip_ms=(4, 4)), settings, seed)
+    job, *_ = (
+        cluster.submit(
+            Submission(
+                f"{HEADER}qreg a[{width}];\nqreg b[{width}];\n" + "cx a, b;\n" * (gate_count // width),
+                (0,) * width + (hop_count,) * width,
+                pinned=True,
+                shots=0,
+            ),
+            f"user-{index}",
+        )
+        for index, gate_count in enumerate([240] + [280] * other_count)
+    )
+    assert cluster.run_until_done()
+    return explain_program(VirtualJob(cluster, job, None))
+
+
+@pytest.mark.parametrize(
+    ("width", "hop_count", "settings"),
+    [
+        (1, 1, None),
+        (8, 1, None),
+        (1, 3, None),
+        (8, 2, None),
+        (2, 2, Settings(swapping="sequential")),
+        (4, 1, Settings(policy="reserve-after-herald")),
+    ],
+)
+def test_waits_for_other_programs_are_contention(width, hop_count, settings):
+    alone, shared = (explain_beside_others(count, width, hop_count, settings) for count in (0, 3))
+    assert alone.phases_s["contention"] == 0
+    assert shared.physical_time_s > 1.5 * alone.physical_time_s
+    assert shared.phases_s["contention"] == pytest.approx(shared.physical_time_s - alone.physical_time_s, rel=0.2)
+    assert shared.phases_s["generation"] < 1.3 * max(alone.phases_s["generation"], shared.expected_generation_s)
+    assert sum(shared.phases_s.values()) == pytest.approx(shared.total_s)
+
+
+def test_slow_draws_of_a_few_pairs_are_no_contention():
+    records = (simulate_program(build_chain(2), TESTBED, partition=[0, 1], seed=seed) for seed in range(20))
+    assert not any(explain_program(record).phases_s["contention"] for record in records)
 
 
 def test_lost_pairs_are_retries():
@@ -112,6 +159,15 @@ def test_histories_follow_the_protocol(record):
         assert sorted(steps, key=text.index) == steps
     assert f"of operation {result['operation']}," in explain_pair(record, pair_id).title
     assert "both ends measured" in str(explain_pair(record, pair_id))
+
+
+def test_pool_pairs_have_histories_and_plots():
+    settings = Settings(policy="reserve-after-herald")
+    record = simulate_program(build_chain(5), TESTBED, settings=settings, partition=[0, 1])
+    (pair_id,) = record.results["pairs"][3]
+    assert f"{pair_id} heralded" in str(explain_operation(record, 3))
+    assert "generated for the pool of link" in explain_pair(record, pair_id).title
+    assert plot_overview(record).axes
 
 
 def test_unknown_operation_and_pair_are_not_found(record):

@@ -12,11 +12,14 @@ from qlease.client.handles import ProgramHandle
 from qlease.client.records.record import BatchRecord, ProgramRecord, load_record
 from qlease.client.records.tables import flatten_lists
 from qlease.model.errors import InvalidInputError
+from qlease.model.settings import Settings, convert_reported_settings
 
 ProgramInput: TypeAlias = ProgramRecord | BatchRecord | ProgramHandle | str | os.PathLike[str]
 Floats: TypeAlias = NDArray[np.float64]
 Integers: TypeAlias = NDArray[np.int64]
 
+# The third field of the ID of a pair under `reserve-after-herald`.
+POOL_ID_FIELD = "pool"
 # An operation's key is its execution above its index in the circuit.
 _OPERATION_BITS = 32
 
@@ -39,7 +42,10 @@ class ResultColumns(NamedTuple):
 
 
 class PairColumns(NamedTuple):
-    """One row per pair. `keys` names the operation that the pair was generated for, consumed or not."""
+    """One row per pair. `keys` names the operation that the pair was generated for, consumed or not.
+
+    A pool's pair has the key of its consumer, or else -1.
+    """
 
     keys: Integers
     epochs: Integers
@@ -58,6 +64,11 @@ def resolve_record(program: ProgramInput) -> ProgramRecord:
             f"this is a batch of {len(record.programs)} programs; choose one, such as the subdirectory program-0"
         )
     return record
+
+
+def read_settings(record: ProgramRecord) -> Settings:
+    """Return the settings of the record's run. One that a release before 0.4.0 saved has the defaults."""
+    return convert_reported_settings(record.provenance.settings if record.provenance else {}, "the record's settings")
 
 
 def compute_operation_key(execution: Any, operation: Any) -> Any:
@@ -91,10 +102,15 @@ def extract_results(record: ProgramRecord) -> ResultColumns:
 def extract_pairs(record: ProgramRecord) -> PairColumns:
     table = record.pair_table
     fields = pc.split_pattern(table["id"], "-")
-    epochs, executions, operations = (pc.list_element(fields, i).cast(pa.int64()).to_numpy() for i in (1, 2, 3))
+    epochs, *owner = (pc.list_element(fields, index) for index in (1, 2, 3))
+    is_pooled = pc.equal(owner[0], POOL_ID_FIELD)
+    executions, operations = (
+        pc.if_else(is_pooled, table[name].cast(pa.string()), field).cast(pa.int64()).fill_null(-1).to_numpy()
+        for name, field in zip(("execution", "operation"), owner, strict=True)
+    )
     return PairColumns(
-        compute_operation_key(executions, operations),
-        epochs,
+        np.where(executions < 0, -1, compute_operation_key(executions, operations)),
+        epochs.cast(pa.int64()).to_numpy(),
         flatten_lists(table["link"])[1].reshape(-1, 2),
         pc.equal(table["state"], "consumed").to_numpy(),
         table["heralded_at"].to_numpy() - record.status.submitted_at,

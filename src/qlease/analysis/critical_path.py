@@ -8,6 +8,7 @@ import pyarrow.compute as pc
 
 from qlease.analysis import columns
 from qlease.analysis.columns import Floats, Integers, ProgramInput, ResultColumns
+from qlease.analysis.contention import measure_contention_s
 from qlease.client.records.record import ProgramRecord
 from qlease.client.records.tables import flatten_lists
 from qlease.model.testbed import Testbed
@@ -20,7 +21,8 @@ PHASES = {
     "condition": "a classical bit on its way to another processor",
     "retry": "attempts whose pairs were lost, expired or discarded",
     "link_wait": "the link was making this program's other pairs",
-    "generation": "generation, with booking and waits for slots and other programs",
+    "contention": "links or slots served other programs, or the hosts were late",
+    "generation": "generation, with its requests and booking",
     "measurement": "herald, swaps and measurement",
     "feed_forward": "waiting for corrections through a coordinator",
     "rollback": "from the last committed result to the next epoch",
@@ -29,6 +31,7 @@ PHASES = {
     "unfinished": "after the last result of a program that did not complete",
 }
 
+_PAIR_PHASES = ("retry", "link_wait", "generation")
 # The gates that may not be Clifford, and then wait for their qubit's Pauli frame.
 _FRAME_GATE_NAMES = ("t", "tdg", "rx", "ry", "rz", "p", "u")
 # Lines carry microseconds.
@@ -44,7 +47,7 @@ class Explanation(msgspec.Struct, frozen=True):
     `physical_time_s` runs from the start of the first operation to the end of the last. The rest of `total_s` is the
     runtime's: placement, the first lease, the commit and sampling.
     `expected_generation_s` is what the declared link rates predict for the path's remote operations, with their
-    hops in parallel. The part of the `generation` phase above it is waiting that the lines do not record, or chance.
+    hops in parallel. `contention` is what the waits for pairs took beyond their mean on an idle testbed.
     The `source_` counts are those of the circuit as written, if it was rewritten.
     """
 
@@ -93,7 +96,9 @@ def explain_program(program: ProgramInput) -> Explanation:
     record = columns.resolve_record(program)
     status, testbed = record.status, Testbed(record.testbed)
     results = columns.extract_results(record)
-    path, is_signalled = _find_critical_path(record, results)
+    qubit_edges = _list_dependencies(record, "qubits", "qubits")
+    sources, targets = np.hstack((qubit_edges, _list_dependencies(record, "clbits", "condition_clbits")))
+    path, is_signalled = _find_critical_path(record, results, sources, targets, len(qubit_edges[0]))
     phases_s = dict.fromkeys(PHASES, 0.0)
     end_s = None if status.finished_at is None else status.finished_at - status.submitted_at
     if status.started_at is None:
@@ -110,6 +115,12 @@ def explain_program(program: ProgramInput) -> Explanation:
             phases_s[phase] = max(time - status.submitted_at - elapsed_s, 0.0)
             elapsed_s += phases_s[phase]
     remote_rows = path[results.is_remote[path]]
+    expected_generation_s = _sum_expected_generation_s(record, testbed, remote_rows)
+    if len(remote_rows):
+        settings = columns.read_settings(record)
+        wait_s = sum(phases_s[phase] for phase in (*_PAIR_PHASES, "measurement"))
+        contention_s = measure_contention_s(record, settings, results, (sources, targets), wait_s, len(remote_rows))
+        phases_s = _separate_contention(phases_s, contention_s, expected_generation_s, settings.is_pooling)
     return Explanation(
         status.id,
         status.state,
@@ -118,7 +129,7 @@ def explain_program(program: ProgramInput) -> Explanation:
         phases_s,
         len(path),
         len(remote_rows),
-        _sum_expected_generation_s(record, testbed, remote_rows),
+        expected_generation_s,
         status.rollback_count,
         status.operation_count,
         status.remote_operation_count,
@@ -127,13 +138,29 @@ def explain_program(program: ProgramInput) -> Explanation:
     )
 
 
-def _find_critical_path(record: ProgramRecord, results: ResultColumns) -> tuple[Integers, Integers]:
-    """Return the path's rows in order, and for each whether it waited for a bit from another processor."""
+def _separate_contention(
+    phases_s: dict[str, float], contention_s: float, expected_generation_s: float, is_pooling: bool
+) -> dict[str, float]:
+    """Take `contention_s` from the generation that exceeds its prediction, and the rest from every wait for pairs."""
+    surplus_s = min(max(phases_s["generation"] - expected_generation_s, 0), contention_s)
+    # A pool's pair can be older than its operation, whose wait for a claim is then in `measurement`.
+    waits_s = {phase: phases_s[phase] for phase in (*_PAIR_PHASES, *["measurement"] * is_pooling)}
+    waits_s["generation"] -= surplus_s
+    total_s = sum(waits_s.values())
+    share = min((contention_s - surplus_s) / total_s, 1) if total_s else 0
+    remaining_s = {phase: (1 - share) * wait_s for phase, wait_s in waits_s.items()}
+    return phases_s | remaining_s | {"contention": surplus_s + share * total_s}
+
+
+def _find_critical_path(
+    record: ProgramRecord, results: ResultColumns, sources: Integers, targets: Integers, qubit_edge_count: int
+) -> tuple[Integers, Integers]:
+    """Return the path's rows in order, and for each whether it waited for a bit from another processor.
+
+    The first `qubit_edge_count` of the dependencies from `sources` to `targets` are on qubits, and the others on bits.
+    """
     row_count = len(results.keys)
-    qubit_sources, qubit_targets = _list_dependencies(record, "qubits", "qubits")
-    bit_sources, bit_targets = _list_dependencies(record, "clbits", "condition_clbits")
-    sources, targets = np.concatenate((qubit_sources, bit_sources)), np.concatenate((qubit_targets, bit_targets))
-    is_signal = (np.arange(len(sources)) >= len(qubit_sources)) & (
+    is_signal = (np.arange(len(sources)) >= qubit_edge_count) & (
         (results.first_processors[sources] != results.first_processors[targets]) | results.is_remote[targets]
     )
     delays_s = np.array([spec.one_way_delay_ns for spec in Testbed(record.testbed).processors]) / SECOND

@@ -33,7 +33,8 @@ def explain_operation(program: ProgramInput, operation: int, execution: int = 0)
     """Return the history of an operation, by its index in the lowered circuit, with every pair generated for it."""
     record = columns.resolve_record(program)
     is_valid = 0 <= operation < record.status.operation_count and 0 <= execution < record.status.executions
-    key = columns.compute_operation_key(execution, operation) if is_valid else -1
+    # No row has the key -2.
+    key = columns.compute_operation_key(execution, operation) if is_valid else -2
     rows = np.flatnonzero(columns.extract_results(record).keys == key)
     pair_rows = record.pair_table.filter(columns.extract_pairs(record).keys == key).to_pylist()
     title = f"Operation {operation} of execution {execution}"
@@ -57,13 +58,19 @@ def explain_pair(program: ProgramInput, pair_id: str) -> EventHistory:
         raise NotFoundError(f"program {record.status.id} has no pair {pair_id!r}")
     pair = msgspec.convert(rows[0], PairRecord)
     events = [*_list_pair_events(pair), (pair.expires_at, "end of the pair's lifetime")]
-    _, epoch, execution, operation, attempt, hop, _ = pair.id.split("-")
     if pair.state == "consumed":
         is_consumer = (pc.field("execution") == pair.execution) & (pc.field("operation") == pair.operation)
         for row in record.result_table.filter(is_consumer).to_pylist():
             events += _list_result_events(_convert_result(row))
-    purpose = f"hop {hop} of attempt {attempt} of operation {operation}, execution {execution}, epoch {epoch}"
-    return _build_history(record, f"Pair {pair.id}: {pair.state}; generated for {purpose}", events)
+    return _build_history(record, f"Pair {pair.id}: {pair.state}; generated for {_describe_purpose(pair)}", events)
+
+
+def _describe_purpose(pair: PairRecord) -> str:
+    _, epoch, *owner = pair.id.split("-")
+    if owner[0] == columns.POOL_ID_FIELD:
+        return f"the pool of link {_join(pair.link, '-')}, epoch {epoch}"
+    execution, operation, attempt, hop, _ = owner
+    return f"hop {hop} of attempt {attempt} of operation {operation}, execution {execution}, epoch {epoch}"
 
 
 def _convert_result(row: dict[str, object]) -> OperationResult:

@@ -1,12 +1,13 @@
 """Runtime policies and tuning values. Unlike the testbed, they describe no physics."""
 
-from typing import Annotated, Final, Literal
+from typing import Annotated, Any, Final, Literal
 
 import msgspec
 from msgspec import Meta
 
 from qlease.model.errors import InvalidInputError
 from qlease.model.frame import CorrectionMode
+from qlease.model.schema import convert_document
 
 Positive = Annotated[float, Meta(gt=0)]
 
@@ -99,6 +100,12 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     @property
     def is_pooling(self) -> bool:
         return self.policy == "reserve-after-herald"
+
+
+def convert_reported_settings(values: dict[str, Any], location: str) -> Settings:
+    """Return the settings that any release reported. One that this release does not have cannot be applied."""
+    known = {key: value for key, value in values.items() if key in Settings.__struct_fields__}
+    return convert_document(msgspec.to_builtins(known), Settings, location)
 
 
 def check_consistency(settings: Settings) -> None:
