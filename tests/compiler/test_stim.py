@@ -103,10 +103,6 @@ def test_detectors_and_observables_match_stim():
     assert dict(enumerate(coordinates)) == expected.get_detector_coordinates()
 
 
-def test_observable_with_a_pauli_target_is_not_reported():
-    assert parse_source("M 0\nOBSERVABLE_INCLUDE(0) rec[-1] X1").observables.count == 0
-
-
 def test_probabilities_that_round_above_one():
     circuit = stim.Circuit()
     circuit.append("PAULI_CHANNEL_1", [0], [1 / 6, 1 / 6, 2 / 3], tag="a(b)")

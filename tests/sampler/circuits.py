@@ -37,6 +37,11 @@ def build_wide_source(ending=""):
     return f"{QASM3}qubit[60] q; bit[60] c; {layer * 4} c = measure q; {ending}"
 
 
+def count_rows(arrays):
+    rows, counts = np.unique(np.hstack(arrays), axis=0, return_counts=True)
+    return dict(zip(map(bytes, rows), counts.tolist(), strict=True))
+
+
 def measure_qubits(count):
     return [Operation(Gate.MEASURE, qubit, clbit=qubit) for qubit in range(count)]
 

@@ -17,8 +17,7 @@ from qlease.sampler.noise.run_noise import NoiseModel
 from qlease.sampler.parities import pack_parities, sample_with_stim
 from qlease.sampler.sampling import iterate_batches
 from qlease.sampler.stim_export import format_stim_circuit
-from tests.expected_failures import expect_failure
-from tests.sampler.circuits import assert_same_distribution, build_job
+from tests.sampler.circuits import assert_same_distribution, build_job, count_rows
 from tests.sampler.test_qubit_noise import NOISY_SPEC
 
 SHOTS = 100_000
@@ -46,11 +45,6 @@ EVERY_KIND_OF_NOISE = """
     DETECTOR rec[-5] rec[-6]
     OBSERVABLE_INCLUDE(1) rec[-6]
 """
-
-
-def count_rows(arrays):
-    rows, counts = np.unique(np.hstack(arrays), axis=0, return_counts=True)
-    return dict(zip(map(bytes, rows), counts.tolist(), strict=True))
 
 
 def check_export(job):
@@ -118,10 +112,8 @@ def test_example_decodes_a_better_link_to_fewer_logical_errors():
         "MPAD 1 0\nM !0\nMPAD 1\nCX rec[-1] 1 rec[-2] 2 rec[-3] 3\nM 1 !2 3\nMPAD 0 1",
         "MPAD 1\nMPAD(1) 1 0\nCX rec[-1] 0 rec[-2] 1\nM(1) !0 1",
         "H 0\nMX !0\nHERALDED_ERASE(0) 1\nMR !1\nMPP !X0*Z1\nMZZ !1 2",
-        pytest.param(
-            "M 0\nMPAD(1) 0",
-            marks=expect_failure("a noisy MPAD is exported first", "== measurements.tolist()"),
-        ),
+        "M 0\nMPAD(1) 0",
+        "X 1\nM 0\nMPAD 0\nHERALDED_PAULI_CHANNEL_1(0, 1, 0, 0) 1\nMPAD(1) 1 0\nHERALDED_ERASE(1) 2\nM 1\nMPAD(1) 0",
     ],
 )
 def test_export_has_the_inverted_and_constant_records_of_its_source(source):

@@ -152,16 +152,25 @@ class Parities(msgspec.Struct, frozen=True, omit_defaults=True):
 
     `clbits` (int32) and `coordinates` (float64) concatenate the values of all parities, and the int32 columns
     `clbit_counts` and `coordinate_counts` hold their number for each parity. Coordinates include SHIFT_COORDS.
+
+    `pauli_targets` (int32) has a row for each Pauli target of an observable: an operation, the Pauli (1 X, 2 Z, 3 Y),
+    the observable, and a scratch bit among its `clbits`. The operation is a delay of 0 s on the target's qubit, and it
+    toggles the bit in the shots whose errors so far anticommute with the Pauli.
     """
 
     clbit_counts: bytes = b""
     clbits: bytes = b""
     coordinate_counts: bytes = b""
     coordinates: bytes = b""
+    pauli_targets: bytes = b""
 
     @property
     def count(self) -> int:
         return len(self.clbit_counts) // 4
+
+    def view_pauli_targets(self) -> "NDArray[np.int32]":
+        """Return the four columns of `pauli_targets`."""
+        return view_int32(self.pauli_targets).reshape(-1, 4).T
 
 
 class Copies(msgspec.Struct, frozen=True):

@@ -80,13 +80,13 @@ def _sample_job(job: SamplingJob) -> bytes:
 
 
 def _sample_stim_outputs(job: SamplingJob) -> tuple[dict[str, int] | None, dict[str, bytes]]:
-    """Return the counts, unless they could exceed their limit, and the other outputs."""
+    """Return the counts, unless nothing is measured or they could exceed their limit, and the other outputs."""
     circuit, noise, source, counts = job.circuit, NoiseModel(job, is_pauli=True), None, None
     if circuit.operation_count + circuit.noise.site_count <= MAX_EXPORTED_SIZE:
         # Only a rewritten circuit can have a condition that Stim lacks.
         with contextlib.suppress(InvalidInputError):
             source = format_stim_circuit(circuit, noise)
-    if compute_counts_bytes(circuit, job.shots) <= MAX_COUNTS_BYTES:
+    if circuit.registers and compute_counts_bytes(circuit, job.shots) <= MAX_COUNTS_BYTES:
         counter = KeyCounter(circuit.registers)
         parities = pack_parities(job, map(counter.add_batch, iterate_batches(job)))
         counts = counter.get_counts()

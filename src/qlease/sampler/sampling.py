@@ -22,7 +22,7 @@ from qlease.sampler.circuit.trace_bits import FidelityMean
 from qlease.sampler.noise.channels import Errors
 from qlease.sampler.noise.run_noise import InjectedErrors
 from qlease.sampler.planning.costs import TRIAL_LIMITS_S
-from qlease.sampler.planning.plan import EXPLICIT_BUDGET_S, CostEstimator
+from qlease.sampler.planning.plan import EXPLICIT_BUDGET_S, PAULI_TARGET_LIMIT, CostEstimator
 from qlease.sampler.points import compute_point_seed, iterate_point_jobs
 
 _MAX_LIMITED_BATCH_SHOTS = 128
@@ -72,6 +72,8 @@ def iterate_batches(
     if job.shots == 0:
         return
     circuit = NoisyCircuit(job, injected_errors)
+    if circuit.has_damping and job.circuit.observables.pauli_targets:
+        raise LimitExceededError(PAULI_TARGET_LIMIT)
     methods = [method] * len(circuit.components) if method else _choose_methods(job, circuit)
     generator, meter = _create_generator(job.seed), WorkMeter()
     limit_s = job.limit_s if circuit.mean_error_count and not TRIAL_LIMITS_S.keys().isdisjoint(methods) else None
@@ -190,7 +192,7 @@ def _create_sampler(
         return FallbackSampler(methods, component, meter, is_retained)
     if not component.is_tableau_suitable:
         raise ValueError("method 'stabilizer' needs a Clifford circuit, and T2 <= T1 for exact relaxation")
-    if len(component.error_rows) or component.operations.is_conditional.any():
+    if len(component.error_rows) or component.operations.is_conditional.any() or component.observed_paulis.any():
         return StabilizerSampler(component, meter)
     return StimSampler(component.operations)
 

@@ -43,6 +43,16 @@ class _Writer:
         # By row: the lines that follow it, each with the herald bit that it writes or -1, and a measurement's error.
         self._noise_lines: defaultdict[int, list[tuple[str, int]]] = defaultdict(list)
         self._flip_probabilities: defaultdict[int, float] = defaultdict(float)
+        # The row of each operation, and of the circuit's end.
+        rows = np.append(np.flatnonzero(noise.operations.source_indices >= 0), len(noise.operations))
+        # By herald bit, the row before its site.
+        site_rows = rows[view_int32(circuit.noise.positions)] - 1
+        herald_clbits = view_int32(circuit.noise.herald_clbits)
+        self._herald_rows = dict(zip(herald_clbits.tolist(), site_rows.tolist(), strict=True))
+        self._pauli_target_lines = {
+            int(rows[operation]): f"OBSERVABLE_INCLUDE({index}) {'IXZY'[pauli]}{self._qubits[rows[operation]][0]}"
+            for operation, pauli, index, _ in circuit.observables.view_pauli_targets().T.tolist()
+        }
 
     def format_circuit(self) -> str:
         if not self._operations.is_clifford.all():
@@ -72,7 +82,9 @@ class _Writer:
             zip(list_stim_names(operations), *columns, strict=True)
         ):
             first, second = self._qubits[row]
-            if name == "I":
+            if row in self._pauli_target_lines:
+                yield self._pauli_target_lines[row]
+            elif name == "I":
                 pass
             elif condition_index >= 0:
                 if name not in ("X", "Y", "Z"):
@@ -87,7 +99,7 @@ class _Writer:
                 self._add_record(clbit)
             else:
                 yield f"{name} {first}" if second < 0 else f"{name} {first} {second}"
-            for line, herald_clbit in self._noise_lines.get(row, ()):
+            for line, herald_clbit in sorted(self._noise_lines.get(row, ()), key=operator.itemgetter(1)):
                 if herald_clbit >= 0:
                     yield from self._iterate_padding(constant_clbits, herald_clbit)
                     self._add_record(herald_clbit)
@@ -134,7 +146,10 @@ class _Writer:
             yield list(itertools.islice(coordinates, coordinate_count)), text
 
     def _add_channels(self, channels: Channels) -> None:
-        """Write each site after the last row that it affects. No operation on its qubits lies between those rows."""
+        """Write each site after the last row that it affects. No operation on its qubits lies between those rows.
+
+        A site with a herald keeps its position in the circuit instead, which determines the order of the record.
+        """
         distributions: dict[tuple[int, tuple[int, ...]], tuple[tuple[int, float], ...]] = {}
         probabilities = channels.probabilities.mean(axis=1).tolist()
         for targets, table, probability in zip(
@@ -162,7 +177,7 @@ class _Writer:
                 clbit = int(self._operations.clbits[flipped_row])
                 is_inverted = clbit in self._inverted_clbits
                 line = _format_herald(dict(distributions[key]), list(qubits), probability, is_inverted)
-                self._noise_lines[row].append((line, clbit))
+                self._noise_lines[self._herald_rows[clbit]].append((line, clbit))
 
 
 def _sum_outcomes(channels: Channels, table: int, masks: list[int]) -> tuple[tuple[int, float], ...]:

@@ -49,6 +49,9 @@ def rewrite_circuit(circuit: Circuit, partition: Partition, is_given: bool, test
     If `is_given`, the qubits start in `partition`. No part is ever empty or holds more than one qubit of `circuit`
     above its given or balanced size, and with its copies it fits the data qubits of its processor.
     """
+    # A Pauli on one of several copies of a qubit is not that Pauli on the qubit.
+    if circuit.observables.pauli_targets:
+        return None
     written_counts = _count_pairs(circuit, partition.parts)
     # No plan joins the same parts with fewer pairs than one between each two.
     if written_counts.total() <= len(written_counts) < len(set(partition.parts)):

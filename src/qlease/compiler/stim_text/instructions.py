@@ -95,12 +95,18 @@ class InstructionCompiler:
         if arguments[0] < 0 or not arguments[0].is_integer():
             raise InvalidInputError(f"the argument of {name} must be an index of 0 or more")
         check_limit(arguments[0] + 1, limits.MAX_CLBITS, "observables")
-        for target in targets:
-            if not target.startswith("rec"):
-                self._targets.parse_product([target])
-                self.record.has_pauli_observable = True
+        products = [self._targets.parse_product([target]) for target in targets if not target.startswith("rec")]
         lookbacks = [parse_lookback(target) for target in targets if target.startswith("rec")]
-        return functools.partial(self.record.extend_observable, int(arguments[0]), lookbacks)
+        return functools.partial(self._extend_observable, int(arguments[0]), lookbacks, products)
+
+    def _extend_observable(self, index: int, lookbacks: list[int], products: list[Product]) -> None:
+        """A delay of 0 s orders each Pauli target among its qubit's gates and noise. Its sign changes no flip."""
+        builder = self._builder
+        self.record.extend_observable(index, lookbacks)
+        for pauli, (qubit,), _ in products:
+            self.record.add_pauli_target(index, pauli, len(builder.rows))
+            builder.add(Gate.DELAY, qubit)
+            builder.parameters.append(0.0)
 
     def _compile_gate(self, name: str, targets: list[str]) -> list[Action]:
         target_count, template = TEMPLATES[name]

@@ -99,6 +99,7 @@ class _Loader:
         record = self._compiler.record
         if record.length:
             builder.add_register(RECORD_REGISTER, record.length)
+        builder.add_scratch_bits(len(record.scratch_ranks))
         builder.computed_bits = {clbit: record.build_condition(clbit) for clbit in record.inverted_clbits}
         return msgspec.structs.replace(
             builder.build(), detectors=record.build_detectors(), observables=record.build_observables()

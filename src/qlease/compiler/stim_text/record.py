@@ -5,6 +5,8 @@ import math
 from array import array
 from collections import defaultdict
 
+import numpy as np
+
 from qlease.compiler import limits
 from qlease.compiler.limits import check_limit
 from qlease.model.circuit import Condition, Parities
@@ -14,18 +16,19 @@ from qlease.model.errors import InvalidInputError
 class Record:
     """Entry `i` is classical bit `i`. The entry is the complement of the bit if that is in `inverted_clbits`.
 
-    `term_count` is the size of the detectors and observables, and `has_pauli_observable` says that an observable has a
-    term that no measurement determines.
+    `term_count` is the size of the detectors and observables.
     """
 
     def __init__(self) -> None:
         self.length = self.term_count = 0
         self.inverted_clbits: set[int] = set()
-        self.has_pauli_observable = False
         self._clbit_counts, self._clbits, self._coordinate_counts = array("i"), array("i"), array("i")
         self._coordinates = array("d")
         self._shifts: list[float] = []
         self._observables: defaultdict[int, list[int]] = defaultdict(list)
+        # The rows of `Parities.pauli_targets`, with the bit's entry of `scratch_ranks`, which is keyed by observable.
+        self._pauli_targets = array("i")
+        self.scratch_ranks: dict[int, int] = {}
 
     def reserve(self, entry_count: int, term_count: int) -> None:
         """Check that that many more entries and terms fit the limits."""
@@ -68,16 +71,26 @@ class Record:
         self._count_terms(1 + len(lookbacks))
         self._observables[index] += self.find_clbits(lookbacks)
 
+    def add_pauli_target(self, index: int, pauli: str, operation: int) -> None:
+        """Include `pauli` on the qubit of `operation` in observable `index`."""
+        self._count_terms(1)
+        rank = self.scratch_ranks.setdefault(index, len(self.scratch_ranks))
+        self._pauli_targets.extend((operation, "IXZY".index(pauli), index, rank))
+
     def build_detectors(self) -> Parities:
         columns = (self._clbit_counts, self._clbits, self._coordinate_counts, self._coordinates)
         return Parities(*(column.tobytes() for column in columns))
 
     def build_observables(self) -> Parities:
-        """Return the observables, or none if the record does not determine all of them."""
-        count = 0 if self.has_pauli_observable else max(self._observables, default=-1) + 1
-        observables = [self._observables.get(index, ()) for index in range(count)]
+        """Return the observables. Their scratch bits follow the record."""
+        count = max(self._observables, default=-1) + 1
+        observables = [self._observables.get(index, []) for index in range(count)]
+        for index, rank in self.scratch_ranks.items():
+            observables[index] = [*observables[index], self.length + rank]
+        pauli_targets = np.array(self._pauli_targets).reshape(-1, 4) + np.array([0, 0, 0, self.length], dtype=np.int32)
         clbits = array("i", itertools.chain.from_iterable(observables))
-        return Parities(array("i", map(len, observables)).tobytes(), clbits.tobytes(), bytes(4 * count))
+        clbit_counts = array("i", map(len, observables))
+        return Parities(clbit_counts.tobytes(), clbits.tobytes(), bytes(4 * count), b"", pauli_targets.tobytes())
 
     def _count_terms(self, term_count: int) -> None:
         self.term_count += term_count

@@ -6,6 +6,9 @@ other conditional operation splits the shots into two branches, each with its ow
 
 A damping error of strength 1 is a reset in some of the shots. Each pattern of resets has its own reference run, but
 shares the frame updates of its branch.
+
+A Pauli target of an observable reads the frame, which is relative to the reference run. All batches of such a circuit,
+and its run without noise, therefore use one seed for the reference. The frames alone make the outcomes random.
 """
 
 import bisect
@@ -118,6 +121,7 @@ class StabilizerSampler:
         self._lines = _format_lines(operations, np.where(is_conditional_pauli, _NO_OPERATION, kinds))
         self._circuits: dict[tuple[int, int], stim.Circuit] = {}
         self._is_reset = component.is_damping
+        self._has_pauli_targets = bool(component.observed_paulis.any())
         reset_rows, is_second = component.error_rows[self._is_reset], component.error_kinds == SECOND_DAMPING
         reset_qubits = np.where(
             is_second[self._is_reset], operations.second_qubits[reset_rows], operations.first_qubits[reset_rows]
@@ -159,10 +163,13 @@ class StabilizerSampler:
         is_toggle = component.error_kinds < DECAY
         toggled_rows, toggled_kinds = component.error_rows[is_toggle], component.error_kinds[is_toggle]
         reset_rows, resets = component.error_rows[self._is_reset], error_registers[self._is_reset]
+        x_target_rows, z_target_rows = (np.flatnonzero(component.observed_paulis & bit) for bit in (1, 2))
         # A decay keeps the shots in which the bit is 1, and toggles the bit and the X frame in them.
         # A reset clears the X frame of its shots in the same way, and randomizes their Z frame.
         groups = [
             (rows, operands[updates[:, 0], rows], operands[updates[:, 1], rows]),
+            (x_target_rows, operands[_CLBIT, x_target_rows], operands[_Z, x_target_rows]),
+            (z_target_rows, operands[_CLBIT, z_target_rows], operands[_X, z_target_rows]),
             (decay_rows, ~decays, operands[_CLBIT, decay_rows]),
             (decay_rows, operands[_CLBIT, decay_rows], decays),
             (decay_rows, operands[_X, decay_rows], decays),
@@ -195,7 +202,7 @@ class StabilizerSampler:
     def _sample_batch(self, errors: Errors, clbits: Bits, generator: np.random.Generator) -> None:
         self._meter.start_simulation()
         shot_count = clbits.shape[1]
-        tableau = stim.TableauSimulator(seed=int(generator.integers(2**63)))
+        tableau = stim.TableauSimulator(seed=0 if self._has_pauli_targets else int(generator.integers(2**63)))
         tableau.set_num_qubits(self._operations.qubit_count)
         references = [
             _ReferenceRun(tableau.copy(copy_rng=True) if resets else tableau, mask, resets)

@@ -1,12 +1,12 @@
 """A job's circuit as the simulators see it: independent components, each with the errors that can occur in it."""
 
 import itertools
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
 
-from qlease.model.circuit import Copies
+from qlease.model.circuit import Copies, Parities
 from qlease.model.results import SamplingJob
 from qlease.sampler.circuit.components import label_qubits, split_components
 from qlease.sampler.circuit.copies import remove_copies
@@ -27,7 +27,7 @@ class Component:
     """Error i of the component has kind `error_kinds[i]`, and an average shot draws it `error_rates[i]` times.
 
     It follows row `error_rows[i]` of `operations`. `damping_strengths` has a row for each error that `is_damping`
-    marks, and a column for each execution.
+    marks, and a column for each execution. `observed_paulis` has each row's Pauli of `Parities.pauli_targets`, or 0.
     """
 
     operations: Operations
@@ -35,6 +35,7 @@ class Component:
     error_kinds: Integers
     error_rates: Floats
     damping_strengths: Floats
+    observed_paulis: Integers
 
     @cached_property
     def is_damping(self) -> Flags:
@@ -68,6 +69,7 @@ class NoisyCircuit:
         if copies and len(dampings) and _is_copy_connected(self.noise.operations, copies, dampings >> ROW_SHIFT):
             copies = None
         operations, self._error_map = remove_copies(self.noise.operations, copies)
+        operations, observed_paulis = _add_pauli_targets(operations, job.circuit.observables)
         operations, self.trace_clbits = add_trace_bits(operations, job)
         self.operations = operations
         if self._error_map is not None:
@@ -96,9 +98,15 @@ class NoisyCircuit:
                 indices[span] & KIND_MASK,
                 rates[span],
                 strengths[dampings.searchsorted(_select_dampings(indices[span]))],
+                observed_paulis[rows],
             )
-            for (_, part), offset, span in zip(parts, row_offsets, spans, strict=False)
+            for (rows, part), offset, span in zip(parts, row_offsets, spans, strict=False)
         ]
+
+    @property
+    def has_damping(self) -> bool:
+        """Whether some component has exact relaxation between gates."""
+        return any(component.is_damping.any() for component in self.components)
 
     @cached_property
     def batch_size(self) -> int:
@@ -133,6 +141,17 @@ class NoisyCircuit:
         numbers = np.full((len(self.operations) << ROW_SHIFT) + 1, -1, dtype=np.int32)
         numbers[self._error_indices] = np.arange(len(self._error_indices))
         return numbers
+
+
+def _add_pauli_targets(operations: Operations, observables: Parities) -> tuple[Operations, Integers]:
+    """Return `operations` with its observable's bit in the row of each Pauli target, and each row's Pauli or 0."""
+    observed_paulis = np.zeros(len(operations), dtype=np.int8)
+    if not observables.pauli_targets:
+        return operations, observed_paulis
+    indices, paulis, _, target_clbits = observables.view_pauli_targets()
+    rows, clbits = np.flatnonzero(operations.source_indices >= 0)[indices], operations.clbits.copy()
+    observed_paulis[rows], clbits[rows] = paulis, target_clbits
+    return replace(operations, clbits=clbits), observed_paulis
 
 
 def _select_dampings(indices: Integers) -> Integers:

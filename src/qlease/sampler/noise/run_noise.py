@@ -27,7 +27,9 @@ class NoiseModel:
     def __init__(self, job: SamplingJob, injected_errors: InjectedErrors | None = None, is_pauli: bool = False) -> None:
         injected_errors = injected_errors or list_frame_errors(job)
         has_qubit_noise = bool(job.processor_specs) and not job.ideal
-        locator = ErrorLocator(job.circuit, bool(job.circuit.noise.site_count or injected_errors or has_qubit_noise))
+        has_idle_errors = bool(job.circuit.noise.site_count or injected_errors or has_qubit_noise)
+        # With Pauli targets, a run without noise must have the same rows, so that it has the same reference outcomes.
+        locator = ErrorLocator(job.circuit, has_idle_errors or bool(job.circuit.observables.pauli_targets))
         self.operations = locator.operations
         flip_probabilities = _list_declared_flips(job.circuit)
         declared_channels = list(_build_declared_channels(job.circuit.noise, locator))

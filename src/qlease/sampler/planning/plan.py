@@ -33,6 +33,7 @@ APPROXIMATION_NOTE = (
     "instead of 0, because the exact channel is too costly for this circuit and number of shots"
 )
 TWIRLING_ADVICE = '`relaxation="twirled"` allows an approximation of relaxation (T1) that may need less'
+PAULI_TARGET_LIMIT = "a Pauli target of an observable has a value only under Pauli noise, which relaxation (T1) is not"
 
 # With `shots` omitted, the budget is the time for this many shots, within the range below.
 _USEFUL_SHOTS = 256
@@ -198,12 +199,13 @@ def plan_sampling(forecast: SamplingJob, executions: int, shots: int | None) -> 
     circuit = forecast.circuit
     if shots == 0:
         return SamplingPlan(0, 0.0, "timing only: shots is 0")
-    if not any(size for _, size in circuit.registers):
+    if not any(size for _, size in circuit.registers) and not circuit.observables.pauli_targets:
         return SamplingPlan(0, 0.0, "timing only: the circuit has no classical bits")
     requested_shots, noisy_circuit = shots or DEFAULT_SHOTS, NoisyCircuit(forecast)
+    if noisy_circuit.has_damping and circuit.observables.pauli_targets:
+        raise ProgramRefusedError(f'{PAULI_TARGET_LIMIT}; use `relaxation="twirled"`, `ideal`, or only `rec` targets')
     estimator = CostEstimator(circuit, noisy_circuit, requested_shots, executions)
-    has_damping = any(component.is_damping.any() for component in noisy_circuit.components)
-    budget_s = _choose_default_budget_s(estimator, has_damping) if shots is None else EXPLICIT_BUDGET_S
+    budget_s = _choose_default_budget_s(estimator, noisy_circuit.has_damping) if shots is None else EXPLICIT_BUDGET_S
     max_shots = estimator.find_max_shots(requested_shots, budget_s)
     note = None
     if max_shots < requested_shots:
@@ -215,7 +217,7 @@ def plan_sampling(forecast: SamplingJob, executions: int, shots: int | None) -> 
                 len(part.error_rows) and not part.is_clifford for part in noisy_circuit.components
             ):
                 advice += "; `ideal` sampling may need less"
-            if has_damping:
+            if noisy_circuit.has_damping:
                 advice += f"; {TWIRLING_ADVICE}"
         if shots is not None:
             alternative = f"request at most {max_shots:,} shots" if max_shots else "omit `shots` to run without counts"
@@ -223,6 +225,8 @@ def plan_sampling(forecast: SamplingJob, executions: int, shots: int | None) -> 
         if not max_shots:
             return SamplingPlan(0, 0.0, f"too large to sample: {reason}{advice}")
         note = f"shots reduced to {max_shots:,}: {reason}{advice}"
+    elif not circuit.registers:
+        note = "detectors and observables only: the circuit has no measurement"
     elif compute_counts_bytes(circuit, max_shots) > MAX_COUNTS_BYTES:
         note = f"detectors and observables only: the counts could exceed {MAX_COUNTS_BYTES >> 20} MiB"
     is_exact, twirled_qubits = True, forecast.twirled_qubits
@@ -259,6 +263,8 @@ def _plan_exact_relaxation(
     Return None if no component fits. `twirled_cost_s` is the cost of `shots` with every component twirled.
     """
     circuit = forecast.circuit
+    if circuit.observables.pauli_targets:
+        return None
     # All points together then fit one program, so exact relaxation never causes the refusal of a batch.
     budget_s = min(budget_s, EXPLICIT_BUDGET_S / (circuit.points.count if circuit.points else 1))
     labels = label_qubits(load_operations(circuit))
