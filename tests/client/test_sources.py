@@ -38,6 +38,8 @@ def test_unusable_circuits_are_invalid_input(tmp_path):
     [
         "[0, 0, 1, 12]",
         "0,0,1,12\n",
+        "Partition of the adder\n\nprocessor\n0\n0\n1\n12\n",
+        "sep=;\nq0;q1;q2;q3\n0;0;1;12\n",
         "0 0\t1 12",
         '"0";"0";"1";"12"',
         "0 0 # first\r1 12\r",
@@ -56,6 +58,7 @@ def test_partition_file_variants_are_equal(tmp_path, text):
     [
         ("0\n1.5", "line 2: '1.5'"),
         ("1e99", "'1e99'"),
+        ("Run 7\n0\n1", "line 1: 'Run'.*remark with #"),
         ("[0, -1]", "line 1: '-1'"),
         ("[[0], [1]]", "line 1"),
         ("# none", "no integer"),

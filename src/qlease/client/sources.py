@@ -72,14 +72,15 @@ def _is_path(text: str) -> bool:
 def load_partition(path: str | os.PathLike[str]) -> tuple[int, ...]:
     """Return the integers of a partition file: a JSON list, or values separated by commas, semicolons or whitespace.
 
-    `#` and `//` start a comment.
+    `#` and `//` start a comment. Leading lines without a number are a title or a header.
     """
     text = re.sub(r"(#|//).*", "", "\n".join(read_text_file(path).splitlines()))
     if match := re.fullmatch(r"(\s*)\[(.*)\]\s*", text, re.DOTALL):
         text = match[1] + match[2]
     parts: list[int] = []
     for line_number, line in enumerate(text.split("\n"), 1):
-        parts += (_parse_part(value, f"{path}, line {line_number}") for value in re.findall(r"[^\s,;]+", line))
+        if parts or re.search(r"\b\d", line):
+            parts += (_parse_part(value, f"{path}, line {line_number}") for value in re.findall(r"[^\s,;]+", line))
     if not parts:
         raise InvalidInputError(f"{path} lists no integer; a partition has one for each qubit")
     return tuple(parts)
@@ -91,7 +92,7 @@ def _parse_part(value: str, location: str) -> int:
         number = Decimal(match[2])
         if number < 10**18 and number == int(number):
             return int(number)
-    raise InvalidInputError(f"{location}: {value[:40]!r} is not a non-negative integer")
+    raise InvalidInputError(f"{location}: {value[:40]!r} is not a non-negative integer; start a remark with #")
 
 
 def convert_number(value: object) -> object:

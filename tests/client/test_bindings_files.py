@@ -1,0 +1,127 @@
+"""A bindings file gives the same points however it was saved, or a message that names what is ambiguous."""
+
+import pandas as pd
+import pytest
+from qiskit import QuantumCircuit
+from qiskit.circuit import Parameter
+
+import qlease
+from qlease.client.submissions import build_batch_submission
+
+SOURCE = """OPENQASM 3; // input float old;
+input float[64] a; /* input float unused; */ input angle
+    b;"""
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "\ufeffa, b\r\n0.5, 1\r\n\r\n# comment\r\n-2,3e0\r\n",
+        '"a";"b"\n0.5;1\n-2;3\n;\n',
+        "a\tb\n0.5\t1\n-2\t3",
+        "# a b\n5.0e-01 1.0e+00\n-2.0e+00 3.0e+00\n",
+        ",a,b\n0,0.5,1\n1,-2,3\n",
+        '{"a": [0.5, -2], "b": [1, 3]}',
+        pd.DataFrame({"a": [0.5, -2], "b": [1, 3]}).to_json(),
+        "\ta\tb\n0\t0.5\t1\n1\t-2\t3\n",
+        "a\tb\t\n0.5\t1\t\n-2\t3\t\n",
+        "# a b\n0.5 1\n#0.7 2\n-2 3\n# footer\n",
+        "a,b\r\r\n0.5,1\r\r\n-2,3\r\r\n",
+        "A,B\n0.5,1\n\N{MINUS SIGN}2,3\n",
+        'label,b,a,note\nfirst,1,0.5,"cold, dark"\n2,3,-2\n',
+        '{"A": [0.5, -2], "b": [1, 3], "note": ["cold", null]}',
+        "a;b;Notes, if any\n0,5;1;1.5 K\n-2;3,000;\n",
+        "a\tb\n0,5\t1,000\n-2\t3\n",
+        'a,b\n"0,5",1\n-2,"3,0E+00"\n',
+        "Sweep of a and b,\n2027,1\n\na,b\n0.5,1\n-2,3\n",
+        "sep=;\n# a;b in radians\na;b\n0.5;1\n-2;3\n",
+    ],
+)
+def test_bindings_files_as_tools_save_them(tmp_path, text):
+    (tmp_path / "points").write_bytes(text.encode())
+    assert build_batch_submission(SOURCE, tmp_path / "points").bindings == {"a": (0.5, -2.0), "b": (1.0, 3.0)}
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        *(f"a,b\n1,2\n{cell},4\n5,6\n" for cell in ("#DIV/0!", "#N/A", "#NAME?", "#WERT!", "#NV", "#¡REF!", "")),
+        "a,b\n1,2\n,\n5,6\n",
+        "a\tb\n1\t2\n\t\n5\t6\n",
+        "a\n1\n\n5\n",
+        "a,b,note\n1,2,x\n#Error,4,y\n",
+        "a,b\n1,2\n3\n",
+        "a\n1\n#N/A\n",
+        *(
+            template.format(cell)
+            for template in ("a;b\n1;2\n{};4\n5;6\n", "a b\n1 2\n{} 4\n5 6\n", "a b\n1 2\n{0} {0}\n", "a\n1\n{}\n5\n")
+            for cell in ("#\u041d/\u0414", "#\u0394/\u03a5", "###", "#DIV/0!")
+        ),
+        "a,b\n1,2\n#Error,4\n5,6\n",
+    ],
+)
+def test_row_without_a_value_is_refused_with_its_point(tmp_path, text):
+    (tmp_path / "points").write_text(text)
+    with pytest.raises(qlease.InvalidInputError, match="point 1"):
+        build_batch_submission("input float a;" if text.startswith("a\n") else SOURCE, tmp_path / "points")
+
+
+def test_unnamed_index_of_several_levels_is_ignored(tmp_path):
+    points = pd.DataFrame({"a": [1.0, 3.0], "b": [2.0, 4.0]}, pd.MultiIndex.from_tuples([(7, 8), (7, 9)]))
+    points.to_csv(tmp_path / "indexed")
+    points.to_csv(tmp_path / "plain", index=False)
+    assert build_batch_submission(SOURCE, tmp_path / "indexed") == build_batch_submission(SOURCE, tmp_path / "plain")
+
+
+@pytest.mark.parametrize("text", ["a,b,\n1,2,\n3,4,5\n", "a,,b\n1,,2\n3,5,4\n", ",a,b,,\n0,1,2,,\n1,3,5,4,5\n"])
+def test_value_without_a_name_is_refused_with_its_point(tmp_path, text):
+    (tmp_path / "points").write_text(text)
+    with pytest.raises(qlease.InvalidInputError, match=r"point 1 has .* without a name"):
+        build_batch_submission(SOURCE, tmp_path / "points")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "#A,B\n1,2\n",
+        "#TODO\nA,B\n1,2\n",
+        "#NOTE\n#A B\n1 2\n#END\n",
+        "A,B\n#why?\n1,2\n#END\n",
+        "A\tB\n1\t2\t\n",
+        "A\tB\t\t\n1\t2\n",
+        "A B\t\n\t1 2\t\n",
+        "A,B\n\t\n1,2\n",
+        "A,B\n#####\n#1E5,2\n##3,4\n#old, unused\n1,2\n",
+        "A B\n#TODO more\n# 3 4\n1 2\n",
+    ],
+)
+def test_comments_and_trailing_tabs_are_no_values(tmp_path, text):
+    (tmp_path / "points").write_text(text)
+    assert build_batch_submission(SOURCE, tmp_path / "points").bindings == {"a": (1,), "b": (2,)}
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ("a\tb\n1,571\t2\n", "a is '1,571' at point 0, and its comma may separate thousands"),
+        ("a;b\n1.234;0,5\n", "b is '0,5' at point 0, and the table also has decimal points"),
+        ("a,b\n0,5,1\n", "point 0 has 3 values.*decimal comma"),
+        ("a,b,c\n1,2,3\n", "'c' has numbers, but the circuit has no such input"),
+        ("Title\na,beta\n1,2\n", r"input 'b', but line 2 has \['a', 'beta'\]"),
+        ("1,2\n3,4\n", "input 'a', but no row has it"),
+        ("", "input 'a', but no row has it"),
+        ("a,b,a\n1,2,3\n", "'a' appears twice"),
+        ("a,b\n", "one row for each point"),
+    ],
+)
+def test_ambiguous_table_is_refused_with_the_cause(tmp_path, text, message):
+    (tmp_path / "points").write_text(text)
+    with pytest.raises(qlease.InvalidInputError, match=message):
+        build_batch_submission(SOURCE, tmp_path / "points")
+
+
+def test_parameters_that_differ_only_in_case_keep_their_columns(tmp_path):
+    circuit = QuantumCircuit(1)
+    circuit.u(Parameter("a"), Parameter("A"), Parameter("phi"), 0)
+    (tmp_path / "points").write_text("A;a;Phi\n1;2;3,142\n")
+    assert build_batch_submission(circuit, tmp_path / "points").bindings == {"A": (1,), "a": (2,), "phi": (3.142,)}
