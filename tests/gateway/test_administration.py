@@ -126,14 +126,6 @@ def test_cluster_status_hides_other_users(gateway):
     assert [replica["name"] for replica in status["replicas"] if not replica["is_reachable"]] == ["ledger-1-c2"]
 
 
-def test_readiness_needs_a_leader_in_every_group(gateway):
-    assert gateway.anonymous.get("/readyz").status_code == 200
-    gateway.cluster.unreachable_replicas.add("ledger-1-c0")
-    wait_until(lambda: gateway.anonymous.get("/readyz").status_code != 200)
-    assert_error(gateway.anonymous.get("/readyz"), 503, "unavailable", "ledger-1")
-    assert gateway.anonymous.get("/healthz").status_code == 200
-
-
 def test_metrics_cover_gateway_and_cluster(gateway):
     latency_counts = [3, 4, *gateway.cluster.status.added_latency_counts[2:]]
     gateway.cluster.status = msgspec.structs.replace(

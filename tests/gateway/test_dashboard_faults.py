@@ -163,6 +163,22 @@ def test_outage_gets_no_polls_that_would_occupy_the_connections(gateway, page, h
     assert "/statusz" in paths and not [path for path in paths if path.startswith("/v1/")]
 
 
+def test_programs_of_the_other_shards_are_listed_during_an_outage(gateway, page):
+    async def list_programs(request, replicas):
+        if replicas[0] in gateway.cluster.unreachable_replicas:
+            raise qlease.UnavailableError("timed out")
+        return list(gateway.cluster.programs.values())
+
+    gateway.cluster.add_program(PROGRAM_ID)
+    gateway.cluster.unreachable_replicas.update(["ledger-1-c0", "ledger-1-c1"])
+    gateway.cluster._list_programs = list_programs
+    page.goto(f"{gateway.url}/#token=alice-token")
+    expect(page.locator("#programs")).to_contain_text(PROGRAM_ID)
+    expect(page.locator("#programs-scope")).to_contain_text("incomplete, without those of ledger-1")
+    gateway.cluster.unreachable_replicas.clear()
+    expect(page.locator("#programs-scope")).to_contain_text("every unfinished one")
+
+
 def test_pair_totals_are_unknown_without_a_shards_report(gateway, page):
     first, *others = gateway.cluster.status.shards
     update_status(gateway, shards=[msgspec.structs.replace(first, is_reachable=False, counters={}), *others])

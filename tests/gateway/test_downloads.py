@@ -8,7 +8,7 @@ import pytest
 
 from qlease.cluster.launcher import start_cluster
 from qlease.cluster.options import ClusterOptions
-from qlease.gateway import backend
+from qlease.gateway import listing
 from qlease.gateway.middleware import turns
 from qlease.model.testbed import BUILT_IN_TESTBEDS
 from qlease.protocol.catalog_api import User
@@ -60,7 +60,7 @@ def test_every_role_reports_its_longest_step(admin):
 
 
 def test_listing_continues_where_a_full_shard_ended(gateway, monkeypatch):
-    monkeypatch.setattr(backend, "MAX_LISTED_PROGRAMS", 3)
+    monkeypatch.setattr(listing, "MAX_LISTED_PROGRAMS", 3)
     for index in range(40):
         gateway.cluster.add_program(f"{index * index % 97:022x}{index:02x}")
     programs = gateway.alice.get("/v1/programs", params={"limit": 35}).json()["programs"]

@@ -2,6 +2,7 @@
 
 import asyncio
 import http.client
+import json
 import threading
 from collections.abc import Coroutine, Mapping, Sequence
 from concurrent.futures import Future
@@ -95,8 +96,9 @@ def is_gateway_ready(directory: ClusterDirectory, config: ClusterConfig, name: s
         connection = http.client.HTTPSConnection(host, port, timeout=timeout_s, context=context)
     try:
         connection.request("GET", "/readyz")
-        return connection.getresponse().status == http.client.OK
-    except (OSError, http.client.HTTPException):
+        # A degraded gateway answers with 200 too, but has not reached a leader of every group.
+        return bool(json.load(connection.getresponse()).get("status") == "ok")
+    except (OSError, http.client.HTTPException, ValueError):
         return False
     finally:
         connection.close()

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import heapq
 import time
 from collections.abc import Sequence
 from types import NoneType, UnionType
@@ -11,12 +10,11 @@ from weakref import WeakValueDictionary
 
 import msgspec
 
-from qlease.model.errors import ConflictError, NotFoundError, QleaseError, SupersededError
+from qlease.model.errors import ConflictError, NotFoundError, ProgramRefusedError, QleaseError, SupersededError
 from qlease.model.program import FINAL_STATES, ProgramStatus
 from qlease.protocol.catalog_api import CatalogRequest, ChangeRequest
 from qlease.protocol.layout import Layout
 from qlease.protocol.ledger_api import (
-    MAX_LISTED_PROGRAMS,
     CancelProgram,
     DeleteProgram,
     GetMinCredentialVersions,
@@ -58,7 +56,12 @@ class Backend:
     async def call_catalog(self, request: CatalogRequest, response_type: Any) -> Any:
         if isinstance(request, ChangeRequest):
             return await self._commit_change(request, response_type)
-        return await self.client.call(self.catalog_replicas, request, response_type, timeout_s=self._timeout_s)
+        try:
+            return await self.client.call(self.catalog_replicas, request, response_type, timeout_s=self._timeout_s)
+        except ProgramRefusedError as error:
+            # Even a refusal as infeasible can rest on measured latencies.
+            error.is_state_dependent = True
+            raise
 
     @overload
     async def call_shard(self, program_id: str, request: LedgerRequest, response_type: type[T]) -> T: ...
@@ -83,26 +86,6 @@ class Backend:
             return await self.client.call(replicas, request, response_type, timeout_s=timeout_s)
         async with self._read_slots.setdefault((request.user, replicas[0]), asyncio.Semaphore(MAX_USER_READ_COUNT)):
             return await self.client.call(replicas, request, response_type, timeout_s=timeout_s)
-
-    async def list_programs(
-        self, user: str | None, limit: int, before: float | None, is_unfinished: bool = False
-    ) -> list[ProgramStatus]:
-        """Return the newest programs of all shards, which each list `MAX_LISTED_PROGRAMS` at a time."""
-        programs: list[ProgramStatus] = []
-        while (count := min(limit - len(programs), MAX_LISTED_PROGRAMS)) > 0:
-            request = ListPrograms(user, count, before, is_unfinished)
-            lists = await asyncio.gather(
-                *(self.call(group, request, list[ProgramStatus]) for group in self.shard_replicas)
-            )
-            merged = list(heapq.merge(*lists, key=lambda status: status.submitted_at, reverse=True))
-            # A shard with a full list may have more programs, which are older than its last.
-            before = max((items[-1].submitted_at for items in lists if len(items) == count), default=None)
-            programs += (status for status in merged if before is None or status.submitted_at >= before)
-            if before is None:
-                break
-        # Up to release 0.5.0, shards could assign equal times. The next page would skip the rest of such a tie.
-        tied = [status for status in programs[limit:] if status.submitted_at == programs[limit - 1].submitted_at]
-        return programs[:limit] + tied
 
     async def cancel_program(self, request: CancelProgram) -> ProgramStatus:
         """Only a read may refuse. A later copy of a refused `request` could find the program, and cancel it."""

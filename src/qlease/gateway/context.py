@@ -9,6 +9,7 @@ from typing import TypeVar
 from aiohttp import hdrs, web
 
 from qlease.gateway.backend import Backend
+from qlease.gateway.listing import ProgramLister
 from qlease.gateway.middleware.authentication import Authenticator, Identity
 from qlease.gateway.middleware.bodies import decode_body, read_body
 from qlease.gateway.middleware.quotas import Quota, RateLimiter
@@ -52,6 +53,7 @@ class Gateway:
         self.backend = Backend(layout, client, limits.backend_timeout_s)
         self.authenticator = Authenticator(self.backend, limits)
         self.health = HealthMonitor(self.backend)
+        self.lister = ProgramLister(self.backend, self.health)
         self.steps = StepCollector(layout, options.probe_client)
         self.rate_limiter = RateLimiter(limits.requests_per_second, limits.request_burst)
         self.streams = Quota("open streams and long polls", limits.max_open_streams_per_user, limits.max_open_streams)
@@ -83,9 +85,9 @@ class Gateway:
             try:
                 return await self._pool.run(payload, self.limits.compile_timeout_s)
             except JobTimeoutError:
-                raise JobTimeoutError(
-                    f"compilation exceeded the limit of {self.limits.compile_timeout_s:g} s"
-                ) from None
+                error = JobTimeoutError(f"compilation exceeded the limit of {self.limits.compile_timeout_s:g} s")
+                error.is_state_dependent = True
+                raise error from None
 
 
 @dataclass(slots=True)

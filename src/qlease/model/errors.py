@@ -33,6 +33,7 @@ class ErrorDetail(msgspec.Struct, frozen=True, omit_defaults=True):
     message: str
     retry_after_s: float | None = None
     resource: Resource | None = None
+    is_state_dependent: bool = False
 
 
 class QleaseError(Exception):
@@ -41,6 +42,8 @@ class QleaseError(Exception):
     code = "internal"
     http_status = 500
     exit_status = 1
+    # Whether a refusal rests on load or measurements, so that another copy of the request may be accepted.
+    is_state_dependent = False
 
     def __init__(self, message: str, retry_after_s: float | None = None, resource: Resource | None = None) -> None:
         super().__init__(message)
@@ -49,7 +52,7 @@ class QleaseError(Exception):
         self.resource = resource
 
     def to_detail(self) -> ErrorDetail:
-        return ErrorDetail(self.code, self.message, self.retry_after_s, self.resource)
+        return ErrorDetail(self.code, self.message, self.retry_after_s, self.resource, self.is_state_dependent)
 
 
 class InvalidInputError(QleaseError, ValueError):
@@ -140,4 +143,6 @@ _ERRORS_BY_CODE = {error.code: error for error in _list_subclasses(QleaseError)}
 
 def build_error(detail: ErrorDetail) -> QleaseError:
     """Return the exception that `detail` serializes."""
-    return _ERRORS_BY_CODE.get(detail.code, QleaseError)(detail.message, detail.retry_after_s, detail.resource)
+    error = _ERRORS_BY_CODE.get(detail.code, QleaseError)(detail.message, detail.retry_after_s, detail.resource)
+    error.is_state_dependent = detail.is_state_dependent
+    return error

@@ -13,7 +13,7 @@ from qlease.gateway.middleware.responses import build_json_response
 from qlease.gateway.routes.downloads import send_program
 from qlease.gateway.submission.refusals import convert_refusal
 from qlease.model.program import FINAL_STATES, ProgramStatus
-from qlease.protocol.ledger_api import CancelProgram, DeleteProgram, GetProgram
+from qlease.protocol.ledger_api import CancelProgram, DeleteProgram, GetProgram, ListPrograms
 
 # A listing encodes and frees this many programs in one turn of the event loop.
 PROGRAMS_PER_TURN = 500
@@ -27,6 +27,7 @@ class ListQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     limit: Annotated[int, Meta(ge=1, le=10_000)] = 100
     before: Annotated[float, Meta(ge=0, le=1e10)] | None = None
     unfinished: bool = False
+    partial: bool = False
 
 
 async def submit_program(call: Call) -> web.StreamResponse:
@@ -66,13 +67,15 @@ async def fetch_program(call: Call, wait_ms: int = 0) -> ProgramStatus:
 
 async def list_programs(call: Call) -> web.Response:
     query = decode_query(call.request.query, ListQuery)
-    programs = await call.gateway.backend.list_programs(call.owner_filter, query.limit, query.before, query.unfinished)
+    request = ListPrograms(call.owner_filter, query.limit, query.before, query.unfinished)
+    programs, missing_shards = await call.gateway.lister.list_programs(request, query.partial)
     encoded = []
     while programs:
         await call.gateway.turns.wait_for_turn(call.user)
         encoded.append(msgspec.json.encode(programs[:PROGRAMS_PER_TURN])[1:-1])
         del programs[:PROGRAMS_PER_TURN]
-    return web.Response(body=b'{"programs":[%b]}' % b",".join(encoded), content_type="application/json")
+    body = b'{"programs":[%b],"missing_shards":%b}' % (b",".join(encoded), msgspec.json.encode(missing_shards))
+    return web.Response(body=body, content_type="application/json")
 
 
 async def cancel_program(call: Call) -> web.StreamResponse:

@@ -1,5 +1,6 @@
 """Handlers that need no token: liveness, readiness, node health and the dashboard's static files."""
 
+from collections.abc import Mapping, Sequence
 from importlib import resources
 from pathlib import PurePath
 
@@ -36,24 +37,33 @@ class PublicRoutes:
         return build_json_response({"status": "ok", "gateway": self._gateway.options.node_name})
 
     async def get_readiness(self, request: web.Request) -> web.Response:
-        if not self._gateway.has_compilers:
+        """Every gateway sees a shard's outage, so failing for it would stop the other shards' traffic too."""
+        gateway = self._gateway
+        if not gateway.has_compilers:
             raise UnavailableError("the compiler processes are starting")
-        if groups := await self._gateway.health.list_leaderless_groups():
-            outage = await self._gateway.health.describe_outage(next(iter(groups.values())))
+        groups = await gateway.health.list_leaderless_groups()
+        if "catalog" in groups or len(groups) == len(gateway.backend.shard_replicas):
+            outage = await gateway.health.describe_outage(next(iter(groups.values())))
             raise UnavailableError(f"no leader is reachable for {', '.join(groups)}{outage}")
-        return await self.get_liveness(request)
+        outages = await self._describe_outages(groups)
+        return build_json_response(
+            {"status": "degraded" if outages else "ok", "gateway": gateway.options.node_name, "outages": outages}
+        )
 
     async def get_node_health(self, request: web.Request) -> web.Response:
         """A token cannot be checked without the catalog, and this must describe the catalog's outage too."""
-        health, options = self._gateway.health, self._gateway.options
+        options = self._gateway.options
         nodes = await self._gateway.nodes.list_nodes()
-        outages = [
-            {"group": group, "message": (await health.describe_outage(members)).removeprefix(": ")}
-            for group, members in (await health.list_leaderless_groups()).items()
-        ]
+        outages = await self._describe_outages(await self._gateway.health.list_leaderless_groups())
         return build_json_response(
             {"gateway": options.node_name, "urls": options.urls, "nodes": nodes, "outages": outages}
         )
+
+    async def _describe_outages(self, groups: Mapping[str, Sequence[str]]) -> list[dict[str, str]]:
+        return [
+            {"group": group, "message": (await self._gateway.health.describe_outage(members)).removeprefix(": ")}
+            for group, members in groups.items()
+        ]
 
     async def get_static_file(self, request: web.Request) -> web.Response:
         name = request.match_info.get("name", "index.html")

@@ -31,6 +31,7 @@ const getFilter = () => getElement("program-filter").value.trim();
 class Session {
   history = new History();
   programLists = [];
+  missingShards = [];
   subjectRequests = new Map();
   controller = new AbortController();
   signal = this.controller.signal;
@@ -67,10 +68,10 @@ class Session {
     return gateways.fetchJson(path, this, parseBody);
   }
 
-  /** Throws unless a gateway answers and `group`, or by default every group, has a leader. */
+  /** Throws unless a gateway answers and `group` has a leader. */
   requireLeader(group) {
     if (this.isHealthUnknown) throw new Error("no answer");
-    const outage = this.health?.outages.find((item) => item.group === (group ?? item.group));
+    const outage = this.health?.outages.find((item) => item.group === group);
     if (outage) throw new ResponseError(503, `${outage.group} has no leader`);
   }
 
@@ -93,11 +94,17 @@ class Session {
   }
 
   async refreshPrograms() {
-    this.requireLeader();
+    this.requireLeader("catalog");
     const queries = [`limit=${RECENT_PROGRAM_COUNT}`, `limit=${UNFINISHED_PROGRAM_COUNT}&unfinished=true`];
-    const requests = queries.map(async (query) => (await this.fetchJson(`v1/programs?${query}`)).programs);
-    if (programs.PROGRAM_ID_PATTERN.test(getFilter())) requests.push(this.fetchJson(`v1/programs/${getFilter()}`).catch(() => []));
-    this.programLists = await Promise.all(requests);
+    const listings = await Promise.all(queries.map((query) => this.fetchJson(`v1/programs?${query}&partial=true`)));
+    const missingShards = [...new Set(listings.flatMap((listing) => listing.missing_shards))];
+    const lists = listings.map((listing) => listing.programs);
+    // The request for a program of a missing shard would occupy a connection until its timeout.
+    if (programs.PROGRAM_ID_PATTERN.test(getFilter()) && !missingShards.length) {
+      lists.push(await this.fetchJson(`v1/programs/${getFilter()}`).catch(() => []));
+    }
+    this.programLists = lists;
+    this.missingShards = missingShards;
   }
 
   /** A click and a poll share one request, because two copies of a large batch can fill the browser's blob storage. */
@@ -173,7 +180,9 @@ class Session {
   renderPrograms() {
     if (!this.cluster) return;
     const isAdmin = this.user.role === "admin";
-    const scope = `${isAdmin ? "of all users" : "yours"}: every unfinished one, then the newest ${RECENT_PROGRAM_COUNT}`;
+    const missingGroups = this.missingShards.map((shard) => `ledger-${shard}`).join(", ");
+    const extent = missingGroups ? `incomplete, without those of ${missingGroups}` : `every unfinished one, then the newest ${RECENT_PROGRAM_COUNT}`;
+    const scope = `${isAdmin ? "of all users" : "yours"}: ${extent}`;
     patchChildren(getElement("programs-scope"), [this.programsError ? `not updating: ${this.programsError}` : scope]);
     if (!this.programLists.length) return;
     const listed = programs.mergePrograms(this.programLists, getFilter());
