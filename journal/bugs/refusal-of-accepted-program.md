@@ -25,16 +25,7 @@ The first case was a known limit. An independent model, checking histories of re
 
 A retry on a connection that has been idle since before the refusal gets 503 once. A committed refusal takes one more round trip.
 
-The project's client never reports a 429 after an attempt with an unknown outcome. For other clients, one case stays open, with a test that is expected to fail: a proxy holds an attempt
-without `Qlease-First-Attempt`, and delivers it after a retry's 429.
-
-No gateway can prevent that and keep the HTTP interface. Compare two executions:
-
-- A client gets 429, waits for `Retry-After`, and sends the same bytes again, until the nth repetition is accepted.
-- A client times out n times behind a proxy, gets 429 for its next attempt, and stops. The proxy then delivers the n requests at the times of those repetitions.
-
-The cluster receives the same bytes on the same connections at the same times, so it accepts in both or in neither. This holds for any n, so answering the first repetition with 503 only moves the case.
-The remaining choices each end a documented behavior: 503 in place of every 429 for such keys, which no longer refuses under overload, or a key that stays refused, which ends the retry.
+A proxy that hides a request's age defeats this. [Delayed attempts](../delayed-attempts.md) shows why, and what the clients do about it.
 
 ## Tests
 

@@ -105,6 +105,31 @@ def test_overload_after_an_unknown_outcome_is_not_reported_as_a_refusal(start_ga
         client.submit(SOURCE)
 
 
+@pytest.mark.parametrize(
+    ("status", "code", "error_type"),
+    [(422, "infeasible", qlease.ProgramRefusedError), (413, "limit_exceeded", qlease.LimitExceededError)],
+)
+def test_refusal_is_reported_only_if_a_delayed_attempt_would_be_refused_too(start_gateway, status, code, error_type):
+    state_dependent = build_error(status, code, is_state_dependent=True)
+    for responses in ([state_dependent], [DISCONNECT, build_error(status, code)]):
+        with connect(start_gateway(*responses)) as client, pytest.raises(error_type):
+            client.submit(SOURCE)
+    with connect(start_gateway(DISCONNECT, state_dependent)) as client:
+        with pytest.raises(qlease.UnavailableError, match=f"{code} message; an earlier attempt") as failure:
+            client.submit(SOURCE, idempotency_key="key", seed=1)
+        assert failure.value.idempotency_key == "key"
+
+
+def test_later_call_with_the_key_of_an_unanswered_attempt_is_not_reported_as_refused(start_gateway):
+    gateway = start_gateway(DISCONNECT, build_error(429, "overloaded"))
+    with connect(gateway, retry_timeout_s=0) as client:
+        for _ in range(2):
+            with pytest.raises(qlease.UnavailableError):
+                client.submit(SOURCE, idempotency_key="key", seed=1)
+        with pytest.raises(qlease.OverloadedError):
+            client.submit(SOURCE, idempotency_key="other", seed=1)
+
+
 @pytest.mark.parametrize("ending", [DISCONNECT, PAUSE])
 @pytest.mark.parametrize("follow", [True, False])
 def test_stream_resumes_after_the_last_complete_line(start_gateway, ending, follow):

@@ -4,11 +4,11 @@ import threading
 
 import pytest
 
-from qlease.model.errors import LimitExceededError, OverloadedError
+from qlease.model.errors import LimitExceededError, OverloadedError, ProgramRefusedError
 from qlease.model.program import FIRST_ATTEMPT_HEADER, derive_program_id
 from qlease.protocol.catalog_api import AdmitProgram
 from qlease.protocol.ledger_api import GetProgram, StoredRefusal
-from tests.expected_failures import expect_failure
+from qlease.runtime.processes.pool import JobTimeoutError
 from tests.gateway.harness import assert_error, format_request, wait_until
 
 BODY = '{"source":"circuit"}'
@@ -65,12 +65,20 @@ def test_declared_first_attempt_creates_no_program_after_a_refusal_even_on_a_new
     assert not gateway.cluster.programs
 
 
-@expect_failure("its bytes equal those of a retry after Retry-After", "not gateway.cluster.programs")
-def test_undeclared_first_attempt_that_a_proxy_delivers_on_a_new_connection_creates_no_program(gateway):
+def test_repetition_on_a_new_connection_is_a_retry_once_it_is_younger_than_the_refusal(gateway):
+    """A request that a proxy has delayed has the same bytes, so the gateway cannot treat it differently."""
+
     async def get_old_refusal(request, replicas):
         return StoredRefusal(gateway.cluster.refusal_times[request.program_id], 60.0)
 
     refuse_key(gateway)
     gateway.cluster._get_refusal = get_old_refusal
-    gateway.send_raw(REQUEST).recv(4096)
-    assert not gateway.cluster.programs
+    assert gateway.send_raw(REQUEST).recv(4096).split()[1] == b"201"
+
+
+def test_refusal_says_whether_another_copy_of_the_request_may_be_accepted(gateway):
+    gateway.pool.errors = {"slow": JobTimeoutError("timed out"), "wide": ProgramRefusedError("too many qubits")}
+    gateway.cluster.fail_requests(AdmitProgram, ProgramRefusedError("deadline_s cannot be met"))
+    for source, expected in [("slow", True), ("circuit", True), ("wide", None)]:
+        error = gateway.alice.post("/v1/programs", json={"source": source}).json()["error"]
+        assert error.get("is_state_dependent") is expected

@@ -55,6 +55,8 @@ class Connection:
         self._gateway_index = 0
         self._has_connected = False
         self._has_discovered = False
+        # The idempotency keys of submissions that ended with an attempt which may still be delivered.
+        self._unresolved_keys: set[str | None] = set()
         self._http = httpx.Client(
             transport=ProxyTransport(protocol.create_ssl_context(urls, ca_file)),
             trust_env=False,
@@ -112,7 +114,25 @@ class Connection:
         `admission` paces the retries of a 429, which do not count toward `retry_timeout_s`.
         """
         retried = RetriedRequest(method, path, self._token, body, idempotency_key, is_new_key)
+        retried.may_have_applied = retried.is_compiled and idempotency_key in self._unresolved_keys
         parameters = {name: value for name, value in (query or {}).items() if value is not None}
+        try:
+            return self._send_attempts(retried, parameters, wait_s, is_stream, is_deletion, admission)
+        except BaseException as error:
+            if idempotency_key and (retried.may_have_applied or not isinstance(error, QleaseError)):
+                self._unresolved_keys.add(idempotency_key)
+            raise
+
+    def _send_attempts(
+        self,
+        retried: RetriedRequest,
+        parameters: Mapping[str, Any],
+        wait_s: float,
+        is_stream: bool,
+        is_deletion: bool,
+        admission: AdmissionBackoff | None,
+    ) -> httpx.Response:
+        method, path = retried.method, retried.path
         timeout_s = first_timeout_s = self._attempt_timeout_s + len(retried.content or b"") / _BODY_BYTES_PER_SECOND
         retry_deadline, limit_s = time.monotonic() + self._retry_timeout_s, self._retry_timeout_s
         while True:

@@ -2,9 +2,10 @@
 
 An attempt fails in one of three ways. Without a connection, nothing was applied. After a timeout, a broken connection
 or a 503, the outcome is unknown. A 429 promises that this attempt was not applied, so it is the request's answer only
-if no earlier attempt has an unknown outcome. Nor does a refusal of the token, or a conflict without an idempotency key,
-speak for such an attempt. Only a submission or an estimate can be refused for overload; any other request may concern
-a program that was accepted, so its 429 is retried like an outage.
+if no earlier attempt has an unknown outcome. Nor does a refusal of the token, a conflict without an idempotency key,
+or a submission's refusal with `is_state_dependent` speak for such an attempt, which a proxy can deliver at any later
+time. Only a submission or an estimate can be refused for overload; any other request may concern a program that was
+accepted, so its 429 is retried like an outage.
 """
 
 import math
@@ -99,7 +100,11 @@ class RetriedRequest:
             self._retry_after_s = error.retry_after_s or 0.0
 
     def _is_specific_to_attempt(self, error: QleaseError) -> bool:
-        is_unkeyed_conflict = isinstance(error, ConflictError) and "Idempotency-Key" not in self.headers
+        has_key = "Idempotency-Key" in self.headers
+        if error.is_state_dependent:
+            # Overload is retried instead.
+            return has_key and not isinstance(error, OverloadedError)
+        is_unkeyed_conflict = isinstance(error, ConflictError) and not has_key
         return is_unkeyed_conflict or isinstance(error, AuthenticationError | PermissionDeniedError)
 
     def compute_retry_delay_s(self, gateway_count: int, timeout_s: float) -> float:
