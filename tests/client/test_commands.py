@@ -93,15 +93,6 @@ def test_invalid_input_is_reported_before_a_cluster_starts(run_command, circuit,
     assert "line 5" in stderr
 
 
-@pytest.fixture
-def default_sigint():
-    """A shell's background job ignores SIGINT, and a child inherits that unless this process has a handler."""
-    previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
-    yield
-    signal.signal(signal.SIGINT, previous_handler)
-
-
-@pytest.mark.usefixtures("default_sigint")
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
 def test_interrupt_cancels_the_program(start_gateway, circuit, signal_number):
     is_waiting = threading.Event()
@@ -145,7 +136,6 @@ def test_admin_command_sends_its_request(start_gateway, run_command, command, ex
 
 
 @pytest.mark.parametrize("command", ["run", "bench"])
-@pytest.mark.usefixtures("default_sigint")
 def test_interrupt_before_acceptance_exits_with_status_1_and_no_traceback(start_gateway, circuit, command):
     requested = threading.Event()
     gateway = start_gateway(lambda request: requested.set() or PAUSE)
