@@ -16,6 +16,7 @@ from qlease.storage.encoding import Position, Snapshot, StorageError, encode_sna
 from qlease.storage.memory_storage import MemoryDisk
 from qlease.storage.records.table import RecordTable
 from qlease.storage.recovery import SNAPSHOT_FILE
+from qlease.verify.audit.replica_reader import export_simulated_replica
 from tests.verify.harness import create_cluster, submit_mirror_program
 
 
@@ -145,6 +146,8 @@ def test_unfinished_program_fails_with_a_reason_and_leaves_no_rows(cluster, rest
     assert (status.state, status.user) == ("failed", job.user) and "lost in a forced recovery" in status.error
     assert (cluster.read_results(job), cluster.read_pairs(job)) == ([], [])
     assert list_keys(cluster) == expected_keys | {f"program/{job.id}", f"counts/{job.id}"}
+    export = export_simulated_replica(cluster.disks["ledger-0-c0"], cluster.layout, 0)
+    assert len(export.programs) == 1 and job.id not in {*export.programs, *export.deleted_ids}
     assert not cluster.simulator.get_node(cluster.find_leader(cluster.groups[0])).state.programs
     (new_job,) = archive_programs(cluster, 1)
     assert list(cluster.get_status(new_job).counts) == [new_job.expected]

@@ -349,3 +349,8 @@ def test_recent_unlisted_herald_is_a_violation_once_its_cluster_has_stopped(tmp_
     assert (list(report.violation_counts), bool(report.counts["unreported_heralds"])) == (
         (["P5"], False) if has_stopped else ([], True)
     )
+
+
+def test_fidelity_of_another_testbed_is_reported(case):
+    case.change_result(case.first, fidelity=0.8)
+    assert any("its fidelity is 0.8" in str(violation) for violation in case.list_violations())

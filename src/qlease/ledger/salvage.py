@@ -1,7 +1,8 @@
 """Rebuilds a shard's state from its record table, for a forced recovery in which no replica has an intact snapshot.
 
 The table holds every archived program. The programs that were still in memory are lost; `state.losses` describes how
-the shard and the catalog then fail them. See journal/shard-salvage.md.
+the shard and the catalog then fail them. The shard adopts its layout like a new one, and gets the later testbed
+versions from the catalog. See journal/shard-salvage.md.
 """
 
 import contextlib
@@ -23,6 +24,7 @@ from qlease.ledger.state.snapshot_codec import join_snapshot, split_snapshot
 from qlease.ledger.tables import unpack_columns
 from qlease.model.program import ProgramStatus
 from qlease.protocol.layout import Layout
+from qlease.protocol.layout_history import LayoutHistory
 from qlease.protocol.ledger_api import LostProgram
 from qlease.protocol.reports import Outcome
 from qlease.storage.encoding import StorageError
@@ -58,7 +60,7 @@ def rebuild_snapshot_state(layout: Layout, shard: int, records: RecordTable) -> 
         builder = _StateBuilder(layout, shard, records, index)
         for row in records.iterate_rows():
             builder.add_row(row)
-        return b"".join(join_snapshot(builder.build_record(), []))
+        return b"".join(join_snapshot(builder.build_record(), [], LayoutHistory()))
 
 
 def get_last_time_ns(state: bytes) -> int:

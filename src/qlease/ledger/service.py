@@ -35,6 +35,7 @@ from qlease.protocol.blobs import MAX_BATCH_COST, PackedBlob
 from qlease.protocol.forwarding import Forwarder
 from qlease.protocol.herald_copies import HeraldStore
 from qlease.protocol.layout import Layout, get_node_index, get_worker_name
+from qlease.protocol.layout_history import AddTestbed, AdoptLayout, LayoutGuard, fix_layout
 from qlease.protocol.node import Environment, Kind
 from qlease.protocol.sampling_filter import SamplingFilter
 from qlease.raft.service import ReplicatedService, fail_on_error
@@ -80,6 +81,7 @@ Request = (
     | api.GetShardStatus
     | api.GetDemand
     | api.FetchHeralds
+    | AddTestbed
 )
 
 
@@ -124,8 +126,13 @@ class LedgerService(ReplicatedService):
         self._commit_latency = CommitLatency(environment, self.replica)
         # After a restart of the whole shard, a replica that still had to do this could win the election.
         self.replica.replay_log()
+        self._layout_guard = LayoutGuard(layout)
+        self._layout_guard.check_history(self.state.layouts.history)
 
     def handle_leadership_change(self, is_leader: bool) -> None:
+        self._layout_guard.check_history(history := self.state.layouts.history)
+        if is_leader and history.fixed is None:
+            self.replica.propose(encode_command(AdoptLayout(fix_layout(self.state.layout))))
         self._leases = self.lease_service_type(self.environment, self.replica, self.state) if is_leader else None
         for queue in (self._long_polls, self._reads, self._writes):
             for reply in queue.list_replies():
@@ -169,6 +176,7 @@ class LedgerService(ReplicatedService):
             if self.environment.read_clock() < self._due_ns:
                 return self._due_ns
         self._due_ns = super().advance()
+        self._layout_guard.check_history(self.state.layouts.history)
         return self._due_ns
 
     def handle_payload(self, sender: str, payload: bytes) -> None:
@@ -281,8 +289,8 @@ class LedgerService(ReplicatedService):
                 self._answer_or_hold(reply, wait_ms, accepted, lambda: bool(self._find_unclaimed(accepted)), answer)
             case api.RenewSamplingClaim(program_id, is_released):
                 reply.send(self._renew_claim(program_id, is_released))
-            case api.PlaceProgram():
-                # A placement has every route of its program. The first, in `CreateProgram`, is as long.
+            case api.PlaceProgram() | AddTestbed():
+                # A placement has every route of its program, as in `CreateProgram`, and a testbed every link.
                 self.commit(encode_command(request), reply)
             case _:
                 if len(command := encode_command(request)) > MAX_COMMAND_BYTES:

@@ -4,6 +4,7 @@ import msgspec
 
 from qlease.ledger.archive.blob_store import StoredBlob
 from qlease.protocol import ledger_api
+from qlease.protocol.layout_history import AddTestbed, AdoptLayout
 from qlease.protocol.node import Kind, encode_payload
 
 
@@ -123,6 +124,8 @@ Command = (
     | ConfirmCommit
     | ListHeralds
     | PostponeStall
+    | AdoptLayout
+    | AddTestbed
     | ledger_api.RevokeCredentials
     | ledger_api.RefuseProgram
     | ledger_api.CancelProgram

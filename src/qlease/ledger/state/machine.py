@@ -1,8 +1,9 @@
 """The state machine of a ledger shard. It reads no clock and never reads the archive.
 
-All replicated state is in one `ShardRecord`. This module decodes commands, writes snapshots and deltas, and delegates
-the rest to views of that record, which `_load_record` rebuilds: `ProgramRegistry` holds the programs, `RunController`
-their leases, `ReportIntake` accepts each report once, and `ReportJoiner` turns an entry's reports into results.
+All replicated state is in one `ShardRecord` and a `LayoutHistory`. This module decodes commands, writes snapshots and
+deltas, and delegates the rest to views of that record, which `_load_record` rebuilds: `ProgramRegistry` holds the
+programs, `RunController` their leases, `ReportIntake` accepts each report once, and `ReportJoiner` turns an entry's
+reports into results.
 """
 
 from collections import deque
@@ -15,6 +16,7 @@ from qlease.ledger.state import access, commands
 from qlease.ledger.state.deltas import DeltaWriter, StateMirror
 from qlease.ledger.state.intake import ReportIntake
 from qlease.ledger.state.joining import ReportJoiner
+from qlease.ledger.state.layouts import ShardLayouts
 from qlease.ledger.state.program import Program
 from qlease.ledger.state.program_registry import ProgramRegistry
 from qlease.ledger.state.records import SNAPSHOT_VERSION, ShardRecord
@@ -22,10 +24,10 @@ from qlease.ledger.state.runs import RunController
 from qlease.ledger.state.snapshot_codec import join_snapshot, split_snapshot
 from qlease.migrations.ledger import format1, format2
 from qlease.model.errors import QleaseError, UnavailableError
-from qlease.model.testbed import Testbed
 from qlease.protocol import ledger_api
 from qlease.protocol.blobs import PackedBlob
 from qlease.protocol.layout import Layout
+from qlease.protocol.layout_history import AddTestbed, AdoptLayout, LayoutHistory
 from qlease.protocol.node import Kind
 from qlease.protocol.pooling import Reservation
 from qlease.protocol.report_codec import decode_report
@@ -43,14 +45,13 @@ class _SnapshotHeader(msgspec.Struct):
 class LedgerState:
     """`changed_workers` collects the workers whose runs changed, and `extended_runs` the runs with more leases.
 
-    The leader takes both.
+    The leader takes both. `layout` and `testbed` are those of version 1; a program uses its own version.
     """
 
     intake_type = ReportIntake
 
     def __init__(self, layout: Layout, shard: int, records: RecordStore) -> None:
-        self.layout = layout
-        self.testbed = Testbed(layout.testbed)
+        self.layouts = ShardLayouts(LayoutHistory(), layout)
         self.archive = Archive(records)
         self._records = records
         self._shard = shard
@@ -97,10 +98,10 @@ class LedgerState:
         if self._mirror is None:
             self._joiner.update_record()
         record = self._record if self._mirror is None else self._mirror.build_record(is_for_encoding=True)
-        return join_snapshot(record, self.blobs.list_cached_programs())
+        return join_snapshot(record, self.blobs.list_cached_programs(), self.layouts.history)
 
     def restore_snapshot(self, snapshot: memoryview) -> None:
-        data, commits, programs = split_snapshot(memoryview(snapshot))
+        data, commits, programs, history = split_snapshot(memoryview(snapshot))
         if (version := msgspec.msgpack.decode(data, type=_SnapshotHeader).format_version) > SNAPSHOT_VERSION:
             raise build_newer_format_error(f"ledger snapshot has format version {version}, expected {SNAPSHOT_VERSION}")
         record = msgspec.msgpack.decode(data, type=ShardRecord)
@@ -114,6 +115,8 @@ class LedgerState:
             format2.migrate_snapshot(record, data, blobs)
         if version == 1:
             format1.migrate_snapshot(record, data)
+        self.layouts.history = history
+        self.layouts.remove_outdated_views()
         self._load_record(record, blobs)
 
     def apply(self, command: bytes, time_ns: int) -> object:
@@ -147,7 +150,7 @@ class LedgerState:
         return self._delta_writer.create_delta(self.record, self.programs, self.blobs.list_cached_keys())
 
     def skip_command(self, command: bytes) -> None:
-        """A delta has no program, because the entries that it covers do."""
+        """A delta has no program and no testbed, because the entries that it covers do."""
         match commands.decode_command(command) if command[0] == Kind.REQUEST else None:
             case commands.Create(ledger_api.CreateProgram(program_id, _, _, PackedBlob() as batch)):
                 self.blobs.cache_batch(program_id, batch)
@@ -155,6 +158,9 @@ class LedgerState:
                 format2.migrate_program(program_id, encoded, self.blobs)
             case ledger_api.WriteBlob(program_id, _, batch, True):
                 self.blobs.cache_batch(program_id, batch)
+            case AdoptLayout() | AddTestbed() as change:
+                self.layouts.history.apply_command(change)
+                self.layouts.remove_outdated_views()
 
     def adopt_delta(self, data: bytes) -> None:
         if self._mirror is None:
@@ -184,6 +190,7 @@ class LedgerState:
 
     def _load_record(self, record: ShardRecord, blobs: BlobStore) -> None:
         self._record, self.blobs = record, blobs
+        self.layout, self.testbed = self.layouts.get_view(1)
         self._mirror = self._delta_writer = None
         self.extended_runs.clear()
         self._joiner: ReportJoiner = ReportJoiner(record.joining, self.testbed)
@@ -212,6 +219,8 @@ class LedgerState:
             case commands.StartTerm():
                 self.record.has_herald_numbers = command.has_herald_numbers
                 self._runs.start_term(command.report_timeout_us)
+            case AdoptLayout() | AddTestbed():
+                return self._change_layouts(command)
             case commands.ListHeralds():
                 self._intake.list_heralds(command)
             case commands.PostponeStall():
@@ -250,6 +259,13 @@ class LedgerState:
                     self._runs.join_reports()
                 self._change_program(self.programs[command.program_id], command)
         return None
+
+    def _change_layouts(self, command: AdoptLayout | AddTestbed) -> QleaseError | None:
+        error = self.layouts.history.apply_command(command)
+        if self.layouts.remove_outdated_views():
+            self._joiner.update_record()
+            self._load_record(self._record, self.blobs)
+        return error
 
     def _change_program(self, program: Program, command: commands.Command) -> None:
         if getattr(command, "submitted_us", None) not in (None, program.record.submitted_us):

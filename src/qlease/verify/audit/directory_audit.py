@@ -20,6 +20,7 @@ import msgspec
 
 from qlease.cluster.handle import ClusterHandle
 from qlease.cluster.launcher import open_cluster
+from qlease.cluster.layout_seal import check_seal
 from qlease.cluster.node.trace_file import ABANDONED_SUFFIX, is_trace_closed, list_trace_files, read_trace_records
 from qlease.cluster.options import count_usable_cores
 from qlease.cluster.supervisor.control import NotRunningError
@@ -28,6 +29,7 @@ from qlease.model.errors import InvalidInputError
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import SECOND
 from qlease.protocol.layout import get_node_index
+from qlease.protocol.layout_history import check_layout
 from qlease.runtime.network.framing import ProtocolError
 from qlease.verify.audit.audit_records import (
     has_node_stopped,
@@ -93,6 +95,7 @@ def audit_cluster(
     `shards`, only their programs are checked, and only their replicas are needed.
     """
     cluster = open_cluster(data_directory)
+    check_seal(cluster.config, cluster.directory.cluster_file, cluster.directory)
     all_shards = range(cluster.layout.shard_count)
     if unknown_shards := [shard for shard in shards if shard not in all_shards]:
         raise InvalidInputError(f"shard {unknown_shards[0]} does not exist; the shards are 0 to {all_shards[-1]}")
@@ -195,6 +198,8 @@ class _Auditor:
             if damage is not None:
                 self._report.add_violation(Violation("P3", f"replica {name}", f"it is damaged: {damage}"))
             elif export is not None:
+                if export.layouts is not None and export.layouts.fixed is not None:
+                    check_layout(self._layout, export.layouts.fixed, str(self._cluster.directory.cluster_file))
                 exports[name] = export
         return exports
 

@@ -9,11 +9,12 @@ from typing import Final, NamedTuple
 import msgspec
 
 from qlease.ledger.archive.pages import PairPage, ResultPage, iterate_pairs, iterate_results
-from qlease.ledger.archive.programs import ArchivedProgram, StoredCircuit
+from qlease.ledger.archive.programs import DELETED_TOMBSTONE, UNKNOWN_DIGEST, ArchivedProgram, StoredCircuit
 from qlease.ledger.leader.queries import LedgerQueries
 from qlease.ledger.state.machine import LedgerState
 from qlease.model.program import ProgramStatus
 from qlease.protocol.layout import Layout, get_node_index
+from qlease.protocol.layout_history import LayoutHistory
 from qlease.raft.inspection import LoadedReplica, load_memory_disk, load_replica
 from qlease.storage.detached_log import read_detached_segments
 from qlease.storage.file_system import DiskFileSystem
@@ -33,6 +34,7 @@ class ReplicaExport(NamedTuple):
     submission_times: dict[str, float]
     deleted_ids: frozenset[str]
     detached_indices: tuple[range, ...] = ()
+    layouts: LayoutHistory | None = None
 
     def has_entry(self, index: int) -> bool:
         return self.position[1] >= index or any(index in indices for indices in self.detached_indices)
@@ -81,7 +83,12 @@ def decode_program(encoded: bytes) -> StoredProgram:
 
 def _export_programs(replica: LoadedReplica[LedgerState], store_program: Callable[[bytes], bytes]) -> ReplicaExport:
     state = replica.state_machine
-    statuses = LedgerQueries(state).list_statuses(None, _ALL_PROGRAMS, None)
+    # A program that a forced recovery lost counts as missing.
+    statuses = [
+        status
+        for status in LedgerQueries(state).list_statuses(None, _ALL_PROGRAMS, None)
+        if (archived := state.archive.find_program(status.id)) is None or archived.digest != UNKNOWN_DIGEST
+    ]
     # Tombstones are not in the index, which a prefix without its separator bypasses.
     tombstones = replica.records.scan("deleted", None, None, _ALL_PROGRAMS)
     return ReplicaExport(
@@ -90,7 +97,8 @@ def _export_programs(replica: LoadedReplica[LedgerState], store_program: Callabl
         state.record.time_us / 1e6,
         {status.id: store_program(_encode_program(state, status.id)) for status in statuses},
         {status.id: status.submitted_at for status in statuses},
-        frozenset(key.removeprefix("deleted/") for key, _, _ in tombstones),
+        frozenset(key.removeprefix("deleted/") for key, _, value in tombstones if value == DELETED_TOMBSTONE),
+        layouts=state.layouts.history,
     )
 
 
