@@ -227,6 +227,7 @@ class CatalogLeader:
         stride = 2 if has_many_shards(self._layout) else 1
         for shard in keeper.shards[self._tick_count % stride :: stride]:
             shard.poll_status()
+            shard.reconcile_testbeds(self.state.layouts)
         reconcile_retention(self._replica, self.state, keeper.shards)
         self._reconcile_credentials()
         shard_statuses = {s.index: (s.received_at_ns, s.status) for s in keeper.shards if s.status and s.is_reachable}

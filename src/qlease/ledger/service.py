@@ -465,6 +465,7 @@ class LedgerService(ReplicatedService):
             memory=self.queries.measure_memory(),
             retention_version=state.record.retention_version,
             credential_version=max(state.record.min_credential_versions.values(), default=0),
+            last_testbed_version=state.layouts.history.last_version,
             recovery_age_ns=now_ns - 1000 * state.record.recovered_us if state.record.is_awaiting_losses else None,
         )
 

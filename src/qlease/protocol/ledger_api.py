@@ -83,7 +83,7 @@ class CreateProgram(LedgerRequest, frozen=True, omit_defaults=True):
     the whole program as bytes.
     `first_placement` is the catalog's response to the admission. It applies only if this request creates the program.
     `seen_refusal_us` is the `StoredRefusal.time_us` that the submission is known to follow. The ID of a deleted program
-    is a conflict. `weight` is the user's.
+    is a conflict. `weight` is the user's. `testbed_version` is the one for which the program was compiled.
     """
 
     program_id: str
@@ -94,6 +94,7 @@ class CreateProgram(LedgerRequest, frozen=True, omit_defaults=True):
     caller: Caller | None = None
     seen_refusal_us: int = 0
     weight: float = 1.0
+    testbed_version: int = 1
 
 
 class WriteBlob(LedgerRequest, frozen=True):
@@ -391,3 +392,4 @@ class ShardStatus(msgspec.Struct, frozen=True):
     credential_version: int = 0
     # If the shard was rebuilt from its records and needs a `RecordLosses`, the time since its first entry.
     recovery_age_ns: int | None = None
+    last_testbed_version: int = 1

@@ -8,6 +8,7 @@ from qlease.catalog.state.machine import CatalogEntry
 from qlease.model.errors import QleaseError
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.layout import Layout
+from qlease.protocol.layout_history import AddTestbed, LayoutHistory
 from qlease.protocol.ledger_api import (
     FailProgram,
     GetDemand,
@@ -79,7 +80,8 @@ class ShardFollower:
         self._returned_at_ns: int | None = None
         self._replicas = layout.rank_ledger_replicas(index)
         self._time_scale = max(layout.testbed.time_scale, 1.0)
-        self._is_polling = self._is_sending_retention = False
+        self._is_polling = False
+        self._pending_types: set[type] = set()
         self._poll_interval_ns = POLL_INTERVAL_PER_SHARD_NS * layout.shard_count
         self._next_poll_ns = self._created_at_ns
         self.is_long_polled = self._poll_interval_ns < POLL_WAIT_MS * MILLISECOND
@@ -158,12 +160,12 @@ class ShardFollower:
             self._call_for_program(program_id, FailProgram(program_id, reason), None, lambda *_: None)
 
     def send_retention(self, request: SetRetention) -> None:
-        def handle_result(_: object) -> None:
-            self._is_sending_retention = False
+        self._send_unless_pending(request)
 
-        if not self._is_sending_retention:
-            self._is_sending_retention = True
-            self._call(request, None, handle_result)
+    def reconcile_testbeds(self, layouts: LayoutHistory) -> None:
+        """Send the first of the committed versions that the shard lacks."""
+        if self.status is not None and self.status.last_testbed_version < layouts.last_version:
+            self._send_unless_pending(AddTestbed(layouts.later_versions[self.status.last_testbed_version - 1]))
 
     def fetch_sampling_demand(self, program_id: str, on_success: Callable[[str, ProgramDemand], None]) -> None:
         """Ask for the demand of a program that an earlier leader has released, unless it finishes meanwhile."""
@@ -180,6 +182,11 @@ class ShardFollower:
     def forget_program(self, program_id: str) -> None:
         self._confirmed_ids.discard(program_id)
         self._delivered_versions.pop(program_id, None)
+
+    def _send_unless_pending(self, request: SetRetention | AddTestbed) -> None:
+        if type(request) not in self._pending_types:
+            self._pending_types.add(type(request))
+            self._call(request, None, lambda _: self._pending_types.discard(type(request)))
 
     def _claim_workers(self, workers: set[int]) -> None:
         """Make this shard the source of the statuses of those `workers` that have no other."""
@@ -251,5 +258,5 @@ class ShardFollower:
         self._pending_ids.add(program_id)
         self._call(request, response_type, handle_result)
 
-    def _call(self, request: LedgerRequest, response_type: Any, callback: Callable[[Any], None]) -> None:
+    def _call(self, request: LedgerRequest | AddTestbed, response_type: Any, callback: Callable[[Any], None]) -> None:
         self._client.call(self._replicas, request, response_type, callback, round(_CALL_TIMEOUT_NS * self._time_scale))

@@ -77,18 +77,27 @@ class Consumption(NamedTuple):
 
 
 class AttemptTable:
-    """`live_runs` parameters are ascending and end with a number above every run."""
+    """`live_runs` parameters are ascending and end with a number above every run.
+
+    `timeout_us` is that of the constructor's `testbed`. A run's own lifetime moves its deadlines by the difference.
+    """
 
     def __init__(self, record: JoinRecord, testbed: Testbed) -> None:
         self._record = record
         self._lifetime_us = testbed.lifetime_ns // 1000
         self.timeout_us = self._lifetime_us + testbed.scale(REPORT_TIMEOUT_NS) // 1000
+        # Only of the live runs with another lifetime.
+        self._run_lifetimes_us: dict[int, int] = {}
         self._rows: Rows = np.frombuffer(record.open_rows, OPEN_ROW)
         self._sort_keys: Table = np.empty(0, np.int64)
         self._pair_counts: Counter[int] | None = None
 
     def update_record(self) -> None:
         self._record.open_rows = self._rows.tobytes()
+
+    def add_run(self, run: int, testbed: Testbed) -> None:
+        if testbed.lifetime_ns // 1000 != self._lifetime_us:
+            self._run_lifetimes_us[run] = testbed.lifetime_ns // 1000
 
     def add_rows(self, rows: bytes) -> None:
         """Queue report rows for `merge_rows`."""
@@ -126,10 +135,10 @@ class AttemptTable:
         np.not_equal(sort_keys[1:], sort_keys[:-1] + 1, out=is_boundary[1:-1])
         (boundaries,) = is_boundary.nonzero()
         firsts, lasts = boundaries[:-1], boundaries[1:] - 1
-        is_valid_end = (rows["kind"] == RowKind.END) & self._is_on_time(rows["age_us"])
+        is_valid_end = (rows["kind"] == RowKind.END) & self._is_on_time(rows)
         is_complete = is_valid_end[firsts] & is_valid_end[lasts] & (lasts > firsts)
         firsts, lasts = firsts[is_complete], lasts[is_complete]
-        correct_end_times(rows, boundaries[:-1], firsts, lasts, self._lifetime_us)
+        correct_end_times(rows, boundaries[:-1], firsts, lasts, self._get_lifetimes_us(rows["run"][firsts]))
         return Attempts(rows["run"][firsts] << NUMBER_BITS | rows["key"][firsts] >> ATTEMPT_BITS, firsts, lasts)
 
     def compute_times(self, attempts: Attempts) -> tuple[Table, Table]:
@@ -191,6 +200,7 @@ class AttemptTable:
 
     def remove_run(self, run: int) -> RemovedPairs:
         """Return the live pairs of `run`, none of whose rows may be queued."""
+        self._run_lifetimes_us.pop(run, None)
         return self._remove_rows(self._rows["run"] == run)
 
     def list_live_pairs(self, run: int) -> list[HeraldReport]:
@@ -212,8 +222,16 @@ class AttemptTable:
     def _set_rows(self, rows: Rows) -> None:
         self._rows, self._pair_counts = rows, None
 
-    def _is_on_time(self, ages_us: Table) -> Mask:
-        return ages_us <= self._lifetime_us
+    def _is_on_time(self, rows: Rows) -> Mask:
+        is_on_time: Mask = rows["age_us"] <= self._get_lifetimes_us(rows["run"])
+        return is_on_time
+
+    def _get_lifetimes_us(self, runs: Table) -> Table | int:
+        if not self._run_lifetimes_us:
+            return self._lifetime_us
+        known_runs, lifetimes_us = np.array(sorted(self._run_lifetimes_us.items())).T
+        indices, is_known = find_values(known_runs, runs)
+        return np.where(is_known, lifetimes_us.take(indices, mode="clip"), self._lifetime_us)
 
     def _take_later(self, field: str, attempts: Attempts) -> Table:
         column = self._rows[field]
@@ -229,7 +247,8 @@ class AttemptTable:
         row_bytes[:old_count] = self._rows.view(np.uint8).reshape(-1, OPEN_ROW.itemsize)
         row_bytes[old_count:, : ROW.size] = new_bytes
         is_herald = new_rows["kind"] == RowKind.HERALD
-        new_rows["deadline_us"] = np.where(is_herald, new_rows["time_us"], now_us) + self.timeout_us
+        timeouts_us = self.timeout_us - self._lifetime_us + self._get_lifetimes_us(new_rows["run"])
+        new_rows["deadline_us"] = np.where(is_herald, new_rows["time_us"], now_us) + timeouts_us
         new_rows["ordinal"] = np.arange(self.take_ordinals(len(new_rows)), self._record.ordinal_count)
         new_rows["is_joined"] = 0
         return rows

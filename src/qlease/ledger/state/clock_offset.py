@@ -49,7 +49,7 @@ def limit_report_times(payload: bytes, arrival_us: int) -> bytes:
     return encode_packed_report(report)
 
 
-def correct_end_times(rows: Rows, starts: Table, firsts: Table, lasts: Table, lifetime_us: int) -> None:
+def correct_end_times(rows: Rows, starts: Table, firsts: Table, lasts: Table, lifetimes_us: Table | int) -> None:
     """Date an end from its oldest pair's birth if only a lag of the generator's estimate puts it after the expiry.
 
     `starts` divides `rows` into attempts, of which the complete ones have their ends at `firsts` and `lasts`. An end
@@ -59,7 +59,7 @@ def correct_end_times(rows: Rows, starts: Table, firsts: Table, lasts: Table, li
     attempts = starts.searchsorted(firsts)
     oldest_us = np.minimum.reduceat(births_us, starts)[attempts]
     for ends in (firsts, lasts):
-        expired_us = rows["time_us"][ends] - lifetime_us
+        expired_us = rows["time_us"][ends] - lifetimes_us
         if (is_moved := expired_us > oldest_us).any():
             is_moved &= expired_us <= np.minimum.reduceat(births_us + rows["age_us"], starts)[attempts]
             moved = ends[is_moved]

@@ -9,11 +9,11 @@ import numpy as np
 
 from qlease.ledger.state.attempts import Attempts, AttemptTable
 from qlease.ledger.state.frontier import NUMBER_MASK, Commits, Frontier
+from qlease.ledger.state.layouts import ShardLayouts
 from qlease.ledger.state.program import Program
 from qlease.ledger.state.progress import encode_states
 from qlease.ledger.state.records import JoinRecord, OpenPair
 from qlease.ledger.tables import HOP_ROW, PAIR_ROW, REMOTE_ROW, RESULT_ROW, Rows, Table, find_values
-from qlease.model.testbed import Testbed
 from qlease.protocol.report_codec import PackedReport
 from qlease.protocol.reports import NUMBER_BITS
 
@@ -24,10 +24,11 @@ CommitOrder = Callable[[Table], Table]
 class ReportJoiner:
     """`runs` maps every run of a program in memory to that program, and `live_runs` the unrevoked ones."""
 
-    def __init__(self, record: JoinRecord, testbed: Testbed) -> None:
+    def __init__(self, record: JoinRecord, layouts: ShardLayouts) -> None:
+        self._layouts = layouts
         self._record = record
         self._frontier = Frontier(record)
-        self.attempts = AttemptTable(record, testbed)
+        self.attempts = AttemptTable(record, layouts.get_view(1).testbed)
         self.runs: dict[int, Program] = {}
         self.live_runs: dict[int, Program] = {}
         # If set, this collects the newly committed numbers by program ID.
@@ -44,6 +45,7 @@ class ReportJoiner:
     def add_run(self, run: int, program: Program) -> None:
         self.runs[run] = self.live_runs[run] = program
         self._frontier.add_run(run, program.progress)
+        self.attempts.add_run(run, self._layouts.get_view(program.record.testbed_version).testbed)
 
     def remove_run(self, run: int) -> None:
         del self.live_runs[run]

@@ -193,16 +193,13 @@ class LedgerState:
         self.layout, self.testbed = self.layouts.get_view(1)
         self._mirror = self._delta_writer = None
         self.extended_runs.clear()
-        self._joiner: ReportJoiner = ReportJoiner(record.joining, self.testbed)
+        self._joiner: ReportJoiner = ReportJoiner(record.joining, self.layouts)
         self.live_runs = self._joiner.live_runs
         self._intake = self.intake_type(record, self._joiner, self.layout.settings.is_pooling, self.new_reservations)
-        self._registry: ProgramRegistry = ProgramRegistry(
-            record, self.layout, self.testbed, blobs, self.archive, self._joiner
-        )
+        self._registry: ProgramRegistry = ProgramRegistry(record, self.layouts, blobs, self.archive, self._joiner)
         self._runs: RunController = RunController(
             record,
-            self.layout,
-            self.testbed,
+            self.layouts,
             self._shard,
             self._registry,
             self._joiner,

@@ -7,14 +7,13 @@ from qlease.ledger.archive.blob_store import PROGRAM_BLOB, BlobStore, StoredBlob
 from qlease.ledger.archive.programs import Archive, ArchivedProgram
 from qlease.ledger.state import access, commands, losses
 from qlease.ledger.state.joining import ReportJoiner
+from qlease.ledger.state.layouts import ShardLayouts
 from qlease.ledger.state.program import Program
 from qlease.ledger.state.records import HistoryRecord, LiveProgramRecord, ProgressRecord, ShardRecord
 from qlease.migrations.ledger import format2
 from qlease.model.errors import QleaseError, UnavailableError
-from qlease.model.testbed import Testbed
 from qlease.model.time_units import SECOND
 from qlease.protocol import ledger_api
-from qlease.protocol.layout import Layout
 from qlease.protocol.program_codec import SOURCE_SECTION
 
 # A finished program stays in memory for late heralds, and much longer if a worker may still hold some.
@@ -29,19 +28,19 @@ class ProgramRegistry:
     def __init__(
         self,
         record: ShardRecord,
-        layout: Layout,
-        testbed: Testbed,
+        layouts: ShardLayouts,
         blobs: BlobStore,
         archive: Archive,
         joiner: ReportJoiner,
     ) -> None:
         self._record = record
-        self._layout = layout
-        self._testbed = testbed
+        self._layouts = layouts
+        # The shard count and `time_scale` are equal in all versions.
+        self._layout, self._testbed = layouts.get_view(1)
         self._blobs = blobs
         self._archive = archive
         self._joiner = joiner
-        self._linger_us = testbed.scale(LINGER_NS) // 1000
+        self._linger_us = self._testbed.scale(LINGER_NS) // 1000
         self.programs = {key: self._build_program(program) for key, program in record.programs.items()}
         joiner.runs.update((run, program) for program in self.programs.values() for run in program.record.runs)
         for run, program in sorted(joiner.runs.items()):
@@ -59,6 +58,8 @@ class ProgramRegistry:
             return error
         if error := self._find_archival_error(request.program_id, command.archived_count):
             return error
+        if request.testbed_version > self._layouts.history.last_version:
+            return UnavailableError(f"the shard has not received version {request.testbed_version} of the testbed yet")
         if (stored := self._store_program(request)) is None:
             return UnavailableError(f"the upload of program {request.program_id} was interrupted for too long")
         self._blobs.finish_deletions(request.program_id)
@@ -76,6 +77,7 @@ class ProgramRegistry:
             ),
             blobs={PROGRAM_BLOB: stored},
             weight=request.weight,
+            testbed_version=request.testbed_version,
         )
         self.programs[request.program_id] = program = self._build_program(program_record)
         record.revision += 1
@@ -176,7 +178,8 @@ class ProgramRegistry:
         return None
 
     def _build_program(self, record: LiveProgramRecord) -> Program:
-        return Program(record, self._blobs, self._layout, self._testbed, self._archive, self._joiner.attempts)
+        layout, testbed = self._layouts.get_view(record.testbed_version)
+        return Program(record, self._blobs, layout, testbed, self._archive, self._joiner.attempts)
 
     def _store_program(self, request: ledger_api.CreateProgram) -> StoredBlob | None:
         """Return the program's blob, or None if some of its batches are missing."""

@@ -150,6 +150,7 @@ class LiveProgramRecord(msgspec.Struct):
     # As in `CommitCounts`.
     reduction: tuple[int, str] | None = None
     fidelity: float | None = None
+    testbed_version: int = 1
 
 
 class WorkerRecord(msgspec.Struct, array_like=True):

@@ -13,13 +13,12 @@ from collections import Counter
 
 from qlease.ledger.finality import REPORT_TIMEOUT_NS
 from qlease.ledger.state.joining import CommitOrder, ReportJoiner
+from qlease.ledger.state.layouts import ShardLayouts
 from qlease.ledger.state.program import Program
 from qlease.ledger.state.program_registry import ProgramRegistry
 from qlease.ledger.state.records import ShardRecord, WorkerRecord
 from qlease.model.program import ProgramState
-from qlease.model.testbed import Testbed
 from qlease.model.time_units import MILLISECOND, SECOND
-from qlease.protocol.layout import Layout
 from qlease.protocol.ledger_api import PlaceProgram
 from qlease.protocol.pacing import MAX_REPORT_INTERVAL_NS, compute_deadline_window, compute_lease_window
 
@@ -45,8 +44,7 @@ class RunController:
     def __init__(
         self,
         record: ShardRecord,
-        layout: Layout,
-        testbed: Testbed,
+        layouts: ShardLayouts,
         shard: int,
         registry: ProgramRegistry,
         joiner: ReportJoiner,
@@ -54,15 +52,15 @@ class RunController:
         extended_runs: set[int],
     ) -> None:
         self._record = record
-        self._layout = layout
-        self._testbed = testbed
+        self._layouts = layouts
+        self._layout, self._testbed = layouts.get_view(1)
         self._shard = shard
         self._registry = registry
         self._joiner = joiner
         self._live_runs = joiner.live_runs
         self._changed_workers = changed_workers
         self._extended_runs = extended_runs
-        self._is_pooling = layout.settings.is_pooling
+        self._is_pooling = self._layout.settings.is_pooling
         # Under `reserve-after-herald` an entry has too few rows to pay for a join.
         self._join_interval_us = self._scale_to_us(POOL_JOIN_INTERVAL_NS) if self._is_pooling else 0
         # Set only between `request_sweep` and the end of its entry.
@@ -203,7 +201,8 @@ class RunController:
     def _compute_window(self, program: Program, user_run_counts: Counter[str]) -> int:
         settings, run_count = self._layout.settings, len(self._live_runs)
         window = compute_lease_window(settings, run_count, max(user_run_counts[program.record.user], 1))
-        if (deadline_window := compute_deadline_window(settings, self._testbed, program.compiled.demand)) > window:
+        testbed = self._layouts.get_view(program.record.testbed_version).testbed
+        if (deadline_window := compute_deadline_window(settings, testbed, program.compiled.demand)) > window:
             return min(deadline_window, compute_lease_window(settings, run_count))
         return window
 
