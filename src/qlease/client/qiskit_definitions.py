@@ -36,6 +36,7 @@ from qiskit.transpiler.passes import RemoveBarriers
 from qlease.client.qiskit.base_gates import find_base_bindings, redefine_base_gate
 from qlease.client.qiskit.blocks import append_circuit
 from qlease.client.qiskit.expansions import ExpansionTracker
+from qlease.client.qiskit.vendor_instructions import convert_vendor_instruction
 from qlease.model.errors import InvalidInputError
 
 _STANDARD_NAMES = tuple(get_standard_gate_name_mapping())
@@ -64,7 +65,7 @@ def _inline_circuit(
         zero_operands = {index for index, qubit in enumerate(instruction.qubits) if qubit in zero_qubits}
         zero_qubits.difference_update(instruction.qubits)
         if not instruction.is_standard_gate():
-            operation = _evaluate_constant_time(instruction.operation)
+            operation = convert_vendor_instruction(_evaluate_constant_time(instruction.operation))
             if isinstance(operation, Reset):
                 zero_qubits.update(instruction.qubits)
             elif isinstance(operation, Barrier):

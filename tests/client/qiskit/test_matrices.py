@@ -30,6 +30,8 @@ from qiskit.quantum_info import (
     random_unitary,
 )
 from qiskit.synthesis import MatrixExponential
+from qiskit.transpiler import TranspilerError, generate_preset_pass_manager
+from qiskit.utils import should_run_in_parallel
 
 from qlease import QleaseBackend
 from qlease.client.qiskit.sizes import estimate_operation_count
@@ -195,13 +197,55 @@ def test_inverse_of_a_multiplexer():
     assert_equal_up_to_phase(Operator(exported).data, scipy.linalg.block_diag(*ROTATIONS).conj().T)
 
 
-@expect_failure("transpile expands the matrix before the export", "actual * phase - expected")
-def test_transpiled_controlled_circuit():
+def build_controlled_preparation(form, amplitudes):
+    """Return a circuit that prepares `amplitudes` on its first three qubits, and leaves 1 and 0 on the next two."""
+    gate = StatePreparation(amplitudes)
+    controlled = build_circuit(gate).to_gate().control(annotated=False)
+    operation = {
+        "circuit": controlled,
+        "nested": build_circuit(controlled).to_instruction(),
+        "many_controls": gate.control(4, ctrl_state=1, annotated=False),
+    }[form]
+    circuit = QuantumCircuit(max(5, operation.num_qubits + 1))
+    circuit.x(4)
+    circuit.append(operation, [*range(4, operation.num_qubits + 1), 0, 1, 2])
+    circuit.swap(3, 4)
+    return circuit
+
+
+@pytest.mark.parametrize(
+    ("form", "optimization_level"), [*(("circuit", level) for level in range(4)), ("nested", 2), ("many_controls", 2)]
+)
+def test_transpile_keeps_the_state_of_a_controlled_preparation(form, optimization_level):
     amplitudes = build_gaussian(3, 100)
-    circuit = QuantumCircuit(4)
-    circuit.x(0)
-    circuit.append(build_circuit(StatePreparation(amplitudes)).to_gate().control(annotated=False), circuit.qubits)
-    assert_equal_up_to_phase(Statevector(export_and_load(circuit, 0)).data[1::2], amplitudes)
+    circuit = build_controlled_preparation(form, amplitudes)
+    transpiled = transpile(circuit, QleaseBackend(), optimization_level=optimization_level)
+    assert_equal_up_to_phase(Statevector(export_and_load(transpiled)).data[8:16], amplitudes)
+    assert transpiled.layout is None or transpiled.layout.final_index_layout() == list(range(circuit.num_qubits))
+
+
+def test_transpile_checks_each_circuit_of_a_list_in_other_processes():
+    states = [build_gaussian(3, exponent) for exponent in (1, 100)]
+    circuits = [build_controlled_preparation("circuit", state) for state in states]
+    with should_run_in_parallel.override(True):
+        results = transpile(circuits, QleaseBackend(), num_processes=2)
+        with pytest.raises(TranspilerError, match="differs from its matrix or state"):
+            transpile(circuits, target=QleaseBackend().target, num_processes=2)
+    for transpiled, state in zip(results, states, strict=True):
+        assert Statevector(export_and_load(transpiled)).probabilities(range(3)) == pytest.approx(abs(state) ** 2)
+
+
+@pytest.mark.filterwarnings("ignore:Providing `coupling_map`")
+@pytest.mark.parametrize("optimization_level", range(4))
+@pytest.mark.parametrize("has_backend", [True, False])
+def test_transpile_raises_only_for_a_wrong_synthesis_that_it_cannot_keep(has_backend, optimization_level):
+    backend = QleaseBackend()
+    options = {"backend": backend, "basis_gates": ["cx", "u"]} if has_backend else {"target": backend.target}
+    pass_manager = generate_preset_pass_manager(optimization_level, **options)
+    with pytest.raises(TranspilerError, match="'state_preparation' differs from its matrix or state"):
+        pass_manager.run(build_controlled_preparation("circuit", build_gaussian(3, 100)))
+    circuit = build_controlled_preparation("circuit", build_gaussian(3, 1))
+    assert Statevector(Operator.from_circuit(pass_manager.run(circuit)).data[:, 0]).equiv(Statevector(circuit))
 
 
 @pytest.mark.parametrize("is_in_block", [False, True])
@@ -321,7 +365,7 @@ def test_replaced_gate_cancels_with_its_inverse(gate, optimization_level):
 
 
 @pytest.mark.parametrize("optimization_level", [0, 2])
-@pytest.mark.parametrize("name", ["multiplexers", "standard_gates", "controlled"])
+@pytest.mark.parametrize("name", ["multiplexers", "standard_gates"])
 def test_gate_beside_its_wrong_expansion_is_refused(name, optimization_level):
     gate = StatePreparation(WRONG_SIGN_STATE)
     with pytest.raises(InvalidInputError, match="without transpile or decompose"):
@@ -335,10 +379,12 @@ def test_gate_beside_the_expansion_of_another_state_is_accepted():
     assert_equal_up_to_phase(actual.data, Statevector(WRONG_SIGN_STATE).evolve(other).data)
 
 
-def test_gate_beside_its_wrong_expansion_under_two_controls_is_refused():
+@pytest.mark.parametrize(("control_count", "optimization_level"), [(1, 0), (1, 2), (2, 1)])
+def test_transpiled_gate_cancels_with_its_controlled_inverse(control_count, optimization_level):
     gate = StatePreparation(WRONG_SIGN_STATE)
-    with pytest.raises(InvalidInputError, match="without transpile or decompose"):
-        export_and_load(build_round_trip(gate, build_circuit(gate.inverse()).to_gate().control(2, annotated=False)), 1)
+    inverse = build_circuit(gate.inverse()).to_gate().control(control_count, annotated=False)
+    exported = export_and_load(build_round_trip(gate, inverse), optimization_level)
+    assert Statevector(exported).probabilities()[0] == pytest.approx(1, abs=1e-9)
 
 
 @pytest.mark.parametrize("optimization_level", [0, 2])

@@ -6,7 +6,7 @@ synthesis, but not with its exact replacement. So every gate counts as derived u
 
 import math
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -47,7 +47,7 @@ _UNDERIVED_TYPES = (
 )
 
 
-class _Leaf(NamedTuple):
+class Leaf(NamedTuple):
     """An innermost operation. `qubits` include the controls of the operations that contain it."""
 
     operation: Any
@@ -84,7 +84,7 @@ def _find_ambiguous_gate(circuit: QuantumCircuit, tracker: ExpansionTracker) -> 
     leaves = [
         leaf
         for instruction in circuit.data
-        for leaf in _list_leaves(instruction.operation, instruction.qubits, (), 1, tracker)
+        for leaf in list_leaves(instruction.operation, instruction.qubits, (), 1, tracker)
     ]
     components = DisjointSet(circuit.qubits)
     for leaf in leaves:
@@ -95,14 +95,21 @@ def _find_ambiguous_gate(circuit: QuantumCircuit, tracker: ExpansionTracker) -> 
         if width := _get_max_source_width(leaf):
             root = components[leaf.qubits[0]]
             source_widths[root] = max(width, source_widths.get(root, 0))
+    return find_wrong_synthesis(
+        leaf
+        for leaf in leaves
+        if leaf.matched
+        and leaf.matched.uses_multiplexers()
+        and leaf.operation.num_qubits <= source_widths.get(components[leaf.qubits[0]], 0)
+    )
+
+
+def find_wrong_synthesis(leaves: Iterable[Leaf]) -> str | None:
+    """Return the name of the gate with the largest error, if Qiskit's syntheses of `leaves` can change the counts."""
     errors: dict[object, float] = {}
     total_errors: Any = Counter()
     for operation, matched, qubits, repetition_count in leaves:
-        if (
-            matched
-            and matched.uses_multiplexers()
-            and operation.num_qubits <= source_widths.get(components[qubits[0]], 0)
-        ):
+        if matched:
             is_controlled = len(qubits) > operation.num_qubits
             if (key := (matched.compute_key(), is_controlled)) not in errors:
                 errors[key] = matched.estimate_definition_error(up_to_phase=not is_controlled)
@@ -110,13 +117,13 @@ def _find_ambiguous_gate(circuit: QuantumCircuit, tracker: ExpansionTracker) -> 
     return str(total_errors.most_common(1)[0][0]) if total_errors.total() > _MAX_DISTANCE else None
 
 
-def _list_leaves(
+def list_leaves(
     operation: Any,
     qubits: Sequence[Qubit],
     controls: Sequence[Qubit],
     repetition_count: float,
     tracker: ExpansionTracker,
-) -> Iterator[_Leaf]:
+) -> Iterator[Leaf]:
     matched = tracker.match_operation(operation)
     if isinstance(operation, ControlFlowOp):
         blocks, repetition_count = operation.blocks, repetition_count * count_iterations(operation)
@@ -125,14 +132,14 @@ def _list_leaves(
         or CircuitInstruction(operation).is_standard_gate()
         or not (isinstance(operation, AnnotatedOperation) or needs_inlining(operation))
     ):
-        yield _Leaf(operation, matched, [*controls, *qubits], repetition_count)
+        yield Leaf(operation, matched, [*controls, *qubits], repetition_count)
         return
     elif isinstance(operation, AnnotatedOperation | ControlledGate):
         base = operation.base_gate if isinstance(operation, ControlledGate) else operation.base_op
         for modifier in getattr(operation, "modifiers", ()):
             repetition_count *= max(1, abs(modifier.power)) if isinstance(modifier, PowerModifier) else 1
         start = len(qubits) - base.num_qubits
-        yield from _list_leaves(base, qubits[start:], [*controls, *qubits[:start]], repetition_count, tracker)
+        yield from list_leaves(base, qubits[start:], [*controls, *qubits[:start]], repetition_count, tracker)
         return
     else:
         blocks = [operation.definition]
@@ -140,10 +147,10 @@ def _list_leaves(
         qubit_map = dict(zip(block.qubits, qubits, strict=False))
         for instruction in block.data:
             operands = [qubit_map[qubit] for qubit in instruction.qubits]
-            yield from _list_leaves(instruction.operation, operands, controls, repetition_count, tracker)
+            yield from list_leaves(instruction.operation, operands, controls, repetition_count, tracker)
 
 
-def _get_max_source_width(leaf: _Leaf) -> float:
+def _get_max_source_width(leaf: Leaf) -> float:
     """Return the largest qubit count of a gate from whose synthesis Qiskit may have derived `leaf`."""
     match leaf.operation:
         case operation if len(leaf.qubits) < 2 or isinstance(operation, _UNDERIVED_TYPES):

@@ -29,8 +29,8 @@ MATRIX_OPERATION_TYPES = {
     "isometry_dg": Instruction,
     "multiplexer": UCGate,
 } | dict.fromkeys(("c-unitary", "cstate_preparation", "cstate_preparation_dg", "cmultiplexer"), ControlledGate)
-# The backend's target also has these, which the export expands itself. A target can only list names, so `transpile`
-# expands a gate with more controls, or a controlled circuit.
+# The backend's target also has these, which the export expands itself. A target can only list names, so
+# `transpile_input` checks a gate with more controls, and a controlled circuit.
 MATRIX_WRAPPER_TYPES = {
     "annotated": AnnotatedOperation,
     "isometry_to_uncompute": Instruction,

@@ -8,11 +8,13 @@ from enum import IntEnum, auto
 from typing import Any, NamedTuple
 
 from qiskit import QuantumCircuit
-from qiskit.circuit import Parameter, ParameterExpression
+from qiskit.circuit import CircuitInstruction, Parameter, ParameterExpression
 from qiskit.circuit.parameterexpression import op_code_to_method
+from qiskit.qasm3 import ast
 from qiskit.qasm3.exporter import QASM3Builder
 from qiskit.qasm3.printer import BasicPrinter
 
+from qlease.client.qiskit.vendor_instructions import NoiseChannel
 from qlease.model.errors import InvalidInputError
 
 
@@ -55,12 +57,30 @@ def format_circuit(circuit: QuantumCircuit) -> str:
     builder = _Builder(
         circuit, includeslist=["stdgates.inc"], basis_gates=["U"], disable_constants=True, allow_aliasing=False
     )
+    return _format_node(builder.build_program())
+
+
+def _format_node(node: ast.ASTNode) -> str:
     stream = io.StringIO()
-    BasicPrinter(stream, indent="  ").visit(builder.build_program())
+    _Printer(stream, indent="  ").visit(node)
     return stream.getvalue()
 
 
+class _Printer(BasicPrinter):  # type: ignore[misc]
+    def _visit_Pragma(self, node: ast.Pragma) -> None:  # noqa: N802
+        """Qiskit's method ends the line with a semicolon."""
+        self._start_line()
+        self.stream.write(f"#pragma {node.content}")
+        self._end_line()
+
+
 class _Builder(QASM3Builder):  # type: ignore[misc]
+    def build_gate_call(self, instruction: CircuitInstruction) -> ast.ASTNode:
+        if instruction.is_standard_gate() or not isinstance(instruction.operation, NoiseChannel):
+            return super().build_gate_call(instruction)
+        operands = [_format_node(self._lookup_bit(qubit)) for qubit in instruction.qubits]
+        return ast.Pragma(instruction.operation.format_pragma(operands))
+
     def _rebind_scoped_parameters(self, expression: Any) -> Any:
         """The exporter calls this for each argument of a gate, and prints the result."""
         return self._format_operand(expression).text if isinstance(expression, ParameterExpression) else expression

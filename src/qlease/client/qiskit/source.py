@@ -38,13 +38,15 @@ from qlease.client.qiskit.parameters import bind_loop_parameters
 from qlease.client.qiskit.printer import format_circuit
 from qlease.client.qiskit.scopes import rename_local_variables
 from qlease.client.qiskit.sizes import estimate_operation_count
+from qlease.client.qiskit.transpile_input import CheckedTarget
+from qlease.client.qiskit.vendor_instructions import VENDOR_INSTRUCTION_TYPES, NoiseChannel
 from qlease.client.qiskit_definitions import inline_definitions
 from qlease.compiler.limits import MAX_LOOP_ITERATIONS, MAX_OPERATIONS
 from qlease.model.errors import InvalidInputError
 from qlease.model.program import MAX_TOTAL_OPERATIONS
 
 _JUMP_TYPES = (BreakLoopOp, ContinueLoopOp)
-_NON_GATE_TYPES = (Measure, Reset, Barrier, Delay, Store, *_JUMP_TYPES)
+_NON_GATE_TYPES = (Measure, Reset, Barrier, Delay, Store, NoiseChannel, *_JUMP_TYPES)
 _CONTROL_FLOW_TYPES = {
     "if_else": IfElseOp,
     "for_loop": ForLoopOp,
@@ -113,11 +115,13 @@ def order_registers(circuit: QuantumCircuit) -> QuantumCircuit:
 
 def build_target(**other_types: type) -> Target:
     """Return a target without a qubit count or coupling map, so that `transpile` neither pads nor routes."""
-    target = Target(num_qubits=None)
+    target = CheckedTarget(num_qubits=None)
     for name, instruction in get_standard_gate_name_mapping().items():
         if name != "global_phase":
             target.add_instruction(instruction, name=name)
-    for name, operation_type in (_CONTROL_FLOW_TYPES | MATRIX_OPERATION_TYPES | other_types).items():
+    for name, operation_type in (
+        _CONTROL_FLOW_TYPES | MATRIX_OPERATION_TYPES | VENDOR_INSTRUCTION_TYPES | other_types
+    ).items():
         target.add_instruction(operation_type, name=name)
     return target
 

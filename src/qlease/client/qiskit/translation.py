@@ -20,6 +20,7 @@ from qiskit.transpiler import (
     AnalysisPass,
     PassManager,
     PassManagerConfig,
+    Target,
     TransformationPass,
     TranspilerError,
     generate_preset_pass_manager,
@@ -44,6 +45,8 @@ class TranslationPlugin(PassManagerStagePlugin):  # type: ignore[misc]
             "translation", "default", pass_manager_config, optimization_level
         )
         stage.append(_ExpandAnnotatedOperations(pass_manager_config))
+        if target is not None:
+            stage.append(_RestoreInexactCircuit(target))
         stage.append(_CheckJumpOrder())
         if optimization_level in (2, 3):
             stage.append(_InlineTwoQubitGates())
@@ -88,6 +91,31 @@ class _ExpandAnnotatedOperations(TransformationPass):  # type: ignore[misc]
             if (expanded := expand_annotated_operation(node.op, self._synthesis)) is not None:
                 dag.substitute_node_with_dag(node, circuit_to_dag(expanded))
         return dag
+
+
+class _RestoreInexactCircuit(TransformationPass):  # type: ignore[misc]
+    """If Qiskit has expanded a matrix inexactly, returns the pass manager's input, which the export synthesizes."""
+
+    def __init__(self, target: Target) -> None:
+        super().__init__()
+        self._target = target
+
+    def run(self, dag: DAGCircuit) -> DAGCircuit:
+        from qlease.client.qiskit import transpile_input
+
+        if (circuit := transpile_input.find_input_circuit()) is None:
+            return dag
+        leaves = transpile_input.list_expanded_matrices(circuit, self._target)
+        has_same_bits = dag.qubits == circuit.qubits and dag.clbits == circuit.clbits
+        if not (isinstance(self._target, transpile_input.CheckedTarget) and has_same_bits):
+            transpile_input.check_syntheses(leaves)
+            return dag
+        matrices = {leaf.matched.compute_key(): leaf.matched for leaf in leaves if leaf.matched}
+        if all(matrix.has_exact_definition() for matrix in matrices.values()):
+            return dag
+        # The input still has the swaps that the init stage has replaced by this layout.
+        self.property_set["virtual_permutation_layout"] = None
+        return circuit_to_dag(circuit)
 
 
 class _CheckJumpOrder(AnalysisPass):  # type: ignore[misc]
