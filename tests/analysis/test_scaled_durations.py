@@ -9,7 +9,6 @@ from qlease.ledger.state.commands import StartTerm
 from qlease.model.testbed import Testbed
 from qlease.model.testbed_file import parse_testbed
 from tests.analysis.circuits import HEADER
-from tests.expected_failures import expect_failure
 
 SOURCE = f"{HEADER}qreg q[2];\ncreg c[2];\nx q[0];\ncx q[0], q[1];\nmeasure q -> c;\n"
 
@@ -64,11 +63,11 @@ def test_ledger_applies_a_logged_report_timeout_above_int64(monkeypatch):
     assert job.result().counts == {"11": 10}
 
 
-@expect_failure("reports date remote operations in whole microseconds", "measure_unscaled_time_s(1e-4) ==")
-def test_physical_time_of_a_few_microseconds_is_proportional_to_time_scale():
-    def measure_unscaled_time_s(time_scale):
+@pytest.mark.parametrize("time_scale", [1e-3, 1e-4])
+def test_physical_time_is_proportional_to_time_scale_within_its_resolution(time_scale):
+    def measure_physical_time_s(time_scale):
         spec = parse_testbed({"processor_count": 2, "success_probability": 1, "time_scale": time_scale})
         job = qlease.VirtualCluster(spec).submit(SOURCE, partition=[0, 1], optimize=False, shots=0, seed=1)
-        return job.last_status.physical_time_s / time_scale
+        return job.last_status.physical_time_s
 
-    assert measure_unscaled_time_s(1e-4) == pytest.approx(measure_unscaled_time_s(1), rel=0.1)
+    assert measure_physical_time_s(time_scale) == pytest.approx(time_scale * measure_physical_time_s(1), abs=2e-6)

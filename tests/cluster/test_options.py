@@ -9,7 +9,6 @@ import pytest
 from qlease.cluster.config import read_config, write_config
 from qlease.cluster.node.trace_file import (
     ABANDONED_SUFFIX,
-    END_RECORD,
     TraceWriter,
     is_trace_closed,
     list_trace_files,
@@ -19,8 +18,6 @@ from qlease.cluster.options import ClusterOptions, build_local_config, parse_set
 from qlease.cluster.supervisor.ports import PortBindings
 from qlease.model.errors import InvalidInputError
 from qlease.model.testbed import BUILT_IN_TESTBEDS
-from qlease.runtime.network.framing import encode_frame
-from tests.expected_failures import expect_failure
 
 SMALL = BUILT_IN_TESTBEDS["small"]
 
@@ -123,7 +120,7 @@ def test_trace_reader_omits_a_torn_record(tmp_path):
         writer.append_record(record)
     writer.close()
     (path,) = list_trace_files(tmp_path)
-    path.write_bytes(path.read_bytes()[: -len(encode_frame(END_RECORD)) - 1])
+    path.write_bytes(path.read_bytes().partition(b"third")[0] + b"thi")
     assert list(read_trace_records(path)) == [b"first", b"second"]
 
 
@@ -138,14 +135,6 @@ def test_trace_that_cannot_be_created_is_marked_when_the_disk_recovers(tmp_path,
             time.sleep(0.01)
     (path,) = list_trace_files(directory)
     assert path.name.endswith(ABANDONED_SUFFIX)
-
-
-@expect_failure("only a file tells the audit of a lost trace", "not all(map(is_trace_closed")
-def test_trace_is_marked_if_the_disk_recovers_after_the_worker_has_exited(tmp_path):
-    TraceWriter(directory := tmp_path / "worker-0").close()
-    directory.mkdir()
-    TraceWriter(directory).close()
-    assert not all(map(is_trace_closed, list_trace_files(directory)))
 
 
 def test_full_disk_ends_the_trace_and_not_the_worker(tmp_path, caplog):

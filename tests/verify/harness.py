@@ -4,12 +4,13 @@ import contextlib
 import sqlite3
 from collections import defaultdict
 from random import Random
+from unittest.mock import patch
 
 import msgspec
 
 from qlease.cluster.config import ClusterConfig, write_config
 from qlease.cluster.directory import ClusterDirectory
-from qlease.cluster.node.trace_file import TraceWriter
+from qlease.cluster.node.trace_file import TraceWriter, list_trace_files
 from qlease.cluster.supervisor.ports import PortBindings
 from qlease.devices.trace import HeraldTrace, TraceRecord
 from qlease.model.settings import Settings
@@ -21,6 +22,7 @@ from qlease.verify.audit.audit_records import CLIENT_SUFFIX, append_records, get
 from qlease.verify.audit.lines import decode_trace
 from qlease.verify.circuits import generate_mirror_program
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
+from qlease.verify.simulation.simulator import START_UNIX_NS
 
 # Programs last several times longer than by default, and a worker has next to no lead that could absorb a pause.
 WAITING_SETTINGS = {"corrections": "wait", "lookahead_ms": 0.0, "worker_tick_us": 250.0}
@@ -123,14 +125,26 @@ def write_disk(disk, node_directory):
 def _write_traces(cluster, directory):
     """Write one file per worker process, with the times on one clock, as on one machine."""
     records = defaultdict(list)
-    for encoded, process, _ in cluster.traces:
+    start_times_ns = {}
+    for encoded, process, time_ns in cluster.traces:
         record = decode_trace(encoded)
         if isinstance(record, TraceRecord):
             record.clock_ns = process.convert_to_simulator_time(record.clock_ns)
             record.computed_ns = process.convert_to_simulator_time(record.computed_ns)
         records[process].append(msgspec.msgpack.encode(record))
+        start_times_ns.setdefault(process, time_ns)
     for process, process_records in records.items():
         directory.get_node_directory(process.name).mkdir(exist_ok=True)
-        with contextlib.closing(TraceWriter(directory.get_node_directory(process.name))) as writer:
-            for record in process_records:
-                writer.append_record(record)
+        node_directory = directory.get_node_directory(process.name)
+        start_ns = start_times_ns[process] if list_trace_files(node_directory) else 0
+        write_trace_file(node_directory, process_records, start_ns, cluster.time_ns)
+
+
+def write_trace_file(node_directory, records, start_ns, end_ns):
+    """Write the trace of a process that ran from simulator time `start_ns` to `end_ns`."""
+    with patch("time.time_ns", return_value=START_UNIX_NS + start_ns):
+        writer = TraceWriter(node_directory)
+    for record in records:
+        writer.append_record(record)
+    with patch("time.time_ns", return_value=START_UNIX_NS + end_ns):
+        writer.close()

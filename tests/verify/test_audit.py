@@ -251,10 +251,11 @@ def test_isolation_explains_a_late_pair_only_for_its_duration(case, start_s, end
 
 
 def test_period_within_a_trace_is_not_untraced():
+    """The previous process may have computed heralds up to 0.3 s ahead."""
     cluster = create_cluster(worker_count=1)
     extents = [TraceExtent(0, start, True, {0: (start * SECOND, (start + 5) * SECOND)}) for start in (10, 20)]
     periods = list_untraced_periods(extents, 0, cluster.layout, cluster.testbed)
-    assert [(period.start, period.end) for period in periods] == [(float("-inf"), 10), (15, 20)]
+    assert [(period.start, period.end) for period in periods] == [(float("-inf"), 10.3), (15, 20.3)]
 
 
 def test_refused_program_that_is_stored(case):

@@ -1,16 +1,19 @@
 """A worker's trace files: one per process, each a sequence of length-prefixed records."""
 
 import contextlib
+import fcntl
 import logging
 import math
 import mmap
 import os
+import re
 import threading
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Final
 
+from qlease.model.time_units import SECOND
 from qlease.runtime.network.framing import HEADER, FrameDecoder, encode_frame, encode_frames
 from qlease.storage.file_system import sync_path
 
@@ -18,9 +21,12 @@ TRACE_SUFFIX: Final = ".trace-v1"
 # A full disk has no room for a record, so the name shows that the worker has outlived its trace.
 ABANDONED_SUFFIX: Final = f".abandoned{TRACE_SUFFIX}"
 READ_CHUNK_BYTES: Final = 1 << 20
+MAX_TRAILER_BYTES: Final = 64
 SYNC_INTERVAL_S: Final = 1.0
 # The last record of a process that exited cleanly.
 END_RECORD: Final = b"\xc1end of trace"
+# Followed by the Unix time in nanoseconds, in decimal. It precedes `END_RECORD`, except up to 0.6.0.
+EXIT_PREFIX: Final = b"\xc1exit "
 # Followed by the monotonic clock in decimal. It precedes the records of each turn, and follows its messages.
 TURN_PREFIX: Final = b"\xc1turn "
 # After a power loss, unsynced bytes may read as zeros. No record contains this many in a row.
@@ -33,6 +39,7 @@ class TraceWriter:
     """After `flush`, records survive the death of the process, and about `sync_interval_s` later a power loss.
 
     A disk error ends the trace and not the worker. The file then lacks `END_RECORD`, and gets `ABANDONED_SUFFIX`.
+    The writer locks its file, which tells that from the unclosed file of an earlier process.
     """
 
     def __init__(self, directory: Path, sync_interval_s: float = SYNC_INTERVAL_S) -> None:
@@ -46,6 +53,9 @@ class TraceWriter:
             self._file = open(os.devnull, "wb")  # noqa: SIM115
             self._abandon_trace(error)
         else:
+            # Without a lock, the audit only takes the trace for incomplete.
+            with contextlib.suppress(OSError):
+                fcntl.flock(self._file, fcntl.LOCK_EX)
             self._try_operation(sync_path, directory)
         self._closing = threading.Event()
         self._sync_thread = threading.Thread(target=self._sync_periodically, args=(sync_interval_s,), daemon=True)
@@ -73,6 +83,7 @@ class TraceWriter:
         """Mark the trace as complete, and sync it."""
         self._closing.set()
         self._sync_thread.join()
+        self.append_record(b"%b%d" % (EXIT_PREFIX, time.time_ns()))
         self.append_record(END_RECORD)
         self.flush()
         self._sync_trace()
@@ -125,7 +136,7 @@ def list_trace_files(directory: Path) -> list[Path]:
 
 def read_trace_records(path: Path) -> Iterator[bytes]:
     """Yield the records of one trace file. A truncated last record is omitted."""
-    return (frame for frame in _read_frames(path) if not frame.startswith((END_RECORD, TURN_PREFIX)))
+    return (frame for frame in _read_frames(path) if not frame.startswith((END_RECORD, EXIT_PREFIX, TURN_PREFIX)))
 
 
 def read_turns(path: Path) -> Iterator[tuple[int, float, list[bytes]]]:
@@ -140,7 +151,7 @@ def read_turns(path: Path) -> Iterator[tuple[int, float, list[bytes]]]:
             if records:
                 yield start_ns, time_ns, records
             start_ns, records = time_ns, []
-        elif frame != END_RECORD:
+        elif not frame.startswith((END_RECORD, EXIT_PREFIX)):
             records.append(frame)
     if records:
         yield start_ns, start_ns if is_trace_closed(path) else math.inf, records
@@ -165,6 +176,24 @@ def is_trace_closed(path: Path) -> bool:
     with path.open("rb") as file:
         file.seek(max(path.stat().st_size - len(end_frame), 0))
         return file.read() == end_frame
+
+
+def is_trace_open(path: Path) -> bool:
+    """Return whether a process of this machine is writing `path`."""
+    with path.open("rb") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except OSError as error:
+            return isinstance(error, BlockingIOError)
+    return False
+
+
+def read_exit_time(path: Path) -> float:
+    """Return the Unix time at which the process closed `path`, or infinity if it recorded none."""
+    with path.open("rb") as file:
+        file.seek(max(path.stat().st_size - MAX_TRAILER_BYTES, 0))
+        trailer = re.search(re.escape(EXIT_PREFIX) + rb"(\d+)" + re.escape(encode_frame(END_RECORD)), file.read())
+    return int(trailer[1]) / SECOND if trailer else math.inf
 
 
 def _find_intact_size(path: Path) -> int:

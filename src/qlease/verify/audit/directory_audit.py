@@ -21,7 +21,14 @@ import msgspec
 from qlease.cluster.handle import ClusterHandle
 from qlease.cluster.launcher import open_cluster
 from qlease.cluster.layout_seal import check_seal
-from qlease.cluster.node.trace_file import ABANDONED_SUFFIX, is_trace_closed, list_trace_files, read_trace_records
+from qlease.cluster.node.trace_file import (
+    ABANDONED_SUFFIX,
+    is_trace_closed,
+    is_trace_open,
+    list_trace_files,
+    read_exit_time,
+    read_trace_records,
+)
 from qlease.cluster.options import count_usable_cores
 from qlease.cluster.supervisor.control import NotRunningError
 from qlease.devices.trace import LocalTrace, PairTrace, ProgramTrace
@@ -210,7 +217,7 @@ class _Auditor:
             for path in paths:
                 is_running = path == paths[-1] and worker in self._running_nodes and self._cluster.config.is_local
                 unreported_from_ns = started_ns - self._testbed.scale(REPORT_DELAY_NS) if is_running else 0
-                is_complete = has_complete_traces or is_running or is_trace_closed(path)
+                is_complete = has_complete_traces or is_trace_open(path) or is_trace_closed(path)
                 is_complete &= not path.name.endswith(ABANDONED_SUFFIX)
                 sources.append(
                     _TraceSource(path, len(sources), get_node_index(worker), is_complete, unreported_from_ns)
@@ -220,7 +227,7 @@ class _Auditor:
         ]
         for source, future in zip(sources, futures, strict=True):
             created_at = int(source.path.name.partition(".")[0]) / SECOND
-            extent = TraceExtent(source.worker, created_at, source.is_complete, {})
+            extent = TraceExtent(source.worker, created_at, source.is_complete, {}, read_exit_time(source.path))
             self._trace_extents.append(extent)
             try:
                 ranges_ns, violations = future.result()

@@ -1,6 +1,7 @@
 """Compares one program's ledger entries with what the devices recorded themselves."""
 
 import math
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import product
 from typing import Any, TypeGuard
@@ -11,7 +12,7 @@ from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.verify.audit.causality import OperationTimes, check_causality
 from qlease.verify.audit.clock_bounds import ClockBounds
 from qlease.verify.audit.declared_time import compute_measurement_ns, get_declared_ns, list_timing_problems
-from qlease.verify.audit.evidence import DeviceEvent, ShardContext, StoredProgram, Violation
+from qlease.verify.audit.evidence import DeviceEvent, ShardContext, StoredProgram, TraceGap, Violation
 from qlease.verify.audit.pair_checks import extend_deadline, find_listing_fault, get_epoch, get_finalization_limit_s
 
 
@@ -30,7 +31,8 @@ class TraceChecker:
         self._testbed = context.testbed
         self._context = context
         self._pairs = {pair.id: pair for pair in program.pairs}
-        self._traced_epochs: set[int] = set()
+        # By epoch, the links and the processors that have a record.
+        self._traced_devices: defaultdict[int, set[int | tuple[int, int]]] = defaultdict(set)
         self._offered_ids: set[str] = set()
         self._heralds: dict[str, DeviceEvent] = {}
         self._measurements: dict[tuple[str, int], DeviceEvent] = {}
@@ -39,7 +41,9 @@ class TraceChecker:
     def check_events(self, events: Sequence[DeviceEvent], local_traces: Iterable[LocalTrace]) -> Iterator[Violation]:
         """`events` must list the events of each process in their order."""
         yield from self._index_events(events)
-        self._traced_epochs = {get_epoch(event.record.pair_id) for event in events}
+        for record in (event.record for event in events):
+            device = self._testbed.links[record.link].ends if isinstance(record, HeraldTrace) else record.processor
+            self._traced_devices[get_epoch(record.pair_id)].add(device)
         if not self._context.has_shared_clock:
             self._clock_bounds = self._build_clock_bounds()
         yield from self._check_heralds()
@@ -98,16 +102,22 @@ class TraceChecker:
         pair, lifetime_s = self._pairs.get(pair_id), self._testbed.lifetime_ns / SECOND
         if pair is None:
             return False
-        # The `trace` setting changes only with a restart, which ends the epoch.
-        untraced_periods = () if get_epoch(pair_id) in self._traced_epochs else self._context.untraced_periods
         is_lost = any(
             (pair.link in gap.links if processor is None else processor in gap.processors)
             and gap.start - lifetime_s <= pair.heralded_at <= gap.end
-            for gap in (*self._context.trace_gaps, *untraced_periods)
+            for gap in self._list_gaps(pair_id)
         )
         if is_lost:
             self.untraced_pair_ids.add(pair_id)
         return is_lost
+
+    def _list_gaps(self, pair_id: str) -> Iterator[TraceGap]:
+        """A worker's restart ends the epoch, so a worker with one record of an epoch had a trace for all of it."""
+        yield from self._context.trace_gaps
+        devices = self._traced_devices[get_epoch(pair_id)]
+        for period in self._context.untraced_periods:
+            if devices.isdisjoint(period.processors) and devices.isdisjoint(period.links):
+                yield period
 
     def _is_herald_lost(self, pair_id: str, processor: int, use: DeviceEvent) -> bool:
         """Like `_excuse_lost_record`. For a pair that the ledger never saw, any link of `processor` may be its link."""
@@ -115,7 +125,7 @@ class TraceChecker:
             return self._excuse_lost_record(pair_id)
         return any(
             gap.start <= use.record.time_ns / SECOND <= gap.end and any(processor in link for link in gap.links)
-            for gap in self._context.trace_gaps
+            for gap in self._list_gaps(pair_id)
         )
 
     def _index_events(self, events: Iterable[DeviceEvent]) -> Iterator[Violation]:

@@ -1,9 +1,12 @@
-"""The periods for which a worker's trace may be missing, because a power loss drops its unsynced tail."""
+"""The periods for which a worker's trace may be missing, because a power loss drops its unsynced tail, or
+because a process had none.
+"""
 
 import math
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
+from qlease.ledger.finality import compute_max_lookahead_ns
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import SECOND
 from qlease.protocol.layout import Layout
@@ -11,12 +14,16 @@ from qlease.verify.audit.evidence import TraceGap
 
 
 class TraceExtent(NamedTuple):
-    """One process's trace. `times_ns` has, by shard, the log times of its earliest and its latest record."""
+    """One process's trace. `times_ns` has, by shard, the log times of its earliest and its latest record.
+
+    `exited_at` is infinite unless the trace has the time of a clean exit.
+    """
 
     worker: int
     created_at: float
     is_complete: bool
     times_ns: dict[int, tuple[int, int]]
+    exited_at: float = math.inf
 
 
 def list_trace_gaps(extents: Sequence[TraceExtent], shard: int, layout: Layout, testbed: Testbed) -> Iterator[TraceGap]:
@@ -35,13 +42,19 @@ def list_trace_gaps(extents: Sequence[TraceExtent], shard: int, layout: Layout, 
 def list_untraced_periods(
     extents: Sequence[TraceExtent], shard: int, layout: Layout, testbed: Testbed
 ) -> Iterator[TraceGap]:
-    """Yield the periods between a worker's traces, in which a process without tracing may have run."""
+    """Yield the periods between a worker's traces, in which a process without a trace may have run.
+
+    Its `trace` setting was off, or its disk accepted no new file.
+    """
+    # A process computes heralds ahead, so its last ones are dated after its successor's start.
+    lookahead_s = compute_max_lookahead_ns(testbed, layout.settings) / SECOND
     for worker in range(layout.worker_count):
-        start = -math.inf
+        start = exited_at = -math.inf
         for extent in (extent for extent in extents if extent.worker == worker):
-            yield _build_gap(start, extent.created_at, worker, layout, testbed)
-            start = extent.times_ns[shard][1] / SECOND if shard in extent.times_ns else extent.created_at
-        if not layout.settings.trace:
+            yield _build_gap(start, extent.created_at + lookahead_s, worker, layout, testbed)
+            last_at = extent.times_ns[shard][1] / SECOND if shard in extent.times_ns else extent.created_at
+            start = exited_at if math.isfinite(exited_at := extent.exited_at) else last_at
+        if exited_at < math.inf or not layout.settings.trace:
             yield _build_gap(start, math.inf, worker, layout, testbed)
 
 
