@@ -15,10 +15,8 @@ from qlease.devices.attempt import BOOKED, GENERATING, REQUESTED, Attempt
 from qlease.devices.events import EventQueue
 from qlease.devices.messages import Claim
 from qlease.devices.open_attempts import OpenAttempts
+from qlease.model.calendar import TIME_SLICE_FACTOR
 from qlease.protocol.reports import Outcome
-
-# In pair lifetimes. The births of a successful attempt span less than one, so at least half of the slice is usable.
-TIME_SLICE_FACTOR = 2
 
 
 class _Usage:

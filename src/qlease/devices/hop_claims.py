@@ -3,11 +3,8 @@
 from qlease.devices.attempt import Attempt, EndAttempt
 from qlease.devices.booking import BookingAgent
 from qlease.devices.slots import Port
-from qlease.model.calendar import MAX_CLAIMED_REQUEST_COUNT
+from qlease.model.calendar import MAX_BACKOFF_FACTOR, MAX_CLAIMED_REQUEST_COUNT
 from qlease.protocol.reports import ATTEMPT_COUNT
-
-# The longest backoff of `try-release`, in mean generation times.
-MAX_BACKOFF_FACTOR = 16
 
 
 class GreedyAgent(BookingAgent):

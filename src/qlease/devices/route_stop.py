@@ -5,7 +5,7 @@ from itertools import pairwise
 
 from qlease.devices.slots import Port
 from qlease.model.sequential_swapping import is_generated_in_reverse
-from qlease.model.slots import needs_slot_claim
+from qlease.model.slots import compute_max_claim_count, needs_slot_claim
 from qlease.model.testbed import Testbed
 from qlease.model.timing import compute_route_timing
 from qlease.protocol.layout import Layout
@@ -66,10 +66,7 @@ class RouteStop:
         self.is_one_hop = len(route) == 2
         self.generation_step = -1 if is_generated_in_reverse(testbed, layout.settings, route) else 1
         self.needs_claim = needs_slot_claim(testbed, layout.settings, route)
-        # The attempts for which every processor has slots at once, and one that waits for them.
-        self.max_claim_count = 1 + min(
-            testbed.processors[index].communication_qubits // (2 if index in route[1:-1] else 1) for index in route
-        )
+        self.max_claim_count = compute_max_claim_count(testbed, route)
         self.propagation_ns = timing.propagation_ns
         self.offset_ns = timing.offsets_ns[position]
         self.reach_ns = max(self.offset_ns, self.propagation_ns - self.offset_ns)

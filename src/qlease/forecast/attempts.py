@@ -1,6 +1,7 @@
 """The steps of a remote operation that every policy shares: the probe, the claim, swaps, measurements and retries."""
 
 import math
+import operator
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 from itertools import pairwise
@@ -25,18 +26,20 @@ class AttemptRunner(ABC):
         self._events = network.events
         self._settings = settings
         self._handle_result = handle_result
-        self._claims = ClaimQueues(network, settings, self._request_pairs)
+        self._claims = ClaimQueues(network, settings, self._request_pairs, self._abort_attempt)
 
     @abstractmethod
     def _request_pairs(self, attempt: Attempt) -> None:
         """Have the pairs generated. The end at `attempt.origin` knows now that the route is ready."""
 
-    def _choose_route(self, plans: Sequence[RoutePlan]) -> RoutePlan:
-        return plans[0]
+    def _choose_route(self, plan: RoutePlan, alternatives: Sequence[RoutePlan]) -> RoutePlan:
+        return plan
 
-    def start_attempt(self, ready: ReadyOperation, plans: Sequence[RoutePlan], index: int = 0) -> None:
-        """Start attempt `index` on the first of `plans`, unless the policy prefers another."""
-        attempt = Attempt(ready, plans, self._choose_route(plans), index)
+    def start_attempt(
+        self, ready: ReadyOperation, plan: RoutePlan, alternatives: Sequence[RoutePlan], index: int = 0
+    ) -> None:
+        """Start attempt `index` on `plan`, unless the policy prefers another of `alternatives`."""
+        attempt = Attempt(ready, alternatives, self._choose_route(plan, alternatives), index)
         first_ns, second_ns = ready.ready_ns
         if len(attempt.plan.links) == 1:
             self._events.schedule(max(first_ns, second_ns), self._request_pairs, attempt)
@@ -57,8 +60,7 @@ class AttemptRunner(ABC):
         return False
 
     def _measure_halves(self, attempt: Attempt, position: int, start_ns: float) -> float:
-        spec = attempt.plan.processors[position]
-        attempt.measured_ns[position] = end_ns = start_ns + spec.gate_duration_ns + spec.measurement_duration_ns
+        attempt.measured_ns[position] = end_ns = start_ns + attempt.plan.measurements_ns[position]
         self._release_halves(attempt, position, end_ns)
         return end_ns
 
@@ -81,18 +83,21 @@ class AttemptRunner(ABC):
         )
 
     def _measure_ends(self, attempt: Attempt, first_ns: float, second_ns: float) -> None:
-        plan, measured_ns = attempt.plan, attempt.measured_ns
-        attempt.is_open = False
-        ends_ns = self._measure_halves(attempt, 0, first_ns), self._measure_halves(attempt, len(plan.links), second_ns)
-        storage_ns = sum(map(sum, pairwise(measured_ns))) - 2 * sum(attempt.births_ns)
-        self.fidelity_sum += compute_stored_fidelity(
-            plan.werner_parameter, storage_ns, self._network.testbed.coherence_ns
-        )
-        relayed_ns = [
-            time_ns + spec.one_way_delay_ns for time_ns, spec in zip(measured_ns, plan.processors, strict=True)
-        ]
+        """Measure from the given times on, unless a pair would expire before the corrections."""
+        plan, testbed = attempt.plan, self._network.testbed
+        ends_ns = first_ns + plan.measurements_ns[0], second_ns + plan.measurements_ns[-1]
+        measured_ns = [ends_ns[0], *attempt.measured_ns[1:-1], ends_ns[1]]
+        relayed_ns = list(map(operator.add, measured_ns, plan.relay_delays_ns))
         bits_ns = max(relayed_ns[1:]), max(relayed_ns[:-1])
-        corrected_ns = [max(bits_ns[end] + plan.processors[end].one_way_delay_ns, ends_ns[end]) for end in (0, -1)]
+        corrected_ns = [max(bits_ns[end] + plan.relay_delays_ns[end], ends_ns[end]) for end in (0, -1)]
+        if max(corrected_ns) - min(attempt.births_ns) > plan.max_age_ns:
+            self._abort_attempt(attempt, 0 if first_ns < second_ns else len(plan.links), min(first_ns, second_ns))
+            return
+        attempt.is_open = False
+        self._measure_halves(attempt, 0, first_ns)
+        self._measure_halves(attempt, len(plan.links), second_ns)
+        storage_ns = sum(map(sum, pairwise(measured_ns))) - 2 * sum(attempt.births_ns)
+        self.fidelity_sum += compute_stored_fidelity(plan.werner_parameter, storage_ns, testbed.coherence_ns)
         self._handle_result(attempt.ready, ends_ns, corrected_ns, max(relayed_ns))
 
     def _abort_attempt(self, attempt: Attempt, position: int, time_ns: float) -> None:
@@ -104,4 +109,4 @@ class AttemptRunner(ABC):
             if attempt.measured_ns[index] == math.inf:
                 self._release_halves(attempt, index, arrival_ns)
         ready = attempt.ready._replace(ready_ns=(arrivals_ns[0], arrivals_ns[-1]))
-        self.start_attempt(ready, attempt.alternatives, attempt.index + 1)
+        self.start_attempt(ready, attempt.plan, attempt.alternatives, attempt.index + 1)

@@ -38,10 +38,12 @@ class Calendars:
         self._needs: dict[RoutePlan, list[_Need]] = {}
 
     def find_start_ns(self, plan: RoutePlan, earliest_ns: float) -> float:
+        """Claimed slots are idle until the start, so a claim waits for at most one pair lifetime."""
+        start_ns = earliest_ns
         for need in self._get_needs(plan):
             if len(ends_ns := self._ends_ns[need.calendar]) > need.max_other_count:
-                earliest_ns = max(earliest_ns, ends_ns[-1 - need.max_other_count] - need.offset_ns)
-        return earliest_ns
+                start_ns = max(start_ns, ends_ns[-1 - need.max_other_count] - need.offset_ns)
+        return min(start_ns, earliest_ns + self._testbed.lifetime_ns) if plan.needs_claim else start_ns
 
     def add_booking(self, attempt: Attempt, start_ns: float, now_ns: float) -> None:
         for need in self._get_needs(attempt.plan):
@@ -79,6 +81,8 @@ class Calendars:
             for position in (hop, hop + 1):
                 if capacity := compute_hub_capacity(testbed, processor := plan.route[position]):
                     unit_count = MAX_OVERLAP_COUNT // overlap_count
-                    other_count = max(capacity - unit_count * len(plan.adjacent_hops[position]), 0)
-                    needs += [_Need(hop, ~processor, other_count, offset_ns, width_ns)] * unit_count
+                    other_count = capacity - unit_count * len(plan.adjacent_hops[position])
+                    # The intervals of a swap that alone exceeds the capacity follow each other.
+                    hub_width_ns = width_ns * (2 if other_count < 0 and position == hop else 1)
+                    needs += [_Need(hop, ~processor, max(other_count, 0), offset_ns, hub_width_ns)] * unit_count
         return needs

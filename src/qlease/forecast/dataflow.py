@@ -78,7 +78,9 @@ class Progress:
         self._times_ns = array("d", bytes(8 * len(counts)))
         self._waiting_ends: set[int] = set()
 
-    def start(self) -> None:
+    def start(self, time_ns: float) -> None:
+        for number in self._roots:
+            self._times_ns[number] = time_ns
         self._run_nodes(self._roots)
 
     def finish_operation(self, ready: ReadyOperation, ends_ns: Sequence[float], bits_ns: float) -> None:

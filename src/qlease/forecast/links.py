@@ -19,9 +19,10 @@ class SlotTable:
     No link of a longer route has them all, or its halves would wait for pairs that cannot be generated.
     """
 
-    def __init__(self, slot_count: int, kept_counts: dict[int, int]) -> None:
+    def __init__(self, slot_count: int, dedicated_count: int, kept_counts: dict[int, int]) -> None:
         self.used_counts = Counter[int]()
         self.shared_count = slot_count - sum(kept_counts.values())
+        self.dedicated_count = dedicated_count
         self.kept_counts = kept_counts
         self.max_link_slot_count = slot_count if len(kept_counts) == 1 else max(slot_count - 1, 1)
 
@@ -68,10 +69,10 @@ class Link(ABC):
 
     def start_generation(self, is_continued: bool = False) -> None:
         """Start a pair if one is needed and each end has a slot. A busy link has asked for its next slots already."""
-        if self._is_generating or self.get_priority() is None:
+        if self._is_generating or (priority := self.get_priority()) is None:
             return
         for table in self._tables:
-            if table.count_borrowed_slots(self.index) > table.shared_count or not self._may_take_slot(table):
+            if not (self._may_take_slot(table) and self._has_free_slot(table, priority)):
                 return
         for table in self._tables:
             table.take_slot(self.index)
@@ -83,6 +84,15 @@ class Link(ABC):
     def release_slot(self, processor: int, time_ns: float) -> None:
         """Free a slot at `time_ns`. The generator learns of that one link delay later."""
         self._events.schedule(time_ns + self.spec.delay_ns, self._network.lend_slot, (processor, self.index))
+
+    def _has_free_slot(self, table: SlotTable, priority: Priority) -> bool:
+        """A shared slot is left for each link with a more urgent request, even while that one cannot use it yet."""
+        if not table.count_borrowed_slots(self.index):
+            return True
+        links = self._network.links
+        others = (links[index] for index in table.kept_counts if index in links and table.count_borrowed_slots(index))
+        urgent = (link for link in others if (link.get_priority() or priority) < priority)
+        return table.shared_count > sum(link._may_take_slot(table) for link in urgent)
 
     def _finish_generation(self, _: None) -> None:
         self._is_generating = False
@@ -111,20 +121,19 @@ class LinkNetwork:
         self.slots = {processor: build_slot_table(testbed, processor, lending_links) for processor in processors}
 
     def lend_slot(self, slot: tuple[int, int]) -> None:
-        """Offer the free `slot`, which is (processor, link), to the processor's links in order of priority."""
+        """Offer the free `slot`, which is (processor, link), to the processor's links."""
         processor, index = slot
-        table = self.slots[processor]
-        table.release_slot(index)
-        if not table.count_borrowed_slots(index):
-            self.links[index].start_generation()
-            return
-        links = [self.links[link] for link in table.kept_counts if link in self.links]
-        for link in sorted(links, key=lambda link: link.get_priority() or ()):
-            link.start_generation()
+        self.slots[processor].release_slot(index)
+        self.start_links(processor)
+
+    def start_links(self, processor: int) -> None:
+        for index in self.slots[processor].kept_counts:
+            if index in self.links:
+                self.links[index].start_generation()
 
 
 def build_slot_table(testbed: Testbed, processor: int, lending_links: set[int]) -> SlotTable:
     count = count_dedicated_slots(testbed, processor)
     links = testbed.neighbors[processor].values()
     kept_counts = {link: min(count, 1) if link in lending_links else count for link in links}
-    return SlotTable(testbed.processors[processor].communication_qubits, kept_counts)
+    return SlotTable(testbed.processors[processor].communication_qubits, count, kept_counts)

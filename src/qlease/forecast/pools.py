@@ -61,11 +61,11 @@ class _PoolLink(Link):
             self.requests.remove(attempt)
             self.paused_requests.add(attempt)
 
-    def withdraw_request(self, item: tuple[Attempt, _Pair]) -> None:
+    def withdraw_request(self, item: tuple[Attempt, _Pair | None]) -> None:
         attempt, pair = item
         self.requests.discard(attempt)
         self.paused_requests.discard(attempt)
-        self.pairs.discard(pair)
+        self.pairs -= {pair}
         self.start_generation()
 
     def get_priority(self) -> Priority | None:
@@ -77,7 +77,7 @@ class _PoolLink(Link):
         """Only a link with few dedicated slots borrows, and not for a spare pair."""
         if not table.count_borrowed_slots(self.index):
             return True
-        may_borrow = table.kept_counts[self.index] < CREDIT_TARGET and len(self.requests) > len(self.pairs)
+        may_borrow = table.dedicated_count < CREDIT_TARGET and len(self.requests) > len(self.pairs)
         return may_borrow and table.used_counts[self.index] < table.max_link_slot_count
 
     def _assign_pair(self) -> None:
@@ -154,7 +154,18 @@ class PoolRunner(AttemptRunner):
                 self._events.schedule(now_ns + pool_round.period_ns - pool_round.active_ns, link.add_request, attempt)
             self._events.schedule(now_ns + pool_round.period_ns, self._end_round, attempt)
 
+    def _abort_attempt(self, attempt: Attempt, position: int, time_ns: float) -> None:
+        """An attempt that is still open has no reservation, so it withdraws its requests."""
+        if attempt.is_open:
+            if attempt in (queue := self._queues.get(attempt.plan, deque())):
+                queue.remove(attempt)
+            for link in attempt.plan.links:
+                self._events.schedule(time_ns, self._links[link].withdraw_request, (attempt, None))
+        super()._abort_attempt(attempt, position, time_ns)
+
     def _enqueue_attempt(self, attempt: Attempt) -> None:
+        if not attempt.is_open:
+            return
         plan = attempt.plan
         if plan not in self._queues:
             self._queues[plan] = deque()

@@ -1,7 +1,6 @@
 """The policies `reserve-ahead` and `greedy`, under which a pair is generated for one attempt."""
 
 import math
-import operator
 from collections.abc import Callable, Iterable, Sequence
 from heapq import heappop, heappush
 from itertools import count
@@ -12,6 +11,7 @@ from qlease.forecast.links import Link, LinkNetwork, Priority, SlotTable
 from qlease.forecast.routes import Attempt, RoutePlan
 from qlease.model.calendar import RELEASABLE_ATTEMPT_COUNT, compute_backlog_limit
 from qlease.model.settings import Settings
+from qlease.model.slots import CREDIT_TARGET
 
 
 class _RequestLink(Link):
@@ -39,7 +39,9 @@ class _RequestLink(Link):
         return self._requests[0][0] if self._requests else None
 
     def _may_take_slot(self, table: SlotTable) -> bool:
-        return not self.booked_attempts or table.used_counts[self.index] < table.max_link_slot_count
+        if self.booked_attempts:
+            return table.used_counts[self.index] < table.max_link_slot_count
+        return table.used_counts[self.index] < max(table.dedicated_count, CREDIT_TARGET)
 
     def _assign_pair(self) -> None:
         _, _, attempt, hop = heappop(self._requests)
@@ -62,12 +64,12 @@ class ReserveAheadRunner(AttemptRunner):
         )
         self._last_starts_ns: dict[RoutePlan, float] = {}
 
-    def _choose_route(self, plans: Sequence[RoutePlan]) -> RoutePlan:
+    def _choose_route(self, plan: RoutePlan, alternatives: Sequence[RoutePlan]) -> RoutePlan:
         """With calendars, take the multi-hop route whose latest booking is earliest."""
-        if len(plans) == 1 or len(plans[0].links) == 1 or not self._settings.has_calendars:
-            return plans[0]
+        if len(alternatives) == 1 or len(plan.links) == 1 or not self._settings.has_calendars:
+            return plan
         starts_ns = self._last_starts_ns
-        plan = min((plan for plan in plans if len(plan.links) > 1), key=lambda plan: starts_ns.get(plan, 0))
+        plan = min((item for item in alternatives if len(item.links) > 1), key=lambda item: starts_ns.get(item, 0))
         generation_ns = self._links[plan.links[0]].spec.mean_generation_ns
         starts_ns[plan] = max(starts_ns.get(plan, 0), self._events.now_ns) + generation_ns
         return plan
@@ -125,8 +127,6 @@ class ReserveAheadRunner(AttemptRunner):
                 self._events.schedule(
                     herald_ns + plan.delays_ns[hop], self._links[plan.links[hop]].add_request, request
                 )
-        elif min(births_ns) < max(map(operator.sub, births_ns, plan.timing.hop_windows_ns)):
-            self._abort_attempt(attempt, hop, herald_ns)
         else:
             self._join_route(attempt, births_ns[0] + plan.delays_ns[0], births_ns[-1] + plan.delays_ns[-1])
 
@@ -158,6 +158,8 @@ class ReserveAheadRunner(AttemptRunner):
             if birth_ns == math.inf:
                 self._links[attempt.plan.links[hop]].booked_attempts.discard(attempt)
                 self._close_request(attempt, hop)
+        for processor in attempt.plan.route:
+            self._network.start_links(processor)
 
     def _close_request(self, attempt: Attempt, hop: int) -> None:
         self._calendars.close_booking(attempt, hop)

@@ -13,6 +13,11 @@ MIN_BACKLOG_LIMIT = 2
 RELEASABLE_ATTEMPT_COUNT = 4
 # Without calendars, how many attempts may hold a claim on one link at once.
 MAX_CLAIMED_REQUEST_COUNT = 3
+# The pair lifetimes after which a claim without a pair yields to a waiting one. The births of a successful attempt
+# span less than one, so at least half of the slice is usable.
+TIME_SLICE_FACTOR = 2
+# The longest backoff of `try-release`, in mean generation times.
+MAX_BACKOFF_FACTOR = 16
 
 
 def compute_median_generation_ns(testbed: Testbed) -> float:

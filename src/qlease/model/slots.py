@@ -49,6 +49,11 @@ def needs_slot_claim(testbed: Testbed, settings: Settings, route: Sequence[int])
     return any(_can_starve_link(testbed, index) for index in route[1:-1])
 
 
+def compute_max_claim_count(testbed: Testbed, route: Sequence[int]) -> int:
+    """Return the open claims of one run on `route`: those for which every processor has slots, and one that waits."""
+    return 1 + min(testbed.processors[i].communication_qubits // (2 if i in route[1:-1] else 1) for i in route)
+
+
 def _can_starve_link(testbed: Testbed, processor: int) -> bool:
     """Return whether some links can fill every slot of `processor` with halves before another's demand arrives."""
     if count_dedicated_slots(testbed, processor):

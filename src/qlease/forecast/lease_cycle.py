@@ -1,0 +1,30 @@
+"""The time from the end of an operation until a lease that waited for its commit has reached the workers."""
+
+import math
+from typing import NamedTuple
+
+from qlease.model.settings import Settings
+from qlease.model.testbed import Testbed
+from qlease.protocol.pacing import POOL_PACING, choose_pacing
+
+
+class LeaseCycle(NamedTuple):
+    """A result waits for the next report, of which one leaves every `period_ns`, and then `delay_ns` for the lease."""
+
+    period_ns: int
+    delay_ns: float
+
+    @property
+    def mean_ns(self) -> float:
+        return self.period_ns / 2 + self.delay_ns
+
+    def compute_lease_ns(self, measured_ns: float, finished_ns: float) -> float:
+        """A result is known once its pairs are measured, so the wait for the report overlaps its corrections."""
+        return max(math.ceil(measured_ns / self.period_ns) * self.period_ns, finished_ns) + self.delay_ns
+
+
+def build_lease_cycle(testbed: Testbed, settings: Settings, commit_ns: int) -> LeaseCycle:
+    """Return the cycle of a shard with one program. A worker is taken to host the testbed's most distant processor."""
+    pacing = POOL_PACING if settings.is_pooling else choose_pacing(1, 1, commit_ns)
+    round_trip_ns = 2 * max(spec.one_way_delay_ns for spec in testbed.processors)
+    return LeaseCycle(pacing.report_interval_ns, round_trip_ns + pacing.hold_ns / 2 + commit_ns)
