@@ -84,7 +84,10 @@ def measure_circuit(client, testbed, source, expected, processor_count, repeat_c
     runs = [
         [
             measure_run(
-                client, testbed, Submission(source, None, processor_count, shots=shots, optimize=optimize), expected
+                client,
+                testbed,
+                Submission(source, None, processor_count, executions=1, shots=shots, optimize=optimize),
+                expected,
             )
             for optimize in (False, True)
         ]

@@ -57,6 +57,7 @@ class StubGateway:
         self.requests = []
         self.cluster_status = {"urls": []}
         self.user_name = None
+        self.testbed = None
         self.is_paused = False
         self.stopped = threading.Event()
         self._server = ThreadingHTTPServer(("127.0.0.1", 0), _Handler)
@@ -77,6 +78,8 @@ class StubGateway:
             return DISCONNECT
         if request.path in ("/v1/cluster", "/v1/cluster?replicas=false", "/healthz"):
             return PAUSE if self.is_paused else (200, self.cluster_status)
+        if request.path == "/v1/testbed" and self.testbed is not None:
+            return 200, self.testbed
         if request.path == "/v1/me" and self.user_name is not None:
             return 200, {"name": self.user_name}
         self.requests.append(request)

@@ -88,7 +88,7 @@ def test_clifford_and_generic_points_match_the_state_vector(optimize):
 
 def test_each_point_has_the_noise_of_its_own_pairs():
     testbed = msgspec.structs.replace(SMALL, memory_coherence_ms=20.0, success_probability=0.02)
-    options = {"partition": [0, 6], "pinned": True, "shots": 20_000, "seed": 1}
+    options = {"partition": [0, 6], "pinned": True, "executions": 1, "shots": 20_000, "seed": 1}
     settings = qlease.Settings(swapping="sequential")
     batch = qlease.VirtualCluster(testbed, settings=settings).submit_batch(
         SOURCE, dict.fromkeys("ab", [0] * 20), **options

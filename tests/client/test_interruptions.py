@@ -180,6 +180,7 @@ def test_cancelled_sampler_job_cancels_its_programs(start_gateway, names):
         return respond_with_quota(request)
 
     gateway = start_gateway(respond)
+    gateway.testbed = qlease.TestbedSpec()
     with connect(gateway, attempt_timeout_s=30) as client:
         job = qlease.SamplerV2(qlease.QleaseBackend(client)).run(map(build_circuit, names))
         wait_until(lambda: set(names) <= {request.body["name"] for request in gateway.requests if request.body})

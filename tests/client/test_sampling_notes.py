@@ -22,6 +22,7 @@ NOTE = "approximate counts: test"
 
 def test_qiskit_results_have_the_note(start_gateway):
     gateway = start_gateway((200, build_status(state="completed", counts={"1": 4}, shots=4, sampling_note=NOTE)))
+    gateway.testbed = qlease.TestbedSpec()
     with connect(gateway, attempt_timeout_s=30) as client:
         backend = qlease.QleaseBackend(client)
         results = [
@@ -34,6 +35,7 @@ def test_qiskit_results_have_the_note(start_gateway):
 
 def test_sampler_returns_no_zeros_for_absent_counts(start_gateway):
     gateway = start_gateway((200, build_status(state="completed", sampling_note="the memory did not suffice")))
+    gateway.testbed = qlease.TestbedSpec()
     with connect(gateway, attempt_timeout_s=30) as client, pytest.raises(qlease.QleaseError, match="memory"):
         qlease.SamplerV2(qlease.QleaseBackend(client)).run([build_circuit("a")]).result()
 

@@ -17,7 +17,7 @@ COMPLETE_SPEC = TestbedSpec(processor_count=6, links=tuple(list_complete_edges(6
 def compile_demand(spec, seed=0):
     layout = PartLayout(4, 12, list_chain_edges(4))
     source = build_mirror_circuit(np.random.default_rng(seed), layout, 3000).source
-    return compile_submission(Submission(source, processor_count=4, optimize=False), Testbed(spec)).demand
+    return compile_submission(Submission(source, processor_count=4, executions=1, optimize=False), Testbed(spec)).demand
 
 
 def count_pairs_on_line(demand):

@@ -40,7 +40,8 @@ def test_operation_waits_for_its_qubits_and_measured_bits_only():
 
 
 @pytest.mark.parametrize(
-    ("gate", "options"), [("x", {"executions": 10}), ("input float t; rx(t)", {"bindings": {"t": (1.0, 2.0, 3.0)}})]
+    ("gate", "options"),
+    [("x", {"executions": 10}), ("input float t; rx(t)", {"executions": 1, "bindings": {"t": (1.0, 2.0, 3.0)}})],
 )
 def test_qubit_that_finishes_an_execution_early_waits_in_the_next(gate, options):
     source = f"{QASM3} qubit q; qubit a; {gate} q; cx q, a; delay[100ms] a; bit c = measure a;"

@@ -96,12 +96,14 @@ def draw_settings(random):
     }
 
 
-def build_chains(ends, length, width=1, local_gates="", **fields):
+def build_chains(ends, length, width=1, local_gates="", executions=1, **fields):
     """Return `width` independent chains of `length` remote gates between two processors."""
     steps = "".join(f"cx a[{index}],b[{index}];" for index in range(width)) + local_gates
     source = f'include "qelib1.inc"; qreg a[{width}]; qreg b[{width}]; creg c[{width}]; h a; {steps * length}'
     partition = (ends[0],) * width + (ends[1],) * width
-    return Submission(f"{source} measure b -> c;", partition=partition, pinned=True, seed=1, **fields)
+    return Submission(
+        f"{source} measure b -> c;", partition=partition, pinned=True, executions=executions, seed=1, **fields
+    )
 
 
 def start_cluster(testbed, worker_count, seed=0, **settings):

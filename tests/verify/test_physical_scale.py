@@ -73,7 +73,7 @@ def measure_physics(hop_count, factor, length):
     """Return the duration, the pairs' fidelity and an idle qubit's decay, for a chain that waits for every frame."""
     chain = "cx q[0],q[1]; t q[1];" * length
     source = f'include "qelib1.inc"; qreg q[3]; creg c[1]; x q[2]; {chain} cz q[1],q[2]; measure q[2] -> c[0];'
-    submission = Submission(source, partition=(0, hop_count, hop_count), pinned=True, shots=4000, seed=1)
+    submission = Submission(source, partition=(0, hop_count, hop_count), pinned=True, executions=1, shots=4000, seed=1)
     job = VirtualCluster(build_noisy_testbed(hop_count, factor)).submit(submission)
     fidelities = job.fetch_record().results["fidelity"].dropna()
     return job.last_status.physical_time_s / factor, mean(fidelities), job.last_status.counts["0"] / 4000

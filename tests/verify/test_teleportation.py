@@ -21,7 +21,7 @@ def build_submission(gate, hop_count, is_reversed=False, **fields):
     gates = f"{gate} q[0],q[1]; {gate} q[2],q[3];"
     source = f'OPENQASM 2.0; include "qelib1.inc"; qreg q[4]; creg c[4]; {PREPARATION} {gates} {MEASUREMENT}'
     ends = (hop_count, 0) if is_reversed else (0, hop_count)
-    return Submission(source, partition=ends * 2, pinned=True, seed=1, **fields)
+    return Submission(source, partition=ends * 2, pinned=True, seed=1, **{"executions": 1, **fields})
 
 
 def create_line_cluster(hop_count, swapping="parallel", **testbed_fields):

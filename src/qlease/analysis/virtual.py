@@ -113,6 +113,9 @@ class VirtualCluster(Runner):
     def close(self) -> None:
         """Do nothing: no process or connection exists."""
 
+    def get_testbed(self) -> TestbedSpec:
+        return self._testbed
+
     def submit(
         self,
         circuit: "CircuitInput | Submission",

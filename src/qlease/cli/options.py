@@ -33,7 +33,8 @@ ShotsOption = Annotated[
     int | None, typer.Option("--shots", min=0, metavar="N", help="Bitstrings to sample; 0 is timing only [up to 1024].")
 ]
 ExecutionsOption = Annotated[
-    int, typer.Option("--executions", min=1, metavar="N", help="Times that the circuit runs on the testbed.")
+    int | None,
+    typer.Option("--executions", min=1, metavar="N", help="Runs on the testbed [as many as the shots need]."),
 ]
 IdealOption = Annotated[bool, typer.Option("--ideal", help="Sample without pair noise.")]
 RelaxationOption = Annotated[

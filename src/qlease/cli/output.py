@@ -99,7 +99,7 @@ def print_program(status: "ProgramStatus") -> None:
         rows.append(("Note", status.sampling_note))
     print_table(rows)
     if status.counts:
-        _print_counts(status.counts)
+        _print_counts(status.counts, status.executions)
     if status.points:
         _print_point_counts(status.point_counts or [], status.points.first)
 
@@ -116,10 +116,10 @@ def _list_source_rows(status: "ProgramStatus") -> list[tuple[str, str]]:
     ]
 
 
-def _print_counts(counts: dict[str, int]) -> None:
+def _print_counts(counts: dict[str, int], execution_count: int) -> None:
     shot_count = sum(counts.values())
     ranked = _rank_outcomes(counts)
-    print(f"\nCounts ({shot_count:,} shots)")
+    print(f"\nCounts ({shot_count:,} shots from {execution_count:,} execution{'s' * (execution_count > 1)})")
     print_table(
         ("", outcome, f"{count:>7,}", f"{count / shot_count:6.1%}", "#" * round(_BAR_WIDTH * count / ranked[0][1]))
         for outcome, count in ranked[:_MAX_OUTCOME_COUNT]
@@ -154,6 +154,7 @@ def print_estimate(estimate: "ProgramEstimate") -> None:
             "Queue wait": f"{version.queue_wait_s:.3f} s",
             "Duration": f"{version.duration_s:.3f} s",
             "Fidelity": f"{version.mean_remote_fidelity:.4f} per remote operation",
+            "Executions": f"{estimate.executions:,}",
             "Shots": f"{estimate.shots:,}" if version is estimate else "",
         }
         for version in (estimate, estimate.as_written)

@@ -55,6 +55,7 @@ class ProgramEstimate(Estimate, frozen=True):
     sampling_note: str | None
     partition: tuple[int, ...]
     as_written: SourceEstimate | None = None
+    executions: int = 1
 
 
 class _ProgramPage(msgspec.Struct):

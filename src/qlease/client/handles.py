@@ -19,6 +19,7 @@ from qlease.client.submissions import Bindings, SubmissionOptions
 from qlease.model.batch import BatchStatus
 from qlease.model.errors import ConflictError, NotFoundError, QleaseError
 from qlease.model.program import FINAL_STATES, PARITIES_OUTPUT, STIM_OUTPUT, ProgramStatus, Submission
+from qlease.model.testbed import TestbedSpec
 
 if TYPE_CHECKING:
     import stim
@@ -156,7 +157,7 @@ class BatchHandle(Handle[BatchStatus]):
         for job in self.jobs:
             points = job.last_status.points
             if points is not None and 0 <= (offset := point - points.first) < points.count:
-                execution_count = job.last_status.executions // points.count
+                execution_count = job.last_status.point_executions
                 return job, range(offset * execution_count, (offset + 1) * execution_count)
         raise NotFoundError(f"the program of point {point} of batch {self.id} was deleted or is not stored yet")
 
@@ -188,6 +189,9 @@ class Runner(ABC):
 
     @abstractmethod
     def close(self) -> None: ...
+
+    @abstractmethod
+    def get_testbed(self) -> TestbedSpec: ...
 
     @abstractmethod
     def submit(

@@ -36,8 +36,11 @@ class SubmissionGroup:
     def submit_all(
         self, runner: Runner, submissions: Sequence[Submission], admission_timeout_s: float
     ) -> list[ProgramHandle | BatchHandle]:
-        """Return once all are accepted, or raise at the first error. The caller then calls `abort`."""
-        pending = deque(enumerate(submissions))
+        """Return once all are accepted, or raise at the first error. The caller then calls `abort`.
+
+        The submissions of an earlier call must have ended, because they leave the group.
+        """
+        pending, self._handles, self._workers = deque(enumerate(submissions)), {}, []
 
         def submit_pending() -> None:
             while not self._stop_event.is_set():

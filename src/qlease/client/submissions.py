@@ -23,7 +23,7 @@ class SubmissionOptions(TypedDict, total=False):
     partition: Sequence[int] | str | os.PathLike[str] | None
     processor_count: int | None
     pinned: bool
-    executions: int
+    executions: int | None
     shots: int | None
     ideal: bool
     relaxation: Relaxation
@@ -34,7 +34,7 @@ class SubmissionOptions(TypedDict, total=False):
 
 
 def get_executions(options: Mapping[str, Any]) -> int:
-    """Return 1 for a value that `build_submission` refuses."""
+    """Return 1 for None, and for a value that `build_submission` refuses."""
     return int(value) if isinstance(value := options.get("executions"), numbers.Integral) else 1
 
 

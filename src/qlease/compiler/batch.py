@@ -24,11 +24,14 @@ _MIN_POINTS_PER_PROGRAM = 2
 _MAX_CONDITION_TERMS = 1_000_000
 
 
-def divide_program(program: CompiledProgram, max_program_count: int) -> list[CompiledProgram]:
-    """Return the programs that run every point of `program`, whose other fields describe a single point."""
+def divide_program(program: CompiledProgram, max_program_count: int, is_serial: bool = False) -> list[CompiledProgram]:
+    """Return the programs that run every point of `program`, whose other fields describe a single point.
+
+    If `is_serial`, they are as few as the limits allow.
+    """
     points = program.circuit.points
     assert points is not None
-    size = _choose_program_size(program, points.count, min(max_program_count, MAX_PROGRAMS))
+    size = _choose_program_size(program, points.count, min(max_program_count, MAX_PROGRAMS), is_serial)
     counts = {first: min(size, points.count - first) for first in range(0, points.count, size)}
     repeated = {count: _repeat_program(program, count) for count in set(counts.values())}
     row_bytes = len(points.angles) // points.count
@@ -41,7 +44,7 @@ def divide_program(program: CompiledProgram, max_program_count: int) -> list[Com
     return programs
 
 
-def _choose_program_size(program: CompiledProgram, point_count: int, max_program_count: int) -> int:
+def _choose_program_size(program: CompiledProgram, point_count: int, max_program_count: int, is_serial: bool) -> int:
     """Return the points of each program but the last: few enough to run side by side and to fit the limits."""
     demand, counts_bytes = program.demand, compute_counts_bytes(program.circuit, program.shots)
     min_size = math.ceil(point_count / max_program_count)
@@ -61,7 +64,10 @@ def _choose_program_size(program: CompiledProgram, point_count: int, max_program
             f"submit at most {max(max_size, 1) * max_program_count:,} points at a time"
             + (f"; {TWIRLING_ADVICE}" if can_twirl else "")
         )
-    program_count = min(_PROGRAM_COUNT, max(1, _MAX_CONDITION_TERMS // max(1, program.circuit.count_condition_terms())))
+    program_count = min(
+        1 if is_serial else _PROGRAM_COUNT,
+        max(1, _MAX_CONDITION_TERMS // max(1, program.circuit.count_condition_terms())),
+    )
     size = max(min_size, min(max_size, max(math.ceil(point_count / program_count), _MIN_POINTS_PER_PROGRAM)))
     # The smallest size for this many programs, so that a retry can divide the batch alike from their number alone.
     return math.ceil(point_count / math.ceil(point_count / size))

@@ -162,6 +162,7 @@ def repeat_demand(demand: Demand, count: int) -> Demand:
     totals = {name: value * count for name in _ADDITIVE_FIELDS if (value := getattr(demand, name)) is not None}
     if demand.overlap is not None:
         totals |= {name: totals[name] - (count - 1) * value for name, value in demand.overlap._asdict().items()}
+    totals["local_path_ns"] += (count - 1) * demand.barrier_ns
     edges, signal_edges = (
         tuple((first, second, weight * count) for first, second, weight in rows)
         for rows in (demand.edges, demand.signal_edges)

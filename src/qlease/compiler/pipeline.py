@@ -7,6 +7,7 @@ import msgspec
 
 from qlease.compiler import limits
 from qlease.compiler.batch import divide_program
+from qlease.compiler.executions import is_noise_load_dependent, plan_executions
 from qlease.compiler.graph import build_graph
 from qlease.compiler.host_latency import check_host_latency
 from qlease.compiler.limits import check_limit
@@ -28,6 +29,7 @@ from qlease.sampler.planning.plan import (
     SamplingPlan,
     compute_output_bytes,
     compute_parity_bytes,
+    join_notes,
     plan_sampling,
 )
 
@@ -55,7 +57,9 @@ def compile_batch(
     """Return the programs that together run every point of `submission.bindings`."""
     if submission.bindings is None:
         raise InvalidInputError("a batch needs `bindings`: the values of each input, one for each point")
-    return divide_program(_compile_point(submission, testbed, corrections), max_program_count)
+    program = _compile_point(submission, testbed, corrections)
+    is_serial = submission.executions is None and is_noise_load_dependent(program, testbed)
+    return divide_program(program, max_program_count, is_serial)
 
 
 def _compile_point(submission: Submission, testbed: Testbed, corrections: CorrectionMode) -> CompiledProgram:
@@ -63,7 +67,7 @@ def _compile_point(submission: Submission, testbed: Testbed, corrections: Correc
     circuit = parse_source(submission.source, submission.bindings, testbed.spec)
     if not circuit.operation_count:
         raise InvalidInputError("the circuit has no operations")
-    executions = submission.executions
+    executions = submission.executions or 1
     check_limit(circuit.operation_count * executions, MAX_TOTAL_OPERATIONS, f"operations over {executions} executions")
     partition = choose_partition(circuit, submission, testbed)
     build = functools.partial(
@@ -89,7 +93,7 @@ def _compile_point(submission: Submission, testbed: Testbed, corrections: Correc
     )
     rewriting = rewrite_submission(circuit, partition, submission, testbed)
     if not rewriting:
-        return _add_sampling_plan(written, submission.shots, testbed)
+        return _add_sampling_plan(written, submission, testbed)
     graph, demand = build(rewriting.circuit, rewriting.parts)
     rewritten = msgspec.structs.replace(
         written,
@@ -104,20 +108,20 @@ def _compile_point(submission: Submission, testbed: Testbed, corrections: Correc
         source_operations=rewriting.source_operations,
         source_demand=written.demand,
     )
-    return _choose_sampled_program(rewritten, written, submission.shots, testbed)
+    return _choose_sampled_program(rewritten, written, submission, testbed)
 
 
 def _choose_sampled_program(
-    rewritten: CompiledProgram, written: CompiledProgram, shots: int | None, testbed: Testbed
+    rewritten: CompiledProgram, written: CompiledProgram, submission: Submission, testbed: Testbed
 ) -> CompiledProgram:
     """Return `rewritten` with its sampling plan, unless its order of operations loses most of the shots."""
     try:
-        rewritten = _add_sampling_plan(rewritten, shots, testbed)
+        rewritten = _add_sampling_plan(rewritten, submission, testbed)
     except ProgramRefusedError:
-        return _add_sampling_plan(written, shots, testbed)
-    if shots is not None or rewritten.shots * _MAX_SHOT_LOSS_FACTOR >= DEFAULT_SHOTS:
+        return _add_sampling_plan(written, submission, testbed)
+    if submission.shots is not None or rewritten.shots * _MAX_SHOT_LOSS_FACTOR >= DEFAULT_SHOTS:
         return rewritten
-    written = _add_sampling_plan(written, shots, testbed)
+    written = _add_sampling_plan(written, submission, testbed)
     return written if written.shots > rewritten.shots * _MAX_SHOT_LOSS_FACTOR else rewritten
 
 
@@ -129,12 +133,22 @@ def _has_record(circuit: Circuit) -> bool:
     return bool(has_measurement or has_herald or circuit.computed_bits or compute_parity_bytes(circuit, 1))
 
 
-def _add_sampling_plan(program: CompiledProgram, shots: int | None, testbed: Testbed) -> CompiledProgram:
-    forecast = forecast_job(program, testbed)
-    if _has_record(program.circuit):
-        plan = plan_sampling(forecast, program.executions, shots)
+def _add_sampling_plan(program: CompiledProgram, submission: Submission, testbed: Testbed) -> CompiledProgram:
+    """Return `program` with its shots, and with their executions if `submission` omits those."""
+    shots, has_record = submission.shots, _has_record(program.circuit)
+    executions = plan_executions(program, shots, testbed) if has_record and submission.executions is None else None
+    repeated = executions.repeat_program(program, executions.max_shots) if executions else program
+    forecast = forecast_job(repeated, testbed)
+    if has_record:
+        plan = plan_sampling(forecast, repeated.executions, shots)
     else:
         plan = SamplingPlan(0, 0.0, "timing only: the circuit has no measurement; measure its qubits to get counts")
+    if executions:
+        if plan.shots > executions.max_shots:
+            plan = msgspec.structs.replace(
+                plan, shots=executions.max_shots, note=join_notes(executions.note, plan.note)
+            )
+        program = repeated if plan.shots == executions.max_shots else executions.repeat_program(program, plan.shots)
     output_bytes = compute_output_bytes(program.circuit, plan.shots)
     return msgspec.structs.replace(
         program,
@@ -156,7 +170,7 @@ def rewrite_submission(
     if not submission.is_optimized:
         return None
     rewriting = rewrite_circuit(circuit, partition, submission.partition is not None, testbed)
-    max_operation_count = min(limits.MAX_OPERATIONS, MAX_TOTAL_OPERATIONS // submission.executions)
+    max_operation_count = min(limits.MAX_OPERATIONS, MAX_TOTAL_OPERATIONS // (submission.executions or 1))
     if (
         rewriting
         and rewriting.circuit.operation_count <= max_operation_count

@@ -67,6 +67,7 @@ class PartExecution:
         self._missing_counts: dict[int, int] = {}
         self._ready: list[tuple[int, int]] = []
         self._unleased: list[tuple[int, int, int]] = []
+        self._rank_limit = 0
         # By number: the frame's values that came before their operations, and the (index, time) of those that wait.
         self._frame_values: dict[int, FrameValue] = {}
         self._awaiting_frame: dict[int, tuple[int, int]] = {}
@@ -80,7 +81,12 @@ class PartExecution:
 
     def extend_lease(self) -> None:
         """Fire the operations that the present lease covers."""
-        leased_ns = self._events.real_ns
+        # An execution that was not leased at all starts with the same lead as the program.
+        is_at_barrier = (
+            0 < self._rank_limit < self.run.lease.rank_limit and not self._rank_limit % self.run.operation_count
+        )
+        leased_ns = self._events.real_ns + is_at_barrier * self._host.pacing.min_lead_ns
+        self._rank_limit = self.run.lease.rank_limit
         while self._unleased and self._unleased[0][0] < self.run.lease.rank_limit:
             _, index, ready_ns = heappop(self._unleased)
             self._ready.append((index, max(ready_ns, leased_ns)))

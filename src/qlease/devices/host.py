@@ -108,7 +108,7 @@ class DeviceHost:
         self.is_tracing = trace is not None
         self._trace = trace
         self.fault_run = fault_run
-        self.has_relaxation = any(any(spec.noise[:2]) for spec in testbed.processors)
+        self.has_relaxation = testbed.has_relaxation
         if self.has_relaxation:
             self.events.handle_jump = self._fault_all_runs
         self.runs: dict[int, Run] = {}

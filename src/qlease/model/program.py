@@ -33,13 +33,14 @@ class Submission(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     """The body of `POST /v1/programs` and `POST /v1/batches`.
 
     `bindings` lists the values of each OpenQASM 3 `input`, one for each point. `executions` and `shots` are per point.
+    Without `executions`, the compiler chooses as many as give the counts their binomial error.
     """
 
     source: str
     partition: tuple[int, ...] | None = None
     processor_count: int | None = None
     pinned: bool = False
-    executions: int = 1
+    executions: int | None = None
     shots: int | None = None
     ideal: bool = False
     deadline_s: float | None = None
@@ -78,6 +79,8 @@ class Demand(msgspec.Struct, frozen=True):
     The `source_` counts are those of the circuit as written, if it was rewritten.
     `output_bytes` bounds what sampling stores.
     `phase_factor` lengthens the estimate of a program with a deadline whose load on the links varies over time.
+    Unless `barrier_ns` is 0, an execution is leased only once the previous one has committed. That takes about so long,
+    and `local_path_ns` includes it.
     """
 
     qubit_counts: tuple[int, ...]
@@ -99,6 +102,7 @@ class Demand(msgspec.Struct, frozen=True):
     overlap: PathLength | None = None
     output_bytes: int = 0
     phase_factor: float = 1.0
+    barrier_ns: int = 0
 
     @property
     def correction_wait_count(self) -> float:
@@ -207,6 +211,11 @@ class ProgramStatus(msgspec.Struct, frozen=True, kw_only=True):
     points: PointRange | None = None
     point_counts: list[dict[str, int]] | None = None
     outputs: dict[str, int] | None = None
+
+    @property
+    def point_executions(self) -> int:
+        """The executions on which `counts`, or each table of `point_counts`, rests."""
+        return self.executions // (self.points.count if self.points else 1)
 
     def with_counts(self, counts: Counts | None) -> "ProgramStatus":
         if isinstance(counts, list):

@@ -121,6 +121,7 @@ class SamplingJob(msgspec.Struct, frozen=True):
     twirled_qubits: tuple[int, ...] = ()
     note: str | None = None
     # An operation and its start (int64) for each remote operation and each leading delay of the first execution.
+    # If `has_barriers`, every execution starts like the first, and the column has the operation numbers of all.
     start_times_ns: bytes = b""
     # How long before its executed time each operation acts on its first and on its second qubit (int64, by number).
     # Only the earlier end of a remote operation has a lead. The column is empty if none is known.
@@ -130,3 +131,5 @@ class SamplingJob(msgspec.Struct, frozen=True):
     previous_leads_ns: bytes = b""
     # `CompiledProgram.is_twirling_allowed`.
     is_twirling_allowed: bool = True
+    # Whether `Demand.barrier_ns` is set.
+    has_barriers: bool = False

@@ -154,6 +154,7 @@ class Testbed:
         self.coherence_ns = min(max(1, self.scale(spec.memory_coherence_ms * MILLISECOND)), _MAX_COHERENCE_NS)
         self.processors = self._build_processors()
         self.has_qubit_noise = any(any(processor.noise) for processor in self.processors)
+        self.has_relaxation = any(processor.noise.decoherence_rate for processor in self.processors)
         self.links = self._build_links()
         # neighbors[a][b] is the index of the link between processors a and b.
         self.neighbors: list[dict[int, int]] = [{} for _ in self.processors]

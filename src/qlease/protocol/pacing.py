@@ -31,6 +31,8 @@ USER_WINDOW_FACTOR: Final = 16
 MIN_WINDOW_DIVISOR: Final = 8
 # A deadline is admitted only if this multiple of the estimated run time fits it.
 DEADLINE_SAFETY_FACTOR: Final = 1.2
+# A report, its commit and the next lease's commit.
+_SLOWEST_LEASE_CYCLE_NS: Final = MAX_REPORT_INTERVAL_NS + 2 * MAX_HOLD_NS
 
 
 class ShardPacing(NamedTuple):
@@ -84,6 +86,21 @@ def compute_deadline_window(settings: Settings, testbed: Testbed, demand: Demand
     if demand.deadline_s is None:
         return 0
     round_trip_ns = testbed.scale(testbed.spec.coordinator_round_trip_ms[1] * MILLISECOND)
-    cycle_s = (MAX_REPORT_INTERVAL_NS + 2 * MAX_HOLD_NS + round_trip_ns) / SECOND
+    cycle_s = (_SLOWEST_LEASE_CYCLE_NS + round_trip_ns) / SECOND
     cycle_count = demand.deadline_s * (1 - 1 / DEADLINE_SAFETY_FACTOR) / cycle_s
     return min(math.ceil(demand.operation_count / max(cycle_count, 1)), compute_lease_window(settings, 1))
+
+
+def estimate_barrier_ns(testbed: Testbed, demand: Demand) -> int:
+    """Return the time from the last operation of one execution to the lease of the next, if they may not overlap.
+
+    A deadline must hold under any later load, so it counts the slowest pacing.
+    """
+    round_trips_ns = [2 * processor.one_way_delay_ns for processor in testbed.processors]
+    # The last remote operation commits after its correction.
+    correction_count = bool(demand.edges)
+    if demand.deadline_s is not None:
+        return _SLOWEST_LEASE_CYCLE_NS + (1 + correction_count) * max(round_trips_ns)
+    pacing = choose_pacing(1, 1, 0)
+    hosts_ns = pacing.report_interval_ns // 2 + pacing.hold_ns
+    return hosts_ns + max(round_trips_ns) + correction_count * min(round_trips_ns)

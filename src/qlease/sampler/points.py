@@ -35,6 +35,8 @@ def iterate_point_jobs(job: SamplingJob) -> Iterator[SamplingJob]:
     starts = {
         name: column.searchsorted(operation_count * np.arange(points.count + 1)) for name, column in numbers.items()
     }
+    start_times_ns = np.frombuffer(job.start_times_ns, dtype=np.int64).reshape(-1, 2)
+    start_times_ns = start_times_ns[start_times_ns[:, 0].argsort()]
     for point in range(points.count):
         columns = {
             name: getattr(job, name)[size * point * operation_count : size * (point + 1) * operation_count]
@@ -44,7 +46,10 @@ def iterate_point_jobs(job: SamplingJob) -> Iterator[SamplingJob]:
             start, stop = starts[key][point : point + 2].tolist()
             columns[key] = (numbers[key][start:stop] - np.int32(point * operation_count)).tobytes()
             columns |= {name: getattr(job, name)[size * start : size * stop] for name, size in sizes.items()}
-        if point:
+        if job.has_barriers:
+            start, stop = start_times_ns[:, 0].searchsorted(operation_count * np.array([point, point + 1])).tolist()
+            columns["start_times_ns"] = (start_times_ns[start:stop] - (point * operation_count, 0)).tobytes()
+        elif point:
             stop = 8 * point * operation_count
             columns["previous_times_ns"] = job.executed_times_ns[stop - 8 * job.circuit.operation_count : stop]
             columns["previous_leads_ns"] = job.end_leads_ns[2 * (stop - 8 * job.circuit.operation_count) : 2 * stop]

@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 
 from qlease.compiler.partition import choose_partition
+from qlease.compiler.pipeline import compile_submission
 from qlease.compiler.source import parse_source
 from qlease.compiler.submission import validate_submission
 from qlease.model.circuit import Circuit, Gate, view_int32
@@ -33,7 +34,9 @@ def profile_submission(submission: Submission, testbed: Testbed) -> ProgramProfi
     """Return the profile of any submission as written. Without a `partition`, it uses the compiler's automatic one."""
     validate_submission(submission)
     circuit = parse_source(submission.source, submission.bindings, testbed.spec)
-    execution_count = submission.executions * (circuit.points.count if circuit.points else 1)
+    execution_count = (submission.executions or 1) * (circuit.points.count if circuit.points else 1)
+    if submission.executions is None and not submission.ideal and submission.shots != 0:
+        execution_count = compile_submission(submission, testbed).executions
     labels = choose_partition(circuit, submission, testbed).parts
     parts = submission.partition or labels
     qubit_pairs = np.column_stack((view_int32(circuit.first_qubits), view_int32(circuit.second_qubits)))

@@ -119,7 +119,7 @@ class QleaseBackend(BackendV2):  # type: ignore[misc]
             partition=None,
             processor_count=None,
             pinned=False,
-            executions=1,
+            executions=None,
             ideal=False,
             relaxation="exact",
             optimize=None,

@@ -9,11 +9,13 @@ from qiskit.primitives.containers.object_array import object_array
 from qiskit.primitives.containers.observables_array import ObservablesArray
 from qiskit.quantum_info import PauliList, SparseObservable, SparsePauliOp
 
-from qlease.model.errors import InvalidInputError
+from qlease.model.errors import InvalidInputError, LimitExceededError
 
 # Both are relative to an observable's largest coefficient.
 _ROUNDING_TOLERANCE = 1e-15
 _IMAGINARY_TOLERANCE = 1e-8
+# Each projector doubles the Paulis of its term.
+_MAX_PROJECTOR_COUNT = 12
 
 
 def coerce_estimator_pub(pub: Any, precision: float) -> EstimatorPub:
@@ -44,3 +46,16 @@ def _coerce_observable(observable: Any) -> SparseObservable:
         )
     result.coeffs[:] = coefficients.real
     return result.simplify(_ROUNDING_TOLERANCE * scale)
+
+
+def expand_projectors(observable: dict[str, float]) -> dict[str, float]:
+    """Return an observable whose labels may have the projectors `01+-rl` as a sum of Paulis."""
+    projector_counts = [sum(letter not in "IXYZ" for letter in label) for label in observable]
+    if not any(projector_counts):
+        return observable
+    if max(projector_counts) > _MAX_PROJECTOR_COUNT:
+        raise LimitExceededError(
+            f"an observable's term has projectors on {max(projector_counts)} qubits, over {_MAX_PROJECTOR_COUNT}"
+        )
+    paulis = SparsePauliOp.from_sparse_observable(SparseObservable.from_list(list(observable.items())))
+    return {label: coefficient.real for label, coefficient in paulis.simplify(0, 0).to_list()}

@@ -1,8 +1,10 @@
 """Converts a circuit's counts to a Qiskit experiment result."""
 
 from collections import Counter
+from collections.abc import Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 from qiskit import QuantumCircuit
 from qiskit.result.models import ExperimentResult, ExperimentResultData
 
@@ -15,6 +17,16 @@ def list_key_clbits(circuit: QuantumCircuit) -> list[int]:
     register_bits = [bit for register in circuit.cregs for bit in register]
     loose_bits = [bit for bit in circuit.clbits if not circuit.find_bit(bit).registers]
     return [circuit.find_bit(bit).index for bit in reversed(loose_bits + register_bits)]
+
+
+def tabulate_digits(
+    point_counts: Sequence[dict[str, int]],
+) -> tuple[NDArray[np.uint8], NDArray[np.int64], NDArray[np.int64]]:
+    """Return the digits, the count and the point of every outcome of every point."""
+    weights = np.array([count for counts in point_counts for count in counts.values()], dtype=np.int64)
+    text = "".join(key for counts in point_counts for key in counts).replace(" ", "")
+    digits = np.frombuffer(text.encode(), dtype=np.uint8).reshape(len(weights), -1) - np.uint8(ord("0"))
+    return digits, weights, np.repeat(np.arange(len(point_counts)), list(map(len, point_counts)))
 
 
 class ResultFormat:
@@ -50,5 +62,5 @@ class ResultFormat:
             header=dict(self._header),
             seed=seed,
             program_id=status.id,
-            metadata={"sampling_note": status.sampling_note},
+            metadata={"executions": status.point_executions, "sampling_note": status.sampling_note},
         )

@@ -30,6 +30,7 @@ from qlease.client.records.tables import (
     encode_table,
     flatten_lists,
 )
+from qlease.migrations.records.format2 import convert_manifest
 from qlease.model.batch import BatchStatus, build_batch_status
 from qlease.model.errors import InvalidInputError
 from qlease.model.program import ProgramStatus, Submission
@@ -39,8 +40,8 @@ from qlease.model.testbed import TestbedSpec
 if TYPE_CHECKING:
     import pandas as pd
 
-# Version 1 has no provenance.
-RECORD_VERSION = 2
+# Version 1 has no provenance. Up to version 2, `executions` had the default 1.
+RECORD_VERSION = 3
 
 _COUNT_SCHEMA = pa.schema(
     {"point": pa.int64(), "outcome": pa.string(), "count": pa.int64(), "probability": pa.float64()}
@@ -286,7 +287,7 @@ def _read_manifest(path: Path, manifest_type: type[ManifestType]) -> ManifestTyp
     version = msgspec.json.decode(encoded, type=_Version).version
     if not 1 <= version <= RECORD_VERSION:
         raise InvalidInputError(f"{path} has record version {version}; this release reads up to {RECORD_VERSION}")
-    return msgspec.json.decode(encoded, type=manifest_type)
+    return msgspec.json.decode(convert_manifest(encoded) if version <= 2 else encoded, type=manifest_type)
 
 
 def _read_table(path: Path, schema: pa.Schema) -> pa.Table:

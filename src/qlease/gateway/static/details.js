@@ -85,6 +85,8 @@ function createCounts(subject) {
   const outcomes = rankOutcomes(counts);
   if (!outcomes.length) return [];
   const shotCount = sumValues(Object.values(counts));
+  const program = subject.programs?.[0] ?? subject;
+  const executionCount = program.executions / (program.points?.count ?? 1);
   const columns = [
     { title: "Outcome", className: "identifier wrapped", render: ([outcome]) => outcome },
     { title: "Count", className: "number", render: ([, count]) => formatCount(count) },
@@ -94,6 +96,7 @@ function createCounts(subject) {
   const scope = [
     hasPoints(subject) && `point ${formatCount(getFirstPoint(subject))}`,
     `${formatCount(shotCount)} shots`,
+    `${formatCount(executionCount)} execution${executionCount > 1 ? "s" : ""}`,
     outcomes.length > MAX_OUTCOME_COUNT && `the ${MAX_OUTCOME_COUNT} most frequent of ${formatCount(outcomes.length)} outcomes`,
   ];
   const title = createHtml("h2", {}, "Counts ", createHtml("small", {}, scope.filter(Boolean).join(", ")));

@@ -25,6 +25,7 @@ class BodyDigests(NamedTuple):
     """Whitespace, key order and explicit defaults do not change `canonical`.
 
     `as_ordered` also depends on the order of the keys in `bindings`. Releases up to 0.5.0 stored that one.
+    It omits an `executions` of 1, which was the default up to release 0.6.0.
     """
 
     canonical: bytes
@@ -35,8 +36,10 @@ def encode_digests(body: bytes) -> bytes:
     """Return the fields of `BodyDigests`, concatenated, or raise `InvalidInputError`."""
     submission = decode_submission(body)
     validate_submission(submission)
-    as_ordered = hashlib.sha256(msgspec.json.encode(submission)).digest()
-    if submission.bindings is None or list(submission.bindings) == sorted(submission.bindings):
+    has_one_execution = submission.executions == 1
+    as_stored = msgspec.structs.replace(submission, executions=None) if has_one_execution else submission
+    as_ordered = hashlib.sha256(msgspec.json.encode(as_stored)).digest()
+    if not has_one_execution and list(submission.bindings or ()) == sorted(submission.bindings or ()):
         return as_ordered + as_ordered
     return hashlib.sha256(msgspec.json.encode(submission, order="deterministic")).digest() + as_ordered
 

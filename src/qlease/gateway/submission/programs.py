@@ -185,6 +185,7 @@ class Submitter:
             with contextlib.suppress(ProgramRefusedError):
                 as_written = await self._estimate_demand(user, program.source_demand)
         return estimate | {
+            "executions": program.executions,
             "shots": program.shots,
             "sampling_note": program.sampling_note,
             "partition": program.parts[: sum((program.source_demand or program.demand).qubit_counts)],

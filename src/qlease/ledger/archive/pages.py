@@ -159,9 +159,12 @@ def build_sampling_job(program_id: str, program: CompiledProgram, summaries: Ite
     executed_times_ns = summary.executed_times_ns[order] + offsets_ns
     ready_times_ns = summary.ready_times_ns + offsets_ns[summary.remote_numbers]
     delays, delays_ns = np.frombuffer(program.graph.leading_delays, np.int64).reshape(-1, 2).T
+    count = program.circuit.operation_count
+    start_count = program.executions if program.demand.barrier_ns else 1
+    delays, delays_ns = (np.arange(start_count)[:, None] * count + delays).ravel(), np.tile(delays_ns, start_count)
     remote_starts = np.column_stack((summary.remote_numbers, ready_times_ns))
     starts = (
-        remote_starts[summary.remote_numbers < program.circuit.operation_count],
+        remote_starts[summary.remote_numbers < start_count * count],
         np.column_stack((delays, executed_times_ns[delays] - delays_ns)),
     )
     end_leads_ns = np.zeros((len(order) if summary.end_leads_ns.any() else 0, 2), np.int64)
@@ -192,6 +195,7 @@ def build_sampling_job(program_id: str, program: CompiledProgram, summaries: Ite
         note=program.sampling_note,
         start_times_ns=np.concatenate(starts).tobytes(),
         end_leads_ns=end_leads_ns.tobytes(),
+        has_barriers=bool(program.demand.barrier_ns),
     )
 
 

@@ -249,8 +249,10 @@ class LeaseService:
         """Return the workers of the extended runs that could use up their window before the next renewal."""
         workers = []
         for run in self._state.extended_runs:
-            if now_ns - self._extended_ns.get(run, now_ns) < 2 * self._renewal_interval_ns:
-                workers += self._state.live_runs[run].workers
+            program = self._state.live_runs[run]
+            is_frequent = now_ns - self._extended_ns.get(run, now_ns) < 2 * self._renewal_interval_ns
+            if is_frequent or program.compiled.demand.barrier_ns:
+                workers += program.workers
             self._extended_ns[run] = now_ns
         self._state.extended_runs.clear()
         return workers

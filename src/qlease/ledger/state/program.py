@@ -87,8 +87,12 @@ class Program:
         record, progress = self.record, self.progress
         # The time of a join follows the edges of its operations, and conditions can give each of them thousands.
         window = max(window // max(len(progress.successor_steps) // (EDGES_PER_LEASE * progress.operation_count), 1), 1)
-        limit = min(record.progress.committed_count + window, progress.total_count)
-        step = min(window // LEASE_STEP_DIVISOR, progress.total_count - record.rank_limit)
+        committed_count, max_limit = record.progress.committed_count, progress.total_count
+        if self.compiled.demand.barrier_ns:
+            # No later execution was leased, so the commits complete one execution after another.
+            max_limit = min((committed_count // progress.operation_count + 1) * progress.operation_count, max_limit)
+        limit = min(committed_count + window, max_limit)
+        step = min(window // LEASE_STEP_DIVISOR, max_limit - record.rank_limit)
         if limit - record.rank_limit < max(step, 1):
             return False
         record.reservation_count += progress.count_remote_ranks(limit) - progress.count_remote_ranks(record.rank_limit)

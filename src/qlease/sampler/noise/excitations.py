@@ -38,8 +38,8 @@ class Excitations(NamedTuple):
 def compute_initialization_times(job: SamplingJob, operations: Operations, processors: Integers) -> Integers:
     """Return, by qubit and execution, when a one-qubit gate could have started as the qubit's first operation.
 
-    That is when its processor starts the program, or when the qubit finishes the previous execution.
-    `processors` is indexed by operation and side, and holds for the job's first execution.
+    That is when its processor starts the program or passes a barrier, or else when the qubit finishes the previous
+    execution. `processors` is indexed by operation, side and execution.
     """
     count = len(operations)
     executed_ns = np.frombuffer(job.previous_times_ns + job.executed_times_ns, dtype=np.int64).reshape(-1, count).T
@@ -56,24 +56,27 @@ def compute_initialization_times(job: SamplingJob, operations: Operations, proce
     if job.previous_times_ns:
         return times_ns
 
+    start_count = executed_ns.shape[1] if job.has_barriers else 1
+    executed_ns, processors = executed_ns[:, :start_count], processors[:, :, :start_count]
     durations_ns = np.array([(spec.gate_duration_ns, spec.measurement_duration_ns) for spec in job.processor_specs])
-    starts_ns = executed_ns[:, 0] - durations_ns[processors[:, 0], operations.is_collapse.astype(np.intp)]
+    starts_ns = executed_ns - durations_ns[processors[:, 0], operations.is_collapse.astype(np.intp)[:, None]]
     instant_rows = view_int32(job.circuit.noiseless_operations)
-    starts_ns[instant_rows] = executed_ns[instant_rows, 0]
-    listed_rows, listed_starts_ns = np.frombuffer(job.start_times_ns, dtype=np.int64).reshape(-1, 2).T
-    starts_ns[listed_rows] = listed_starts_ns
+    starts_ns[instant_rows] = executed_ns[instant_rows]
+    listed_numbers, listed_starts_ns = np.frombuffer(job.start_times_ns, dtype=np.int64).reshape(-1, 2).T
+    starts_ns[listed_numbers % count, listed_numbers // count] = listed_starts_ns
     first_rows = np.full(operations.qubit_count, count)
     np.minimum.at(first_rows, qubits, rows)
     is_leading = ~operations.is_conditional
     is_leading[rows[first_rows[qubits] != rows]] = False
     if isinstance(job, MovedJob):
-        # A part starts once, so all its operations count for its first processor.
-        processors = job.qubit_processors[0, np.where(operands < 0, operands[:, :1], operands)]
-    # A processor whose operations all have predecessors starts with the program.
-    leading_processors = processors[is_leading]
-    processor_starts_ns = np.full(len(job.processor_specs), starts_ns.min())
-    processor_starts_ns[leading_processors] = starts_ns.max()
-    np.minimum.at(processor_starts_ns, leading_processors, starts_ns[is_leading, None])
-    first_times_ns = np.zeros(operations.qubit_count, dtype=np.int64)
-    first_times_ns[qubits] = processor_starts_ns[processors[rows, sides]]
-    return np.column_stack([first_times_ns, times_ns])
+        # A part starts once in an execution, so all its operations count for its first processor.
+        processors = job.qubit_processors[0, np.where(operands < 0, operands[:, :1], operands), None]
+    # A processor whose operations all have predecessors starts with the execution.
+    executions = np.arange(start_count)
+    leading_cells = (processors[is_leading], executions)
+    processor_starts_ns = np.tile(starts_ns.min(axis=0), (len(job.processor_specs), 1))
+    processor_starts_ns[leading_cells] = starts_ns.max(axis=0)
+    np.minimum.at(processor_starts_ns, leading_cells, starts_ns[is_leading, None])
+    first_times_ns = np.zeros((operations.qubit_count, start_count), dtype=np.int64)
+    first_times_ns[qubits] = processor_starts_ns[processors[rows, sides], executions]
+    return np.column_stack([first_times_ns, times_ns[:, start_count - 1 :]])

@@ -175,7 +175,7 @@ class DataQubitNoise:
         ends = interval_ends[interval_ends.searchsorted(indices)]
         starts_ns = self._view_executed_times(job)[uses.operations[indices - 1]]
         if (is_first := uses.is_first[indices]).any():
-            initial_times_ns = compute_initialization_times(job, self._operations, self._processors[:, :, 0])
+            initial_times_ns = compute_initialization_times(job, self._operations, self._processors)
             starts_ns[is_first] = initial_times_ns[uses.qubits[indices[is_first]]]
         t1_durations, _ = self._compute_durations(job, uses, ends, starts_ns, times_ns[ends])
         return Excitations(errors[indices], ends, t1_durations)

@@ -49,6 +49,7 @@ def forecast_job(program: CompiledProgram, testbed: Testbed) -> SamplingJob:
         specs = (max(specs, key=lambda spec: spec.noise),) * len(specs)
     durations_ns = _list_durations_ns(program, testbed, processors.tolist(), round(generation_ns + relay_ns))
     is_repeated = program.executions > 1 or (circuit.points is not None and circuit.points.count > 1)
+    is_repeated &= not demand.barrier_ns
     return msgspec.structs.replace(
         job,
         executed_times_ns=_compute_end_times_ns(program.graph, durations_ns, is_repeated).tobytes(),

@@ -1,0 +1,114 @@
+"""Chooses the executions of a program that omits `executions`, so that its counts have their binomial error.
+
+With m shots in each execution and a shot correlation r, a count has 1 + (m - 1) r times its binomial variance.
+See journal/default-executions.md.
+"""
+
+import math
+from typing import NamedTuple
+
+import msgspec
+
+from qlease.compiler.graph import repeat_demand
+from qlease.compiler.hop_cost import estimate_max_hop_count
+from qlease.compiler.limits import MAX_EXECUTIONS
+from qlease.compiler.wait_model import estimate_shot_correlation
+from qlease.model.errors import ProgramRefusedError
+from qlease.model.program import MAX_TOTAL_OPERATIONS, CompiledProgram, Demand
+from qlease.model.testbed import Testbed
+from qlease.model.time_units import SECOND
+from qlease.protocol.pacing import estimate_barrier_ns
+from qlease.sampler.planning.plan import DEFAULT_SHOTS
+
+# The variance of any count over its binomial variance. The standard errors are then within factors of 1.22 and 1.41.
+MAX_VARIANCE_RATIO = 1.5
+MAX_SINGLE_EXECUTION_VARIANCE_RATIO = 2.0
+# With `shots` omitted, the dependency chains of all executions take at most this long, times `time_scale`.
+DEFAULT_DURATION_S = 300
+
+
+class ExecutionPlan(NamedTuple):
+    """`max_shots` fit the limits on executions, and `note` says so if the default shots do not."""
+
+    shot_correlation: float
+    max_shots: int
+    barrier_ns: int
+    note: str | None
+
+    def repeat_program(self, program: CompiledProgram, shots: int) -> CompiledProgram:
+        """Return `program`, which has one execution, with as many as `shots` need."""
+        count = count_executions(shots, self.shot_correlation)
+        barrier_ns = self.barrier_ns if shots and (count > 1 or program.circuit.points) else 0
+
+        def repeat(demand: Demand) -> Demand:
+            if barrier_ns:
+                demand = msgspec.structs.replace(demand, barrier_ns=barrier_ns, overlap=None)
+            return repeat_demand(demand, count)
+
+        if count == 1 and not barrier_ns:
+            return program
+        source_demand = program.source_demand and repeat(program.source_demand)
+        return msgspec.structs.replace(
+            program, executions=count, demand=repeat(program.demand), source_demand=source_demand
+        )
+
+
+def plan_executions(program: CompiledProgram, shots: int | None, testbed: Testbed) -> ExecutionPlan:
+    """Return the plan for `program`, which has one execution. Raise `ProgramRefusedError` if `shots` do not fit."""
+    demand, requested_shots = program.demand, DEFAULT_SHOTS if shots is None else shots
+    if program.ideal or not requested_shots:
+        return ExecutionPlan(0.0, requested_shots, 0, None)
+    correlation = estimate_shot_correlation(demand, testbed)
+    # A qubit that starts the next execution early would relax while it waits for the others to finish this one.
+    barrier_ns = estimate_barrier_ns(testbed, demand) if testbed.has_relaxation else 0
+    max_counts = {
+        f"{MAX_EXECUTIONS:,} executions": MAX_EXECUTIONS,
+        f"{MAX_TOTAL_OPERATIONS:,} operations": MAX_TOTAL_OPERATIONS // demand.operation_count,
+    }
+    if shots is None:
+        execution_ns = memoryview(program.graph.rank_path_ns).cast("q")[0] + barrier_ns
+        budget_ns = testbed.scale_host_duration(DEFAULT_DURATION_S * SECOND)
+        max_counts[f"{budget_ns / SECOND:g} s without explicit `shots`"] = max(budget_ns // execution_ns, 1)
+    limit, max_count = min(max_counts.items(), key=lambda item: item[1])
+    if (count := count_executions(requested_shots, correlation)) <= max_count:
+        return ExecutionPlan(correlation, requested_shots, barrier_ns, None)
+    max_shots = max(
+        max_count * _count_shared_shots(correlation, MAX_VARIANCE_RATIO),
+        _count_shared_shots(correlation, MAX_SINGLE_EXECUTION_VARIANCE_RATIO),
+    )
+    reason = (
+        f"the waits for pairs vary, so {requested_shots:,} shots need {count:,} executions to have their binomial "
+        f"error, which exceeds the limit of {limit}"
+    )
+    if shots is not None:
+        raise ProgramRefusedError(
+            f"too many executions: {reason}; request at most {max_shots:,} shots, or set `executions` to accept "
+            "counts that scatter more"
+        )
+    return ExecutionPlan(correlation, max_shots, barrier_ns, f"shots reduced to {max_shots:,}: {reason}")
+
+
+def is_noise_load_dependent(program: CompiledProgram, testbed: Testbed) -> bool:
+    """Return whether copies of `program` that run side by side would get different noise.
+
+    They lengthen each other's waits for pairs, take detours on routes of several hops, and get different devices.
+    """
+    demand = program.demand
+    if program.ideal or not program.shots:
+        return False
+    if demand.edges and (testbed.has_relaxation or estimate_max_hop_count(demand, testbed) > 1):
+        return True
+    noises, fidelities = {spec.noise for spec in testbed.processors}, {link.initial_fidelity for link in testbed.links}
+    return demand.pinned_processors is None and max(len(noises), len(fidelities)) > 1
+
+
+def count_executions(shots: int, shot_correlation: float) -> int:
+    """Return the fewest executions with which `shots` are within the limits on the variance ratio."""
+    if 1 + (shots - 1) * shot_correlation <= MAX_SINGLE_EXECUTION_VARIANCE_RATIO:
+        return 1
+    return math.ceil(shots / _count_shared_shots(shot_correlation, MAX_VARIANCE_RATIO))
+
+
+def _count_shared_shots(shot_correlation: float, variance_ratio: float) -> int:
+    """Return the most shots that may share one execution."""
+    return math.floor(1 + (variance_ratio - 1) / shot_correlation)

@@ -1,0 +1,1 @@
+"""Earlier formats of the records that clients save."""

@@ -1,0 +1,156 @@
+"""How many executions a program gets without `executions`, and that each of them is like a program of its own."""
+
+import json
+
+import msgspec
+import numpy as np
+import pytest
+
+from qlease.analysis.rerun import list_differences, rerun_record
+from qlease.analysis.virtual import VirtualCluster, start_simulation
+from qlease.client.records.record import load_record
+from qlease.compiler.executions import count_executions
+from qlease.compiler.pipeline import compile_batch, compile_submission
+from qlease.model.errors import ProgramRefusedError
+from qlease.model.program import Submission
+from qlease.model.testbed import BUILT_IN_TESTBEDS, ProcessorOverride, Testbed, TestbedSpec
+from qlease.model.time_units import SECOND
+from qlease.protocol.catalog_api import Estimate, EstimateProgram
+from qlease.workloads.profiles import profile_submission
+
+HEADER = 'OPENQASM 3; include "stdgates.inc"; qubit[2] q; bit[2] c;'
+BELL = f"{HEADER} h q[0]; cx q[0], q[1]; c = measure q;"
+ROTATION = f"{HEADER} input float theta; ry(theta) q[0]; cx q[0], q[1]; c = measure q;"
+ION = BUILT_IN_TESTBEDS["trapped-ion"]
+PAIR = TestbedSpec(processor_count=2, links=((0, 1),), initial_fidelity=1, t1_ms=50, t2_ms=50)
+
+
+def compile_source(source, testbed=ION, **fields):
+    return compile_submission(Submission(source, **fields), Testbed(testbed))
+
+
+@pytest.mark.parametrize(
+    ("testbed", "source", "fields"),
+    [
+        ("reference", BELL, {}),
+        ("reference", BELL, {"shots": 1_000_000}),
+        (
+            "reference",
+            "qreg q[3]; creg c[3]; cx q[0],q[1]; cx q[1],q[2]; cx q[2],q[0]; measure q -> c;",
+            {"partition": (0, 1, 2)},
+        ),
+        ("superconducting", BELL, {}),
+        ("trapped-ion", BELL, {"ideal": True}),
+        ("trapped-ion", BELL, {"shots": 0}),
+        ("trapped-ion", BELL, {"executions": 1}),
+        ("trapped-ion", BELL, {"partition": (0, 0)}),
+        ("trapped-ion", f"{HEADER} cx q[0], q[1];", {}),
+    ],
+)
+def test_program_has_one_execution_unless_its_waits_matter(testbed, source, fields):
+    program = compile_source(source, BUILT_IN_TESTBEDS[testbed], **fields)
+    assert (program.executions, program.demand.barrier_ns) == (1, 0)
+
+
+@pytest.mark.parametrize("correlation", [0.0, 1e-4, 2e-3, 0.03, 0.4, 0.6, 1.0])
+@pytest.mark.parametrize("shots", [1, 2, 3, 100, 1024, 40_000])
+def test_executions_keep_the_variance_near_the_binomial_one(shots, correlation):
+    count = count_executions(shots, correlation)
+    sizes = np.bincount(np.arange(shots) * count // shots)
+    assert len(sizes) == count
+    assert 1 + correlation * (sizes @ sizes / shots - 1) <= (2 if count == 1 else 1.5) + 1e-9
+
+
+def test_executions_follow_the_processors_that_a_program_can_get():
+    spec = TestbedSpec(processor_overrides=(ProcessorOverride(0, t2_ms=20),))
+    assert compile_source(BELL, spec, partition=(1, 2), pinned=True).executions == 1
+    assert compile_source(BELL, spec, partition=(0, 1), pinned=True).executions > 50
+    assert compile_source(BELL, spec).executions > 50
+
+
+def test_limit_on_executions_reduces_omitted_shots_and_refuses_explicit_ones():
+    source = f"{HEADER} h q[0]; cx q[0], q[1]; delay[60s] q[0]; c = measure q;"
+    program = compile_source(source)
+    assert (program.executions, program.shots) == (4, 120)
+    assert program.sampling_note.startswith("shots reduced to 120: the waits for pairs vary")
+    with pytest.raises(ProgramRefusedError, match=r"request at most 3,000,000 shots, or set `executions`"):
+        compile_source(BELL, shots=3_000_001)
+    assert compile_source(BELL, shots=3_000_001, executions=1).shots == 3_000_001
+
+
+def test_workload_profile_counts_the_default_executions():
+    assert profile_submission(Submission(BELL), Testbed(ION)).operation_count == 4 * compile_source(BELL).executions > 4
+
+
+def test_qubit_does_not_relax_while_the_previous_execution_ends():
+    source = f"{HEADER} x q[0]; cx q[0], q[1]; delay[200ms] q[1]; c = measure q;"
+    status = VirtualCluster(PAIR).submit(source, shots=400, seed=1).result()
+    assert status.executions > 20
+    # The first qubit is excited for about 2.5 ms of its T1 of 50 ms.
+    assert sum(count for key, count in status.counts.items() if key[1] == "1") / 400 == pytest.approx(0.95, abs=0.04)
+
+
+def test_leading_channel_acts_when_its_own_execution_starts():
+    status = VirtualCluster(PAIR).submit("X_ERROR(1) 0\nCX 0 1\nM 0", partition=[0, 1], shots=400, seed=1).result()
+    assert status.executions > 20
+    assert status.counts["1"] / 400 == pytest.approx(0.95, abs=0.04)
+
+
+def test_points_of_a_batch_do_not_wait_for_each_other():
+    source = f"{HEADER} input float theta; ry(theta) q[0]; cx q[0], q[1]; delay[200ms] q[1]; c = measure q;"
+    batch = VirtualCluster(PAIR).submit_batch(source, {"theta": [np.pi] * 40}, shots=5, seed=1)
+    assert len(batch.jobs) == 1
+    excited_count = sum(count for counts in batch.result().counts for key, count in counts.items() if key[1] == "1")
+    assert excited_count / 200 == pytest.approx(0.95, abs=0.05)
+
+
+@pytest.mark.parametrize(("testbed", "fields"), [("reference", {}), ("trapped-ion", {"executions": 2})])
+def test_other_batches_run_side_by_side(testbed, fields):
+    submission = Submission(ROTATION, bindings={"theta": (0.0,) * 40}, **fields)
+    assert len(compile_batch(submission, Testbed(BUILT_IN_TESTBEDS[testbed]))) == 20
+
+
+def test_points_of_a_batch_share_one_placement_on_unequal_devices():
+    testbed = Testbed(TestbedSpec(processor_overrides=(ProcessorOverride(0, readout_error=0.1),)))
+    assert len(compile_batch(Submission(ROTATION, bindings={"theta": (0.0,) * 40}), testbed)) == 1
+
+
+def test_estimate_includes_every_execution_and_barrier():
+    cluster = start_simulation(ION, None, 1)
+    request = EstimateProgram(compile_source(BELL).demand, "researcher")
+    estimate = cluster.client.run_task(cluster.client.call(cluster.groups[0], request, Estimate), SECOND)
+    status = VirtualCluster(ION).submit(BELL, seed=1).result()
+    assert estimate.remote_operation_count == status.executions > 1
+    assert estimate.duration_s == pytest.approx(status.operations_finished_at - status.submitted_at, rel=0.25)
+
+
+def test_deadline_covers_every_execution():
+    cluster = VirtualCluster(ION)
+    with pytest.raises(ProgramRefusedError, match="deadline_s = 2 cannot be met"):
+        cluster.submit(BELL, deadline_s=2)
+    status = cluster.submit(BELL, deadline_s=20, seed=1).result()
+    assert status.executions > 1
+    assert status.finished_at - status.submitted_at < 20
+
+
+def test_rerun_repeats_the_default_executions(tmp_path):
+    record = VirtualCluster(ION).submit(BELL, shots=100, seed=1).fetch_record()
+    record.save(tmp_path)
+    repeated = rerun_record(tmp_path)
+    assert repeated.status.executions == record.status.executions > 1
+    assert not list_differences(record, repeated)
+
+
+@pytest.mark.parametrize("is_batch", [False, True])
+def test_record_of_version_2_keeps_its_single_execution(tmp_path, is_batch):
+    cluster, options = VirtualCluster(ION), {"executions": 1, "seed": 1}
+    job = cluster.submit_batch(ROTATION, {"theta": [1, 2]}, **options) if is_batch else cluster.submit(BELL, **options)
+    record = job.fetch_record()
+    record.save(tmp_path)
+    for path in tmp_path.rglob("*.json"):
+        manifest = json.loads(
+            path.read_text(),
+            object_hook=lambda item: {key: item[key] for key in item if key != "executions" or "source" not in item},
+        )
+        path.write_bytes(msgspec.json.encode(manifest | {"version": 2}))
+    assert not list_differences(record, rerun_record(load_record(tmp_path)))
