@@ -13,8 +13,8 @@ from random import Random
 from qlease.cluster.launcher import start_cluster
 from qlease.model.testbed import BUILT_IN_TESTBEDS
 from qlease.raft.inspection import verify_replica
-from qlease.storage.disk_storage import RECORDS_FILE
 from qlease.storage.encoding import CorruptionError
+from qlease.storage.records.database import RECORDS_FILE
 from tests.cluster.harness import CIRCUIT, OPTIONS, connect, wait_until
 from tests.storage.damage_sweep import damage_file
 

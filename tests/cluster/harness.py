@@ -78,3 +78,8 @@ def is_alive(process):
 
 def read_files(root):
     return {path: path.read_bytes() for path in root.rglob("*") if path.is_file()}
+
+
+def read_data_files(directory):
+    """Return the logs and snapshots. Every start and stop changes the other files."""
+    return {path: content for path, content in read_files(directory).items() if path.name.startswith(("log-", "snap"))}

@@ -14,15 +14,16 @@ import pytest
 
 from qlease.cluster.backup import replica_copy
 from qlease.cluster.backup.backups import create_backup, restore_backup
+from qlease.cluster.checked_records import read_record, write_record
 from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.handle import ClusterHandle
 from qlease.cluster.launcher import open_cluster, start_cluster
 from qlease.model.errors import InvalidInputError, QleaseError
 from qlease.raft.service import ReplicaStatus
-from qlease.storage.detached_log import DetachedSegment, EntryRun
-from qlease.storage.encoding import FILE_HEADER, Position, encode_frame
+from qlease.storage.detached_log import DetachedSegment
+from qlease.storage.encoding import FILE_HEADER, EntryRun, Position, encode_frame
 from qlease.storage.file_system import DiskFileSystem
-from qlease.storage.recovery import read_log
+from qlease.storage.log_reader import read_log
 from qlease.verify.audit.audit_records import read_outages
 from qlease.verify.audit.directory_audit import audit_cluster
 from tests.cluster.harness import OPTIONS, QLEASE_COMMAND, read_counts, read_files, run_circuit, run_qlease, wait_until
@@ -108,14 +109,15 @@ def test_replica_of_an_abandoned_history_is_not_copied(tmp_path, program_id, mon
 
 
 def test_stopped_backup_omits_a_replica_of_an_abandoned_history(tmp_path, program_id):
-    shutil.copytree(data := tmp_path / "data", tmp_path / "earlier")
     # Each start raises the term.
     for _ in range(3):
-        start_cluster(data, OPTIONS).stop()
+        start_cluster(data := tmp_path / "data", OPTIONS).stop()
     data.rename(tmp_path / "abandoned")
-    (tmp_path / "earlier").rename(data)
+    restore_backup(tmp_path / "backup", data)
     # As after a forced recovery, the directory knows the starts of both histories.
-    shutil.copy(tmp_path / "abandoned/start-history", data)
+    start_cluster(data, OPTIONS).stop()
+    histories = [read_record(path / "start-history", dict)["start_ids"] for path in (tmp_path / "abandoned", data)]
+    write_record(data / "start-history", {"start_ids": histories[0] + histories[1]})
     with start_cluster(data, OPTIONS) as cluster:
         later_id = run_circuit(cluster)
     shutil.rmtree(data / "nodes/ledger-0-c2")
@@ -248,7 +250,7 @@ def test_replica_that_finds_damage_is_rebuilt_without_restarts(tmp_path, program
             file.seek(-4096, os.SEEK_END)
             file.write(bytes(4096))
         cluster.start_node("ledger-0-c1")
-        wait_until(lambda: "set aside" in cluster.directory.get_log_file("ledger-0-c1").read_text())
+        wait_until(lambda: "quarantined" in cluster.directory.get_log_file("ledger-0-c1").read_text())
         cluster.wait_until_ready()
 
 

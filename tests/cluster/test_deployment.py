@@ -16,7 +16,8 @@ from qlease.cli.cluster import print_cluster_status
 from qlease.cluster import handle
 from qlease.cluster.backup import replica_copy
 from qlease.cluster.backup.backups import create_backup, restore_backup
-from qlease.cluster.backup.partial_restore import PENDING_FILE
+from qlease.cluster.backup.forced_recovery import force_recovery
+from qlease.cluster.checked_records import update_replica_superblock
 from qlease.cluster.config import Address, list_replicas, write_config
 from qlease.cluster.deployment import files as deployment
 from qlease.cluster.deployment import initialization, inventory
@@ -24,19 +25,19 @@ from qlease.cluster.deployment.files import replace_host, write_deployment
 from qlease.cluster.diagnostics.doctor import examine_cluster
 from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.group_markers import MARKER_DIRECTORY
-from qlease.cluster.identity import IDENTITY_FILE
 from qlease.cluster.launcher import open_cluster
-from qlease.cluster.maintenance import force_recovery
 from qlease.cluster.node.host_epochs import EPOCHS_FILE, MEMORY_COPY_SUFFIX
 from qlease.cluster.voter_records import get_record_path
 from qlease.model.errors import QleaseError
 from qlease.model.testbed_file import write_testbed
 from qlease.runtime.network import handshake
+from qlease.storage.superblock import SUPERBLOCK_FILES, Status
 from qlease.verify.audit.directory_audit import audit_cluster
 from tests.cluster.harness import (
     QLEASE_COMMAND,
     SLOW_TESTBED,
     read_counts,
+    read_data_files,
     read_error_message,
     read_files,
     run_circuit,
@@ -44,7 +45,6 @@ from tests.cluster.harness import (
     wait_until,
 )
 from tests.cluster.test_identity import replace_directory
-from tests.expected_failures import expect_failure
 from tests.migrations.test_histories import ARCHIVES, History
 
 pytestmark = pytest.mark.cluster
@@ -101,7 +101,10 @@ def write_plan(tmp_path, *options):
 
 
 def test_init_elects_leaders_without_a_missing_host_only_once(tmp_path):
-    hosts, command = list(write_plan(tmp_path)["hosts"]), ["cluster", "init", "--data-dir", tmp_path / "plan"]
+    hosts, command = (
+        list(write_plan(tmp_path)["hosts"]),
+        ["cluster", "init", "--assume-new", "--data-dir", tmp_path / "plan"],
+    )
     cluster = open_cluster(tmp_path / "plan")
     replicas = [name for name in list_replicas(cluster.layout) if cluster.config.addresses[name].host != hosts[0]]
     with contextlib.ExitStack() as stack:
@@ -123,26 +126,18 @@ def simulate_reboot(cluster):
         get_record_path(cluster.directory, cluster.config, name).unlink()
 
 
-def check_init_founds_no_group(cluster, hosts_directory, hosts, message):
+def check_init_founds_no_group(cluster, hosts_directory, hosts, message, is_declared_new=True):
     replicas = [name for name in list_replicas(cluster.layout) if cluster.config.addresses[name].host in hosts]
     with contextlib.ExitStack() as stack:
         for host in hosts:
             stack.enter_context(run_host(hosts_directory, host))
         wait_until(lambda: len(cluster.query_statistics(replicas)) == len(replicas))
         with patch.object(initialization, "QUERY_TIMEOUT_S", 1), pytest.raises(QleaseError, match=message):
-            initialization.initialize_cluster(cluster, 5)
+            initialization.initialize_cluster(cluster, 5, is_declared_new)
     assert not cluster.directory.founders_file.exists()
 
 
-UNOBSERVED_DEPLOYMENT = expect_failure(
-    "new hosts and an unused plan equal a new deployment", "pytest.raises(QleaseError", pytest.fail.Exception
-)
-
-
-@pytest.mark.parametrize(
-    ("has_new_hosts", "is_plan_used"),
-    [(False, False), (True, True), pytest.param(True, False, marks=UNOBSERVED_DEPLOYMENT)],
-)
+@pytest.mark.parametrize(("has_new_hosts", "is_plan_used"), [(False, False), (True, True), (True, False)])
 def test_init_founds_no_group_while_the_restored_host_is_down(tmp_path, has_new_hosts, is_plan_used):
     hosts = list(write_plan(tmp_path, "--no-tls")["hosts"])[:3]
     cluster = open_cluster(tmp_path / "plan")
@@ -158,13 +153,11 @@ def test_init_founds_no_group_while_the_restored_host_is_down(tmp_path, has_new_
     for host in hosts:
         shutil.rmtree(tmp_path / "old" / host)
     simulate_reboot(cluster)
-    check_init_founds_no_group(cluster, tmp_path / ("new" if has_new_hosts else "old"), hosts[1:], "is not new")
-
-
-def test_init_founds_no_group_from_a_plan_that_could_not_record_a_start(tmp_path):
-    hosts = list(write_plan(tmp_path, "--no-tls")["hosts"])[:3]
-    (cluster := open_cluster(tmp_path / "plan")).directory.marker_support_file.unlink()
-    check_init_founds_no_group(cluster, tmp_path, hosts[1:], "0.5.0 or earlier")
+    if has_new_hosts and not is_plan_used:
+        # Nothing tells these hosts from a new deployment.
+        check_init_founds_no_group(cluster, tmp_path / "new", hosts[1:], "no answer from .*--assume-new", False)
+    else:
+        check_init_founds_no_group(cluster, tmp_path / ("new" if has_new_hosts else "old"), hosts[1:], "is not new")
 
 
 def test_init_founds_no_group_beside_a_restored_replica_that_waits(tmp_path):
@@ -172,7 +165,7 @@ def test_init_founds_no_group_beside_a_restored_replica_that_waits(tmp_path):
     cluster = open_cluster(tmp_path / "plan")
     # It waits because no replica of the shard was restored.
     (restored_directory := tmp_path / hosts[0] / "nodes/catalog-c0").mkdir(parents=True)
-    (restored_directory / PENDING_FILE).touch()
+    update_replica_superblock(restored_directory, status=Status.RESTORED, member_id=7)
     with run_host(tmp_path, hosts[0]):
         wait_until(lambda: cluster.query_replicas(["ledger-0-c0"]))
         open_cluster(tmp_path / hosts[0]).stop_node("ledger-0-c0")
@@ -259,23 +252,25 @@ def test_deployment_serves_only_after_every_host_of_a_coordinator_is_restored(tm
 
     # While the restored hosts are down, the emptied peers found the groups again only without any record of them.
     restore_hosts(ledger_host, catalog_host)
-    files = read_files(tmp_path / ledger_host / "nodes" / "ledger-0-c0")
+    files = read_data_files(tmp_path / ledger_host / "nodes" / "ledger-0-c0")
     with contextlib.ExitStack() as stack:
         for host in set(hosts) - {ledger_host, catalog_host}:
             stack.enter_context(run_host(tmp_path, host))
         wait_until(lambda: len(cluster.query_statistics(list_replicas(cluster.layout))) == 4)
-        run_qlease("cluster", "init", "--data-dir", tmp_path / "plan", "--timeout", 3, expected_status=1)
+        run_qlease(
+            "cluster", "init", "--assume-new", "--data-dir", tmp_path / "plan", "--timeout", 3, expected_status=1
+        )
     simulate_reboot(cluster)
     shutil.rmtree(tmp_path / "plan" / MARKER_DIRECTORY)
     with contextlib.ExitStack() as stack:
         for host in set(hosts) - {ledger_host, catalog_host}:
             stack.enter_context(run_host(tmp_path, host))
-        run_qlease("cluster", "init", "--data-dir", tmp_path / "plan")
+        run_qlease("cluster", "init", "--assume-new", "--data-dir", tmp_path / "plan")
         with (log_path := tmp_path / "restored.log").open("wb") as log:
             for host in (ledger_host, catalog_host):
                 stack.enter_context(run_host(tmp_path, host, log))
         wait_until(lambda: "ledger-0-c1, ledger-0-c2 hold data that was not restored" in log_path.read_text())
-    assert read_files(tmp_path / ledger_host / "nodes" / "ledger-0-c0") == files
+    assert read_data_files(tmp_path / ledger_host / "nodes" / "ledger-0-c0") == files
 
     restore_hosts(ledger_host, catalog_host)
     other_plan = ClusterDirectory(tmp_path / "other-plan")
@@ -295,23 +290,23 @@ def test_replica_without_an_identity_joins_only_with_a_log_of_its_group(tmp_path
             stack.enter_context(run_host(tmp_path, host))
         cluster.wait_until_ready()
         program_id = run_circuit(cluster)
-    for path in tmp_path.glob(f"127.*/nodes/*/{IDENTITY_FILE}"):
+    for path in tmp_path.glob("127.*/nodes/*/superblock*"):
         path.unlink()
     (directory,) = tmp_path.glob("127.*/nodes/ledger-0-c0")
     replace_directory(History(ARCHIVES[0], tmp_path / "other").directory / "nodes/ledger-0-c0", directory)
 
-    def read_data_files():
+    def read_unindexed_files():
         """The check of the conversion's disk space opens the database, and SQLite then rebuilds this index."""
         return {path: content for path, content in read_files(directory).items() if not path.name.endswith("-shm")}
 
-    files = read_data_files()
+    files = read_unindexed_files()
     with contextlib.ExitStack() as stack:
         with (log_path := tmp_path / "hosts.log").open("wb") as log:
             for host in hosts:
                 stack.enter_context(run_host(tmp_path, host, log))
         cluster.wait_until_ready(cluster.layout.list_catalog_replicas())
         wait_until(lambda: re.search("waits: ledger-0-c0 (and|has no)", log_path.read_text()), 60)
-        assert read_data_files() == files
+        assert read_unindexed_files() == files
         (host_handle := open_cluster(directory.parent.parent)).stop_node(directory.name)
         shutil.rmtree(directory)
         host_handle.start_node(directory.name)
@@ -319,7 +314,7 @@ def test_replica_without_an_identity_joins_only_with_a_log_of_its_group(tmp_path
         assert read_counts(cluster, program_id) == {"11": 10}
 
 
-@pytest.mark.parametrize("file_name", [PENDING_FILE, "log-000000000001"])
+@pytest.mark.parametrize("file_name", ["snapshot", "log-000000000001"])
 def test_data_directory_of_another_host_is_refused(tmp_path, file_name):
     write_plan(tmp_path, "--no-tls")
     addresses = open_cluster(tmp_path / "plan").config.addresses
@@ -409,17 +404,17 @@ def test_forced_recovery_does_not_abandon_a_replica_that_waits_for_a_dead_host(t
     for host in hosts:
         shutil.rmtree(tmp_path / host)
     restore_backup(tmp_path / "backup", tmp_path / hosts[0])
-    for name in (PENDING_FILE, IDENTITY_FILE) if origin == "upgrade" else ():
+    for name in SUPERBLOCK_FILES if origin == "upgrade" else ():
         for path in (tmp_path / hosts[0]).glob(f"nodes/*/{name}"):
             path.unlink()
     with run_host(tmp_path, hosts[0]), run_host(tmp_path, hosts[1]):
-        wait_until(lambda: len(cluster.query_replicas(["catalog-c1", "ledger-0-c1"])) == 2)
-        wait_until(lambda: len(cluster.query_statistics(["catalog-c0", "ledger-0-c0"])) == 2)
-        preceding_names = []
-        assert force_recovery(open_cluster(tmp_path / hosts[1]), preceding_names.append) == []
-        assert sorted(preceding_names) == ["catalog-c0", "ledger-0-c0"]
-        for host in hosts[:2]:
-            assert len(force_recovery(open_cluster(tmp_path / host))) == 2
+        wait_until(lambda: len(cluster.query_recovery_statuses(["catalog-c1", "ledger-0-c1"])) == 2)
+        wait_until(lambda: len(cluster.query_wait_reasons(["catalog-c0", "ledger-0-c0"])) == 2)
+        if origin == "upgrade":
+            assert force_recovery(open_cluster(tmp_path / hosts[1]), problems := []) == []
+            assert str(problems).count("run this command on its host first") == 2
+        assert len(force_recovery(open_cluster(tmp_path / hosts[origin == "restore"]), [])) == 4
+        assert cluster.query_recovery_statuses(["catalog-c1"])["catalog-c1"].copy.committed[1]
         wait_until(lambda: any(status.is_leader for status in cluster.query_replicas(["catalog-c0"]).values()))
 
 

@@ -8,16 +8,14 @@ import pytest
 
 from qlease.cluster.admin_recovery import reset_admin_token
 from qlease.cluster.backup.backups import create_backup, restore_backup
+from qlease.cluster.backup.forced_recovery import force_recovery
 from qlease.cluster.config import list_replicas
 from qlease.cluster.directory import ClusterDirectory
-from qlease.cluster.group_markers import MARKER_DIRECTORY
 from qlease.cluster.launcher import open_cluster
-from qlease.cluster.maintenance import force_recovery
 from qlease.cluster.supervisor.control import SOCKET_NAME
 from qlease.cluster.voter_records import get_record_path
-from qlease.model.errors import ConflictError
 from qlease.verify.audit.audit_records import read_outages
-from tests.cluster.harness import read_counts, read_files, run_circuit, run_qlease, wait_until
+from tests.cluster.harness import read_counts, read_data_files, run_circuit, run_qlease, wait_until
 from tests.cluster.test_deployment import (  # noqa: F401
     check_init_founds_no_group,
     remove_voter_records,
@@ -68,21 +66,7 @@ def test_host_with_a_read_only_data_directory_takes_part_in_a_cold_start(tmp_pat
             wait_until((tmp_path / hosts[0] / SOCKET_NAME).exists)
 
 
-def test_init_founds_no_group_if_only_a_host_of_workers_has_survived(tmp_path):
-    *hosts, worker_host = write_plan(tmp_path, "--no-tls")["hosts"]
-    cluster = open_cluster(tmp_path / "plan")
-    for name in ("old", "new", "workers"):
-        shutil.copytree(tmp_path / "plan", tmp_path / name / "plan")
-    with run_hosts(tmp_path / "old", hosts), run_host(tmp_path / "workers", worker_host):
-        wait_until(lambda: list(tmp_path.glob(f"workers/plan/{MARKER_DIRECTORY}/*")))
-        open_cluster(tmp_path / "old/plan").wait_until_ready()
-    simulate_reboot(cluster)
-    with run_host(tmp_path / "workers", worker_host):
-        wait_until(lambda: cluster.query_statistics(["worker-0"]))
-        check_init_founds_no_group(cluster, tmp_path / "new", hosts[1:], "has seen a catalog with data")
-
-
-def test_init_without_any_evidence_warns_and_the_restored_replicas_report_the_conflict(tmp_path):
+def test_init_without_any_evidence_needs_a_declaration_and_the_restored_replicas_report_the_conflict(tmp_path):
     hosts = list(write_plan(tmp_path, "--no-tls")["hosts"])[:3]
     cluster = open_cluster(tmp_path / "plan")
     shutil.copytree(tmp_path / "plan", tmp_path / "old/plan")
@@ -91,12 +75,13 @@ def test_init_without_any_evidence_warns_and_the_restored_replicas_report_the_co
         create_backup(open_cluster(tmp_path / "old" / hosts[0]), tmp_path / "backup")
     simulate_reboot(cluster)
     restore_backup(tmp_path / "backup", tmp_path / hosts[0])
-    files, arguments = read_files(tmp_path / hosts[0] / "nodes"), ["--data-dir", tmp_path / "plan"]
+    files, arguments = read_data_files(tmp_path / hosts[0] / "nodes"), ["--data-dir", tmp_path / "plan"]
     with run_hosts(tmp_path, hosts[1:]):
-        assert f"No answer from {hosts[0]}" in run_qlease("cluster", "init", *arguments).stdout
+        assert f"no answer from {hosts[0]}" in run_qlease("cluster", "init", *arguments, expected_status=1).stderr
+        run_qlease("cluster", "init", "--assume-new", *arguments)
         with run_host(tmp_path, hosts[0]):
             wait_until(lambda: "back them up" in run_qlease("cluster", "status", *arguments).stdout)
-    assert read_files(tmp_path / hosts[0] / "nodes") == files
+    assert read_data_files(tmp_path / hosts[0] / "nodes") == files
 
 
 def test_second_forced_recovery_refuses_beside_a_replica_of_the_abandoned_history(tmp_path):
@@ -125,7 +110,7 @@ def test_second_forced_recovery_refuses_beside_a_replica_of_the_abandoned_histor
         (tmp_path / "copies" / host).rename(tmp_path / host / "nodes")
     with reboot_hosts(hosts[1:]):
         for host in hosts[1:3]:
-            force_recovery(open_cluster(tmp_path / host))
+            force_recovery(open_cluster(tmp_path / host), [])
         cluster.wait_until_ready(["gateway-0-c1", "worker-0"])
         program_id = run_circuit(cluster)
         reset_admin_token(cluster)
@@ -133,10 +118,12 @@ def test_second_forced_recovery_refuses_beside_a_replica_of_the_abandoned_histor
     with reboot_hosts(hosts):
         wait_until(lambda: str(cluster.list_outages(cluster.list_nodes())).count("two histories") == 2)
         for host in hosts[:3]:
-            with pytest.raises(ConflictError, match="nothing was forced"):
-                force_recovery(open_cluster(tmp_path / host))
+            assert not force_recovery(open_cluster(tmp_path / host), problems := [])
+            assert str(problems).count("two histories") == 2
     shutil.rmtree(tmp_path / hosts[0])
     with reboot_hosts(hosts):
+        wait_until(lambda: str(cluster.list_outages(cluster.list_nodes())).count("have lost their disks") == 2)
+        assert len(force_recovery(cluster, [])) == 6
         cluster.wait_until_ready()
         assert read_counts(cluster, program_id) == {"11": 10}
 

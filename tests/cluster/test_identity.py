@@ -11,12 +11,14 @@ import msgspec
 import pytest
 
 from qlease.cluster import checked_records, identity, launcher
+from qlease.cluster.checked_records import load_replica_superblock
 from qlease.cluster.config import list_replicas, read_config
 from qlease.cluster.directory import ClusterDirectory
-from qlease.cluster.identity import IDENTITY_FILE, IdentityChecker
+from qlease.cluster.identity import IdentityChecker
 from qlease.cluster.launcher import start_cluster
 from qlease.cluster.options import build_local_config
 from qlease.model.errors import InvalidInputError, QleaseError
+from qlease.storage.superblock import SUPERBLOCK_FILES
 from tests.cluster.harness import OPTIONS, read_counts, read_error_message, read_files, run_circuit, run_qlease
 
 TWO_SHARDS = dataclasses.replace(OPTIONS, shard_count=2)
@@ -79,19 +81,20 @@ def test_replica_of_a_copy_is_an_old_disk_until_the_copy_starts(tmp_path):
     check_refusal(original, "a copy of this cluster")
 
 
-def test_damaged_identity_is_written_again(tmp_path):
+def test_damaged_superblock_is_written_again(tmp_path):
     directory = simulate_start(tmp_path)
-    path, checker = directory.nodes / "ledger-0-c0" / IDENTITY_FILE, IdentityChecker(directory, CONFIG)
-    content = path.read_bytes()
-    flips = [content[:offset] + bytes([byte ^ 1]) + content[offset + 1 :] for offset, byte in enumerate(content[:-1])]
+    path, checker = directory.nodes / "ledger-0-c0", IdentityChecker(directory, CONFIG)
+    owner, content = load_replica_superblock(path).owner, (path / SUPERBLOCK_FILES[0]).read_bytes()
+    flips = [content[:offset] + bytes([byte ^ 1]) + content[offset + 1 :] for offset, byte in enumerate(content)]
     for damaged in (b"", content[:50], bytes(len(content)), *flips):
-        path.write_bytes(damaged)
+        for name in SUPERBLOCK_FILES:
+            (path / name).write_bytes(damaged)
         checker.check_replica("ledger-0-c0")
     checker.claim_replica("ledger-0-c0")
-    assert path.read_bytes() == content
-    shutil.rmtree(path.parent)
+    assert load_replica_superblock(path).owner == owner
+    shutil.rmtree(path)
     checker.claim_replica("ledger-0-c0")
-    assert path.read_bytes() == content
+    assert load_replica_superblock(path).owner == owner
 
 
 def test_damaged_history_is_replaced(tmp_path):

@@ -13,9 +13,9 @@ from qlease.model.time_units import SECOND
 from qlease.protocol import ledger_api as api
 from qlease.protocol.program_codec import encode_program
 from qlease.storage.encoding import Position, Snapshot, StorageError, encode_snapshot
+from qlease.storage.log_reader import SNAPSHOT_FILE
 from qlease.storage.memory_storage import MemoryDisk
 from qlease.storage.records.table import RecordTable
-from qlease.storage.recovery import SNAPSHOT_FILE
 from qlease.verify.audit.replica_reader import export_simulated_replica
 from tests.verify.harness import create_cluster, submit_mirror_program
 

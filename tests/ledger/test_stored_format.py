@@ -38,8 +38,8 @@ from qlease.protocol.node import Kind, encode_payload
 from qlease.protocol.tokens import hash_token
 from qlease.raft.inspection import load_replica
 from qlease.raft.state_machine import Applier
-from qlease.storage.disk_storage import RECORDS_FILE
 from qlease.storage.encoding import Entry
+from qlease.storage.records.database import RECORDS_FILE
 from qlease.verify.audit.replica_reader import decode_program, export_replica
 from qlease.verify.simulated_cluster import SimulatedCluster
 

@@ -12,7 +12,8 @@ from qlease.cluster.launcher import start_cluster
 from qlease.cluster.options import ClusterOptions
 from qlease.model.errors import QleaseError
 from qlease.raft.inspection import estimate_migration_bytes, needs_migration
-from qlease.storage.disk_storage import RECORDS_FILE, DiskStorage
+from qlease.storage.disk_storage import DiskStorage
+from qlease.storage.records.database import RECORDS_FILE
 from qlease.storage.records.table_format import prepare_schema
 from tests.migrations.test_histories import ARCHIVES, History
 

@@ -25,7 +25,7 @@ from qlease.raft.inspection import load_replica
 from qlease.raft.state_machine import Applier
 from qlease.storage.encoding import Position
 from qlease.storage.file_system import DiskFileSystem
-from qlease.storage.recovery import read_log
+from qlease.storage.log_reader import read_log
 from qlease.verify.audit.replica_reader import decode_program, export_replica
 
 ARCHIVES = sorted((Path(__file__).parent / "histories").glob("*.tar.xz"))

@@ -9,14 +9,22 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from qlease.cluster.backup.forced_recovery import force_recovery
 from qlease.cluster.config import read_config
 from qlease.cluster.directory import ClusterDirectory
-from qlease.cluster.identity import IDENTITY_FILE, UNVERIFIED_PREFIX
+from qlease.cluster.identity import UNVERIFIED_PREFIX
 from qlease.cluster.launcher import start_cluster
-from qlease.cluster.maintenance import force_recovery
 from qlease.cluster.options import ClusterOptions
-from qlease.migrations.cluster.log_comparison import StoredPositions, judge_log, list_end_indices, summarize_log
+from qlease.migrations.cluster.log_comparison import (
+    StoredPositions,
+    Verdict,
+    judge_log,
+    list_end_indices,
+    summarize_log,
+)
 from qlease.migrations.cluster.replica_content import read_replica_content
+from qlease.migrations.replica_markers import IDENTITY_FILE
+from qlease.storage.superblock import SUPERBLOCK_FILES
 from tests.cluster.harness import OPTIONS, read_counts, read_files, run_circuit, wait_until
 from tests.cluster.test_identity import check_refusal, replace_directory, simulate_start
 from tests.migrations.test_histories import ARCHIVES, History
@@ -79,7 +87,7 @@ def test_one_directory_of_another_cluster_never_joins(history, tmp_path, name):
     if ("-".join(history.releases), name) == ("0.2.0-0.5.0", "ledger-0-c0"):
         simulate_start(history.directory, read_config(history.directory / "cluster.json"))
         check_files_were_set_aside(directory, files)
-        assert sum(path.is_file() for path in directory.iterdir()) == 1
+        assert sum(path.is_file() for path in directory.iterdir()) == len(SUPERBLOCK_FILES)
     else:
         check_start_is_refused(history, f"{name} (and .* have different committed entries|has no log entry in common)")
         assert read_files(history.directory) == all_files
@@ -95,7 +103,7 @@ def test_unreadable_log_does_not_stop_the_start(history, monkeypatch):
 
     monkeypatch.setattr(Path, "read_bytes", read_intact_bytes)
     simulate_start(history.directory, read_config(history.directory / "cluster.json"))
-    assert len(list(history.directory.glob(f"nodes/ledger-*/{IDENTITY_FILE}"))) == 3
+    assert len(list(history.directory.glob("nodes/ledger-*/superblock"))) == 3
 
 
 def truncate_log(directory):
@@ -119,7 +127,7 @@ def test_replica_that_is_far_behind_a_single_peer_is_named_as_the_one_to_empty(t
     nodes = History(ARCHIVES[0].with_name("0.5.0.tar.xz"), tmp_path / "data").directory / "nodes"
     truncate_log(nodes / "ledger-0-c0")
     log, peer_log = StoredPositions(nodes / name), StoredPositions(nodes / peer)
-    summaries = {peer: summarize_log(peer_log, "undecided", list_end_indices(log)), "ledger-0-c2": None}
+    summaries = {peer: summarize_log(peer_log, Verdict("undecided"), list_end_indices(log)), "ledger-0-c2": None}
     pattern = "Start ledger-0-c2.* ledger-0-c1 has the longest log.* keep it, and move the files of ledger-0-c0 away"
     assert re.search(pattern, judge_log(name, log, summaries).reason)
 
@@ -148,11 +156,12 @@ def test_forced_recovery_ends_the_wait_for_a_missing_peer(tmp_path):
         group = cluster.layout.list_ledger_replicas(0)
         for name in group:
             cluster.stop_node(name)
-        (tmp_path / "nodes" / group[0] / IDENTITY_FILE).unlink()
+        for name in SUPERBLOCK_FILES:
+            (tmp_path / "nodes" / group[0] / name).unlink()
         shutil.rmtree(tmp_path / "nodes" / group[1])
         for name in group[:2]:
             cluster.start_node(name)
         wait_until(lambda: len(cluster.query_statistics(group[:2])) == 2)
-        wait_until(lambda: list(cluster.query_replicas(group[:2])) == [group[1]])
-        assert sorted(force_recovery(cluster)) == group[:2]
+        wait_until(lambda: list(cluster.query_recovery_statuses(group[:2])) == [group[1]])
+        assert sorted(force_recovery(cluster, [])) == group[:2]
         assert read_counts(cluster, program_id) == {"11": 10}

@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from qlease.cluster.backup.backups import create_backup
+from qlease.cluster.checked_records import load_replica_superblock
 from qlease.cluster.config import LOOPBACK_HOST, list_replica_groups, list_replicas, read_config, write_config
 from qlease.cluster.credentials import create_cluster_secret
 from qlease.cluster.identity import IdentityChecker
@@ -18,14 +19,15 @@ from qlease.cluster.options import ClusterOptions
 from qlease.cluster.supervisor.ports import PortBindings
 from qlease.cluster.voter_records import get_record_path
 from qlease.migrations.cluster import row_exchange
-from qlease.migrations.cluster.log_comparison import LogSummary, StoredPositions, summarize_log
+from qlease.migrations.cluster.log_comparison import LogSummary, StoredPositions, Verdict, summarize_log
 from qlease.migrations.cluster.log_verification import LogVerifier
 from qlease.migrations.cluster.row_comparison import read_row_listing, request_rebuild_of_incomplete_replicas
 from qlease.model.errors import UnavailableError
-from qlease.storage.disk_storage import CORRUPTION_MARKER_FILE, RECORDS_FILE, DiskStorage
+from qlease.storage.disk_storage import DiskStorage
 from qlease.storage.encoding import FILE_HEADER, Entry, LogFrame, Position, encode_frame
 from qlease.storage.file_system import DiskFileSystem
-from qlease.storage.recovery import read_log, read_snapshot
+from qlease.storage.log_reader import read_log, read_snapshot
+from qlease.storage.records.database import RECORDS_FILE
 from tests.cluster.harness import QLEASE_COMMAND
 from tests.migrations.test_histories import ARCHIVES, History
 
@@ -45,7 +47,7 @@ def list_marked_replicas(history):
     nodes = history.directory / "nodes"
     for group in list_replica_groups(history.layout):
         request_rebuild_of_incomplete_replicas(nodes / name for name in group)
-    return [path.parent.name for path in nodes.glob(f"*/{CORRUPTION_MARKER_FILE}")]
+    return [path.name for path in nodes.iterdir() if load_replica_superblock(path).has_corrupt_records]
 
 
 @pytest.fixture
@@ -109,7 +111,7 @@ def test_replica_waits_for_the_listing_of_the_only_complete_peer(history, is_run
                 if self.request_count < 10:
                     raise UnavailableError("timed out")
             if response_type is LogSummary:
-                return summarize_log(StoredPositions(nodes / names[1]), "verified", request.indices)
+                return summarize_log(StoredPositions(nodes / names[1]), Verdict("verified"), request.indices)
             return row_exchange.read_listing_chunk(nodes / replicas[0], request.offset)
 
     nodes, names = delete_row_from_majority(history)
@@ -118,7 +120,7 @@ def test_replica_waits_for_the_listing_of_the_only_complete_peer(history, is_run
     cluster = open_cluster(history.directory)
     checker, log = IdentityChecker(cluster.directory, cluster.config), StoredPositions(nodes / names[0])
     asyncio.run(LogVerifier(checker, names[0], nodes / names[0], names[1:], log, print).wait_for_verdict(Client()))
-    assert (nodes / names[0] / CORRUPTION_MARKER_FILE).exists()
+    assert load_replica_superblock(nodes / names[0]).has_corrupt_records
 
 
 def test_replica_does_not_wait_for_a_peer_that_cannot_verify_its_own_log(history):
@@ -126,7 +128,7 @@ def test_replica_does_not_wait_for_a_peer_that_cannot_verify_its_own_log(history
         async def call(self, replicas, request, response_type, timeout_s):
             if response_type is LogSummary:
                 state = "undecided" if replicas == [names[2]] else "verified"
-                return summarize_log(StoredPositions(nodes / replicas[0]), state, request.indices)
+                return summarize_log(StoredPositions(nodes / replicas[0]), Verdict(state), request.indices)
             if (chunk := row_exchange.read_listing_chunk(nodes / replicas[0], request.offset)) is None:
                 raise UnavailableError("timed out")
             return chunk
@@ -228,11 +230,11 @@ def test_replica_waits_for_a_complete_peer_that_is_silent_during_its_conversion(
                 if self.silent_count < 10:
                     raise UnavailableError("timed out")
             if response_type is LogSummary:
-                return summarize_log(StoredPositions(nodes / replicas[0]), "verified", request.indices)
+                return summarize_log(StoredPositions(nodes / replicas[0]), Verdict("verified"), request.indices)
             return row_exchange.read_listing_chunk(nodes / replicas[0], request.offset)
 
     nodes, names = delete_row_from_majority(history)
     cluster = open_cluster(history.directory)
     checker, log = IdentityChecker(cluster.directory, cluster.config), StoredPositions(nodes / names[0])
     asyncio.run(LogVerifier(checker, names[0], nodes / names[0], names[1:], log, print).wait_for_verdict(Client()))
-    assert (nodes / names[0] / CORRUPTION_MARKER_FILE).exists()
+    assert load_replica_superblock(nodes / names[0]).has_corrupt_records

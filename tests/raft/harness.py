@@ -7,8 +7,10 @@ from random import Random
 import msgspec
 
 from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.raft.forced_recovery import ForcedRecovery
 from qlease.raft.messages import decode_message
-from qlease.raft.replica import Replica
+from qlease.raft.replica import DEFAULT_ELECTION_TIMEOUT_NS, Replica
+from qlease.storage.encoding import RestartRequiredError
 from qlease.storage.memory_storage import MemoryStorage
 from qlease.storage.replica_storage import Limits
 from qlease.storage.voter_record import RECORD_BYTES, VoterRecord
@@ -57,34 +59,42 @@ class ListMachine:
         self.commands, self.digest, self.time_ns = msgspec.msgpack.decode(data)
         self.restore_count += 1
 
+    @staticmethod
+    def rebuild_state(table):
+        """Keep the commands that the records still hold, in their order."""
+        rows = sorted((row for row in table.iterate_rows() if row.compressed_value), key=lambda row: row.order)
+        return msgspec.msgpack.encode(([row.decompress_value() for row in rows], 0, 0)), 0
+
 
 class Process:
     """One incarnation of a member, and its `Environment`."""
 
     machine_class = ListMachine
 
-    def __init__(self, group, name, disk, force_recovery):
+    def __init__(self, group, name, disk):
         self.group, self.name = group, name
         self.random = Random(group.random.getrandbits(64))
         self.clock_origin_ns = group.random.randrange(1000 * SECOND)
         self.is_running, self.is_paused, self.inbox, self.timer_ns = True, False, [], None
-        self.storage = self.open_storage(disk, force_recovery)
+        self.storage = self.open_storage(disk)
         self.busy_until_ns = 0
         self.machine = self.machine_class(self.storage.records, self.finish_entry)
         self.node = group.create_node(self)
         self.replica = getattr(self.node, "replica", self.node)
+        self.replica.recovery.has_had_data = group.marks_data and bool(group.acknowledged)
 
-    def open_storage(self, disk, force_recovery):
+    def open_storage(self, disk):
         return MemoryStorage(
             self.schedule_disk_job,
             disk,
             limits=self.group.limits,
-            force_recovery=force_recovery,
+            rebuild_state=self.machine_class.rebuild_state,
             voter_record=self.group.voter_records.get(self.name),
         )
 
     def finish_entry(self, index, digest):
-        self.group.check_entry(index, digest)
+        if getattr(self.storage, "disk", None) not in self.group.unchecked_disks:
+            self.group.check_entry(index, digest)
         self.busy_until_ns = max(self.busy_until_ns, self.group.now_ns) + self.group.apply_times_ns.get(self.name, 0)
 
     def read_clock(self):
@@ -113,7 +123,12 @@ class Process:
             if callback:
                 callback()
             is_busy = self.busy_until_ns > self.group.now_ns
-            due_ns = self.busy_until_ns if is_busy else self.node.advance() - self.clock_origin_ns
+            try:
+                due_ns = self.busy_until_ns if is_busy else self.node.advance() - self.clock_origin_ns
+            except RestartRequiredError:
+                self.group.crash(self.name)
+                self.group.start(self.name)
+                return
             self.set_timer(max(due_ns, self.group.now_ns + 1000))
             self.group.check_leader(self)
 
@@ -147,10 +162,14 @@ class Group:
         self.loss_probability = self.duplication_probability = self.delay_probability = 0.0
         self.cut_links, self.stalled_disks, self.drop_filter = set(), set(), None
         self.digests, self.leaders, self.acknowledged, self.client_inbox = {}, {}, {}, []
+        # The disks of an abandoned history, and the index at which each acknowledged command was applied.
+        self.unchecked_disks, self.command_indices = [], {}
         self.command_ids, self.disk_delays_ns = itertools.count(), {}
         self.link_delays_ns, self.link_bytes_per_second, self.link_idle_ns = {}, {}, {}
         # Empty by default, as if every restart were a reboot.
         self.voter_records = {}
+        # Whether the hosts know that the group has had data, as in a deployment.
+        self.marks_data = False
 
     def __getitem__(self, name):
         return self.processes[name]
@@ -166,9 +185,9 @@ class Group:
     def create_node(self, process):
         return self.replica_class(process, self.names, process.storage, process.machine, **self.replica_options)
 
-    def start(self, *names, disk=None, force_recovery=False):
+    def start(self, *names, disk=None):
         for name in names or self.names:
-            process = self.processes[name] = Process(self, name, disk or self.disks.get(name), force_recovery)
+            process = self.processes[name] = Process(self, name, disk or self.disks.get(name))
             self.disks[name] = process.storage.disk
             process.run()
         return self
@@ -178,6 +197,30 @@ class Group:
             process = self.processes.pop(name)
             process.is_running = False
             process.storage.crash(self.random if tear else None)
+
+    def query_recovery_statuses(self):
+        return {
+            name: item.replica.recovery.build_status(item.replica.is_leader, item.storage.can_write())
+            for name, item in self.processes.items()
+            if not item.is_paused
+        }
+
+    def send_orders(self, orders):
+        for name, order in orders.items():
+            if (process := self.processes.get(name)) and self.random.random() >= self.loss_probability:
+                process.run(lambda process=process, order=order: process.replica.recovery.execute_order(order))
+
+    def force_recovery(self, max_round_count=300):
+        """Do what `qlease cluster force-recovery` does. Return whether it has finished."""
+        recovery = ForcedRecovery(
+            self.names, self.query_recovery_statuses(), 2 + self.random.getrandbits(62), DEFAULT_ELECTION_TIMEOUT_NS
+        )
+        for _ in range(max_round_count):
+            self.send_orders(recovery.advance(self.query_recovery_statuses(), self.now_ns))
+            if recovery.is_finished:
+                break
+            self.run_for(20)
+        return recovery.is_finished
 
     def isolate(self, *names):
         """Cut every link between `names` and the other members."""
@@ -249,7 +292,11 @@ class Group:
     def propose(self, process, size=0):
         """Propose a unique command and return it. `acknowledged` gets its position when it is applied."""
         command = (b"command-%d" % next(self.command_ids)).ljust(size, b".")
-        process.run(lambda: process.replica.propose(command, lambda count: self.acknowledged.update({command: count})))
+
+        def acknowledge(count):
+            self.acknowledged[command], self.command_indices[command] = count, process.replica.applied_index
+
+        process.run(lambda: process.replica.propose(command, acknowledge))
         return command
 
     def commit(self, count=1, size=0):

@@ -2,6 +2,7 @@
 
 import itertools
 import logging
+import re
 import sys
 import traceback
 from dataclasses import replace
@@ -10,6 +11,7 @@ from functools import partial
 from qlease.model.errors import UnavailableError
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.raft.replica import Replica
+from qlease.storage.encoding import StorageError
 from qlease.storage.memory_storage import MemoryDisk
 from qlease.storage.voter_record import VoterRecord
 from tests.raft.harness import RECORD_KEY_COUNT, SMALL_LIMITS, Group
@@ -36,17 +38,24 @@ class FaultRun:
         group.disk_latency_ns = (100_000, random.choice([2, 2, 40]) * MILLISECOND)
         self.start_group()
         self.submit_request()
+        self.inject_faults()
+        self.finish()
+        return group
+
+    def inject_faults(self):
+        self.inject_random_faults(40)
+
+    def inject_random_faults(self, count):
+        group, random = self.group, self.random
         faults = [self.crash_member, self.restart_member, self.cut_links, self.heal_faults, self.pause_member]
         faults += [self.copy_disk, self.break_disk, self.corrupt_running_member, self.crash_group, self.bounce_member]
         faults += [self.depose_leader, self.restore_service]
         weights = [random.choice([0, 1, 3]) for _ in faults]
         weights[1], weights[3], weights[-2], weights[-1] = 3, 1, 3, 2
-        for fault in random.choices(faults, weights, k=40):
+        for fault in random.choices(faults, weights, k=count):
             group.run_for(random.choice([1, 10, 100, 400]) * random.random())
             self.damaged -= {name for name, process in group.processes.items() if self.is_repaired(process)}
             fault(random.choice(group.names))
-        self.finish()
-        return group
 
     def start_group(self):
         self.group.start()
@@ -273,6 +282,17 @@ class SlowTransferRun(VoterRecordRun):
             group.crash(*sorted(set(group.names) - set(self.random.sample(voters, len(group.names) // 2 + 1))))
             count = len(group.acknowledged)
             group.wait_until(lambda: len(group.acknowledged) > count + 20, 10_000)
+
+
+def find_safety_violation(runs):
+    """Return whether one of `runs` loses or contradicts a commit. A planted defect may also just stop the group."""
+    for run in runs:
+        try:
+            run.run()
+        except (AssertionError, StorageError) as error:
+            if re.search("different entries|lacks entry|missed|lost|two leaders", str(error)):
+                return True
+    return False
 
 
 if __name__ == "__main__":

@@ -86,13 +86,14 @@ def test_replica_that_lost_detached_entries_does_not_vote(file_index):
 def test_forced_recovery_keeps_detached_entries_that_a_log_reaches():
     group = commit_detached_entries()
     group.crash()
-    group.start("b", "d", "e", force_recovery=True).check_final_state()
+    assert group.start("b", "d", "e").force_recovery()
+    group.check_final_state()
 
 
 def test_forced_recovery_is_not_blocked_by_detached_entries_that_no_log_reaches():
     group = commit_detached_entries()
     group.crash()
-    group.start("d", "e", force_recovery=True).start("a", disk=MemoryDisk(), force_recovery=True)
+    assert group.start("d", "e").start("a", disk=MemoryDisk()).force_recovery()
     group.digests.clear()
     group.leaders.clear()
     assert group.run_until(group.find_leader, 3000)

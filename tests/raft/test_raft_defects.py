@@ -5,10 +5,10 @@ from random import Random
 import pytest
 
 from qlease.protocol.node import Kind, encode_payload
-from qlease.raft.messages import Append, AppendReply, VoteReply, VoteRequest
+from qlease.raft.messages import Append, AppendReply, BeginHistory, VoteReply, VoteRequest
 from qlease.raft.replica import Replica
 from qlease.storage.encoding import Entry, Vote
-from qlease.storage.recovery import read_vote
+from qlease.storage.log_reader import read_vote
 from tests.raft.harness import Group
 
 
@@ -18,7 +18,7 @@ class ScriptedPeers:
     def __init__(self, replica_class=Replica):
         self.group, self.sent = Group(3, replica_class=replica_class), []
         self.group.drop_filter = lambda _, __, message: self.sent.append(message)
-        self.group.start("a", force_recovery=True)
+        self.start_voter()
 
     @property
     def replica(self):
@@ -42,9 +42,13 @@ class ScriptedPeers:
             request = self.list_sent(VoteRequest)[-1]
             self.deliver("b", VoteReply(request.term, request.election_id, True, True, 1, None, 0))
 
+    def start_voter(self):
+        self.group.start("a")
+        self.replica.found_history(BeginHistory(2, 0, (0, 0)))
+
     def restart(self, tear=False):
         self.group.crash(tear=tear)
-        self.group.start("a", force_recovery=True)
+        self.start_voter()
 
     def list_sent(self, message_type):
         return [message for message in self.sent if isinstance(message, message_type)]

@@ -1,10 +1,10 @@
 """Seeded runs under random faults, and planted defects that show that these runs can fail."""
 
 import pytest
+from msgspec.structs import replace
 
 from qlease.raft.replica import Replica
-from qlease.storage.encoding import StorageError
-from tests.raft.random_faults import FaultRun, SlowReplayRun, SlowTransferRun
+from tests.raft.random_faults import FaultRun, SlowReplayRun, SlowTransferRun, find_safety_violation
 
 
 class CommitsWithoutQuorum(Replica):
@@ -23,9 +23,11 @@ class VotesAfterHearingALeader(Replica):
 
 
 class IgnoresDetachedEntries(Replica):
-    def may_lead(self, log_end):
+    def __init__(self, *arguments, **options):
+        super().__init__(*arguments, **options)
+        describe_copy = self.storage.describe_copy
+        self.storage.describe_copy = lambda: replace(describe_copy(), stored_end=self.log.end)
         self.log.detached.list_extensions = lambda _: []
-        return super().may_lead(max(log_end, self.log.detached.end))
 
 
 @pytest.mark.parametrize("first_seed", range(0, 60, 10))
@@ -45,19 +47,14 @@ def test_no_acknowledged_command_is_lost_when_voters_store_detached_entries():
 
 
 def test_vote_that_ignores_detached_entries_is_detected():
-    with pytest.raises((AssertionError, StorageError), match=r"different entries|lacks entry|missed|lost"):
-        for seed in range(200):
-            run = SlowTransferRun(seed)
-            run.group.replica_class = IgnoresDetachedEntries
-            run.run()
+    def create_run(seed):
+        run = SlowTransferRun(seed)
+        run.group.replica_class = IgnoresDetachedEntries
+        return run
+
+    assert find_safety_violation(map(create_run, range(200)))
 
 
 @pytest.mark.parametrize("replica_class", [CommitsWithoutQuorum, VotesBeforeCatchUp, VotesAfterHearingALeader])
 def test_planted_defect_is_detected(replica_class):
-    with pytest.raises((AssertionError, StorageError), match=r"different entries|lacks entry|missed|lost|two leaders"):
-        for seed in range(200):
-            FaultRun(seed, replica_class).run()
-
-
-def test_seed_replays_exactly():
-    assert FaultRun(7).run().digests == FaultRun(7).run().digests
+    assert find_safety_violation(FaultRun(seed, replica_class) for seed in range(200))

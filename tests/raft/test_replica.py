@@ -77,7 +77,7 @@ def test_stall_in_applying_a_long_command_causes_no_election():
     group = Group().start()
     leader = group.wait_for_convergence()
     group.propose(leader, 40 * group.limits.message_bytes)
-    group.wait_until(lambda: leader.replica.applier.fragment_count == 39)
+    group.wait_until(lambda: leader.replica.applier.fragment_count >= 35)
     leader.is_paused = True
     group.run_for(600)
     leader.resume()

@@ -142,29 +142,6 @@ def test_recovered_replica_does_not_vote_again_in_the_leaders_term():
     assert [reply.is_granted for reply in replies] == [False]
 
 
-@pytest.mark.parametrize("seed", range(5))
-def test_forced_majority_does_not_outvote_a_running_voter_with_a_longer_log(seed):
-    group = start_group(5, seed=seed, preferred_leader="a")
-    old_disks = {name: disk.clone() for name, disk in group.disks.items()}
-    command = group.commit(3)
-    group.wait_for_convergence()
-    group.crash()
-    group.start("d", force_recovery=True).run_for(1000 + 13 * seed)
-    for name in "abc":
-        group.start(name, disk=old_disks[name], force_recovery=True)
-    assert command in group.wait_for_convergence().machine.commands
-
-
-def test_force_recovery_resumes_without_the_missing_replica():
-    group = start_group()
-    command = group.commit()
-    group.wait_for_convergence()
-    group.crash()
-    group.start("b", "c", force_recovery=True).commit()
-    group.start("a", disk=MemoryDisk()).check_final_state()
-    assert command in group["a"].machine.commands
-
-
 @pytest.mark.parametrize(("full_disks", "has_leader"), [("a", True), ("d", True), ("ab", True), ("abc", False)])
 def test_cold_start_needs_only_a_majority_of_disks_that_accept_writes(full_disks, has_leader):
     group = Group(5, preferred_leader="a").start()
@@ -194,6 +171,8 @@ def test_vote_that_a_voter_cannot_store_counts_toward_no_majority():
     group = start_group(5)
     group.disks["c"].is_full = True
     group.commit(3)
+    # A replica that lacks entries gets them from c, which raises its term.
+    group.wait_until(lambda: all(group[name].replica.log.durable_index == 4 for name in "bde"))
     group.crash("a", "b")
     term = group["d"].replica.term
     group.start("b").run_for(3000)

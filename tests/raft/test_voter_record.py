@@ -4,21 +4,21 @@ import logging
 
 import pytest
 
-from qlease.storage.encoding import StorageError, Vote
+from qlease.storage.encoding import Vote
 from qlease.storage.memory_storage import MemoryDisk
 from qlease.storage.voter_record import VoterRecord
 from tests.raft.harness import Group
-from tests.raft.random_faults import VoterRecordRun
+from tests.raft.random_faults import VoterRecordRun, find_safety_violation
 from tests.raft.test_restart_rule import lose_second_copy
 
 
 class TrustsAnyDisk(VoterRecord):
-    def is_contained_in(self, log):
+    def is_contained_in(self, history_id, log):
         return self._load_state() is not None
 
 
 class IgnoresEntries(VoterRecord):
-    def is_contained_in(self, log):
+    def is_contained_in(self, history_id, log):
         return (state := self._load_state()) is not None and log.vote.term >= state.vote.term
 
 
@@ -124,6 +124,4 @@ def test_no_acknowledged_command_is_lost():
 
 @pytest.mark.parametrize("record_class", [TrustsAnyDisk, IgnoresEntries])
 def test_planted_defect_is_detected(record_class):
-    with pytest.raises((AssertionError, StorageError), match=r"different entries|lacks entry|missed|lost|two leaders"):
-        for seed in range(200):
-            VoterRecordRun(seed, record_class).run()
+    assert find_safety_violation(VoterRecordRun(seed, record_class) for seed in range(200))

@@ -19,10 +19,11 @@ from unittest import mock
 from qlease.model.errors import UnavailableError
 from qlease.raft.inspection import verify_replica
 from qlease.storage import disk_storage
-from qlease.storage.disk_storage import RECORDS_FILE, DiskStorage
+from qlease.storage.disk_storage import DiskStorage
 from qlease.storage.encoding import CorruptionError
 from qlease.storage.file_system import DiskFileSystem
-from qlease.storage.records import scrubber
+from qlease.storage.records import database, scrubber
+from qlease.storage.records.database import RECORDS_FILE
 from tests.raft.harness import SMALL_LIMITS, Group, ListMachine, Process
 
 SECTOR_BYTES = 512
@@ -53,7 +54,7 @@ class ArchiveMachine(ListMachine):
 class DiskProcess(Process):
     machine_class = ArchiveMachine
 
-    def open_storage(self, disk, force_recovery):
+    def open_storage(self, disk):
         process = self
 
         class SimulatedThread:
@@ -69,13 +70,13 @@ class DiskProcess(Process):
         group = self.group
         with (
             mock.patch.object(disk_storage, "_WriterThread", SimulatedThread),
-            mock.patch.object(disk_storage.secrets, "token_bytes", group.random.randbytes),
+            mock.patch.object(database.secrets, "token_bytes", group.random.randbytes),
         ):
             return DiskStorage(
                 group.root / self.name,
                 None,
                 limits=group.limits,
-                force_recovery=force_recovery,
+                rebuild_state=self.machine_class.rebuild_state,
                 voter_record=group.voter_records.get(self.name),
             )
 
@@ -95,9 +96,9 @@ class DiskGroup(Group, contextlib.AbstractContextManager):
     def __exit__(self, *_):
         self.crash()
 
-    def start(self, *names, force_recovery=False):
+    def start(self, *names):
         for name in names or self.names:
-            self.processes[name] = DiskProcess(self, name, None, force_recovery)
+            self.processes[name] = DiskProcess(self, name, None)
             self[name].run()
         return self
 
@@ -152,7 +153,7 @@ class DiskGroup(Group, contextlib.AbstractContextManager):
             return False
         return True
 
-    def check_final_state(self):
+    def check_final_state(self, names=None):
         def is_settled(name):
             self.wait_for_convergence()
             storage = self[name].storage
@@ -160,7 +161,7 @@ class DiskGroup(Group, contextlib.AbstractContextManager):
 
         for _ in range(100):
             self.run_for(100)
-            if all(map(is_settled, self.names)):
+            if all(map(is_settled, names or self.names)):
                 break
         else:
             raise AssertionError("a replica is not repaired")

@@ -8,12 +8,13 @@ from random import Random
 
 import pytest
 
+from qlease.cluster.checked_records import update_replica_superblock
 from qlease.raft.inspection import copy_replica, verify_replica
 from qlease.raft.messages import Append
-from qlease.storage.disk_storage import CORRUPTION_MARKER_FILE, RECORDS_FILE, DiskStorage, request_force_recovery
+from qlease.storage.disk_storage import DiskStorage
 from qlease.storage.encoding import FILE_HEADER, CorruptionError, Entry, LogFrame, NewerFormatError, encode_frame
 from qlease.storage.memory_storage import MemoryDisk, MemoryStorage
-from tests.expected_failures import expect_failure
+from qlease.storage.records.database import RECORDS_FILE
 from tests.storage.damage_sweep import DiskGroup, list_writes, run_damage
 from tests.storage.test_disk_storage import FIXTURE_DIRECTORY
 
@@ -121,15 +122,15 @@ def test_replicas_that_are_all_damaged_keep_their_files_and_elect_nobody(group):
     group.start().run_for(1000)
     assert group.find_leader() is None
 
-    group.crash()
-    group.start(force_recovery=True).check_final_state()
+    assert group.force_recovery()
+    group.check_final_state()
     assert len(group["a"].machine.commands) == command_count
     assert (group.root / "a" / f"salvaged-{RECORDS_FILE}").exists()
 
 
 def request_rebuild(group, name):
     group.crash(name)
-    (group.root / name / CORRUPTION_MARKER_FILE).touch()
+    update_replica_superblock(group.root / name, has_corrupt_records=True)
 
 
 def test_forced_recovery_prefers_the_files_that_were_set_aside_to_an_unfinished_rebuild(group):
@@ -145,23 +146,20 @@ def test_forced_recovery_prefers_the_files_that_were_set_aside_to_an_unfinished_
     group.start("c").wait_until(lambda: group["c"].storage.snapshot_position.index)
     assert group["c"].replica.log.last_index < last_index
     group.reboot()
-    group.start("c", force_recovery=True)
-    assert group["c"].replica.log.last_index == last_index
     group.drop_filter = None
-    group.start("a", "b").check_final_state()
+    group.digests = {index: digest for index, digest in group.digests.items() if index <= last_index}
+    shutil.rmtree(group.root / "a")
+    assert group.start("a", "c").force_recovery()
+    group.check_final_state("ac")
 
 
 def test_forced_replica_that_has_lost_rows_is_filled_from_an_intact_peer(group):
-    last_index = group["b"].replica.log.last_index
     group.reboot()
     corrupt_key(group.root / "a", "records")
-    (group.root / "a" / CORRUPTION_MARKER_FILE).touch()
+    update_replica_superblock(group.root / "a", has_corrupt_records=True)
     assert not group.start("a", "b").run_until(group.find_leader, 1000)
-    group.crash()
-    for name in "ab":
-        request_force_recovery(group.root / name, last_index)
-    assert group.start("a", "b").wait_for_convergence()
-    group.start("c").check_final_state()
+    assert group.force_recovery()
+    group.check_final_state("ab")
 
 
 def corrupt_snapshots(group, names):
@@ -176,34 +174,21 @@ def corrupt_snapshots(group, names):
     group.crash()
 
 
-@pytest.mark.parametrize(("start_count", "is_intact"), [(1, True), (1, False), (2, True)])
-def test_forced_majority_without_snapshots_waits_for_the_intact_peer(group, start_count, is_intact):
-    corrupt_snapshots(group, "ab")
-    log, row_count = group.start("c")["c"].replica.log, count_rows(group.root / "a" / RECORDS_FILE)
-    group.crash()
-    for name in "ab":
-        request_force_recovery(group.root / name, log.last_index * is_intact, log.commit_index)
-    for _ in range(start_count):
-        group.crash()
-        assert not group.start("a", "b").run_until(lambda: group["a"].replica.log.last_index, 3000)
-    assert count_rows(group.root / "a" / f"salvaged-{RECORDS_FILE}") == row_count
-    group.start("c").check_final_state()
-
-
-def test_peer_commit_index_of_an_earlier_history_blocks_no_election(group):
-    group.reboot()
-    (group.root / "c" / "forced-at-1000000").touch()
-    group.start().commit()
-    group.crash(group.wait_for_convergence().name)
-    assert group.run_until(group.find_leader, 3000)
-    assert not list((group.root / "c").glob("forced-at-*"))
+def test_forced_majority_without_snapshots_is_filled_from_the_intact_peer(tmp_path):
+    with DiskGroup(tmp_path, size=5) as group:
+        group.start().commit(60)
+        corrupt_snapshots(group, "ab")
+        assert group.start("a", "b", "c").force_recovery()
+        group.check_final_state("abc")
+        assert list((group.root / "a").glob("salvaged-log-*"))
 
 
 def force_group_without_snapshots(group):
     """Return the number of records that `a` had stored."""
     corrupt_snapshots(group, "abc")
     row_count = count_rows(group.root / "a" / RECORDS_FILE)
-    group.start(force_recovery=True)
+    assert group.start().force_recovery()
+    group.wait_for_convergence()
     return row_count
 
 
@@ -216,7 +201,6 @@ def test_forced_recovery_without_any_snapshot_keeps_a_copy_of_the_records(group)
     assert force_group_without_snapshots(group) == count_rows(group.root / "a" / f"salvaged-{RECORDS_FILE}") > 0
 
 
-@expect_failure("records cannot be served without the state that covers them", "== count_rows(")
 def test_forced_recovery_without_any_snapshot_serves_the_records(group):
     assert force_group_without_snapshots(group) == count_rows(group.root / "a" / RECORDS_FILE)
 
@@ -228,8 +212,8 @@ def test_forced_recovery_accepts_a_database_that_never_had_a_row(tmp_path, monke
         for name in group.names:
             request_rebuild(group, name)
         assert not group.start().run_until(group.find_leader, 1000)
-        group.crash()
-        assert group.start(force_recovery=True).wait_for_convergence().machine.commands == list(group.acknowledged)
+        assert group.force_recovery()
+        assert group.wait_for_convergence().machine.commands == list(group.acknowledged)
 
 
 @pytest.mark.parametrize("damage_segment", [Path.unlink, lambda path: path.write_bytes(b"")])

@@ -12,8 +12,9 @@ from types import SimpleNamespace
 import pytest
 
 from qlease.raft.inspection import copy_replica, load_memory_disk, load_replica, needs_migration
-from qlease.storage.disk_storage import RECORDS_FILE, DiskStorage, release_disk_space, request_force_recovery
+from qlease.storage.disk_storage import DiskStorage
 from qlease.storage.encoding import StorageError, encode_frame
+from qlease.storage.records.database import RECORDS_FILE, release_disk_space
 from qlease.storage.records.rows import build_row
 from tests.raft.harness import RECORD_KEY_COUNT, Group, ListMachine, get_record_write
 from tests.storage.disk_replica import DiskReplica
@@ -103,18 +104,8 @@ def test_database_whose_header_is_unreadable_is_set_aside(directory, monkeypatch
 
 
 def test_directory_serves_one_process(directory):
-    with DiskReplica(directory):
-        with pytest.raises(StorageError, match="in use"):
-            DiskStorage(directory, [].append)
-        with pytest.raises(StorageError, match="in use"):
-            request_force_recovery(directory)
-
-
-def test_force_recovery_applies_to_one_start(directory):
-    request_force_recovery(directory)
-    for expected in (True, False):
-        with contextlib.closing(DiskStorage(directory, [].append)) as storage:
-            assert storage.force_recovery == expected
+    with DiskReplica(directory), pytest.raises(StorageError, match="in use"):
+        DiskStorage(directory, [].append)
 
 
 def test_deleted_records_free_disk_space(tmp_path):

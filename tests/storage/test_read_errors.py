@@ -4,8 +4,8 @@ import errno
 
 import pytest
 
-from qlease.storage.damage import set_aside
 from qlease.storage.memory_storage import MemoryDisk
+from qlease.storage.quarantine import preserve_quarantined_files, quarantine_files
 from tests.raft.harness import Group
 
 
@@ -38,7 +38,9 @@ def test_group_whose_files_were_unreadable_loses_nothing(monkeypatch, command_co
         for _ in range(2):
             assert not group.start().run_until(group.find_leader, 2000)
             group.crash()
-    leader = group.start(force_recovery=force_recovery).wait_for_convergence()
+    group.start()
+    assert not force_recovery or group.force_recovery()
+    leader = group.wait_for_convergence()
     assert leader.machine.commands == list(group.acknowledged)
 
 
@@ -47,7 +49,7 @@ def test_minority_whose_log_is_unreadable_is_rebuilt_after_a_cold_start(monkeypa
     fail_reads(monkeypatch, group.disks["a"], "log-")
     group.start().check_final_state()
     group.run_for(100)
-    assert not [name for name in group.disks["a"].files if name.startswith(("damaged-", "rebuilding-"))]
+    assert not [name for name in group.disks["a"].files if name.startswith("damaged-")]
 
 
 def lose_databases(group, names):
@@ -57,19 +59,29 @@ def lose_databases(group, names):
 
 
 @pytest.mark.parametrize("missed_count", [1, 2, 5])
-def test_replica_that_is_behind_does_not_replace_the_logs_that_a_majority_has_set_aside(missed_count):
+def test_replica_that_is_behind_gets_the_entries_that_a_majority_has_quarantined(missed_count):
     group = stop_after_commits(60).start()
     group.wait_for_convergence()
     group.crash("c")
     command = group.commit(missed_count)
     group.crash()
-    databases = {name: group.disks[name].database for name in "ab"}
-    lose_databases(group, databases)
+    lose_databases(group, "ab")
+    group.start().check_final_state()
+    assert command in group["c"].machine.commands
+
+
+def test_replica_that_is_too_far_behind_does_not_replace_the_logs_that_a_majority_has_quarantined():
+    group = stop_after_commits(60).start()
+    group.wait_for_convergence()
+    group.crash("c")
+    command = group.commit(100)
+    group.crash()
+    lose_databases(group, "ab")
     for _ in range(2):
         assert not group.start().run_until(group.find_leader, 3000)
         group.crash()
-    for name in databases:
-        assert any(command in content for file, content in group.disks[name].files.items() if "damaged-log" in file)
+    for name in "ab":
+        assert any(command in content for file, content in group.disks[name].files.items() if "damaged-" in file)
 
 
 @pytest.mark.parametrize("names", ["a", "ab"])
@@ -85,12 +97,15 @@ def test_group_recovers_if_no_acknowledged_entry_is_only_in_logs_that_were_set_a
     lose_databases(group, names)
     group.start().check_final_state()
     group.run_for(100)
-    assert not [name for name in group.disks["a"].files if name.startswith(("damaged-", "rebuilding-"))]
+    assert not [name for name in group.disks["a"].files if name.startswith("damaged-")]
 
 
 def test_second_failure_does_not_replace_the_files_that_were_set_aside():
     disk = MemoryDisk()
     for content in (b"last copy", b"empty"):
         disk.write_file("records.sqlite", 0, content)
-        set_aside(disk, ["records.sqlite"])
-    assert disk.files == {"damaged-records.sqlite": b"last copy"}
+        quarantine_files(disk, ["records.sqlite"])
+    assert disk.files == {"damaged-records.sqlite": b"last copy", "damaged-1-records.sqlite": b"empty"}
+    disk.files["salvaged-records.sqlite"] = b"earlier recovery"
+    preserve_quarantined_files(disk)
+    assert sorted(map(bytes, disk.files.values())) == [b"earlier recovery", b"empty", b"last copy"]

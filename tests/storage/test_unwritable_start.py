@@ -7,9 +7,12 @@ from unittest.mock import patch
 
 import pytest
 
-from qlease.storage import disk_storage
-from qlease.storage.disk_storage import CORRUPTION_MARKER_FILE, RECORDS_FILE, DiskStorage, request_force_recovery
+from qlease.cluster.checked_records import update_replica_superblock
+from qlease.storage.disk_storage import DiskStorage
 from qlease.storage.encoding import StorageError
+from qlease.storage.records import database
+from qlease.storage.records.database import RECORDS_FILE
+from qlease.storage.superblock import StartAction
 from tests.cluster.harness import read_files
 from tests.storage.damage_sweep import DiskGroup
 
@@ -35,7 +38,7 @@ DAMAGE = {
     "torn detached segment": lambda directory: (directory / "detached-000000000000000").write_bytes(b"\xff"),
     "corrupt snapshot": lambda directory: (directory / "snapshot").write_bytes(b"corrupt"),
     "corrupt database": corrupt_database,
-    "marked database": lambda directory: (directory / CORRUPTION_MARKER_FILE).touch(),
+    "marked database": lambda directory: update_replica_superblock(directory, has_corrupt_records=True),
     "missing database": remove_database,
     "missing index": lambda directory: (directory / f"{RECORDS_FILE}-shm").unlink(),
 }
@@ -52,7 +55,7 @@ def reject_writes(directory):
         return call_function
 
     with contextlib.ExitStack() as stack:
-        for module, name in ((os, "truncate"), (os, "replace"), (os, "unlink"), (disk_storage, "connect_database")):
+        for module, name in ((os, "truncate"), (os, "replace"), (os, "unlink"), (database, "connect_database")):
             stack.enter_context(patch.object(module, name, guard_function(getattr(module, name))))
         open_file = guard_function(os.open, lambda flags, *_: flags & os.O_ACCMODE != os.O_RDONLY)
         stack.enter_context(patch.object(os, "open", open_file))
@@ -76,8 +79,8 @@ def test_cold_start_beside_an_unwritable_replica_that_needs_a_repair(tmp_path, d
         group.start("a").check_final_state()
 
 
-@pytest.mark.parametrize(("damage", "has_leader"), [("torn log", True), ("corrupt database", False)])
-def test_unwritable_replica_supports_no_leader_that_lacks_its_entries(tmp_path, damage, has_leader):
+@pytest.mark.parametrize("damage", ["torn log", "corrupt database"])
+def test_unwritable_replica_supports_no_leader_that_lacks_its_entries(tmp_path, damage):
     with DiskGroup(tmp_path) as group:
         group.start().commit(60)
         group.crash("b", "c")
@@ -90,12 +93,10 @@ def test_unwritable_replica_supports_no_leader_that_lacks_its_entries(tmp_path, 
             path.write_bytes(content)
         DAMAGE[damage](tmp_path / "a")
         with reject_writes(tmp_path / "a"):
-            assert bool(group.start().run_until(group.find_leader, 3000)) == has_leader
-            if has_leader:
-                assert len(group.find_leader().machine.commands) == 65
+            assert len(group.start().wait_for_leader().machine.commands) == 65
 
 
 def test_forced_start_on_an_unwritable_disk_fails(tmp_path):
-    request_force_recovery(tmp_path)
+    update_replica_superblock(tmp_path, start_action=StartAction.SALVAGE)
     with reject_writes(tmp_path), pytest.raises(StorageError, match="which a forced recovery needs"):
         DiskStorage(tmp_path, [].append)

@@ -14,6 +14,7 @@ from qlease.ledger.state.attempts import AttemptTable
 from qlease.ledger.state.intake import ReportIntake
 from qlease.ledger.state.progress import Progress
 from qlease.model.part_graph import Role, decode_part_graph
+from qlease.protocol.copies import DiskCopy
 from qlease.raft.replica import Replica
 
 
@@ -23,6 +24,7 @@ def acknowledge_before_quorum(monkeypatch):
 
 def vote_before_catch_up(monkeypatch):
     monkeypatch.setattr(Replica, "may_vote", lambda self: True)
+    monkeypatch.setattr(Replica, "describe_copy", lambda self, _: DiskCopy())
 
 
 def skip_expiry_check(monkeypatch):

@@ -17,7 +17,7 @@ from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec
 from qlease.model.time_units import MILLISECOND
 from qlease.protocol import pacing
-from qlease.storage.disk_storage import RECORDS_FILE
+from qlease.storage.records.database import RECORDS_FILE
 from qlease.verify.audit.audit_records import CLIENT_SUFFIX, append_records, get_audit_directory
 from qlease.verify.audit.lines import decode_trace
 from qlease.verify.circuits import generate_mirror_program

@@ -4,13 +4,13 @@ import contextlib
 
 import pytest
 
-from qlease.storage.detached_log import DetachedLog, EntryRun
+from qlease.storage.detached_log import DetachedLog
 from qlease.storage.disk_storage import DiskStorage
-from qlease.storage.encoding import Entry
+from qlease.storage.encoding import Entry, EntryRun
 from qlease.storage.file_system import DiskFileSystem
 from qlease.storage.job_queue import JobQueue
+from qlease.storage.log_reader import SNAPSHOT_FILE, list_segments
 from qlease.storage.memory_storage import MemoryDisk
-from qlease.storage.recovery import SNAPSHOT_FILE, list_segments
 from qlease.verify.audit.replica_checks import read_replica
 from qlease.verify.simulated_cluster import build_layout
 from tests.raft.harness import Group

@@ -8,10 +8,10 @@ import pytest
 
 from qlease.model.settings import Settings
 from qlease.model.time_units import SECOND
-from qlease.storage.disk_storage import RECORDS_FILE
+from qlease.storage.log_reader import SNAPSHOT_FILE
+from qlease.storage.records.database import RECORDS_FILE
 from qlease.storage.records.rows import build_row
 from qlease.storage.records.table import RecordTable
-from qlease.storage.recovery import SNAPSHOT_FILE
 from qlease.verify.audit.audit_records import get_audit_directory
 from qlease.verify.audit.directory_audit import audit_cluster
 from qlease.verify.audit.replica_checks import check_program_presence

@@ -24,17 +24,15 @@ def initialize_new_cluster(
     timeout_s: Annotated[
         float, typer.Option("--timeout", min=0, metavar="SECONDS", help="Time for every group to elect a leader.")
     ] = 120,
+    is_declared_new: Annotated[
+        bool, typer.Option("--assume-new", help="Declare that the hosts that do not answer hold no data.")
+    ] = False,
 ) -> None:
     """Elect the first leaders of a new deployment although some hosts are missing. Not for a restore."""
-    from qlease.cluster.deployment.initialization import initialize_cluster, list_missing_hosts
+    from qlease.cluster.deployment.initialization import initialize_cluster
 
-    initialize_cluster(cluster := open_handle(plan_directory), timeout_s)
+    initialize_cluster(open_handle(plan_directory), timeout_s, is_declared_new)
     print("The catalog and every shard have a leader.")
-    if hosts := list_missing_hosts(cluster):
-        print(
-            f"No answer from {', '.join(hosts)}. If this deployment has served before, the groups may lack the data "
-            "that those hosts hold: stop every host, and restore a backup without `cluster init`."
-        )
 
 
 def restart_cluster_nodes(
@@ -78,33 +76,24 @@ def force_cluster_recovery(
     data_directory: DataDirectoryOption,
     accepts_data_loss: Annotated[bool, typer.Option("--accept-data-loss", help="Required.")] = False,
 ) -> None:
-    """Let restarted replicas elect a leader although another replica is missing. MAY LOSE ACKNOWLEDGED DATA."""
-    from qlease.cluster.maintenance import force_recovery, restart_workers
+    """Continue each group without a leader from its best running replica. MAY LOSE ACKNOWLEDGED DATA."""
+    from qlease.cluster.backup.forced_recovery import force_recovery, restart_workers
 
     if not accepts_data_loss:
         raise InvalidInputError(
             "forced recovery may lose acknowledged data. Starting the missing replicas, even with empty disks, "
             "needs no override; if that is impossible, pass --accept-data-loss"
         )
-    preceding_names: list[str] = []
-    unwritable_names: list[str] = []
-    if names := force_recovery(cluster := open_handle(data_directory), preceding_names.append, unwritable_names.extend):
+    problems: list[str] = []
+    if names := force_recovery(cluster := open_handle(data_directory), problems):
         print(f"Forced {', '.join(names)} to vote. Acknowledged data may be lost.")
         print("Empty the directories of the missing replicas before they start again.")
         if silent_names := restart_workers(cluster):
             print(f"Restart {', '.join(silent_names)}: the other workers were restarted, but these did not answer.")
-    elif not (preceding_names or unwritable_names):
-        print("Nothing changed: this machine has no running non-voter in a group without a leader.")
-    if unwritable_names:
-        raise ConflictError(
-            f"the groups of {', '.join(unwritable_names)} were skipped, because they need the votes or the logs of "
-            "those replicas, whose disks reject writes; free disk space or repair them, and then repeat this command"
-        )
-    if preceding_names:
-        raise ConflictError(
-            f"the groups of {', '.join(preceding_names)} were skipped, because those replicas may have more recent "
-            "logs; run this command on their hosts or stop them, and then repeat it here"
-        )
+    elif not problems:
+        print("Nothing changed: every group has a leader.")
+    if problems:
+        raise ConflictError(". ".join(problems))
 
 
 def reset_cluster_admin_token(data_directory: DataDirectoryOption) -> None:

@@ -1,44 +1,35 @@
-"""Small versioned files with a checksum, so that damage reads as a missing file and never as other content."""
+"""Reads and writes checked records and superblocks by path, with the owner that their directory has."""
 
-import contextlib
-import hashlib
 from pathlib import Path
-from typing import Final, TypeVar
+from typing import Any
 
 import msgspec
 
 from qlease.cluster.directory import write_file_atomically
-from qlease.model.errors import DOWNGRADE_HINT, InvalidInputError
+from qlease.storage.checked_records import Record, encode_checked_record, read_checked_record
 from qlease.storage.file_system import DiskFileSystem
-from qlease.storage.recovery import read_replaceable_content
-
-FORMAT_VERSION: Final = 1
-
-Record = TypeVar("Record")
-
-
-class _Envelope(msgspec.Struct, frozen=True):
-    version: int
-    content: msgspec.Raw
+from qlease.storage.replica_storage import load_superblock
+from qlease.storage.superblock import SUPERBLOCK_FILES, Superblock, encode_superblock, read_superblock
 
 
 def write_record(path: Path, record: object) -> None:
-    """Write a line of JSON and a line with its checksum."""
-    line = msgspec.json.encode({"version": FORMAT_VERSION, "content": record})
-    write_file_atomically(path, b"%s\n%s\n" % (line, _compute_checksum(line)), 0o600)
+    write_file_atomically(path, encode_checked_record(record), 0o600)
 
 
 def read_record(path: Path, record_type: type[Record]) -> Record | None:
     """Return None if the file is missing or corrupt."""
-    line, _, checksum = read_replaceable_content(DiskFileSystem(path.parent), path.name).partition(b"\n")
-    if checksum.strip() != _compute_checksum(line):
-        return None
-    with contextlib.suppress(msgspec.DecodeError):
-        envelope = msgspec.json.decode(line, type=_Envelope)
-        if envelope.version == FORMAT_VERSION:
-            return msgspec.json.decode(envelope.content, type=record_type)
-    raise InvalidInputError(f"{path} does not have format version {FORMAT_VERSION}. {DOWNGRADE_HINT}")
+    return read_checked_record(DiskFileSystem(path.parent), path.name, record_type)
 
 
-def _compute_checksum(line: bytes) -> bytes:
-    return hashlib.sha256(line).hexdigest().encode()
+def load_replica_superblock(directory: Path) -> Superblock:
+    """Return the superblock of a replica of any release. A missing directory is an empty one."""
+    return load_superblock(DiskFileSystem(directory)) if directory.is_dir() else Superblock()
+
+
+def update_replica_superblock(directory: Path, **fields: Any) -> None:
+    """Change the superblock of the stopped replica in `directory`."""
+    superblock = msgspec.structs.replace(load_replica_superblock(directory), **fields)
+    if superblock != read_superblock(DiskFileSystem(directory)):
+        content = encode_superblock(msgspec.structs.replace(superblock, sequence=superblock.sequence + 1))
+        for name in SUPERBLOCK_FILES:
+            write_file_atomically(directory / name, content, 0o600)

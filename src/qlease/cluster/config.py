@@ -70,11 +70,6 @@ def list_replica_groups(layout: Layout) -> list[list[str]]:
     return [layout.list_catalog_replicas(), *map(layout.list_ledger_replicas, range(layout.shard_count))]
 
 
-def get_group_name(replica_name: str) -> str:
-    """Return `catalog` or `ledger-<shard>`."""
-    return replica_name.rpartition("-c")[0]
-
-
 def list_peers(layout: Layout, replica_name: str) -> list[str]:
     """Return the other members of a replica's group."""
     group = next(group for group in list_replica_groups(layout) if replica_name in group)

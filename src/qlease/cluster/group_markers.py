@@ -8,39 +8,21 @@ import contextlib
 from pathlib import Path
 from typing import Final
 
-import msgspec
-
-from qlease.cluster.backup.partial_restore import query_origins, read_data_origin
-from qlease.cluster.config import ClusterConfig, get_group_name, list_replicas
+from qlease.cluster.config import ClusterConfig
 from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.identity import get_cluster_id
-from qlease.runtime.rpc.client import AsyncRequestClient
-from qlease.storage.file_system import sync_path
+from qlease.protocol.layout import get_group_name
+from qlease.storage.file_system import DiskFileSystem, sync_path
+from qlease.storage.log_reader import SNAPSHOT_FILE, list_segments
 
 MARKER_DIRECTORY: Final = "founded-groups"
 # deploy.yml writes this marker once every replica has marked its group on its own host.
 ALL_GROUPS_MARKER: Final = "all"
 POLL_INTERVAL_S: Final = 0.1
-WITNESS_POLL_INTERVAL_S: Final = 1.0
 
 
-class GetCatalogMarker(msgspec.Struct, frozen=True, tag=True):
-    """A probe of a witness -> bool: whether its host has ever seen a catalog replica with data."""
-
-
-def list_witnesses(config: ClusterConfig) -> list[str]:
-    """Return one node of each host without a catalog replica. Those hosts may outlive all of the catalog's."""
-    replicas, catalog = set(list_replicas(config.layout)), set(config.layout.list_catalog_replicas())
-    hosts = (names for names in config.group_nodes_by_host().values() if catalog.isdisjoint(names))
-    return [min(names, key=replicas.__contains__) for names in hosts]
-
-
-async def wait_for_catalog_data(client: AsyncRequestClient, config: ClusterConfig) -> None:
-    while True:
-        reports = await query_origins(client, config.layout.list_catalog_replicas())
-        if any(report.origin in ("backup", "other") for report in reports.values()):
-            return
-        await asyncio.sleep(WITNESS_POLL_INTERVAL_S)
+def has_log(node_directory: Path) -> bool:
+    return bool(list_segments(DiskFileSystem(node_directory))) or (node_directory / SNAPSHOT_FILE).exists()
 
 
 def mark_group(directory: ClusterDirectory, config: ClusterConfig, replica_name: str) -> None:
@@ -63,7 +45,7 @@ def is_group_marked(directory: ClusterDirectory, config: ClusterConfig, replica_
 
 
 async def mark_group_after_first_write(directory: ClusterDirectory, config: ClusterConfig, replica_name: str) -> None:
-    while read_data_origin(directory.get_node_directory(replica_name), has_voted=False) == "empty":
+    while not has_log(directory.get_node_directory(replica_name)):
         await asyncio.sleep(POLL_INTERVAL_S)
     await asyncio.to_thread(mark_group, directory, config, replica_name)
 

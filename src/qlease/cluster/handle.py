@@ -9,7 +9,7 @@ from typing import Final, Self
 
 import msgspec
 
-from qlease.cluster.config import get_group_name, list_node_names, list_replica_groups, list_replicas, read_config
+from qlease.cluster.config import list_node_names, list_replica_groups, list_replicas, read_config
 from qlease.cluster.diagnostics.probe import GetNodeStatistics, NodeStatistics
 from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.group_markers import mark_group
@@ -17,7 +17,7 @@ from qlease.cluster.identity import IdentityChecker
 from qlease.cluster.queries import is_gateway_ready, query_nodes
 from qlease.cluster.supervisor.control import ControlCommand, NotRunningError, ProcessStatus, send_command
 from qlease.model.errors import ConflictError, QleaseError
-from qlease.protocol.layout import get_coordinator, get_role
+from qlease.protocol.layout import get_coordinator, get_group_name, get_role
 from qlease.protocol.ledger_api import GetWorkerStatus, WorkerStatus
 from qlease.protocol.outage import (
     StorageStatus,
@@ -28,7 +28,8 @@ from qlease.protocol.outage import (
 )
 from qlease.protocol.ownership import Owner, merge_owners
 from qlease.raft.inspection import needs_migration
-from qlease.raft.service import GetReplicaStatus, ReplicaStatus
+from qlease.raft.messages import RecoveryStatus
+from qlease.raft.service import GetRecoveryStatus, GetReplicaStatus, ReplicaStatus
 from qlease.runtime.network.handshake import PROTOCOL_VERSION
 from qlease.runtime.processes.controls import read_process_state
 from qlease.runtime.runner import PROBE_PREFIX
@@ -128,6 +129,12 @@ class ClusterHandle:
                 mark_group(self.directory, self.config, name)
         return statuses
 
+    def query_recovery_statuses(
+        self, names: Collection[str], timeout_s: float = QUERY_TIMEOUT_S
+    ) -> dict[str, RecoveryStatus]:
+        """Return what the disks of those replicas in `names` show that answer, even if they wait."""
+        return query_nodes(self.directory, dict.fromkeys(names, GetRecoveryStatus()), RecoveryStatus, timeout_s)
+
     def query_wait_reasons(self, names: Collection[str]) -> dict[str, str]:
         """Return why those of the replicas `names` that run have not joined their groups."""
         errors: dict[str, QleaseError] = {}
@@ -190,13 +197,9 @@ class ClusterHandle:
             IdentityChecker(self.directory, self.config).check_replica(name)
         send_command(self.directory, ControlCommand("start-node", name))
 
-    def restart_node(
-        self, name: str, forces_recovery: bool = False, intact_peer_index: int = 0, peer_commit_index: int = 0
-    ) -> None:
+    def restart_node(self, name: str) -> None:
         """Stop and start a node in one command, so that it runs again even if the caller is killed."""
-        send_command(
-            self.directory, ControlCommand("restart-node", name, forces_recovery, intact_peer_index, peer_commit_index)
-        )
+        send_command(self.directory, ControlCommand("restart-node", name))
 
     def stop_node(self, name: str) -> None:
         """Stop a node and wait for its exit. It stays down until `start_node`."""
@@ -274,9 +277,11 @@ class ClusterHandle:
             time.sleep(POLL_INTERVAL_S)
 
     def _list_storage_outages(self, names: Collection[str]) -> list[str]:
-        statuses = self.query_replicas([name for name in list_replicas(self.layout) if name in names])
+        statuses = self.query_replicas(replicas := [name for name in list_replicas(self.layout) if name in names])
         storage_statuses = {name: status.storage for name, status in statuses.items()}
-        return [
+        # A replica that compares its data with its peers' has no recovery status yet.
+        waiting_names = self.query_recovery_statuses([name for name in replicas if name not in statuses])
+        return [f"{name} waits: {reason}" for name, reason in self.query_wait_reasons(waiting_names).items()] + [
             f"{get_group_name(group[0])} is unavailable: {outage}"
             for group in list_replica_groups(self.layout)
             if (outage := describe_storage_outage(group, storage_statuses, self._directory_argument))

@@ -12,30 +12,21 @@ from typing import Final
 
 import msgspec
 
-from qlease.cluster.checked_records import read_record, write_record
-from qlease.cluster.config import ClusterConfig, get_group_name, list_replica_groups, list_replicas
+from qlease.cluster.checked_records import load_replica_superblock, read_record, update_replica_superblock, write_record
+from qlease.cluster.config import ClusterConfig, list_replica_groups, list_replicas
 from qlease.cluster.directory import ClusterDirectory, create_directory, tolerate_full_disk, write_file_atomically
 from qlease.migrations.cluster.log_comparison import StoredPositions, Verdict, judge_stopped_group
 from qlease.migrations.cluster.replica_content import read_replica_content
 from qlease.model.errors import InvalidInputError
 from qlease.model.testbed import Testbed
-from qlease.protocol.layout import get_role
-from qlease.storage.file_system import sync_path
-from qlease.storage.recovery import SEGMENT_PREFIX, SNAPSHOT_FILE, UnreadableFileError
+from qlease.protocol.layout import get_group_name, get_role
+from qlease.storage.file_system import DiskFileSystem, UnreadableFileError, sync_path
+from qlease.storage.log_reader import SEGMENT_PREFIX, SNAPSHOT_FILE
+from qlease.storage.superblock import NO_HISTORY, Owner, read_superblock
 
-IDENTITY_FILE: Final = "identity"
 UNVERIFIED_PREFIX: Final = "unverified-"
 
 logger = logging.getLogger(__name__)
-
-
-class ReplicaIdentity(msgspec.Struct, frozen=True):
-    """`start_id` names the `cluster up` under which the replica last ran. A deployment has none."""
-
-    cluster_id: str
-    layout_digest: str
-    group: str
-    start_id: str | None
 
 
 class _StartHistory(msgspec.Struct, frozen=True):
@@ -58,7 +49,7 @@ def compute_layout_digest(config: ClusterConfig) -> str:
 
 
 class IdentityChecker:
-    """A missing or corrupt file is replaced: earlier releases wrote none, and a disk fault must not stop a replica."""
+    """A missing superblock is replaced: earlier releases wrote none, and a disk fault must not stop a replica."""
 
     def __init__(self, directory: ClusterDirectory, config: ClusterConfig) -> None:
         self._directory = directory
@@ -91,6 +82,11 @@ class IdentityChecker:
             )
 
     def has_identity(self, name: str) -> bool:
+        """Return whether a superblock names the owner and the history of the directory of replica `name`."""
+        superblock = read_superblock(DiskFileSystem(self._directory.get_node_directory(name)))
+        return superblock is not None and superblock.owner is not None
+
+    def has_owner(self, name: str) -> bool:
         return self._read_identity(name) is not None
 
     def compare_logs(self, names: Collection[str]) -> dict[str, Verdict]:
@@ -102,7 +98,9 @@ class IdentityChecker:
         if verified_names.issuperset(names):
             return {}
         logs = {name: StoredPositions(self._directory.get_node_directory(name)) for name in names}
-        verdicts = judge_stopped_group(logs, verified_names)
+        superblocks = {name: load_replica_superblock(self._directory.get_node_directory(name)) for name in names}
+        history_ids = {name: superblocks[name].history_id for name in verified_names}
+        verdicts = judge_stopped_group(logs, history_ids, list(filter(self.has_owner, names)))
         if reasons := [verdict.reason for verdict in verdicts.values() if verdict.state == "refused"]:
             raise InvalidInputError(f"in {self._directory.nodes}, {'. '.join(reasons)}")
         return {name: verdict for name, verdict in verdicts.items() if name not in verified_names}
@@ -112,16 +110,20 @@ class IdentityChecker:
         if verdict.state == "obsolete":
             destination = _set_files_aside(self._directory.get_node_directory(name))
             logger.warning("%s and is older, so it starts empty; its files are in %s", verdict.reason, destination)
-        self.claim_replica(name)
+        self.claim_replica(name, verdict.history_id)
 
-    def claim_replica(self, name: str) -> None:
-        """Check the directory of replica `name`, create it if it is missing, and store its identity."""
+    def claim_replica(self, name: str, history_id: int | None = None) -> None:
+        """Check the directory of replica `name`, create it if it is missing, and store its owner.
+
+        Data without a superblock belongs to `history_id`.
+        """
         self.check_replica(name)
         create_directory(path := self._directory.get_node_directory(name))
-        if self._read_identity(name) == (identity := self._build_identity(name)):
-            return
-        with tolerate_full_disk(path / IDENTITY_FILE):
-            write_record(path / IDENTITY_FILE, identity)
+        stored_id = load_replica_superblock(path).history_id
+        if history_id is None or stored_id == NO_HISTORY or self.has_identity(name):
+            history_id = stored_id
+        with tolerate_full_disk(path):
+            update_replica_superblock(path, owner=self._build_identity(name), history_id=history_id)
 
     def record_start(self) -> None:
         """Check every replica of a single-machine cluster, and then add a start to its history."""
@@ -163,12 +165,12 @@ class IdentityChecker:
                 return f"group {get_group_name(replicas[0])}, not {get_group_name(name)} (it has program {program_id})"
         return None if content.role in (None, get_role(name)) else f"a {content.role} group, not {get_group_name(name)}"
 
-    def _build_identity(self, name: str) -> ReplicaIdentity:
+    def _build_identity(self, name: str) -> Owner:
         start_id = self._start_ids[-1] if self._start_ids else None
-        return ReplicaIdentity(get_cluster_id(self._config), self._layout_digest, get_group_name(name), start_id)
+        return Owner(get_cluster_id(self._config), self._layout_digest, get_group_name(name), start_id)
 
-    def _read_identity(self, name: str) -> ReplicaIdentity | None:
-        return read_record(self._directory.get_node_directory(name) / IDENTITY_FILE, ReplicaIdentity)
+    def _read_identity(self, name: str) -> Owner | None:
+        return load_replica_superblock(self._directory.get_node_directory(name)).owner
 
 
 def check_data_directory(directory: ClusterDirectory) -> None:

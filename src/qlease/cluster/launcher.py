@@ -108,7 +108,7 @@ def _start_supervisor(directory: ClusterDirectory, options: ClusterOptions) -> s
 
 def _make_room_to_start(directory: ClusterDirectory) -> None:
     if shutil.disk_usage(directory.path).free < _MIN_START_FREE_BYTES:
-        from qlease.storage.disk_storage import release_disk_space
+        from qlease.storage.records.database import release_disk_space
 
         for node_directory in directory.nodes.glob("*"):
             release_disk_space(node_directory)

@@ -90,3 +90,8 @@ def get_node_index(node_name: str) -> int:
 def get_coordinator(node_name: str) -> int | None:
     """Return the coordinator that a node belongs to, or None for a worker or a spare."""
     return None if get_role(node_name) in DEVICE_ROLES else int(node_name.rpartition("-c")[2])
+
+
+def get_group_name(replica_name: str) -> str:
+    """Return `catalog` or `ledger-<shard>`."""
+    return replica_name.rpartition("-c")[0]

@@ -5,24 +5,23 @@ from datetime import UTC, datetime
 
 import msgspec
 
+from qlease.protocol.copies import DiskCopy, is_majority, proves_complete
 
-class StorageStatus(msgspec.Struct, frozen=True):
+
+class StorageStatus(msgspec.Struct, frozen=True, kw_only=True):
     """The disk of a replica that rejects writes, or that knows no leader."""
 
     last_index: int
+    last_term: int
     known_commit_index: int
-    has_unread_log: bool
-    rejects_writes: bool
-    # The last index of a log that the replica has set aside.
-    lost_last_index: int = 0
-    # The last term and index that a forced recovery could restore.
-    best_end: tuple[int, int] = (0, 0)
-    # The peers that have committed other entries, and the log time of this replica's last commit in Unix seconds.
+    has_unread_log: bool = False
+    rejects_writes: bool = False
+    # The peers of another history, and the log time of this replica's last commit in Unix seconds.
     conflicting_peers: tuple[str, ...] = ()
     committed_at: float = 0.0
-    commit_index: int = 0
-    # After a forced recovery, the replica supports no log that ends before this.
-    peer_commit_index: int = 0
+    copy: DiskCopy = DiskCopy()
+    # Whether its history has no entry yet.
+    is_founding: bool = False
 
 
 def is_unwritable(status: StorageStatus | None) -> bool:
@@ -33,15 +32,11 @@ def describe_unwritable_disks(names: Sequence[str]) -> str:
     return f"the disks of {', '.join(names)} reject writes: free disk space, or repair them"
 
 
-def describe_history_conflict(statuses: Mapping[str, StorageStatus | None]) -> str | None:
-    """Return the cause and the remedy if the running replicas of one group are of two histories."""
-    disks = {name: status for name, status in statuses.items() if status}
-    pairs = [(name, peer) for name, disk in disks.items() for peer in disk.conflicting_peers if peer in disks]
-    if not pairs:
-        return None
+def describe_history_conflict(commit_times: Mapping[str, float]) -> str:
+    """Return the cause and the remedy for replicas of two histories, given the Unix time of each one's last commit."""
     replicas = (
-        f"{name} (last commit {datetime.fromtimestamp(disks[name].committed_at, UTC):%Y-%m-%d %H:%M:%S} UTC)"
-        for name in sorted({name for pair in pairs for name in pair})
+        f"{name} (last commit {datetime.fromtimestamp(time_s, UTC):%Y-%m-%d %H:%M:%S} UTC)"
+        for name, time_s in sorted(commit_times.items())
     )
     return (
         f"{', '.join(replicas)} are of two histories. Stop the replicas that an earlier forced recovery or restore "
@@ -54,54 +49,50 @@ def describe_storage_outage(
 ) -> str | None:
     """Return the cause and the remedy if a majority cannot write, or if the disks prevent a unanimous election."""
     disks = {name: status for name in members if (status := statuses.get(name))}
-    if conflict := describe_history_conflict(disks):
-        return conflict
+    pairs = [(name, peer) for name, disk in disks.items() for peer in disk.conflicting_peers if peer in disks]
+    if pairs:
+        return describe_history_conflict({name: disks[name].committed_at for pair in pairs for name in pair})
     unwritable = [name for name, disk in disks.items() if disk.rejects_writes]
-    if len(disks) < len(members):
-        return describe_unwritable_disks(unwritable) if 2 * len(unwritable) > len(members) else None
-    unreadable = [name for name, disk in disks.items() if disk.has_unread_log]
-    # An entry that a majority has set aside was acknowledged, or could have been.
-    majority_index = sorted(disk.lost_last_index for disk in disks.values())[(len(members) - 1) // 2]
-    commit_index = max(majority_index, *(disk.known_commit_index for disk in disks.values()))
-    has_lost_entries = all(disk.last_index < commit_index for disk in disks.values())
-    if not has_lost_entries and 2 * len({*unreadable, *unwritable}) < len(members):
+    messages = [describe_unwritable_disks(unwritable)] if is_majority(unwritable, len(members)) else []
+    if len(disks) == len(members) and (loss := _describe_loss(disks)):
+        command = f"qlease cluster force-recovery --accept-data-loss --data-dir {data_directory}"
+        messages = [describe_unwritable_disks(unwritable)] if unwritable else []
+        messages.append(f"{loss} restore a backup, or run `{command}`")
+    return "; ".join(messages) or None
+
+
+def _describe_loss(disks: Mapping[str, StorageStatus]) -> str | None:
+    """Return why the disks of all members prove no log complete, as the start of a sentence."""
+    copies = {name: disk.copy for name, disk in disks.items()}
+    best_end = max((disk.last_term, disk.last_index) for disk in disks.values())
+    if proves_complete(best_end, copies, len(disks)) or all(disk.is_founding for disk in disks.values()):
         return None
-    recovery = (
-        f"restore a backup, or run `qlease cluster force-recovery --accept-data-loss --data-dir {data_directory}`"
-    )
-    messages = []
-    if unwritable:
-        messages.append(describe_unwritable_disks(unwritable))
-    if unreadable:
-        messages.append(
+    if unreadable := [name for name, disk in disks.items() if disk.has_unread_log]:
+        return (
             f"{', '.join(unreadable)} could not read their logs: once the read errors have ended, restart them (on one "
-            f"machine, `qlease cluster down` and `qlease cluster up`). If the errors persist, {recovery}"
+            "machine, `qlease cluster down` and `qlease cluster up`). If the errors persist,"
         )
-    elif has_lost_entries:
-        state = (
-            "damaged"
-            if all(disk.last_index < disk.known_commit_index for disk in disks.values())
-            else "damaged or behind"
-        )
-        messages.append(f"every copy is {state}, and no log reaches committed entry {commit_index}: {recovery}")
-    return "; ".join(messages)
+    if not any(copy.shows_more_than(best_end) for copy in copies.values()):
+        emptied = [name for name, copy in copies.items() if copy.is_empty]
+        return f"{', '.join(emptied)} have lost their disks, so the other logs may lack acknowledged entries:"
+    index = max(max(copy.committed[1], copy.stored_end[1], copy.lost_end[1]) for copy in copies.values())
+    state = (
+        "damaged" if all(disk.last_index < disk.known_commit_index for disk in disks.values()) else "damaged or behind"
+    )
+    return f"every copy is {state}, and no log reaches entry {index}, which may have been acknowledged:"
 
 
 def _describe_unfinished_recovery(
     voter_flags: Mapping[str, bool], statuses: Mapping[str, StorageStatus | None]
 ) -> str | None:
-    """Return the remedy if forced replicas wait for a log that no voter has."""
-    disks = {name: status for name in voter_flags if (status := statuses.get(name))}
-    index = max((disk.peer_commit_index for disk in disks.values()), default=0)
-    holders = [name for name in voter_flags if name not in disks or disks[name].last_index >= index]
-    if any(voter_flags[name] for name in holders):
+    """Return the remedy if the voters of a new history wait for the log with which it begins."""
+    disks = [statuses.get(name) for name, is_voter in voter_flags.items() if is_voter]
+    if any(disk is None or disk.last_index >= disk.known_commit_index for disk in disks):
         return None
-    cause = f"the forced replicas lack committed entry {index}"
-    if holders:
-        return f"{cause}. To keep it, also run `qlease cluster force-recovery` on the host of {holders[0]}"
+    index = max(disk.known_commit_index for disk in disks if disk)
     return (
-        f"{cause}. No running replica has it: start one that does, restore a backup, "
-        "or repeat `force-recovery` to give it up"
+        f"no voter has committed entry {index}. Start the replica that has it, restore a backup, "
+        "or run `qlease cluster force-recovery` to give it up"
     )
 
 

@@ -14,17 +14,15 @@ from qlease.protocol.outage import describe_group_outage
 from qlease.raft.member import Member
 from qlease.raft.messages import VoteReply, VoteRequest
 from qlease.raft.replication.detached_replication import LogExtender
-from qlease.storage.detached_log import EntryId
 from qlease.storage.encoding import Vote
 from qlease.storage.job_queue import NEVER
+from qlease.storage.superblock import Status
 
 _MAX_BACKOFF_EXPONENT: Final = 5
 # In election timeouts. Every other replica has had its turn by then.
 _MAX_DEFERRAL_FACTOR: Final = 3
 # At a cold start, the preferred leader has this many election timeouts to win once another candidate could.
 _PRIORITY_FACTOR: Final = 5
-# In election timeouts. A voter without a leader asks for pre-votes more often than this.
-_VOTER_SILENCE_FACTOR: Final = 5
 # The election timeout divided by this is the step between two ranks.
 _RANK_STEP_DIVISOR: Final = 6
 # The first rank asks before its peers have started, so a large `time_scale` must not delay its next pre-vote.
@@ -69,17 +67,11 @@ class Election:
         self._ranking = member.members[first:] + member.members[:first]
         now_ns = member.environment.read_clock()
         self._deadline_ns = now_ns if self._ranking[0] == member.name else now_ns + self._draw_timeout()
-        # A forced majority may lack committed entries, so it must not outvote a running voter that has them.
-        # By voter: its log's end, and until when it counts as running. They have until `_listening_end_ns` to ask.
-        self._voter_logs: dict[str, tuple[EntryId, int]] = {}
-        self._silence_limit_ns = _VOTER_SILENCE_FACTOR * member.election_timeout_ns
-        self._listening_end_ns = now_ns + self._silence_limit_ns if member.storage.force_recovery else None
 
     def record_leader_contact(self, leader: str, grace_ns: int = 0) -> None:
         now_ns = self._member.environment.read_clock()
         self._request, self._failure_count, self._leader, self._grace_ns = None, 0, leader, grace_ns
         self._may_drain_inbox = self._may_defer = True
-        self._voter_logs, self._listening_end_ns = {}, None
         self._disk_wait_start_ns = self._diagnosis_ns = NEVER
         self._leader_valid_ns = now_ns + grace_ns + self._member.election_timeout_ns * 2 // 3
         # This replica still supports the campaign of one that does not stall.
@@ -116,7 +108,7 @@ class Election:
             return False
         return self._member.log.is_vote_durable and self._has_enough_grants(self.grants)
 
-    def advance(self, now_ns: int, is_current: bool) -> int:
+    def advance(self, now_ns: int, is_current: bool, may_campaign: bool) -> int:
         """Campaign when the timer expires. A replica with entries to apply defers that, unless it `is_current`."""
         member = self._member
         while self.extender.received_runs:
@@ -136,6 +128,8 @@ class Election:
         self._deliver_grant(now_ns)
         while self._waiting_pre_votes and member.log.jobs.is_idle:
             self._answer_pre_vote(*self._waiting_pre_votes.popitem(), is_leading=False)
+        if not may_campaign:
+            return NEVER
         if now_ns < self._deadline_ns:
             return min(self._deadline_ns, self._resend_requests(now_ns))
         was_stalled = now_ns - self._deadline_ns > member.heartbeat_interval_ns // 3
@@ -154,6 +148,8 @@ class Election:
 
     def start_vote(self) -> None:
         member = self._member
+        if member.is_blank:
+            member.storage.update_superblock(status=Status.MEMBER)
         member.log.save_vote(Vote(member.term + 1, member.name))
         self._leader, self._leader_valid_ns = None, 0
         self._send_requests(member.generate_id(), is_pre_vote=False)
@@ -165,18 +161,17 @@ class Election:
         if request.is_pre_vote:
             if request.is_voter:
                 member.campaign_ends_ns[sender] = member.environment.read_clock() + member.election_timeout_ns
-                if self._listening_end_ns is not None:
-                    self._voter_logs[sender] = candidate_log, member.environment.read_clock() + self._silence_limit_ns
             if request.term >= member.term:
                 self.record_departure(sender, self._step_ns)
             self._answer_pre_vote(sender, request, is_leading)
             if not (is_leading or self.has_live_leader()):
-                self.extender.offer_entries(sender, candidate_log)
+                self.extender.offer_entries(sender, candidate_log, request.commit_index)
         elif (sender, request) in (self._undelivered_grant, self._delivered_grant):
             if self._undelivered_grant is None:
                 self._send_reply(sender, request, request.term == member.term)
         elif self._is_eligible(request, is_leading) and (request.term > member.term or log.vote.candidate is None):
             # A vote is never repeated, even for the same name: that candidate may be a new incarnation.
+            member.record_founding_vote(request)
             log.save_vote(Vote(request.term, sender))
             self._request, self._undelivered_grant = None, (sender, request)
         else:
@@ -209,13 +204,7 @@ class Election:
 
     def _is_eligible(self, request: VoteRequest, is_leading: bool) -> bool:
         member, candidate_log = self._member, (request.last_term, request.last_index)
-        is_log_recent = candidate_log >= member.log.get_entry_id(member.log.last_index)
-        is_log_recent &= not self._has_better_voter(candidate_log)
-        return request.term >= member.term and is_log_recent and not is_leading and member.may_lead(candidate_log)
-
-    def _has_better_voter(self, candidate_log: EntryId) -> bool:
-        now_ns = self._member.environment.read_clock()
-        return any(end > candidate_log and now_ns < expiry_ns for end, expiry_ns in self._voter_logs.values())
+        return request.term >= member.term and not is_leading and member.may_lead(candidate_log)
 
     def _answer_pre_vote(self, candidate: str, request: VoteRequest, is_leading: bool) -> None:
         member, log = self._member, self._member.log
@@ -223,7 +212,7 @@ class Election:
         has_priority = member.name == member.preferred_leader and not (member.is_voter or request.is_voter)
         has_priority &= (request.last_term, request.last_index) == log.get_entry_id(log.last_index)
         has_priority &= not request.overrides_priority
-        is_refused = self.has_live_leader() or (has_priority and self._is_disk_usable(request))
+        is_refused = self.has_live_leader() or (has_priority and self._could_lead(request))
         is_granted = self._is_eligible(request, is_leading) and not is_refused
         if is_granted and not (log.jobs.is_idle or self._may_vote_from_memory()):
             self._waiting_pre_votes[candidate], is_granted = request, False
@@ -242,7 +231,7 @@ class Election:
     def _start_pre_vote(self, now_ns: int) -> None:
         member, previous = self._member, self._request
         self._warn_of_outage(now_ns)
-        self.extender.offer_entries(member.name, member.log.get_entry_id(member.log.last_index))
+        self.extender.offer_entries(member.name, member.log.end, member.log.commit_index)
         if previous is not None and not previous.is_pre_vote:
             self._expired_vote = previous, self.grants
         # A retry keeps its ID, so that replies slower than the retry interval still count.
@@ -281,7 +270,8 @@ class Election:
             last_term,
             log.last_index,
             overrides_priority,
-            member.history.summarize(),
+            log.commit_index,
+            member.get_founding_end(),
         )
         self.grants, self._replied_peers, self._resend_ns = {}, set(), member.environment.read_clock() + self._step_ns
         for peer in member.peers:
@@ -308,18 +298,18 @@ class Election:
     def _has_enough_grants(self, grants: dict[str, VoteReply]) -> bool:
         member = self._member
         assert self._request is not None
-        usable_disk_count = self._is_disk_usable(self._request) + sum(reply.is_disk_usable for reply in grants.values())
-        own_log = self._request.last_term, self._request.last_index
-        is_listening = self._listening_end_ns is not None and member.environment.read_clock() < self._listening_end_ns
-        if 2 * usable_disk_count <= len(member.members) or is_listening or self._has_better_voter(own_log):
+        usable_names = [name for name, reply in grants.items() if reply.is_disk_usable]
+        if not member.has_quorum(usable_names if self._may_vote_from_memory() else [member.name, *usable_names]):
             return False
-        return member.has_won_election([member.name, *grants], [member.name, *_list_usable_voters(grants)])
+        copies = {name: reply.copy for name, reply in grants.items()} | {
+            member.name: member.describe_copy(self._request)
+        }
+        return member.has_won_election(copies, [member.name, *_list_usable_voters(grants)])
 
-    def _is_disk_usable(self, request: VoteRequest) -> bool:
-        """Return whether this replica can store its vote, and knows that it held no entry that the candidate lacks."""
-        storage = self._member.storage
-        is_log_known = not storage.has_unread_log and (request.last_term, request.last_index) >= storage.lost_end
-        return is_log_known and not self._may_vote_from_memory()
+    def _could_lead(self, request: VoteRequest) -> bool:
+        """Return whether this replica can store its vote, and has lost no entry that the candidate lacks."""
+        member = self._member
+        return not (member.describe_copy(request).shows_more_than(member.log.end) or self._may_vote_from_memory())
 
     def _may_vote_from_memory(self) -> bool:
         """A unanimous election must not wait for a disk that rejects writes. A majority still stores its votes."""
@@ -354,7 +344,8 @@ class Election:
             member.is_voter,
             member.incarnation,
             *times_ns,
-            self._is_disk_usable(request) and (request.is_pre_vote or member.log.is_vote_durable),
+            not self._may_vote_from_memory() and (request.is_pre_vote or member.log.is_vote_durable),
+            member.describe_copy(request),
         )
         member.send(candidate, reply)
 

@@ -74,10 +74,6 @@ class Follower:
         if not member.is_voter:
             member.finish_recovery(self._recovery_index)
             self._is_reply_due |= member.is_voter
-        if member.log.durable_index >= max(member.transferred_index, member.storage.known_commit_index):
-            member.storage.transfer_marker.remove_file()
-        if member.storage.peer_commit_index and member.log.get_term(member.log.applicable_index) == member.term:
-            member.storage.clear_peer_commit_index()
         if member.log.detached.durable_bytes:
             self._detached_receiver.release_entries(self._get_match_index())
         if self._is_reply_due or self._get_match_index() > self._acknowledged_index:

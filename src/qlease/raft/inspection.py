@@ -9,24 +9,18 @@ from pathlib import Path
 from typing import Final, Generic, TypeVar
 
 from qlease.raft.state_machine import Applier, StateMachine
-from qlease.storage.damage import read_lost_index
-from qlease.storage.disk_storage import CORRUPTION_MARKER_FILE, RECORDS_FILE
 from qlease.storage.encoding import CorruptionError, Position, Snapshot, StorageError
-from qlease.storage.file_system import DiskFileSystem, sync_path
+from qlease.storage.file_system import DiskFileSystem, read_content, sync_path
 from qlease.storage.job_queue import JobQueue
+from qlease.storage.log_reader import SNAPSHOT_FILE, VOTE_FILE, StoredLog, list_segments, read_log, read_snapshot
 from qlease.storage.memory_storage import MemoryDisk
+from qlease.storage.records.database import RECORDS_FILE
 from qlease.storage.records.store import RecordStore
 from qlease.storage.records.table import RecordTable
 from qlease.storage.records.table_format import TABLE_VERSION, connect_reader, estimate_format_1_migration_bytes
-from qlease.storage.recovery import (
-    SNAPSHOT_FILE,
-    VOTE_FILE,
-    StoredLog,
-    list_segments,
-    read_content,
-    read_log,
-    read_snapshot,
-)
+from qlease.storage.replica_storage import load_superblock
+from qlease.storage.startup import DiskSurvey, survey_files, survey_replica
+from qlease.storage.superblock import write_superblock
 
 _MAX_ATTEMPT_COUNT: Final = 5
 _USER_VERSION_OFFSET: Final = 60
@@ -106,6 +100,19 @@ def copy_replica(directory: str | Path, output_directory: str | Path) -> None:
         sync_path(path)
 
 
+def survey_directory(directory: Path) -> DiskSurvey:
+    """Read the files of a stopped replica. Its records are not verified."""
+    if not directory.is_dir():
+        raise StorageError(f"{directory} does not exist")
+    superblock = load_superblock(files := DiskFileSystem(directory))
+    covered_index = max_version = 0
+    if (directory / RECORDS_FILE).is_file() and not superblock.has_corrupt_records:
+        with contextlib.suppress(CorruptionError), contextlib.closing(connect_read_only(directory)) as connection:
+            (table := RecordTable(connection)).create_schema(is_read_only=True)
+            covered_index, max_version = table.get_covered_index(), table.get_max_version()
+    return survey_files(files, superblock, covered_index, max_version).summarize(superblock)
+
+
 def needs_migration(directory: str | Path) -> bool:
     """Return whether the record database has an earlier format. Migrating it takes time in proportion to its size."""
     # SQLite creates files even as a reader. A header with an earlier version may be outdated by the write-ahead log.
@@ -140,11 +147,8 @@ def verify_replica(directory: str | Path) -> None:
     with contextlib.closing(image.table.connection):
         if image.snapshot is None and SNAPSHOT_FILE in image.files.files:
             raise CorruptionError(f"{Path(directory) / SNAPSHOT_FILE} fails its checksum")
-        sizes = {segment.name: segment.size for segment in image.log.segments}
-        # A crash tears only the last segment.
-        for name in list_segments(image.files)[:-1] if image.log.entries else ():
-            if sizes.get(name) != len(image.files.files[name]):
-                raise CorruptionError(f"{Path(directory) / name} fails its checksum")
+        if image.log.corrupt_names:
+            raise CorruptionError(f"{Path(directory) / image.log.corrupt_names[0]} fails its checksum")
         image.table.check_database()
 
 
@@ -175,7 +179,7 @@ def _replay_log(
 def _read_image(directory: Path) -> _Image:
     if not (directory / RECORDS_FILE).is_file():
         raise CorruptionError(f"{directory} is not a replica's directory: it has no {RECORDS_FILE}")
-    if (directory / CORRUPTION_MARKER_FILE).exists():
+    if load_superblock(DiskFileSystem(directory)).has_corrupt_records:
         raise CorruptionError(f"{directory} has a corrupt {RECORDS_FILE}, which its replica will rebuild")
     for _ in range(_MAX_ATTEMPT_COUNT):
         if (image := _try_read_image(directory)) is not None:
@@ -186,7 +190,7 @@ def _read_image(directory: Path) -> _Image:
 
 
 def _try_read_image(directory: Path) -> _Image | None:
-    """Read the snapshot, the records and the log, in this order, so that each is at least as new as the one before.
+    """Read the superblock, the snapshot, the records and the log in this order, so that each is as new as those before.
 
     Return None if a compaction or a snapshot transfer came between them.
     """
@@ -196,20 +200,19 @@ def _try_read_image(directory: Path) -> _Image | None:
         if content := read_content(source, name):
             files.files[name] = bytearray(content)
 
+    write_superblock(files, superblock := load_superblock(source))
     copy_file(SNAPSHOT_FILE)
-    snapshot = read_snapshot(files)
-    base = snapshot.position if snapshot else Position()
     with contextlib.ExitStack() as cleanup:
         connection = connect_read_only(directory)
         cleanup.callback(connection.close)
         connection.execute("BEGIN")
         (table := RecordTable(connection)).create_schema(is_read_only=True)
-        covered_index = table.get_covered_index()
         for name in [*list_segments(source), VOTE_FILE]:
             copy_file(name)
-        log = read_log(files, base)
-        known_commit_index = max(covered_index, table.get_max_version(), read_lost_index(source))
-        if log.has_gap or covered_index < base.index or known_commit_index > base.index + len(log.entries):
+        survey = survey_replica(files, superblock, table)
+        if survey.log.corrupt_names and survey.log.fragments:
+            raise CorruptionError(f"{directory / survey.log.corrupt_names[0]} fails its checksum")
+        if survey.has_lost_commits or survey.log.fragments:
             return None
         cleanup.pop_all()
-    return _Image(files, table, snapshot, log)
+    return _Image(files, table, survey.snapshot, survey.log)

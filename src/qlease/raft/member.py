@@ -1,18 +1,20 @@
 """The state that every role of a replica shares, and the decisions on which safety depends."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import Final
 
+import msgspec
+
+from qlease.protocol.copies import NO_ENTRY, DiskCopy, EntryId, is_majority, proves_complete
 from qlease.protocol.node import Environment, Kind, encode_payload
-from qlease.raft.history import CommittedHistory
 from qlease.raft.log_clock import LogClock
-from qlease.raft.messages import Message
+from qlease.raft.messages import AppendReply, BeginHistory, Message, VoteReply, VoteRequest
 from qlease.raft.replication.apply_cost import ApplyCost
 from qlease.raft.stalls import StallHistory
 from qlease.raft.state_machine import Applier, StateMachine
-from qlease.storage.detached_log import EntryId
 from qlease.storage.job_queue import NEVER
 from qlease.storage.replica_storage import Storage
+from qlease.storage.superblock import NO_HISTORY, Status
 
 # In election timeouts. Records that await the disk reach their limit only after several times as long.
 _BULK_STALL_FACTOR: Final = 20
@@ -50,7 +52,6 @@ class Member:
         self.storage = storage
         self.limits = storage.limits
         self.log = storage.log
-        self.history = CommittedHistory(storage)
         self.applier = Applier(state_machine, storage.records)
         self.apply_cost = ApplyCost(self.limits.window_bytes)
         self.clock = LogClock(environment)
@@ -66,7 +67,7 @@ class Member:
         self.preferred_handover_count = self.preferred_handover_ns = 0
         self.stalls = StallHistory(election_timeout_ns)
         self._has_recovered = False
-        if storage.is_current or storage.force_recovery:
+        if storage.is_current:
             self._become_voter()
 
     @property
@@ -81,6 +82,11 @@ class Member:
     def is_voter(self) -> bool:
         return self.may_vote()
 
+    @property
+    def is_blank(self) -> bool:
+        """Whether nothing ties the replica to a history: no data and no right to vote."""
+        return not (self._has_recovered or self._has_data())
+
     def is_bulk_stalled(self, limit_share: float = 1.0) -> bool:
         """Return whether writes of records or snapshots have been failing or hanging, even if the log's succeed."""
         wait_ns = self.environment.read_clock() - self.storage.bulk_jobs.waiting_since_ns
@@ -92,20 +98,68 @@ class Member:
 
     def has_quorum(self, names: Collection[str]) -> bool:
         """Return whether the members `names` suffice to commit an entry."""
-        return 2 * len(names) > len(self.members)
+        return is_majority(names, len(self.members))
 
-    def has_won_election(self, supporters: Collection[str], voters: Collection[str]) -> bool:
-        """Return whether `supporters`, of which `voters` may vote, elect this replica."""
-        has_votes = len(supporters) == len(self.members) or (self.is_voter and 2 * len(voters) > len(self.members))
-        return has_votes and self.may_lead(self.log.get_entry_id(self.log.last_index))
+    def has_won_election(self, copies: Mapping[str, DiskCopy], voters: Collection[str]) -> bool:
+        """Return whether the supporters with these `copies`, of which `voters` may vote, elect this replica."""
+        current_names = voters if self.is_voter else ()
+        return self.may_lead(self.log.end) and proves_complete(self.log.end, copies, len(self.members), current_names)
 
     def may_lead(self, log_end: EntryId) -> bool:
-        """Return whether a log that ends at `log_end` reaches the entries that are detached here, or may be lost."""
-        detached = self.log.detached
-        # After a forced recovery, the entries before the detached ones may exist nowhere.
-        if log_end < detached.end and (not self.storage.force_recovery or detached.list_extensions(log_end)):
-            return False
-        return log_end[1] >= (self.storage.peer_commit_index if self.is_voter else self.storage.known_commit_index)
+        """Return whether a log that ends at `log_end` has everything that this disk holds, or knows to be committed."""
+        return not self.storage.describe_copy().contradicts(log_end)
+
+    def describe_copy(self, request: VoteRequest) -> DiskCopy:
+        """In a history without entries, an empty disk has forgotten nothing."""
+        return DiskCopy() if request.founding_end is not None and self.is_blank else self.storage.describe_copy()
+
+    def get_founding_end(self) -> EntryId | None:
+        """Return the end of the log with which this replica's history would begin, or None if that has begun."""
+        if self.storage.superblock.parent_history_id != NO_HISTORY:
+            return self.log.end
+        return None if self._has_data() else NO_ENTRY
+
+    def record_founding_vote(self, request: VoteRequest) -> None:
+        """Call this before a vote is stored. A blank replica that elects a history's first leader is its member."""
+        if request.founding_end is not None and self.is_blank:
+            if request.founding_end != NO_ENTRY:
+                self.adopt_history(request.history_id, request.founding_end)
+            self.storage.update_superblock(status=Status.MEMBER)
+
+    def adopt_history(self, history_id: int, committed: EntryId) -> None:
+        """Give this blank replica the history in which `committed` is a lower bound on the last commit."""
+        self.log.truncate(0)
+        self.storage.update_superblock(
+            history_id=history_id,
+            committed=committed,
+            is_catching_up=committed != NO_ENTRY,
+            status=Status.MEMBER,
+        )
+
+    def found_history(self, beginning: BeginHistory) -> None:
+        """Become a voter at once. No replica has promised anything in the new history."""
+        if self.is_blank:
+            self.log.truncate(0)
+        self.storage.update_superblock(
+            history_id=beginning.history_id,
+            parent_history_id=beginning.parent_history_id,
+            status=Status.MEMBER,
+            committed=beginning.first_log_end,
+            lost_end=NO_ENTRY,
+            is_catching_up=self.log.last_index < beginning.first_log_end[1],
+        )
+        self._has_recovered = False
+        self._become_voter()
+
+    def record_first_leader(self) -> None:
+        """Call this before the log gets a leader's entries. The history then has an ID, and has left its parent."""
+        superblock = self.storage.superblock
+        self.storage.update_superblock(
+            member_id=superblock.member_id or self.generate_id(),
+            history_id=superblock.history_id or self.generate_id(),
+            parent_history_id=NO_HISTORY,
+            is_exact=True,
+        )
 
     def may_commit(self, index: int) -> bool:
         """Return whether counting copies can commit the entry at `index`: only one of the current term."""
@@ -130,21 +184,28 @@ class Member:
         """Return how long a replica that has applied `index` would take to reach this one's state."""
         return self.apply_cost.estimate_ns(self.log.count_bytes(index, self.applied_index))
 
-    def confirm_founder(self, incarnation: int) -> bool:
-        """Become a voter if `choose_founders` chose this `incarnation`. Return whether it did."""
-        if incarnation == self.incarnation:
-            self._become_voter()
-        return incarnation == self.incarnation
-
     def generate_id(self) -> int:
         """Return a nonce. The wall clock keeps it distinct even if a restart repeats the random seed."""
         return (self.environment.random.getrandbits(62) ^ self.environment.read_wall_clock()) % (1 << 62) + 1
 
     def send(self, destination: str, message: Message) -> None:
+        is_neutral = isinstance(message, VoteReply | AppendReply) and self.is_blank
+        history_id = NO_HISTORY if is_neutral else self.storage.superblock.history_id
+        message = msgspec.structs.replace(message, history_id=history_id)
         self.environment.send(destination, encode_payload(Kind.CONSENSUS, message))
+
+    def _has_data(self) -> bool:
+        """Return whether the disk shows a commit or a command. A leader's first entry has none."""
+        log, superblock = self.log, self.storage.superblock
+        if log.commit_index or superblock.parent_history_id != NO_HISTORY:
+            return True
+        copy = self.storage.describe_copy()
+        if (copy.committed, copy.lost_end, log.detached.end) != (NO_ENTRY,) * 3:
+            return True
+        has_commands = any(log.get_entry(index + 1).commands for index in range(log.last_index))
+        return has_commands or superblock.status in (Status.RESTORED, Status.SALVAGED)
 
     def _become_voter(self) -> None:
         if not self._has_recovered:
-            self.storage.start_voter_record()
-            self.storage.finish_rebuild()
+            self.storage.start_voting()
             self._has_recovered = True

@@ -2,30 +2,27 @@
 
 import msgspec
 
-from qlease.storage.detached_log import EntryRun
-from qlease.storage.encoding import Entry, Position
+from qlease.protocol.copies import DiskCopy, EntryId
+from qlease.storage.encoding import Entry, EntryRun, Position
 from qlease.storage.records.rows import Row
+from qlease.storage.superblock import NO_HISTORY, StartAction, Status
 
 
-class Message(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """`term` is the sender's current term."""
+class _Envelope(msgspec.Struct, frozen=True, array_like=True, gc=False, kw_only=True):
+    history_id: int = NO_HISTORY
+
+
+class Message(_Envelope, frozen=True):
+    """`term` is the sender's current term. `history_id` is its history, or `NO_HISTORY` if it can join any."""
 
     term: int
-
-
-class History(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """The sender's last committed entry. `term_starts` encodes the positions of some first entries of terms."""
-
-    commit_index: int = 0
-    commit_time_ns: int = 0
-    term_starts: bytes = b""
-    commit_term: int = 0
 
 
 class VoteRequest(Message, frozen=True, tag=0):
     """A pre-vote asks about `term + 1` and changes no state.
 
     `overrides_priority` asks the preferred leader to grant it at a cold start, because only that grant is missing.
+    `founding_end` is set if the candidate's history has no entry yet, and is the end of the log with which it begins.
     """
 
     election_id: int
@@ -34,7 +31,8 @@ class VoteRequest(Message, frozen=True, tag=0):
     last_term: int
     last_index: int
     overrides_priority: bool = False
-    history: History = History()
+    commit_index: int = 0
+    founding_end: EntryId | None = None
 
 
 class VoteReply(Message, frozen=True, tag=1):
@@ -44,9 +42,9 @@ class VoteReply(Message, frozen=True, tag=1):
     incarnation: int
     log_time_ns: int | None
     wall_time_ns: int
-    # False if the replica could not read its log, has set aside a more recent one than the candidate's, or cannot
-    # store this vote.
+    # False if the replica cannot store this vote.
     is_disk_usable: bool = True
+    copy: DiskCopy = DiskCopy()
 
 
 class Append(Message, frozen=True, tag=2):
@@ -67,7 +65,6 @@ class Append(Message, frozen=True, tag=2):
     grace_ns: int
     round_trip_ns: int = 0
     is_follower_heard: bool = True
-    history: History = History()
 
 
 class AppendReply(Message, frozen=True, tag=3):
@@ -158,7 +155,7 @@ class DetachedReply(Message, frozen=True, tag=11):
 
 
 class LogExtension(Message, frozen=True, tag=12):
-    """Detached entries for a candidate whose log is less recent."""
+    """Detached or salvaged entries for a candidate whose log is less recent."""
 
     run: EntryRun
 
@@ -174,10 +171,48 @@ class ProbeReply(Message, frozen=True, tag=14):
     deadline_ns: int
 
 
-class HistoryConflict(Message, frozen=True, tag=15):
-    """The answer to a candidate that has another history."""
+class RecoveryStatus(msgspec.Struct, frozen=True, kw_only=True):
+    """A replica's disk, for the decisions that no election can make. `committed_at` is in Unix seconds."""
 
-    history: History
+    incarnation: int
+    member_id: int
+    status: Status
+    history_id: int
+    parent_history_id: int
+    restored_member_ids: tuple[int, ...]
+    copy: DiskCopy
+    log_end: EntryId
+    committed_at: float
+    is_blank: bool
+    is_erased: bool
+    is_exact: bool
+    is_restarting: bool
+    has_leader: bool
+    can_write: bool
+
+
+class RecoveryQuery(Message, frozen=True, tag=15):
+    """From a replica of any group and history."""
+
+
+class RecoveryReport(Message, frozen=True, tag=16):
+    status: RecoveryStatus
+
+
+class BeginHistory(msgspec.Struct, frozen=True):
+    """Makes a replica a voter of a new history, in which no leader may lack the log that ends at `first_log_end`."""
+
+    history_id: int
+    parent_history_id: int
+    first_log_end: EntryId
+
+
+class RecoveryOrder(msgspec.Struct, frozen=True, tag=True):
+    """An operator's request -> None. Only the process `incarnation` obeys it, and only while it has `history_id`."""
+
+    incarnation: int
+    history_id: int
+    action: StartAction | BeginHistory
 
 
 _decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
@@ -196,7 +231,8 @@ _decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
     | LogExtension
     | Probe
     | ProbeReply
-    | HistoryConflict
+    | RecoveryQuery
+    | RecoveryReport
 )
 
 

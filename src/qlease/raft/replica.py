@@ -9,10 +9,10 @@ from qlease.protocol.node import Environment
 from qlease.raft import messages
 from qlease.raft.election import Election
 from qlease.raft.follower import Follower
-from qlease.raft.history_filter import HistoryFilter
 from qlease.raft.leader import NO_QUORUM, Leader
 from qlease.raft.log_clock import subtract_age
 from qlease.raft.member import Member
+from qlease.raft.recovery import Recovery
 from qlease.raft.replication.deltas import DeltaReceiver, DeltaSender, DeltaStateMachine
 from qlease.raft.replication.proposals import Proposal
 from qlease.raft.replication.repair import RowRepairer
@@ -58,7 +58,7 @@ class Replica(Member):
         self._election = Election(self)
         self._snapshotter = Snapshotter(self)
         self._repairer = RowRepairer(self)
-        self._history_filter = HistoryFilter(self)
+        self.recovery = Recovery(self, lambda: self._leave_role("a forced recovery has begun"))
         self._leader: Leader | None = None
         self._follower: Follower | None = None
         # Deltas are between committed states, so they outlast a change of leader.
@@ -91,10 +91,6 @@ class Replica(Member):
     def is_replaying(self) -> bool:
         """Whether applying the entries that are known to be committed would take more than an election timeout."""
         return self.estimate_backlog_ns() > self.election_timeout_ns
-
-    def list_conflicting_peers(self) -> list[str]:
-        """Return the peers whose recent messages show that they have committed other entries."""
-        return self._history_filter.list_conflicting_peers()
 
     def get_min_free_bytes(self) -> int:
         """Return the least free disk space of this replica and, if it leads, of the followers that keep writing."""
@@ -148,10 +144,8 @@ class Replica(Member):
             pass
 
     def handle_message(self, sender: str, payload: bytes) -> None:
-        if sender not in self.peers:
-            return
         message = messages.decode_message(payload)
-        if not self._history_filter.accept_message(sender, message):
+        if not self.recovery.accept_message(sender, message):
             return
         if self._follower is not None and sender == self._follower.leader:
             self._follower.prober.record_bytes(len(payload))
@@ -196,7 +190,11 @@ class Replica(Member):
         if now_ns - self._due_ns > self.election_timeout_ns // 2:
             _logger.info("%s was stalled for at least %d ms", self.name, (now_ns - self._due_ns) // MILLISECOND)
             self.stalls.record_stall(now_ns, now_ns - self._due_ns)
-        due_ns = self.storage.advance(now_ns)
+        due_ns = min(self.storage.advance(now_ns), self.recovery.advance(now_ns))
+        if self.recovery.is_suspended:
+            self.storage.check_health()
+            self._due_ns = min(due_ns, now_ns + self.election_timeout_ns)
+            return self._due_ns
         if self._leader is not None:
             self._advance_leader(self._leader, now_ns)
         if self._leader is None:
@@ -221,6 +219,8 @@ class Replica(Member):
             self.finish_recovery(self._leader.first_index)
             if self.log.detached.durable_bytes:
                 self.log.detached.release(self.log.get_entry_id(self.log.durable_index))
+        if self.storage.superblock.is_catching_up and self.leader is not None:
+            self.storage.finish_catching_up(self.transferred_index)
         # The other files must never be ahead of the log.
         if self.applied_index <= self.log.durable_index:
             self._advance_snapshot(now_ns)
@@ -248,6 +248,7 @@ class Replica(Member):
             return
         if self._follower is None or message.term > self._follower.term:
             self._leave_role("another replica leads", Follower(self, sender, message.term, self._snapshotter))
+            self.record_first_leader()
             if self._deltas is not None:
                 self._deltas.extend_deadline()
         assert self._follower is not None
@@ -301,8 +302,9 @@ class Replica(Member):
         if not self._election.has_won():
             # A replica that only waits for the next delta has little to apply.
             is_current = self._deltas is not None and self._deltas.is_waiting(now_ns)
-            return self._election.advance(now_ns, is_current)
+            return self._election.advance(now_ns, is_current, may_campaign=not self.recovery.is_erased)
         self._follower = self._deltas = None
+        self.record_first_leader()
         self._leader = Leader(self, self._snapshotter, self._election.grants, self._batch_interval_ns)
         self._election.abandon_campaign()
         _logger.info("%s leads term %d", self.name, self.term)

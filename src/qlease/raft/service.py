@@ -7,10 +7,11 @@ from typing import Any, Final
 
 import msgspec
 
-from qlease.model.errors import QleaseError
+from qlease.model.errors import ConflictError, QleaseError
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.node import Environment, Kind
 from qlease.protocol.outage import StorageStatus
+from qlease.raft.messages import RecoveryOrder
 from qlease.raft.reachability import CountReachable, ReachabilityMonitor
 from qlease.raft.replica import DEFAULT_BATCH_INTERVAL_NS, DEFAULT_ELECTION_TIMEOUT_NS, Replica
 from qlease.raft.state_machine import StateMachine
@@ -24,7 +25,7 @@ MAX_WAITING_REQUESTS: Final = 20_000
 
 
 class GetReplicaStatus(msgspec.Struct, frozen=True, tag=True):
-    """Answered by any replica -> ReplicaStatus."""
+    """Answered by any replica -> ReplicaStatus, or a `ConflictError` with the reason if it waits outside its group."""
 
 
 class GetCommittedPosition(msgspec.Struct, frozen=True, tag=True):
@@ -35,10 +36,8 @@ class TransferLeadership(msgspec.Struct, frozen=True, tag=True):
     """Answered by any replica -> bool: whether it leads and has started a handover to another voter."""
 
 
-class ConfirmFounder(msgspec.Struct, frozen=True, tag=True):
-    """Answered by any replica -> bool: whether it is `incarnation`, which then votes without catching up."""
-
-    incarnation: int
+class GetRecoveryStatus(msgspec.Struct, frozen=True, tag=True):
+    """Answered by any replica, even one that waits -> RecoveryStatus."""
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True):
@@ -92,7 +91,8 @@ class ReplicatedService:
             | GetReplicaStatus
             | GetCommittedPosition
             | TransferLeadership
-            | ConfirmFounder
+            | GetRecoveryStatus
+            | RecoveryOrder
             | CountReachable
         )
         self._reachability = ReachabilityMonitor(self.replica, self)
@@ -171,7 +171,7 @@ class ReplicatedService:
         request, reply = decode_request(self.environment, caller, payload, self._request_decoder)
         reply.proxy = proxy
         if isinstance(request, GetReplicaStatus):
-            reply.send(self._build_replica_status())
+            self.answer(reply, self._build_replica_status)
         elif len(self._waiting_requests) < MAX_WAITING_REQUESTS:
             self._waiting_requests[caller, reply.request_id] = (request, reply)
             self._route_waiting_requests()
@@ -196,8 +196,11 @@ class ReplicatedService:
 
     def _route_request(self, request: object, reply: Reply) -> None:
         replica = self.replica
-        if isinstance(request, ConfirmFounder):
-            reply.send(replica.confirm_founder(request.incarnation))
+        if isinstance(request, GetRecoveryStatus):
+            reply.send(replica.recovery.build_status(replica.is_leader, self.storage.can_write()))
+        elif isinstance(request, RecoveryOrder):
+            replica.recovery.execute_order(request)
+            reply.send(None)
         elif isinstance(request, TransferLeadership):
             reply.send(replica.transfer_leadership())
         elif isinstance(request, CountReachable):
@@ -212,6 +215,8 @@ class ReplicatedService:
 
     def _build_replica_status(self) -> ReplicaStatus:
         replica = self.replica
+        if replica.leader is None and (reason := replica.recovery.find_wait_reason()):
+            raise ConflictError(reason)
         return ReplicaStatus(
             replica.leader,
             replica.term,
@@ -232,19 +237,16 @@ class ReplicatedService:
         )
         if not rejects_writes and replica.leader:
             return None
-        last_index = max(log.last_index, log.detached.end[1])
-        best_end = max(log.get_entry_id(log.last_index), log.detached.end, storage.lost_end)
         return StorageStatus(
-            last_index,
-            storage.known_commit_index,
-            storage.has_unread_log,
-            rejects_writes,
-            storage.lost_end[1],
-            best_end,
-            tuple(replica.list_conflicting_peers()),
-            log.get_position(log.commit_index).time_ns / SECOND,
-            log.commit_index,
-            storage.peer_commit_index,
+            last_index=log.last_index,
+            last_term=log.end[0],
+            known_commit_index=storage.known_commit_index,
+            has_unread_log=storage.has_unread_log,
+            rejects_writes=rejects_writes,
+            conflicting_peers=tuple(replica.recovery.list_conflicting_peers()),
+            committed_at=log.get_position(log.commit_index).time_ns / SECOND,
+            copy=storage.describe_copy(),
+            is_founding=replica.get_founding_end() is not None,
         )
 
     def _report_leadership(self) -> None:

@@ -4,6 +4,7 @@ They let the voter count toward a majority while it catches up. Each run of them
 any majority some log can be extended to the run's end. See journal/bugs/catch-up-delays-commits.md.
 """
 
+import contextlib
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
@@ -11,33 +12,12 @@ from typing import Final
 
 import msgspec
 
-from qlease.storage.encoding import FILE_HEADER, CorruptionError, Entry, encode_frame, iterate_frames
-from qlease.storage.file_system import FileSystem
+from qlease.protocol.copies import EntryId
+from qlease.storage.encoding import FILE_HEADER, CorruptionError, EntryRun, encode_frame, iterate_frames, scan_frames
+from qlease.storage.file_system import FileSystem, read_content
 from qlease.storage.job_queue import JobQueue
-from qlease.storage.recovery import read_content
 
 DETACHED_PREFIX: Final = "detached-"
-
-# The term and the index of an entry. Raft orders logs by that of their last entry.
-EntryId = tuple[int, int]
-
-
-class EntryRun(msgspec.Struct, frozen=True, array_like=True):
-    """The `entries` that follow the entry `previous` in a leader's log, and that leader's commit index."""
-
-    previous: EntryId
-    entries: list[Entry]
-    commit_index: int
-
-    @property
-    def end(self) -> EntryId:
-        return (self.entries[-1].term, self.previous[1] + len(self.entries)) if self.entries else self.previous
-
-    def skip_through(self, index: int) -> "EntryRun":
-        """Return the run without the entries up to `index`."""
-        count = max(index - self.previous[1], 0)
-        skipped = EntryRun(self.previous, self.entries[:count], self.commit_index)
-        return EntryRun(skipped.end, self.entries[count:], self.commit_index)
 
 
 @dataclass
@@ -64,9 +44,17 @@ def _read_run(files: FileSystem, name: str) -> tuple[EntryRun | None, int]:
     runs = [msgspec.msgpack.decode(payload, type=EntryRun) for payload, _ in frames]
     if not runs:
         return None, 0
-    return EntryRun(runs[0].previous, [entry for run in runs for entry in run.entries], runs[-1].commit_index), frames[
-        -1
-    ][1]
+    entries = [entry for run in runs for entry in run.entries]
+    return EntryRun(runs[0].previous, entries, runs[-1].commit_index), frames[-1][1]
+
+
+def scan_detached_file(files: FileSystem, name: str) -> list[EntryRun]:
+    """Return the run of each intact frame, even behind a damaged one."""
+    runs = []
+    for payload, _, _ in scan_frames(read_content(files, name), name):
+        with contextlib.suppress(msgspec.DecodeError):
+            runs.append(msgspec.msgpack.decode(payload, type=EntryRun))
+    return runs
 
 
 def read_detached_segments(files: FileSystem) -> list[DetachedSegment]:
@@ -79,6 +67,17 @@ def read_detached_segments(files: FileSystem) -> list[DetachedSegment]:
             return segments
         segments.append(DetachedSegment(offset, size, run.previous, run.end))
         offset += size
+
+
+def has_frames_beyond(files: FileSystem, segments: list[DetachedSegment]) -> bool:
+    """Return whether any intact frame is outside `segments`. No crash leaves one."""
+    sizes = {segment.name: segment.size for segment in segments}
+    return any(
+        end_offset > sizes.get(name, 0)
+        for name in files.list_files()
+        if name.startswith(DETACHED_PREFIX)
+        for _, end_offset, _ in scan_frames(read_content(files, name), name)
+    )
 
 
 class DetachedLog:

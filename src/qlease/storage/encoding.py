@@ -1,17 +1,23 @@
 """The stored format: each file is a versioned header followed by checksummed frames of MessagePack."""
 
+import re
 import struct
 import zlib
+from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Sequence
+from itertools import accumulate
 from typing import Final
 
 import msgspec
 
 from qlease.model.errors import DOWNGRADE_HINT, QleaseError
+from qlease.protocol.copies import EntryId
 
 FORMAT_VERSION: Final = 1
 
 _FRAME_PREFIX: Final = struct.Struct("<QI")
+# The start of a frame of a log: a length below 4 GiB, a checksum, and an array of three to five fields.
+_LOG_FRAME_PATTERN: Final = re.compile(rb"(?s)\0{4}(?=.{4}[\x93-\x95])")
 _ENTRY_OVERHEAD_BYTES: Final = 256
 _COMMAND_OVERHEAD_BYTES: Final = 40
 _GROUP_BYTES: Final = 2 << 20
@@ -25,8 +31,8 @@ class NewerFormatError(StorageError):
     """Data whose checksum is right, and which this release cannot read."""
 
 
-class ForeignHistoryError(StorageError):
-    """A majority of the group has committed other entries than this replica."""
+class RestartRequiredError(StorageError):
+    """The replica has stored an action that only its next start can take."""
 
 
 class CorruptionError(StorageError):
@@ -49,13 +55,38 @@ class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class LogFrame(msgspec.Struct, frozen=True, array_like=True):
     """Entries that replace everything from `first_index` on, and the commit index when they were written.
 
-    `previous_term` is that of the entry before them. Releases up to 0.5.0 did not store it.
+    `previous_term` is that of the entry before them. Releases up to 0.5.0 did not store it. `member_id` is the
+    superblock's, or 0 up to release 0.6.0.
     """
 
     first_index: int
     commit_index: int
     entries: list[Entry]
     previous_term: int | None = None
+    member_id: int = 0
+
+
+class EntryRun(msgspec.Struct, frozen=True, array_like=True):
+    """The `entries` that follow the entry `previous` in a leader's log, and that leader's commit index."""
+
+    previous: EntryId
+    entries: list[Entry]
+    commit_index: int
+
+    @property
+    def end(self) -> EntryId:
+        return (self.entries[-1].term, self.previous[1] + len(self.entries)) if self.entries else self.previous
+
+    def skip_through(self, index: int) -> "EntryRun":
+        """Return the run without the entries up to `index`."""
+        count = max(index - self.previous[1], 0)
+        skipped = EntryRun(self.previous, self.entries[:count], self.commit_index)
+        return EntryRun(skipped.end, self.entries[count:], self.commit_index)
+
+    def limit_size(self, max_bytes: int) -> "EntryRun":
+        """Return the first entries of the run: at most `max_bytes` of them, but at least one."""
+        count = bisect_right(list(accumulate(entry.estimate_size() for entry in self.entries)), max_bytes)
+        return EntryRun(self.previous, self.entries[: max(count, 1)], self.commit_index)
 
 
 class Vote(msgspec.Struct, frozen=True, array_like=True):
@@ -147,22 +178,42 @@ def build_newer_format_error(problem: str) -> NewerFormatError:
     return NewerFormatError(f"{problem}. {DOWNGRADE_HINT}")
 
 
+def _read_frame(view: memoryview, offset: int) -> memoryview | None:
+    """Return the payload of the frame at `offset`, if that is intact."""
+    if (start := offset + _FRAME_PREFIX.size) > len(view):
+        return None
+    length, checksum = _FRAME_PREFIX.unpack_from(view, offset)
+    payload = view[start : start + length]
+    return payload if len(payload) == length and _compute_checksum(length, [payload]) == checksum else None
+
+
 def iterate_frames(
     content: bytes, file_name: str, expected_version: int = FORMAT_VERSION
 ) -> Iterator[tuple[memoryview, int]]:
     """Yield the payload and end offset of each frame after the header, up to the first torn or corrupt one."""
     view, offset = memoryview(content), 0
-    while offset + _FRAME_PREFIX.size <= len(view):
-        length, checksum = _FRAME_PREFIX.unpack_from(view, offset)
-        start = offset + _FRAME_PREFIX.size
-        payload = view[start : start + length]
-        if len(payload) != length or _compute_checksum(length, [payload]) != checksum:
-            return
+    while (payload := _read_frame(view, offset)) is not None:
+        end_offset = offset + _FRAME_PREFIX.size + len(payload)
         if offset:
-            yield payload, start + length
+            yield payload, end_offset
         elif (version := msgspec.msgpack.decode(payload, type=tuple[str, int])[1]) != expected_version:
             raise build_newer_format_error(f"{file_name} has format version {version}, expected {expected_version}")
-        offset = start + length
+        offset = end_offset
+
+
+def scan_frames(content: bytes, file_name: str) -> Iterator[tuple[memoryview, int, bool]]:
+    """Yield each intact frame of a log file, its end offset, and whether damaged bytes lie directly before it."""
+    view, start = memoryview(content), 1
+    for payload, end_offset in iterate_frames(content, file_name):
+        yield payload, end_offset, False
+        start = end_offset + 1
+    while match := _LOG_FRAME_PATTERN.search(content, start + 4):
+        start, follows_gap = match.start() - 4, True
+        while (found := _read_frame(view, start)) is not None:
+            start += _FRAME_PREFIX.size + len(found)
+            yield found, start, follows_gap
+            follows_gap = False
+        start += 1
 
 
 def decode_vote(content: bytes) -> Vote | None:

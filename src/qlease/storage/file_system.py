@@ -1,6 +1,7 @@
 """The file operations that storage needs, and their implementation on a real directory."""
 
 import contextlib
+import errno
 import os
 import shutil
 import zlib
@@ -13,6 +14,12 @@ from qlease.storage.encoding import CorruptionError
 # A large file is written in pieces, so that the log's writes never wait behind all of it.
 _WRITE_PIECE_BYTES: Final = 2 << 20
 _BOOT_ID_FILE: Final = Path("/proc/sys/kernel/random/boot_id")
+# Linux file systems report a bad sector or a failed checksum of their own with these.
+_MEDIA_ERROR_NUMBERS: Final = frozenset({errno.EIO, errno.EBADMSG, getattr(errno, "EUCLEAN", errno.EIO)})
+
+
+class UnreadableFileError(CorruptionError):
+    """The disk cannot read a file now. Its content may be intact."""
 
 
 class FileSystem(Protocol):
@@ -38,6 +45,25 @@ class FileSystem(Protocol):
 
     def get_disk_id(self) -> int | None:
         """Return a number that is equal for all directories that share their free space, or None if none does."""
+
+
+def read_content(files: FileSystem, name: str) -> bytes:
+    """Return the content of a file, which is empty if it is missing, or raise `UnreadableFileError`."""
+    try:
+        return files.read_file(name)
+    except FileNotFoundError:
+        return b""
+    except OSError as error:
+        if error.errno in _MEDIA_ERROR_NUMBERS:
+            raise UnreadableFileError(f"cannot read {name}: {error.strerror}") from error
+        raise
+
+
+def read_replaceable_content(files: FileSystem, name: str) -> bytes:
+    """Return the content of a file that can be written again, so that an unreadable one counts as missing."""
+    with contextlib.suppress(UnreadableFileError):
+        return read_content(files, name)
+    return b""
 
 
 def replace_file(files: FileSystem, name: str, parts: Iterable[bytes | memoryview]) -> None:

@@ -5,11 +5,12 @@ from collections.abc import Callable
 from functools import partial
 from itertools import accumulate
 
-from qlease.storage.detached_log import DetachedLog, DetachedSegment, EntryId
+from qlease.protocol.copies import EntryId
+from qlease.storage.detached_log import DetachedLog, DetachedSegment
 from qlease.storage.encoding import FILE_HEADER, Entry, LogFrame, Position, Vote, encode_frame
 from qlease.storage.file_system import FileSystem, replace_file
 from qlease.storage.job_queue import JobQueue
-from qlease.storage.recovery import SEGMENT_PREFIX, VOTE_FILE, Segment, StoredLog
+from qlease.storage.log_reader import VOTE_FILE, Segment, StoredLog, format_segment_name, get_segment_number
 
 # Encoding a frame blocks the event loop, so the backlog behind a slow write takes several.
 _MAX_FRAME_BYTES = 2 << 20
@@ -31,13 +32,14 @@ class Log:
         self.commit_index = stored.commit_index
         self.last_index = self.durable_index = stored.base.index + len(stored.entries)
         self.jobs = jobs
+        self.member_id = 0
         self._entries = stored.entries
         # `_offsets[i]` is the cumulative size of the entries up to index `base.index + i`.
         self._offsets = list(accumulate((entry.estimate_size() for entry in stored.entries), initial=0))
         self._files = files
         self._segments = stored.segments
         self._segment_bytes = segment_bytes
-        self._segment_number = int(self._segments[-1].name.removeprefix(SEGMENT_PREFIX)) if self._segments else 0
+        self._segment_number = get_segment_number(self._segments[-1].name) if self._segments else 0
         self._submitted_index = self.last_index
         self._is_writing = False
         last_term = self.get_term(self.last_index)
@@ -54,6 +56,10 @@ class Log:
     def applicable_index(self) -> int:
         """The last entry that is both committed and on disk."""
         return min(self.commit_index, self.durable_index)
+
+    @property
+    def end(self) -> EntryId:
+        return self.get_entry_id(self.last_index)
 
     def save_vote(self, vote: Vote) -> None:
         """Store the term and the candidate in one atomic write, ahead of every later entry."""
@@ -117,10 +123,12 @@ class Log:
         entries = self.list_entries(self._submitted_index + 1, _MAX_FRAME_BYTES)
         last_index = self._submitted_index + len(entries)
         commit_index, previous_term = min(self.commit_index, last_index), self.get_term(self._submitted_index)
-        content = encode_frame(LogFrame(self._submitted_index + 1, commit_index, entries, previous_term))
+        content = encode_frame(
+            LogFrame(self._submitted_index + 1, commit_index, entries, previous_term, self.member_id)
+        )
         if not self._segments or self._segments[-1].size >= self._segment_bytes:
             self._segment_number += 1
-            self._segments.append(Segment(f"{SEGMENT_PREFIX}{self._segment_number:012d}"))
+            self._segments.append(Segment(format_segment_name(self._segment_number)))
             content = FILE_HEADER + content
         segment = self._segments[-1]
         self._is_writing, self._submitted_index = True, last_index

@@ -6,9 +6,13 @@ import sqlite3
 from collections.abc import Callable, Sequence
 from random import Random
 
+from qlease.storage.quarantine import find_free_prefix
+from qlease.storage.records.database import RECORDS_FILE
 from qlease.storage.records.rows import Row
 from qlease.storage.records.table import RecordTable
-from qlease.storage.replica_storage import DEFAULT_LIMITS, Limits, Storage, StorageChannel
+from qlease.storage.replica_storage import DEFAULT_LIMITS, Limits, Storage, StorageChannel, load_superblock
+from qlease.storage.salvage import StateRebuilder
+from qlease.storage.superblock import SuperblockFile
 from qlease.storage.voter_record import VoterRecord
 
 Callback = Callable[[], None]
@@ -135,6 +139,33 @@ class _MemoryTable(RecordTable):
         super().write_rows(rows, covered_index)
 
 
+class _MemoryDatabase:
+    """The `RecordDatabase` of a `MemoryDisk`. A quarantined database becomes one of its files."""
+
+    def __init__(self, disk: MemoryDisk, superblock: SuperblockFile) -> None:
+        self._disk = disk
+        self._superblock = superblock
+        self._open_table()
+        if superblock.value.has_corrupt_records:
+            self.quarantine()
+
+    def quarantine(self) -> None:
+        disk = self._disk
+        disk.files[find_free_prefix(disk, [RECORDS_FILE]) + RECORDS_FILE] = bytearray(disk.database.serialize())
+        disk.database = sqlite3.connect(":memory:")
+        self._open_table()
+        self._superblock.store(disk, has_corrupt_records=False)
+
+    def connect_quarantined(self, name: str) -> sqlite3.Connection:
+        connection = sqlite3.connect(":memory:")
+        connection.deserialize(self._disk.read_file(name))
+        return connection
+
+    def _open_table(self) -> None:
+        self.reader = self.writer = _MemoryTable(self._disk)
+        self.writer.create_schema()
+
+
 class MemoryStorage(Storage):
     """The storage of one process lifetime.
 
@@ -147,18 +178,21 @@ class MemoryStorage(Storage):
         schedule: Callable[[Callback], object],
         disk: MemoryDisk | None = None,
         *,
-        force_recovery: bool = False,
         voter_record: VoterRecord | None = None,
         limits: Limits = DEFAULT_LIMITS,
+        rebuild_state: StateRebuilder | None = None,
     ) -> None:
-        self.disk = disk or MemoryDisk()
+        disk = self.disk = disk or MemoryDisk()
         self._schedule = schedule
         self._running_jobs: list[Callback] = []
         self._has_crashed = False
-        table = _MemoryTable(self.disk)
-        table.create_schema()
-        channel = StorageChannel(self.disk, self._submit_job)
-        super().__init__(channel, channel, table, table, limits, force_recovery, voter_record)
+        # A real replica makes the repairs of its start in memory if its disk is full.
+        was_full, disk.is_full = disk.is_full, False
+        superblock, channel = SuperblockFile(disk, load_superblock(disk)), StorageChannel(disk, self._submit_job)
+        super().__init__(
+            channel, channel, superblock, _MemoryDatabase(disk, superblock), limits, voter_record, rebuild_state
+        )
+        disk.is_full = was_full
 
     def crash(self, random: Random | None = None, unstarted_job_count: int = 0) -> MemoryDisk:
         """Drop every unsynced write and return the disk. With `random`, writes in progress are torn instead.

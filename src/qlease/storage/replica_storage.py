@@ -1,33 +1,30 @@
 """A replica's durable state. Disk and simulated storage differ only in what they pass to `Storage`."""
 
+import contextlib
 import logging
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Final
+from functools import partial
+from typing import Any, Final
 
-from qlease.model.time_units import SECOND
-from qlease.storage import damage
-from qlease.storage.detached_log import DetachedSegment, read_detached_segments
-from qlease.storage.encoding import Entry, Position, Snapshot, decode_snapshot, encode_snapshot
-from qlease.storage.file_system import FileSystem, replace_file
-from qlease.storage.job_queue import Executor, JobQueue
+from qlease.migrations.replica_markers import read_markers, remove_markers
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.copies import NO_ENTRY, UNKNOWN_END, DiskCopy, EntryId, merge_commits
+from qlease.storage.encoding import Entry, Position, Snapshot, Vote, decode_snapshot, encode_snapshot
+from qlease.storage.file_system import FileSystem, read_replaceable_content, replace_file
+from qlease.storage.job_queue import NEVER, Executor, JobQueue
 from qlease.storage.log import Log
+from qlease.storage.log_reader import SNAPSHOT_FILE, read_log, read_vote
+from qlease.storage.quarantine import list_quarantined_files, preserve_quarantined_files, remove_quarantined_files
+from qlease.storage.records.database import RecordDatabase
 from qlease.storage.records.store import RecordStore
-from qlease.storage.records.table import RecordTable
-from qlease.storage.recovery import (
-    SNAPSHOT_FILE,
-    StoredLog,
-    UnreadableFileError,
-    list_segments,
-    read_log,
-    read_log_end,
-    read_replaceable_content,
-    read_snapshot,
-    read_vote,
-)
-from qlease.storage.transfer_marker import TransferMarker
+from qlease.storage.salvage import StateRebuilder, reset_replica, salvage_replica
+from qlease.storage.startup import repair_files, survey_replica
+from qlease.storage.superblock import StartAction, Status, Superblock, SuperblockFile, read_superblock
 from qlease.storage.voter_record import VoterRecord
 
+# Each frame shows that the earlier ones were complete. The superblock shows that for the last, once idle for this long.
+_COMMIT_RECORD_DELAY_NS: Final = 100 * MILLISECOND
 # Below this much free space, a rebuild removes the files that it replaces before it has ended.
 _MIN_REBUILD_FREE_BYTES: Final = 1 << 30
 
@@ -65,83 +62,150 @@ class StorageChannel:
     executor: Executor
 
 
+def load_superblock(files: FileSystem) -> Superblock:
+    """Return the superblock of a directory of any release. Nothing is changed."""
+    return read_superblock(files) or read_markers(files)
+
+
 class Storage:
     """Recovers the stored state on construction. The log and the bulk data (records, snapshots) are written apart.
 
-    `is_current` is whether `voter_record` proves that the disk holds all that an earlier process promised. The files
-    show that `known_commit_index` was committed, even if the log no longer reaches it. Those up to `lost_end`, where
-    a log that was set aside ended, may have been too, and with `has_unread_log` any number.
-
-    `force_recovery` makes the replica vote at once, trusting a disk that may be old. It gains availability when a
-    majority has restarted and another replica cannot return. It is off by default because it MAY LOSE ACKNOWLEDGED
-    DATA; see journal/restart-rule.md.
+    `is_current` is whether `voter_record` proves that the disk holds all that an earlier process promised.
+    `fragments` are the intact entries of damaged files that the log does not reach, until the replica is rebuilt.
     """
 
     def __init__(
         self,
         log_channel: StorageChannel,
         bulk_channel: StorageChannel,
-        record_reader: RecordTable,
-        record_writer: RecordTable,
+        superblock: SuperblockFile,
+        database: RecordDatabase,
         limits: Limits,
-        force_recovery: bool,
-        voter_record: VoterRecord | None = None,
+        voter_record: VoterRecord | None,
+        rebuild_state: StateRebuilder | None,
     ) -> None:
+        files = self._log_files = log_channel.files
+        if superblock.value.start_action == StartAction.SALVAGE:
+            salvage_replica(files, superblock, database, rebuild_state)
+        elif superblock.value.start_action == StartAction.RESET:
+            reset_replica(files, superblock, database)
+        survey = survey_replica(files, superblock.value, database.reader)
+        repair_files(files, superblock, survey)
+        remove_markers(files)
         self.limits = limits
-        self.force_recovery = force_recovery
         self.bulk_jobs = JobQueue(bulk_channel.executor)
-        self.records = RecordStore(record_reader, record_writer, self.bulk_jobs)
+        self.records = RecordStore(database.reader, database.writer, self.bulk_jobs)
+        self.disk_id = bulk_channel.files.get_disk_id()
+        self.snapshot_position = survey.log.base
+        log_jobs = JobQueue(log_channel.executor)
+        vote = read_vote(files)
+        # A term with entries must not be used again, even if the vote is lost and the entries are quarantined.
+        vote = vote if vote.term >= survey.lost_end[0] else Vote(survey.lost_end[0])
+        self.log = Log(files, log_jobs, survey.log, survey.detached, vote, limits.segment_bytes)
+        self.log.member_id = superblock.value.member_id
+        self.fragments = survey.fragments
+        self.has_unread_log = bool(survey.unreadable_names)
+        self.is_current = (
+            voter_record is not None
+            and superblock.value.status == Status.MEMBER
+            and voter_record.is_contained_in(superblock.value.history_id, self.log)
+        )
+        self._superblock_file = superblock
         self._bulk_files = bulk_channel.files
-        self.transfer_marker = TransferMarker(self._bulk_files, self.bulk_jobs)
-        self.disk_id = self._bulk_files.get_disk_id()
-        files = log_channel.files
-        self._recovered_snapshot, stored, detached = self._recover_readable_files(files)
-        self.snapshot_position = self._recovered_snapshot.position if self._recovered_snapshot else Position()
-        self.log = Log(files, JobQueue(log_channel.executor), stored, detached, read_vote(files), limits.segment_bytes)
+        self._recovered_snapshot = survey.snapshot
+        self._committed_at_start = survey.committed
+        self._has_quarantined_files = bool(list_quarantined_files(files))
         self._voter_record = voter_record
-        self.is_current = voter_record is not None and voter_record.is_contained_in(self.log)
+        # The last applicable index, and when the superblock gets it unless it has advanced.
+        self._applicable_index, self._commit_record_ns = self.log.applicable_index, NEVER
         if voter_record is not None and not self.is_current:
             voter_record.clear()
-        if force_recovery:
-            _logger.warning("force_recovery is set: this replica votes without catching up, which may lose data")
-            record_writer.discard_after(self.log.last_index)
-            damage.abandon_rebuild(files)
-        self._is_rebuilding, self.has_unread_log = damage.is_rebuilding(files), damage.has_unread_log(files)
-        self.lost_end = damage.read_lost_end(files)
-        # No leader may lack this index, which a running peer had committed at the last forced recovery.
-        self.peer_commit_index = damage.read_peer_commit_index(files)
+        if survey.unreadable_names:
+            _logger.error("cannot read %s; each start tries again", ", ".join(survey.unreadable_names))
+        if survey.has_lost_commits and not superblock.value.is_catching_up:
+            _logger.error(
+                "this replica has %d of at least %d committed entries, and will be rebuilt from its peers. If none has "
+                "them, the group elects no leader: restore a backup, or use `qlease cluster force-recovery`",
+                self.log.last_index,
+                self.known_commit_index,
+            )
 
-    def start_voter_record(self) -> None:
-        """Keep the voter record equal to the durable state from now on. Only a voter may call this."""
-        if self._voter_record is not None:
-            self.log.on_durable_change = self._voter_record.store_state
-            self._voter_record.store_state(self.log)
+    @property
+    def superblock(self) -> Superblock:
+        return self._superblock_file.value
 
-    def finish_rebuild(self) -> None:
-        """Remove the files that were set aside. Call this once the replica has everything that is committed."""
-        if self._is_rebuilding:
-            self._is_rebuilding = self.has_unread_log = False
-            self.lost_end = (0, 0)
+    @property
+    def is_superblock_durable(self) -> bool:
+        return self._superblock_file.is_durable
+
+    @property
+    def known_commit_index(self) -> int:
+        """The files show that this index was committed, even if the log does not reach it."""
+        return max(self._committed_at_start[1], self.superblock.committed[1])
+
+    def describe_copy(self) -> DiskCopy:
+        log, superblock = self.log, self.superblock
+        return DiskCopy(
+            max(log.end, log.detached.end),
+            merge_commits(self._committed_at_start, superblock.committed, log.get_entry_id(log.commit_index)),
+            UNKNOWN_END if self.has_unread_log else superblock.lost_end,
+            superblock.status == Status.EMPTY,
+        )
+
+    def update_superblock(self, **fields: Any) -> None:
+        """Change the superblock, and store it ahead of every later vote and entry."""
+        previous = self.superblock
+        self._superblock_file.update(**fields)
+        if self.superblock is not previous:
+            self.log.member_id = self.superblock.member_id
+            self.log.jobs.submit(partial(self._superblock_file.flush, self._log_files))
+
+    def abandon_losses(self, on_done: Callable[[], None]) -> None:
+        """Rename the quarantined files to `salvaged-*`, and forget what they show. `on_done` updates the superblock."""
+
+        def forget_losses(_: None) -> None:
+            self.fragments, self.has_unread_log, self._committed_at_start = [], False, NO_ENTRY
+            on_done()
+
+        self._has_quarantined_files = False
+        self.log.jobs.submit(partial(preserve_quarantined_files, self._log_files), forget_losses)
+
+    def start_voting(self) -> None:
+        """Keep the voter record equal to the durable state from now on, and remove the quarantined files."""
+        if (record := self._voter_record) is not None:
+            self.log.on_durable_change = lambda log: record.store_state(self.superblock.history_id, log)
+            self.log.on_durable_change(self.log)
+        self.fragments, self.has_unread_log = [], False
+        self.update_superblock(lost_end=NO_ENTRY)
+        if self._has_quarantined_files:
+            self._has_quarantined_files = False
             _logger.info("the rebuild has ended, and the damaged files are removed")
-            self.bulk_jobs.submit(lambda: damage.finish_rebuild(self._bulk_files))
+            self.bulk_jobs.submit(partial(remove_quarantined_files, self._bulk_files))
 
-    def clear_peer_commit_index(self) -> None:
-        """Call this once the log holds a commit of the leader's term. A later recovery may shorten the history."""
-        self.peer_commit_index = 0
-        self.bulk_jobs.submit(lambda: damage.replace_peer_commit_index(self._bulk_files, 0))
+    def prepare_transfer(self) -> None:
+        """Call this before each job that stores a part of a leader's transfer."""
+        self._superblock_file.update(is_catching_up=True)
+        if not self.is_superblock_durable:
+            self.bulk_jobs.submit(partial(self._superblock_file.flush, self._bulk_files))
+        if self._has_quarantined_files and self.get_free_bytes() < _MIN_REBUILD_FREE_BYTES:
+            self.bulk_jobs.submit(partial(remove_quarantined_files, self._bulk_files))
 
-    def release_damaged_files(self) -> None:
-        """Make room for a transfer from a leader, if the files that it replaces would fill the disk."""
-        if self._is_rebuilding and self.get_free_bytes() < _MIN_REBUILD_FREE_BYTES:
-            self.bulk_jobs.submit(lambda: damage.remove_damaged_files(self._bulk_files))
+    def finish_catching_up(self, transferred_index: int) -> None:
+        """Note that the log has reached the records, if it has. Transfers have stored those to `transferred_index`."""
+        if self.bulk_jobs.is_idle and self.log.durable_index >= max(transferred_index, self.known_commit_index):
+            self._update_superblock_later(is_catching_up=False)
 
     def get_intact_log_time(self) -> float | None:
         """Return the log time of the last entry in Unix seconds, or None if later entries may have been lost."""
-        is_intact = not self._is_rebuilding and self.log.last_index >= max(self.known_commit_index, 1)
+        is_intact = not self._has_quarantined_files and self.log.last_index >= max(self.known_commit_index, 1)
         return self.log.get_position(self.log.last_index).time_ns / SECOND if is_intact else None
 
     def get_free_bytes(self) -> int:
         return self._bulk_files.get_free_bytes()
+
+    def can_write(self) -> bool:
+        """Return whether the disk accepts writes. An idle replica may have to try one, which blocks."""
+        return not self.log.jobs.is_blocked and self.get_free_bytes() > 0
 
     def take_recovered_snapshot(self) -> Snapshot | None:
         """Return the snapshot found at startup, once."""
@@ -178,54 +242,31 @@ class Storage:
 
     def advance(self, now_ns: int) -> int:
         """Run completion callbacks and return the time of the next retry."""
-        return min(self.log.jobs.advance(now_ns), self.bulk_jobs.advance(now_ns))
+        due_ns = min(self.log.jobs.advance(now_ns), self.bulk_jobs.advance(now_ns))
+        if (index := self.log.applicable_index) != self._applicable_index:
+            self._applicable_index, self._commit_record_ns = index, now_ns + _COMMIT_RECORD_DELAY_NS
+        elif index < self.log.last_index or not self.bulk_jobs.is_idle:
+            return due_ns
+        elif now_ns >= self._commit_record_ns:
+            self._commit_record_ns = NEVER
+            self._update_superblock_later(committed=self._merge_applicable_entry())
+        return min(due_ns, self._commit_record_ns)
 
-    def _recover_readable_files(self, files: FileSystem) -> tuple[Snapshot | None, StoredLog, list[DetachedSegment]]:
-        """A read error may pass, so it changes no file's content, and each start tries the files again."""
-        damage.restore_unread_log(files)
-        while True:
-            try:
-                detached = read_detached_segments(files)
-                return *self._recover_files(files), detached
-            except UnreadableFileError as error:
-                _logger.error("%s; the files are set aside, and a restart reads them again", error.message)
-                if self.force_recovery:
-                    damage.set_aside(files, [error.name])
-                else:
-                    damage.set_aside_unread_log(files)
+    def record_commit(self, files: FileSystem) -> None:
+        """Store the last commit in the superblock now. No other thread may use `files`."""
+        self._superblock_file.update(committed=self._merge_applicable_entry())
+        self._try_flush_superblock(files)
 
-    def _recover_files(self, files: FileSystem) -> tuple[Snapshot | None, StoredLog]:
-        """Return the consistent part of the stored state, and remove the rest or set it aside."""
-        table, snapshot = self.records.reader, read_snapshot(files)
-        covered_index, snapshot_index = table.get_covered_index(), snapshot.position.index if snapshot else 0
-        lost_index = damage.read_lost_index(files)
-        self.known_commit_index = max(lost_index, snapshot_index, covered_index, table.get_max_version())
-        snapshot = snapshot if snapshot_index <= covered_index else None
-        stored = read_log(files, snapshot.position if snapshot else Position())
-        valid_names = {segment.name for segment in stored.segments} | ({SNAPSHOT_FILE} if snapshot else set())
-        # The newest segment goes first, so that a crash leaves a prefix.
-        names = [*reversed(list_segments(files)), *({SNAPSHOT_FILE} & {*files.list_files()})]
-        invalid_names = [name for name in names if name not in valid_names]
-        last_index = stored.base.index + len(stored.entries)
-        commit_index, log_end = read_log_end(files) if invalid_names else (0, (0, 0))
-        self.known_commit_index = max(self.known_commit_index, commit_index)
-        has_lost_entries = last_index < self.known_commit_index
-        if invalid_names:
-            _logger.warning("%s are corrupt, or depend on files that are corrupt or missing", sorted(invalid_names))
-        if (has_lost_entries or self.force_recovery) and invalid_names:
-            damage.write_lost_index(files, self.known_commit_index)
-            damage.write_lost_end(files, log_end)
-            damage.set_aside(files, invalid_names)
-        else:
-            for name in invalid_names:
-                files.remove_file(name)
-        if stored.segments:
-            files.truncate_file(stored.segments[-1].name, stored.segments[-1].size)
-        if has_lost_entries and not self.force_recovery:
-            _logger.error(
-                "this replica has %d of at least %d committed entries, and will be rebuilt from a peer. If no peer has "
-                "them, the group elects no leader: restore a backup, or use `qlease cluster force-recovery`",
-                last_index,
-                self.known_commit_index,
-            )
-        return snapshot, stored
+    def _merge_applicable_entry(self) -> EntryId:
+        return merge_commits(self.superblock.committed, self.log.get_entry_id(self.log.applicable_index))
+
+    def _update_superblock_later(self, **fields: Any) -> None:
+        """Make a change on which nothing depends. It delays no entry, and a full disk may lose it."""
+        previous = self.superblock
+        self._superblock_file.update(**fields)
+        if self.superblock is not previous:
+            self.bulk_jobs.submit(partial(self._try_flush_superblock, self._bulk_files))
+
+    def _try_flush_superblock(self, files: FileSystem) -> None:
+        with contextlib.suppress(OSError):
+            self._superblock_file.flush(files)

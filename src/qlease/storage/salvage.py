@@ -1,111 +1,133 @@
-"""Forced recovery of a replica whose files were set aside, when no peer has a better copy."""
+"""The two actions that a forced recovery can ask of a replica's next start. A crash may interrupt either."""
 
 import contextlib
 import logging
-import sqlite3
-from itertools import product
-from pathlib import Path
+from collections.abc import Callable, Iterator
 from typing import Final
 
-from qlease.storage.damage import DAMAGED_PREFIX, restore_unread_log
-from qlease.storage.detached_log import EntryId
-from qlease.storage.encoding import CorruptionError, Position, Snapshot, decode_snapshot, encode_snapshot
+from qlease.protocol.copies import NO_ENTRY, UNKNOWN_END
+from qlease.storage.detached_log import DETACHED_PREFIX
+from qlease.storage.encoding import Position, Snapshot, encode_snapshot
 from qlease.storage.file_system import FileSystem, replace_file
-from qlease.storage.memory_storage import MemoryDisk
+from qlease.storage.log_reader import SNAPSHOT_FILE, StoredLog, list_segments, read_vote
+from qlease.storage.quarantine import list_quarantined_files, preserve_quarantined_files, quarantine_files
+from qlease.storage.records.database import RECORDS_FILE, RecordDatabase
 from qlease.storage.records.rows import Row
 from qlease.storage.records.table import RecordTable
-from qlease.storage.records.table_format import ROW_COLUMNS, connect_database, convert_row, is_corruption
-from qlease.storage.recovery import SEGMENT_PREFIX, SNAPSHOT_FILE, list_segments, read_log, read_replaceable_content
+from qlease.storage.records.table_format import ROW_COLUMNS, convert_row, is_corruption
+from qlease.storage.startup import FileSurvey, survey_files, write_segment
+from qlease.storage.superblock import Status, Superblock, SuperblockFile
+
+# Returns a state that serves the rows of a table, and the latest log time that those show.
+StateRebuilder = Callable[[RecordTable], tuple[bytes, int]]
 
 _ROWS_PER_BATCH: Final = 200
 
 _logger = logging.getLogger(__name__)
 
 
-def salvage_replica(files: FileSystem, damaged_database: Path, table: RecordTable, intact_peer_index: int) -> None:
-    """Restore the most recent log, and copy each intact row of the database that was set aside to `table`.
+def reset_replica(files: FileSystem, superblock: SuperblockFile, database: RecordDatabase) -> None:
+    """Rename all data to `salvaged-*`, and leave the replica as on an empty disk."""
+    _quarantine_log_files(files)
+    database.quarantine()
+    preserve_quarantined_files(files)
+    kept_fields = ("sequence", "owner", "member_id")
+    defaults = {name: getattr(Superblock(), name) for name in Superblock.__struct_fields__ if name not in kept_fields}
+    superblock.store(files, **defaults)
 
-    If rows are lost that an intact peer has, whose log reaches `intact_peer_index`, it fills the replica instead.
-    """
-    restore_unread_log(files)
-    snapshot, segments = _select_most_recent_log(files)
-    index = snapshot.position.index if snapshot else 0
-    needs_rows = index > table.get_covered_index()
-    if needs_rows and index <= intact_peer_index and not _has_every_row(damaged_database, index):
-        _logger.warning("%s is damaged, so this replica is filled from an intact peer", damaged_database)
-        return
-    # Files are copied and not renamed, so that a crash loses none.
-    if segments is not None:
-        for name in reversed(list_segments(files)):
-            files.remove_file(name)
-        for name, content in segments.files.items():
-            replace_file(files, name, [memoryview(content)])
-    if snapshot is not None and snapshot != _read_snapshot(files, ""):
+
+def salvage_replica(
+    files: FileSystem, superblock: SuperblockFile, database: RecordDatabase, rebuild_state: StateRebuilder | None
+) -> None:
+    """Assemble the most recent state that the readable bytes allow, and keep the earlier files as `salvaged-*`."""
+    _quarantine_log_files(files)
+    complete_index = max(database.writer.get_covered_index(), _import_quarantined_rows(files, database))
+    exact, latest = (_assemble_log(files, superblock.value, index) for index in (complete_index, UNKNOWN_END[1]))
+    survey = latest if latest.log.end > exact.log.end else exact
+    snapshot, log = survey.snapshot, survey.log
+    needs_rebuild = database.writer.get_max_version() > log.last_index
+    if needs_rebuild or survey is not exact:
+        _logger.warning("some records or entries are lost, so the salvaged state differs from the committed one")
+        superblock.store(files, is_exact=False)
+    if needs_rebuild:
+        assert rebuild_state is not None, "a state machine that writes records needs a `StateRebuilder`"
+        snapshot = _rebuild_snapshot(files, database, survey, rebuild_state)
+        log = StoredLog(snapshot.position, commit_index=snapshot.position.index)
+    database.writer.write_rows([], log.base.index)
+    database.writer.limit_coverage(log.last_index)
+    if snapshot is not None:
         replace_file(files, SNAPSHOT_FILE, encode_snapshot(snapshot))
-    if not needs_rows:
-        return
-    is_readable = not damaged_database.exists() or _copy_intact_rows(damaged_database, table)
-    if not (is_readable or table.get_max_version()):
-        raise CorruptionError(f"{damaged_database} has no readable record; restore a backup, or remove it to go on")
-    table.write_rows([], index)
-    _logger.warning("salvaged the readable records of %s; any others are lost", damaged_database)
+    write_segment(files, log, 1, superblock.value.member_id)
+    superblock.store(
+        files, status=Status.SALVAGED, start_action=None, committed=NO_ENTRY, lost_end=NO_ENTRY, is_catching_up=False
+    )
+    preserve_quarantined_files(files)
 
 
-def _select_most_recent_log(files: FileSystem) -> tuple[Snapshot | None, MemoryDisk | None]:
-    """Return the snapshot, and the segments unless they are the current ones. A rebuild may have received less."""
-
-    def read_end(choice: tuple[str, str]) -> EntryId:
-        snapshot = snapshots[choice[0]]
-        log = read_log(segments[choice[1]], snapshot.position if snapshot else Position())
-        return log.entries[-1].term if log.entries else log.base.term, log.base.index + len(log.entries)
-
-    prefixes = ("", DAMAGED_PREFIX)
-    snapshots = {prefix: _read_snapshot(files, prefix) for prefix in prefixes}
-    segments = {prefix: _read_segments(files, prefix) for prefix in prefixes}
-    snapshot_prefix, segment_prefix = max(product(prefixes, prefixes), key=read_end)
-    return snapshots[snapshot_prefix], segments[segment_prefix] if segment_prefix else None
+def _quarantine_log_files(files: FileSystem) -> None:
+    names = [name for name in files.list_files() if name == SNAPSHOT_FILE or name.startswith(DETACHED_PREFIX)]
+    quarantine_files(files, [*list_segments(files), *names])
 
 
-def _read_snapshot(files: FileSystem, prefix: str) -> Snapshot | None:
-    return decode_snapshot(read_replaceable_content(files, prefix + SNAPSHOT_FILE))
+def _assemble_log(files: FileSystem, superblock: Superblock, covered_index: int) -> FileSurvey:
+    survey = survey_files(files, superblock, covered_index, 0)
+    survey.log.extend_with_runs(survey.fragments)
+    return survey
 
 
-def _has_every_row(path: Path, index: int) -> bool:
-    if path.exists():
-        with contextlib.suppress(CorruptionError), contextlib.closing(connect_database(path)) as connection:
-            (table := RecordTable(connection)).check_database()
-            return table.get_covered_index() >= index
-    return False
+def _rebuild_snapshot(
+    files: FileSystem, database: RecordDatabase, survey: FileSurvey, rebuild_state: StateRebuilder
+) -> Snapshot:
+    """The snapshot gets a term of its own, so that no entry of the old log continues it."""
+    if RECORDS_FILE not in list_quarantined_files(files).values():
+        # The rebuilt state deletes the rows that it cannot serve.
+        database.quarantine()
+        _import_quarantined_rows(files, database)
+    state, time_ns = rebuild_state(database.writer)
+    last_entries = [*survey.log.entries[-1:], *(run.entries[-1] for run in survey.fragments)]
+    time_ns = max([time_ns, survey.log.base.time_ns, *(entry.time_ns for entry in last_entries)])
+    term = max(read_vote(files).term, survey.log.end[0], survey.lost_end[0], survey.committed[0]) + 1
+    return Snapshot(Position(database.writer.get_max_version(), term, time_ns), state)
 
 
-def _read_segments(files: FileSystem, prefix: str) -> MemoryDisk:
-    disk = MemoryDisk()
-    for name in files.list_files():
-        if name.startswith(prefix + SEGMENT_PREFIX) and (content := read_replaceable_content(files, name)):
-            disk.files[name.removeprefix(prefix)] = bytearray(content)
-    return disk
+def _import_quarantined_rows(files: FileSystem, database: RecordDatabase) -> int:
+    """Copy each intact row of the quarantined databases. Return the index up to which one of them is complete."""
+    complete_index = 0
+    for name, original_name in list_quarantined_files(files).items():
+        if original_name != RECORDS_FILE:
+            continue
+        # After a corrupt page, the rows behind it are read from the end.
+        if _copy_intact_rows(database, name, "ASC") or _copy_intact_rows(database, name, "DESC"):
+            with _tolerate_corruption(), contextlib.closing(database.connect_quarantined(name)) as connection:
+                (source := RecordTable(connection)).check_database()
+                complete_index = max(complete_index, source.get_covered_index())
+    return complete_index
 
 
-def _copy_intact_rows(path: Path, table: RecordTable) -> bool:
-    """Read from the start and, after a corrupt page, from the end. Return whether the whole table was readable."""
-    for direction in ("ASC", "DESC"):
-        rows: list[Row] = []
-        try:
-            with contextlib.closing(sqlite3.connect(path)) as connection:
-                query = f"SELECT {ROW_COLUMNS} FROM records NOT INDEXED ORDER BY rowid {direction}"
-                for row in filter(Row.is_intact, map(convert_row, connection.execute(query))):
-                    rows.append(row)
-                    if len(rows) == _ROWS_PER_BATCH:
-                        _move_rows(rows, table)
-            return True
-        except Exception as error:
-            if not is_corruption(error):
-                raise
-        finally:
-            _move_rows(rows, table)
-    return False
+def _copy_intact_rows(database: RecordDatabase, name: str, direction: str) -> bool:
+    """Return whether the whole table was readable."""
+
+    def write_rows() -> None:
+        database.writer.write_rows(list({row.key: row for row in rows}.values()))
+        rows.clear()
+
+    rows: list[Row] = []
+    is_readable = False
+    with _tolerate_corruption(), contextlib.closing(database.connect_quarantined(name)) as connection:
+        cursor = connection.execute(f"SELECT {ROW_COLUMNS} FROM records NOT INDEXED ORDER BY rowid {direction}")
+        for row in filter(Row.is_intact, map(convert_row, cursor)):
+            rows.append(row)
+            if len(rows) == _ROWS_PER_BATCH:
+                write_rows()
+        is_readable = True
+    write_rows()
+    return is_readable
 
 
-def _move_rows(rows: list[Row], table: RecordTable) -> None:
-    table.write_rows(list({row.key: row for row in rows}.values()))
-    rows.clear()
+@contextlib.contextmanager
+def _tolerate_corruption() -> Iterator[None]:
+    try:
+        yield
+    except Exception as error:
+        if not is_corruption(error):
+            raise

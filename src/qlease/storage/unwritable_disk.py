@@ -51,8 +51,8 @@ class RepairOverlay(DiskFileSystem):
     def __init__(self, directory: Path) -> None:
         super().__init__(directory)
         self.is_frozen = False
-        # By visible name: the name on disk, and the size of the visible prefix unless that is the whole file.
-        self._sources: dict[str, tuple[str, int | None]] = {name: (name, None) for name in super().list_files()}
+        # By visible name: the content, or the name on disk and the size of the visible prefix unless that is all.
+        self._sources: dict[str, bytes | tuple[str, int | None]] = {name: (name, None) for name in super().list_files()}
 
     def list_files(self) -> list[str]:
         return sorted(self._sources)
@@ -60,22 +60,21 @@ class RepairOverlay(DiskFileSystem):
     def read_file(self, name: str) -> bytes:
         if name not in self._sources:
             raise FileNotFoundError(name)
-        source, size = self._sources[name]
-        return b"" if size == 0 else super().read_file(source)[:size]
+        source = self._sources[name]
+        return source if isinstance(source, bytes) else super().read_file(source[0])[: source[1]]
 
     def write_file(self, name: str, offset: int, content: bytes | memoryview) -> None:
-        """Recovery writes only empty marker files."""
         self._check_not_frozen()
-        if offset or content:
-            raise _build_write_error()
-        self._sources[name] = name, 0
+        self._sources[name] = (self.read_file(name)[:offset] if offset else b"") + content
 
     def truncate_file(self, name: str, size: int) -> None:
         self._check_not_frozen()
-        source, _ = self._sources[name]
-        # The replica acknowledges the entries that it has recovered, so they must be durable.
-        sync_path(self._directory / source)
-        self._sources[name] = source, size
+        if isinstance(source := self._sources[name], bytes):
+            self._sources[name] = source[:size]
+        else:
+            # The replica acknowledges the entries that it has recovered, so they must be durable.
+            sync_path(self._directory / source[0])
+            self._sources[name] = source[0], size
 
     def rename_file(self, source: str, destination: str) -> None:
         self._check_not_frozen()

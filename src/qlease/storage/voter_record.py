@@ -10,9 +10,10 @@ from typing import Final
 
 import msgspec
 
-from qlease.storage.detached_log import EntryId
+from qlease.protocol.copies import EntryId
 from qlease.storage.encoding import FILE_HEADER, NewerFormatError, Vote, encode_frame, iterate_frames
 from qlease.storage.log import Log
+from qlease.storage.superblock import LEGACY_HISTORY
 
 RECORD_BYTES: Final = 512
 
@@ -23,6 +24,7 @@ class _DurableState(msgspec.Struct, frozen=True, array_like=True, gc=False):
     last_term: int
     detached_end: EntryId = (0, 0)
     detached_bytes: int = 0
+    history_id: int = LEGACY_HISTORY
 
 
 class VoterRecord:
@@ -31,19 +33,20 @@ class VoterRecord:
     def __init__(self, memory: bytearray | mmap) -> None:
         self._memory = memory
 
-    def store_state(self, log: Log) -> None:
+    def store_state(self, history_id: int, log: Log) -> None:
         detached = log.detached.durable_end, log.detached.durable_bytes
-        state = _DurableState(log.durable_vote, log.durable_index, log.get_term(log.durable_index), *detached)
+        last_term = log.get_term(log.durable_index)
+        state = _DurableState(log.durable_vote, log.durable_index, last_term, *detached, history_id)
         content = FILE_HEADER + encode_frame(state)
         self._memory[: len(content)] = content
 
     def clear(self) -> None:
         self._memory[:] = bytes(RECORD_BYTES)
 
-    def is_contained_in(self, log: Log) -> bool:
+    def is_contained_in(self, history_id: int, log: Log) -> bool:
         """Return whether a record exists, and the recovered `log` holds everything that it names."""
         state = self._load_state()
-        if state is None or log.vote.term < state.vote.term:
+        if state is None or state.history_id != history_id or log.vote.term < state.vote.term:
             return False
         if log.detached.durable_end < state.detached_end or log.detached.durable_bytes < state.detached_bytes:
             return False

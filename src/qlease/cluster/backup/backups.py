@@ -12,16 +12,9 @@ from typing import Final
 
 import msgspec
 
-from qlease.cluster.backup.partial_restore import mark_restore_pending
 from qlease.cluster.backup.replica_copy import copy_running_group, copy_stopped_group, verify_copy
-from qlease.cluster.config import (
-    ClusterConfig,
-    get_group_name,
-    list_peers,
-    list_replica_groups,
-    list_replicas,
-    read_config,
-)
+from qlease.cluster.checked_records import load_replica_superblock, update_replica_superblock
+from qlease.cluster.config import ClusterConfig, list_peers, list_replica_groups, list_replicas, read_config
 from qlease.cluster.credentials import create_cluster_secret
 from qlease.cluster.deployment.inventory import list_own_hosts, normalize_host_name
 from qlease.cluster.directory import LOST_AND_FOUND, ClusterDirectory, prepare_output_directory
@@ -32,11 +25,15 @@ from qlease.cluster.node.trace_file import mark_lost_trace
 from qlease.cluster.queries import query_nodes
 from qlease.cluster.supervisor.control import NotRunningError, lock_directory
 from qlease.model.errors import ConflictError, InvalidInputError
+from qlease.protocol.layout import get_group_name
+from qlease.raft.backup import list_restored_fields
 from qlease.runtime.runner import PROBE_PREFIX
 from qlease.storage.encoding import StorageError
 from qlease.storage.file_system import sync_path
+from qlease.storage.superblock import draw_id
 
-BACKUP_VERSION: Final = 1
+# Version 2 adds the superblocks.
+BACKUP_VERSION: Final = 2
 EVENTS_TIMEOUT_S: Final = 3.0
 
 
@@ -116,18 +113,26 @@ def restore_backup(backup_path: Path, data_directory: Path, host: str | None = N
             restored.admin_token_file.unlink(missing_ok=True)
             claim_host_directory(restored, config)
             for source in sources:
-                mark_restore_pending(restored.get_node_directory(source))
+                _mark_restored(restored.get_node_directory(source), None)
             return sources
         for group in list_replica_groups(config.layout):
             source = next(name for name in group if name in sources)
             for name in set(group).difference(sources):
                 shutil.copytree(restored.get_node_directory(source), restored.get_node_directory(name))
+            history_id = draw_id()
+            for name in group:
+                _mark_restored(restored.get_node_directory(name), history_id)
         create_cluster_secret(restored)
         checker.record_start()
         if config.layout.settings.trace:
             for worker in config.layout.list_workers():
                 mark_lost_trace(restored.get_node_directory(worker))
     return []
+
+
+def _mark_restored(directory: Path, history_id: int | None) -> None:
+    fields = list_restored_fields(load_replica_superblock(directory), draw_id(), history_id)
+    update_replica_superblock(directory, **fields)
 
 
 def _check_groups_are_present(config: ClusterConfig, sources: list[str]) -> None:
@@ -190,9 +195,9 @@ def _read_manifest(backup: ClusterDirectory) -> Manifest:
         manifest = msgspec.json.decode(backup.manifest_file.read_bytes(), type=Manifest)
     except (OSError, msgspec.DecodeError):
         raise InvalidInputError(f"{backup.path} is not a backup: it has no valid {backup.manifest_file.name}") from None
-    if manifest.version != BACKUP_VERSION:
+    if not 1 <= manifest.version <= BACKUP_VERSION:
         raise InvalidInputError(
-            f"the backup has format version {manifest.version}; this release reads {BACKUP_VERSION}"
+            f"the backup has format version {manifest.version}; this release reads up to {BACKUP_VERSION}"
         )
     return manifest
 

@@ -10,7 +10,7 @@ from typing import Final, NoReturn
 
 import msgspec
 
-from qlease.cluster.backup.partial_restore import PENDING_FILE, read_data_origin
+from qlease.cluster.checked_records import load_replica_superblock
 from qlease.cluster.config import ClusterConfig, list_peers, list_replicas, read_config, write_config
 from qlease.cluster.credentials import create_secrets, load_credentials
 from qlease.cluster.deployment.inventory import match_host_name, normalize_host_name
@@ -21,6 +21,7 @@ from qlease.cluster.directory import (
     prepare_output_directory,
     write_file_atomically,
 )
+from qlease.cluster.group_markers import has_log
 from qlease.cluster.handle import ClusterHandle, is_writable_voter
 from qlease.cluster.identity import IdentityChecker, check_data_directory, claim_host_directory
 from qlease.cluster.layout_seal import check_seal, seal_config, store_host_seal
@@ -29,6 +30,7 @@ from qlease.migrations.cluster.conversion_space import check_conversion_space
 from qlease.model.errors import ConflictError, InvalidInputError
 from qlease.protocol.layout import DEVICE_ROLES, get_role
 from qlease.runtime.processes.controls import build_child_environment
+from qlease.storage.superblock import Status
 
 TEMPLATE_NAMES: Final = ("qlease-node@.service", "deploy.yml", "restart.yml", "collect.yml")
 REPLICA_QUERY_TIMEOUT_S: Final = 3.0
@@ -163,9 +165,9 @@ def _check_replicas_are_assigned(
     """
     for name in list_replicas(config.layout):
         address, path = config.addresses[name], directory.get_node_directory(name)
-        if address.host == host or not path.is_dir() or read_data_origin(path, has_voted=False) == "empty":
+        if address.host == host or not path.is_dir() or not has_log(path):
             continue
-        if (path / PENDING_FILE).exists() or not (address.epoch or is_plan_directory):
+        if load_replica_superblock(path).status == Status.RESTORED or not (address.epoch or is_plan_directory):
             raise InvalidInputError(
                 f"{path} holds the data of a replica that the plan runs on {address.host}, not on {host}. Move this "
                 "data directory there, or to the host that `cluster replace-host` puts in its place"

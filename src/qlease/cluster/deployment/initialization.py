@@ -4,20 +4,22 @@ import fcntl
 import time
 from collections.abc import Collection, Mapping, Sequence
 from functools import partial
+from types import NoneType
 from typing import Final
 
 import msgspec
 
-from qlease.cluster.backup.partial_restore import GetDataOrigin, OriginReport
-from qlease.cluster.config import get_group_name, list_replica_groups, list_replicas
+from qlease.cluster.config import list_replica_groups, list_replicas
 from qlease.cluster.directory import write_file_atomically
-from qlease.cluster.group_markers import MARKER_DIRECTORY, GetCatalogMarker, is_group_marked, list_witnesses
+from qlease.cluster.group_markers import MARKER_DIRECTORY, is_group_marked
 from qlease.cluster.handle import ClusterHandle
 from qlease.cluster.queries import query_nodes
-from qlease.model.errors import InvalidInputError, QleaseError
-from qlease.raft.bootstrap import choose_founders
-from qlease.raft.service import ConfirmFounder, ReplicaStatus
-from qlease.runtime.runner import PROBE_PREFIX
+from qlease.model.errors import ConflictError, InvalidInputError, QleaseError
+from qlease.protocol.layout import get_group_name
+from qlease.raft.bootstrap import build_founding_orders, choose_founders
+from qlease.raft.messages import RecoveryOrder, RecoveryStatus
+from qlease.raft.service import ReplicaStatus
+from qlease.storage.superblock import Status
 
 QUERY_TIMEOUT_S: Final = 3.0
 POLL_INTERVAL_S: Final = 0.5
@@ -32,8 +34,12 @@ class _FoundersFile(msgspec.Struct):
     format_version: int = 1
 
 
-def initialize_cluster(cluster: ClusterHandle, timeout_s: float) -> None:
-    """Return when every group has a leader. Each group gets at most one set of founders from this directory."""
+def initialize_cluster(cluster: ClusterHandle, timeout_s: float, is_declared_new: bool) -> None:
+    """Return when every group has a leader. Each group gets at most one set of founders from this directory.
+
+    Empty hosts of a deployment that is being restored equal those of a new one, so only the operator can tell them
+    apart while some host is silent. Without `is_declared_new`, this raises `ConflictError` if that matters.
+    """
     directory = cluster.directory
     if not directory.admin_token_file.is_file():
         raise InvalidInputError(f"{directory.path} has no admin.token; pass the output directory of `cluster plan`")
@@ -42,8 +48,7 @@ def initialize_cluster(cluster: ClusterHandle, timeout_s: float) -> None:
     with directory.admin_token_file.open("rb") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
         while True:
-            requests = {name: ConfirmFounder(value) for name, value in _decide_founders(cluster, groups).items()}
-            query_nodes(directory, requests, bool, QUERY_TIMEOUT_S)
+            query_nodes(directory, _decide_founders(cluster, groups, is_declared_new), NoneType, QUERY_TIMEOUT_S)
             time.sleep(POLL_INTERVAL_S)
             names = [name for members in groups.values() for name in members]
             statuses = cluster.query_replicas(names, QUERY_TIMEOUT_S)
@@ -55,14 +60,8 @@ def initialize_cluster(cluster: ClusterHandle, timeout_s: float) -> None:
                 raise QleaseError(_describe_failure(cluster, groups, statuses, timeout_s))
 
 
-def list_missing_hosts(cluster: ClusterHandle) -> list[str]:
-    """Return the hosts of the replicas that do not answer."""
-    names = set(list_replicas(cluster.layout)).difference(_query_origins(cluster))
-    return sorted({cluster.config.addresses[name].host for name in names})
-
-
-def _decide_founders(cluster: ClusterHandle, groups: Groups) -> dict[str, int]:
-    """Store the founders of the undecided `groups`, and return the incarnation of every founder of `groups`."""
+def _decide_founders(cluster: ClusterHandle, groups: Groups, is_declared_new: bool) -> dict[str, RecoveryOrder]:
+    """Store the founders of the undecided `groups`, and return the order for every founder of `groups`."""
     path, stored = cluster.directory.founders_file, _FoundersFile({})
     if path.exists():
         try:
@@ -71,9 +70,22 @@ def _decide_founders(cluster: ClusterHandle, groups: Groups) -> dict[str, int]:
             raise InvalidInputError(f"{path} is corrupt: {error}") from None
     undecided = {group: members for group, members in groups.items() if group not in stored.founders}
     if decisions := choose_founders(undecided, partial(_query_candidates, cluster)):
+        if not is_declared_new:
+            _check_every_host_answers(cluster, decisions)
         stored.founders |= decisions
         write_file_atomically(path, msgspec.json.encode(stored))
-    return {name: value for group in groups for name, value in stored.founders.get(group, {}).items()}
+    orders = (build_founding_orders(stored.founders.get(group, {})) for group in groups)
+    return {name: order for group_orders in orders for name, order in group_orders.items()}
+
+
+def _check_every_host_answers(cluster: ClusterHandle, decisions: Mapping[str, Mapping[str, int]]) -> None:
+    silent_names = set(list_replicas(cluster.layout)).difference(_query_disks(cluster))
+    if silent_names and any(decisions.values()):
+        hosts = sorted({cluster.config.addresses[name].host for name in silent_names})
+        raise ConflictError(
+            f"no answer from {', '.join(hosts[:20])}, which may hold restored or earlier data of this deployment. "
+            "Start those hosts. If the deployment has never served, repeat this command with --assume-new"
+        )
 
 
 def _query_candidates(cluster: ClusterHandle, names: Collection[str]) -> dict[str, ReplicaStatus]:
@@ -81,9 +93,9 @@ def _query_candidates(cluster: ClusterHandle, names: Collection[str]) -> dict[st
     statuses = cluster.query_replicas(names, QUERY_TIMEOUT_S)
     if all(status.term for status in statuses.values()):
         return statuses
-    origins = _query_origins(cluster)
-    unknown_groups = {get_group_name(name) for name in statuses if name not in origins}
-    is_new = _find_deployment_history(cluster, origins) is None
+    disks = _query_disks(cluster)
+    unknown_groups = {get_group_name(name) for name in statuses if name not in disks}
+    is_new = _find_deployment_history(cluster, disks) is None
     return {
         name: status
         for name, status in statuses.items()
@@ -91,11 +103,8 @@ def _query_candidates(cluster: ClusterHandle, names: Collection[str]) -> dict[st
     }
 
 
-def _query_origins(cluster: ClusterHandle) -> dict[str, str]:
-    """A restored replica that waits for its peers answers this probe, but no `GetReplicaStatus`."""
-    requests = dict.fromkeys(list_replicas(cluster.layout), GetDataOrigin())
-    reports = query_nodes(cluster.directory, requests, OriginReport, QUERY_TIMEOUT_S, PROBE_PREFIX)
-    return {name: report.origin for name, report in reports.items()}
+def _query_disks(cluster: ClusterHandle) -> dict[str, RecoveryStatus]:
+    return cluster.query_recovery_statuses(list_replicas(cluster.layout), QUERY_TIMEOUT_S)
 
 
 def _find_history(cluster: ClusterHandle, replica_name: str) -> str | None:
@@ -105,30 +114,20 @@ def _find_history(cluster: ClusterHandle, replica_name: str) -> str | None:
     return None
 
 
-def _find_deployment_history(cluster: ClusterHandle, origins: Mapping[str, str]) -> str | None:
+def _find_deployment_history(cluster: ClusterHandle, disks: Mapping[str, RecoveryStatus]) -> str | None:
     """Return the evidence, if any, of lost data or a restore. That concerns every group."""
-    for name, origin in origins.items():
-        if origin in ("backup", "erased"):
-            return f"{name} was {'restored' if origin == 'backup' else 'erased'}"
-    if not (path := cluster.directory.marker_support_file).exists():
-        return (
-            "the plan is of release 0.5.0 or earlier, which recorded no start. If the deployment has never served, "
-            f"create the empty file {path}"
-        )
+    for name, disk in disks.items():
+        if disk.is_erased or disk.status == Status.RESTORED or disk.restored_member_ids:
+            return f"{name} was {'erased' if disk.is_erased else 'restored'}"
     catalog = cluster.layout.list_catalog_replicas()
-    if all(origins.get(name) != "other" for name in catalog):
-        if history := _find_history(cluster, catalog[0]):
-            return history
-        requests = dict.fromkeys(list_witnesses(cluster.config), GetCatalogMarker())
-        for name, is_marked in query_nodes(cluster.directory, requests, bool, QUERY_TIMEOUT_S, PROBE_PREFIX).items():
-            if is_marked:
-                return f"the host of {name} has seen a catalog with data, which no running replica has"
-    return None
+    return (
+        _find_history(cluster, catalog[0]) if all(disks[name].is_blank for name in catalog if name in disks) else None
+    )
 
 
 def _describe_failure(cluster: ClusterHandle, groups: Groups, running_names: Collection[str], timeout_s: float) -> str:
     missing_names = [name for members in groups.values() for name in members if name not in running_names]
-    history = _find_history(cluster, next(iter(groups))) or _find_deployment_history(cluster, _query_origins(cluster))
+    history = _find_history(cluster, next(iter(groups))) or _find_deployment_history(cluster, _query_disks(cluster))
     return (
         f"no leader after {timeout_s:g} s in the groups of {', '.join(list(groups)[:10])}; "
         f"no answer from {', '.join(missing_names[:20]) or '-'}. "

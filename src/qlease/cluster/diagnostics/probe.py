@@ -10,8 +10,6 @@ from typing import Annotated, Final
 
 import msgspec
 
-from qlease.cluster.backup.partial_restore import GetDataOrigin, read_origin_report
-from qlease.cluster.group_markers import GetCatalogMarker
 from qlease.cluster.node.process_events import GetProcessEvents, read_group_events
 from qlease.migrations.cluster.log_comparison import GetLogSummary, LogSummary
 from qlease.migrations.cluster.row_comparison import read_stored_row
@@ -97,8 +95,6 @@ class HostMeasurement(msgspec.Struct, frozen=True):
 _Probe = (
     GetNodeStatistics
     | GetLongestStep
-    | GetDataOrigin
-    | GetCatalogMarker
     | GetProcessEvents
     | GetStoredRow
     | GetLogSummary
@@ -117,8 +113,6 @@ class ProbeService:
         self, runner: SocketRunner, credentials: NodeCredentials, resolve_address: AddressResolver, data_directory: Path
     ) -> None:
         self.router: Router | None = None
-        self.has_voted_before = False
-        self.has_seen_catalog_data = False
         self.summarize_log: Callable[[Sequence[int]], LogSummary] | None = None
         self._runner = runner
         self._credentials = credentials
@@ -133,10 +127,6 @@ class ProbeService:
             reply.send(self._collect_statistics())
         elif isinstance(request, GetLongestStep):
             reply.send(self._runner.step_meter.find_longest_step(request.window_s))
-        elif isinstance(request, GetDataOrigin):
-            reply.send(read_origin_report(self._data_directory, self.has_voted_before))
-        elif isinstance(request, GetCatalogMarker):
-            reply.send(self.has_seen_catalog_data)
         elif isinstance(request, GetProcessEvents):
             reply.send(read_group_events(self._data_directory))
         elif isinstance(request, GetStoredRow):

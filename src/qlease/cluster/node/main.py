@@ -20,17 +20,14 @@ from typing import Any, Final
 
 import uvloop
 
-from qlease.cluster.backup.partial_restore import PENDING_FILE, confirm_restore, read_data_origin, wait_for_group_data
-from qlease.cluster.config import AddressBook, ClusterConfig, list_peers
+from qlease.cluster.checked_records import load_replica_superblock
+from qlease.cluster.config import AddressBook, ClusterConfig, list_peers, list_replica_groups
 from qlease.cluster.credentials import load_credentials, load_server_context
 from qlease.cluster.diagnostics.probe import ProbeService, RestartRequestedError
 from qlease.cluster.directory import ClusterDirectory, create_directory
 from qlease.cluster.group_markers import (
     is_group_marked,
-    list_witnesses,
-    mark_group,
     mark_group_after_first_write,
-    wait_for_catalog_data,
 )
 from qlease.cluster.identity import IdentityChecker
 from qlease.cluster.layout_seal import check_seal
@@ -42,10 +39,10 @@ from qlease.cluster.node.trace_file import TraceWriter
 from qlease.cluster.node.waiting import WaitingNode
 from qlease.cluster.options import count_usable_cores
 from qlease.cluster.voter_records import has_voted_before, open_voter_record
-from qlease.migrations.cluster.log_comparison import StoredPositions, summarize_log
+from qlease.migrations.cluster.log_comparison import StoredPositions, Verdict, summarize_log
 from qlease.migrations.cluster.log_verification import LogVerifier
 from qlease.model.errors import InvalidInputError
-from qlease.protocol.layout import DEVICE_ROLES, Layout, get_role
+from qlease.protocol.layout import DEVICE_ROLES, Layout, get_node_index, get_role
 from qlease.protocol.layout_history import compute_fingerprints
 from qlease.protocol.node import Environment, Node
 from qlease.runtime.logs import configure_logging
@@ -55,7 +52,9 @@ from qlease.runtime.router import RoutedNode
 from qlease.runtime.rpc.client import AsyncRequestClient, compute_probe_interval_ns
 from qlease.runtime.runner import PROBE_PREFIX, SocketRunner, open_client, start_client
 from qlease.runtime.worker_host import WorkerHost
-from qlease.storage.encoding import CorruptionError, ForeignHistoryError
+from qlease.storage.encoding import CorruptionError, RestartRequiredError
+from qlease.storage.records.table import RecordTable
+from qlease.storage.superblock import Status
 
 # The catalog's snapshots are small, and its many small entries take three times their size in memory.
 CATALOG_SNAPSHOT_INTERVAL_BYTES: Final = 1 << 20
@@ -67,8 +66,6 @@ PROGRAMS_PER_CROWDED_CORE: Final = 0.5
 # A replica's storage thread gets the interpreter lock within this time.
 THREAD_SWITCH_INTERVAL_S: Final = 0.001
 MEMORY_RELEASE_INTERVAL_S: Final = 20.0
-# A replica of an abandoned history tells `cluster status` so for this long, before it exits.
-FOREIGN_HISTORY_REPORT_S: Final = 10.0
 ADDRESS_POLL_INTERVAL_S: Final = 0.25
 # Less than the time after which the supervisor kills a node.
 DRAIN_TIMEOUT_S: Final = 2.0
@@ -95,8 +92,10 @@ def build_protocol_node(
         from qlease.devices.relay import Relay
 
         return RoutedNode(runner, layout, lambda environment: Relay(environment, layout))
+    has_had_data = _has_had_data(directory, config, runner.name)
     router = _build_replica(runner, config, directory)
     replica = router.node.replica
+    replica.recovery.groups, replica.recovery.has_had_data = list_replica_groups(layout), has_had_data
     runner.network.handle_disconnection = replica.handle_disconnection
     runner.network.report_partial_frame = replica.handle_partial_message
     if config.layout.settings.real_time_priority:
@@ -144,6 +143,7 @@ def _build_replica(runner: SocketRunner, config: ClusterConfig, directory: Clust
         runner.call_soon_threadsafe,
         voter_record=open_voter_record(directory, config, runner.name),
         limits=Limits() if is_ledger else Limits(snapshot_interval_bytes=CATALOG_SNAPSHOT_INTERVAL_BYTES),
+        rebuild_state=partial(_rebuild_shard_state, layout, get_node_index(runner.name)) if is_ledger else None,
     )
     if is_ledger:
         from qlease.cluster.node.memory_limit import find_replica_memory_limit
@@ -161,6 +161,13 @@ def _build_replica(runner: SocketRunner, config: ClusterConfig, directory: Clust
 
     arguments = (layout, storage, config.admin_token_hash, estimate_running_limit(config))
     return CatalogNode(runner, layout, lambda environment: CatalogService(environment, *arguments, has_real_hosts=True))
+
+
+def _rebuild_shard_state(layout: Layout, shard: int, records: RecordTable) -> tuple[bytes, int]:
+    from qlease.ledger.salvage import get_last_time_ns, rebuild_snapshot_state
+
+    state = rebuild_snapshot_state(layout, shard, records)
+    return state, get_last_time_ns(state)
 
 
 def estimate_running_limit(config: ClusterConfig) -> int | None:
@@ -238,18 +245,16 @@ async def serve_node(
         runner.start(node)
     if is_replica:
         assert isinstance(probes.router, RoutedNode)
-        probes.summarize_log = partial(summarize_log, probes.router.node.storage.log, "verified")
-        last_entry_at = probes.router.node.storage.get_intact_log_time()
-        probes.has_voted_before = _has_had_data(directory, config, name)
+        storage = probes.router.node.storage
+        probes.summarize_log = lambda indices: summarize_log(
+            storage.log, Verdict("verified", history_id=storage.superblock.history_id), indices
+        )
+        last_entry_at = storage.get_intact_log_time()
         if not config.is_local:
             cleanup.callback(asyncio.create_task(mark_group_after_first_write(directory, config, name)).cancel)
         coroutines.append(_release_memory_periodically())
     if not config.is_local:
         coroutines.append(_close_replaced_connections(addresses, runner.network))
-        if name in list_witnesses(config):
-            probes.has_seen_catalog_data = is_group_marked(directory, config, config.layout.list_catalog_replicas()[0])
-            if not probes.has_seen_catalog_data:
-                cleanup.callback(asyncio.create_task(_mark_catalog(probes, addresses, credentials, directory)).cancel)
     gc.freeze()
     gc.enable()
     runner.step_meter.skip_step()
@@ -258,24 +263,11 @@ async def serve_node(
     if is_replica and not config.is_local:
         cleanup.callback(asyncio.create_task(record_process_start(data_directory, time.time(), last_entry_at)).cancel)
     cleanup.callback(asyncio.create_task(priorities.lower_session_share(name)).cancel)
-    try:
-        await _run_until_signal([runner.wait_for_failure(), collect_garbage_when_idle(), *coroutines])
-    except ForeignHistoryError as error:
-        async with _run_waiting_node(name, addresses, credentials, data_directory) as (waiting_node, _):
-            waiting_node.report_wait(error.message)
-            await _run_until_signal([asyncio.sleep(FOREIGN_HISTORY_REPORT_S)])
-        raise
+    await _run_until_signal([runner.wait_for_failure(), collect_garbage_when_idle(), *coroutines])
+    if is_replica:
+        storage.prepare_exit()
     if isinstance(probes.router, WorkerHost):
         await _drain_workers(runner, probes.router)
-
-
-async def _mark_catalog(
-    probes: ProbeService, addresses: AddressBook, credentials: NodeCredentials, directory: ClusterDirectory
-) -> None:
-    async with open_client(credentials, addresses.resolve_address, PROBE_PREFIX) as client:
-        await wait_for_catalog_data(client, config := addresses.config)
-    probes.has_seen_catalog_data = True
-    await asyncio.to_thread(mark_group, directory, config, config.layout.list_catalog_replicas()[0])
 
 
 async def _drain_workers(runner: SocketRunner, host: WorkerHost) -> None:
@@ -317,28 +309,20 @@ def _has_had_data(directory: ClusterDirectory, config: ClusterConfig, name: str)
 async def _wait_until_verified(
     name: str, addresses: AddressBook, credentials: NodeCredentials, directory: ClusterDirectory
 ) -> None:
-    """Keep replica `name` out of its group for as long as it could start or join another history than the group's."""
+    """Keep replica `name` out of its group while it has data without a superblock, and no peer shows whose that is."""
     data_directory, layout = directory.get_node_directory(name), addresses.config.layout
     (checker := IdentityChecker(directory, addresses.config)).check_replica(name)
-    is_erased = False
-    if not (is_restored := (data_directory / PENDING_FILE).exists()):
-        if checker.has_identity(name):
-            return
-        is_erased = read_data_origin(data_directory, _has_had_data(directory, addresses.config, name)) == "erased"
-        if not (log := StoredPositions(data_directory)).commit_index and not is_erased:
-            return
-    peers = list_peers(layout, name)
-    async with _run_waiting_node(name, addresses, credentials, data_directory) as (node, probes):
-        probes.has_voted_before = is_erased
-        async with open_client(credentials, addresses.resolve_address, PROBE_PREFIX) as client:
-            if is_restored:
-                await confirm_restore(client, layout, name, data_directory, node.report_wait)
-            elif is_erased:
-                await wait_for_group_data(client, peers, partial(checker.has_identity, name), node.report_wait)
-            else:
-                verifier = LogVerifier(checker, name, data_directory, peers, log, node.report_wait)
-                probes.summarize_log = verifier.build_summary
-                await verifier.wait_for_verdict(client)
+    if checker.has_identity(name) or not (log := StoredPositions(data_directory)).commit_index:
+        return
+    if load_replica_superblock(data_directory).status == Status.RESTORED:
+        return
+    async with (
+        _run_waiting_node(name, addresses, credentials, data_directory) as (node, probes),
+        open_client(credentials, addresses.resolve_address, PROBE_PREFIX) as client,
+    ):
+        verifier = LogVerifier(checker, name, data_directory, list_peers(layout, name), log, node.report_wait)
+        probes.summarize_log = verifier.build_summary
+        await verifier.wait_for_verdict(client)
 
 
 def _add_step_hook(runner: SocketRunner, hook: Callable[[], None]) -> None:
@@ -397,7 +381,7 @@ def run_node(
     try:
         with contextlib.ExitStack() as cleanup:
             uvloop.new_event_loop().run_until_complete(serve_node(name, directory, cleanup, create_runner, host))
-    except RestartRequestedError:
+    except (RestartRequestedError, RestartRequiredError):
         logger.info("stopped for a restart")
         return RESTART_EXIT_STATUS
     except Exception as error:

@@ -14,8 +14,8 @@ from typing import Final, Literal
 
 import msgspec
 
-from qlease.cluster.config import get_group_name
 from qlease.cluster.directory import ClusterDirectory
+from qlease.protocol.layout import get_group_name
 from qlease.storage.file_system import sync_path
 
 PROCESS_EVENTS_FILE: Final = "processes-v1.jsonl"

@@ -37,10 +37,6 @@ class SupervisorOptions(msgspec.Struct, frozen=True, omit_defaults=True):
 class ControlCommand(msgspec.Struct, frozen=True):
     action: Literal["status", "start-node", "stop-node", "restart-node", "stop"]
     node_name: str = ""
-    forces_recovery: bool = False
-    # For a forced recovery: how far the log of a running, undamaged peer reaches.
-    intact_peer_index: int = 0
-    peer_commit_index: int = 0
 
 
 class ProcessStatus(msgspec.Struct, frozen=True):

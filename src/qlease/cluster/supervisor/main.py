@@ -44,7 +44,6 @@ from qlease.protocol.layout import DEVICE_ROLES, get_role
 from qlease.runtime.logs import configure_logging
 from qlease.runtime.network.handshake import PROTOCOL_VERSION
 from qlease.runtime.processes.controls import adopt_orphans, exit_with_parent
-from qlease.storage.encoding import StorageError
 
 STOP_TIMEOUT_S: Final = 3.0
 POLL_INTERVAL_S: Final = 0.25
@@ -226,22 +225,8 @@ class Supervisor:
                 return
             if node.pid is not None and (command.action == "restart-node" or _is_being_killed(node.pid)):
                 self._stop_nodes([node])
-            try:
-                if command.forces_recovery:
-                    self._request_force_recovery(node.name, command)
-            finally:
-                if node.pid is None:
-                    self._start_node(node)
-
-    def _request_force_recovery(self, name: str, command: ControlCommand) -> None:
-        from qlease.storage.disk_storage import request_force_recovery
-
-        try:
-            request_force_recovery(
-                self._directory.get_node_directory(name), command.intact_peer_index, command.peer_commit_index
-            )
-        except (OSError, StorageError) as error:
-            raise QleaseError(f"cannot force the recovery of {name}: {error}") from None
+            if node.pid is None:
+                self._start_node(node)
 
     def _start_node(self, node: NodeProcess, is_first_start: bool = False) -> None:
         supervisor_pid = os.getpid()

@@ -1,4 +1,4 @@
-"""Decides whether the log of a replica without an identity is its group's. See journal/bugs/data-of-another-cluster.md.
+"""Decides to which history a log without a superblock belongs. See journal/bugs/data-of-another-cluster.md.
 
 Log time has nanoseconds, so two logs that share a `Position` have one origin. Without one, a log may be foreign.
 """
@@ -12,7 +12,8 @@ import msgspec
 
 from qlease.storage.encoding import CorruptionError, Position
 from qlease.storage.file_system import DiskFileSystem
-from qlease.storage.recovery import StoredLog, read_log, read_snapshot
+from qlease.storage.log_reader import StoredLog, read_log, read_snapshot
+from qlease.storage.superblock import LEGACY_HISTORY
 
 # "obsolete": a verified peer has committed more, so the replica loses nothing by starting empty.
 # "undecided": the peers that have not answered decide.
@@ -62,32 +63,38 @@ class GetLogSummary(msgspec.Struct, frozen=True, tag=True):
 
 
 class LogSummary(msgspec.Struct, frozen=True):
-    """`positions` also has the log's first and last committed one. Two committed ranges that overlap share an end."""
+    """`positions` also has the log's first, last committed and last one. Two ranges that overlap share an end."""
 
     state: LogState
     commit_index: int
     positions: list[Position]
+    history_id: int = LEGACY_HISTORY
 
 
 class Verdict(NamedTuple):
     state: LogState
     reason: str = ""
+    history_id: int = LEGACY_HISTORY
 
 
 def list_end_indices(log: LogReader) -> tuple[int, ...]:
-    return log.base.index, log.commit_index
+    return log.base.index, log.commit_index, log.last_index
 
 
-def summarize_log(log: LogReader, state: LogState, indices: Collection[int]) -> LogSummary:
+def summarize_log(log: LogReader, verdict: Verdict, indices: Collection[int]) -> LogSummary:
     first_index = max(log.base.index, 1)
     indices = sorted({*list_end_indices(log), *indices})
     positions = (log.get_position(index) for index in indices if first_index <= index <= log.last_index)
     # The position of a snapshot has further fields.
-    return LogSummary(state, log.commit_index, [Position(item.index, item.term, item.time_ns) for item in positions])
+    plain_positions = [Position(item.index, item.term, item.time_ns) for item in positions]
+    return LogSummary(verdict.state, log.commit_index, plain_positions, verdict.history_id)
 
 
-def judge_log(name: str, log: LogReader, peers: Mapping[str, LogSummary | None]) -> Verdict:
-    """Compare the log of replica `name` with the summary of each peer, which is None if the peer does not answer."""
+def judge_log(name: str, log: LogReader, peers: Mapping[str, LogSummary | None], has_owner: bool = False) -> Verdict:
+    """Compare the log of replica `name` with the summary of each peer, which is None if the peer does not answer.
+
+    `has_owner` says that release 0.6.0 has recorded its group. Only a conflict then shows another history.
+    """
     if not log.commit_index:
         return Verdict("verified")
     related: dict[str, LogSummary] = {}
@@ -95,12 +102,14 @@ def judge_log(name: str, log: LogReader, peers: Mapping[str, LogSummary | None])
     for peer, summary in peers.items():
         if summary is None or not summary.commit_index:
             continue
-        own = summarize_log(log, "undecided", [position.index for position in summary.positions])
+        own = summarize_log(log, Verdict("undecided"), [position.index for position in summary.positions])
         if _have_conflict(own, summary):
             return Verdict("refused", f"{name} and {peer} have different committed entries, {FOREIGN_LOG_HINT}")
-        (related if any(position in own.positions for position in summary.positions) else unrelated)[peer] = summary
-    if any(item.state == "verified" for item in related.values()) or 2 * (len(related) + 1) > len(peers) + 1:
-        return Verdict("verified")
+        is_related = has_owner or any(position in own.positions for position in summary.positions)
+        (related if is_related else unrelated)[peer] = summary
+    history_ids = [item.history_id for item in related.values() if item.state == "verified"]
+    if history_ids or 2 * (len(related) + 1) > len(peers) + 1:
+        return Verdict("verified", history_id=history_ids[0] if history_ids and not has_owner else LEGACY_HISTORY)
     silent_names = [peer for peer, summary in peers.items() if summary is None]
     if unrelated:
         reason = f"{name} has no log entry in common with {', '.join(unrelated)}"
@@ -125,32 +134,29 @@ def _describe_unrelated_logs(commit_indices: Mapping[str, int], silent_names: Co
     )
 
 
-def judge_stopped_group(logs: Mapping[str, LogReader], verified_names: Collection[str]) -> dict[str, Verdict]:
-    """Return the verdict on each of a group's `logs`. Only `verified_names` have an identity."""
-    verdicts = {name: Verdict("verified" if name in verified_names else "undecided") for name in logs}
+def judge_stopped_group(
+    logs: Mapping[str, LogReader], history_ids: Mapping[str, int], owned_names: Collection[str]
+) -> dict[str, Verdict]:
+    """Return the verdict on each of a group's `logs`. Only the replicas in `history_ids` have a superblock."""
+    verdicts = dict.fromkeys(logs, Verdict("undecided"))
+    verdicts |= {name: Verdict("verified", history_id=history_id) for name, history_id in history_ids.items()}
     # A verified log can verify another, so the longest chain takes one round for each.
     for _, name in product(logs, logs):
         if verdicts[name].state != "verified":
             indices = list_end_indices(logs[name])
-            peers = {peer: summarize_log(logs[peer], verdicts[peer].state, indices) for peer in logs if peer != name}
-            verdicts[name] = judge_log(name, logs[name], peers)
+            peers = {peer: summarize_log(logs[peer], verdicts[peer], indices) for peer in logs if peer != name}
+            verdicts[name] = judge_log(name, logs[name], peers, name in owned_names)
     return verdicts
 
 
-def find_conflicting_logs(logs: Mapping[str, LogReader], member_count: int) -> dict[str, list[str]]:
-    """Return each log that may be of a history that a restore or forced recovery abandoned, with those it contradicts.
-
-    One that contradicts a majority is abandoned, so it is no evidence against another.
-    """
-    indices = [index for log in logs.values() for index in list_end_indices(log)]
-    summaries = {name: summarize_log(log, "undecided", indices) for name, log in logs.items()}
-    conflicts = {name: [peer for peer in logs if _have_conflict(summaries[name], summaries[peer])] for name in logs}
-    abandoned = {name for name, peers in conflicts.items() if 2 * len(peers) > member_count}
-    return {name: peers for name, peers in conflicts.items() if name in abandoned or not abandoned.issuperset(peers)}
-
-
 def _have_conflict(first: LogSummary, second: LogSummary) -> bool:
-    """In one log, a committed index has one term and log time, and neither decreases with the index."""
+    """In one log, a committed index has one term and log time, and neither decreases with the index.
+
+    A term has one entry at each index, committed or not.
+    """
+    times_ns = {(item.term, item.index): item.time_ns for item in first.positions}
+    if any(times_ns.get((item.term, item.index), item.time_ns) != item.time_ns for item in second.positions):
+        return True
     committed = ([item for item in log.positions if item.index <= log.commit_index] for log in (first, second))
     return any(_is_misordered(one, other) or _is_misordered(other, one) for one, other in product(*committed))
 

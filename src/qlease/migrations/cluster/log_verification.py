@@ -1,4 +1,4 @@
-"""Keeps a replica that has data but no identity out of its group until its peers' logs show whose data that is.
+"""Keeps a replica that has data but no superblock out of its group until its peers' logs show whose data that is.
 
 If an earlier release wrote its database, their rows must also show that it is complete.
 """
@@ -9,7 +9,6 @@ from collections.abc import Callable, Collection
 from pathlib import Path
 from typing import Final
 
-from qlease.cluster.backup.partial_restore import QUERY_TIMEOUT_S
 from qlease.cluster.identity import IdentityChecker
 from qlease.migrations.cluster.log_comparison import (
     GetLogSummary,
@@ -26,7 +25,7 @@ from qlease.migrations.cluster.row_comparison import (
     read_row_listing,
     request_rebuild_if_incomplete,
 )
-from qlease.migrations.cluster.row_exchange import GetStoredRow, fetch_row_listing, write_row_listing
+from qlease.migrations.cluster.row_exchange import QUERY_TIMEOUT_S, GetStoredRow, fetch_row_listing, write_row_listing
 from qlease.model.errors import QleaseError
 from qlease.runtime.rpc.client import AsyncRequestClient
 from qlease.storage.records.rows import Row
@@ -55,10 +54,10 @@ class LogVerifier:
         self._verdict = Verdict("undecided")
 
     def build_summary(self, indices: Collection[int]) -> LogSummary:
-        return summarize_log(self._log, self._verdict.state, indices)
+        return summarize_log(self._log, self._verdict, indices)
 
     async def wait_for_verdict(self, client: AsyncRequestClient) -> None:
-        """Return when the replica may start. A forced recovery ends the wait by writing the identity."""
+        """Return when the replica may start. A forced recovery ends the wait by writing the superblock."""
 
         async def query_peer(peer: str) -> LogSummary | None:
             with contextlib.suppress(QleaseError):
@@ -68,7 +67,8 @@ class LogVerifier:
         request = GetLogSummary(list_end_indices(self._log))
         while not self._checker.has_identity(self._name):
             summaries = await asyncio.gather(*map(query_peer, self._peers))
-            self._verdict = judge_log(self._name, self._log, dict(zip(self._peers, summaries, strict=True)))
+            peers = dict(zip(self._peers, summaries, strict=True))
+            self._verdict = judge_log(self._name, self._log, peers, self._checker.has_owner(self._name))
             if self._verdict.state in ("verified", "obsolete"):
                 if self._verdict.state == "verified":
                     await self._compare_rows(client)

@@ -7,9 +7,9 @@ from typing import Final
 import msgspec
 
 from qlease.raft.inspection import load_memory_disk
-from qlease.storage.file_system import DiskFileSystem
+from qlease.storage.file_system import DiskFileSystem, read_content
+from qlease.storage.log_reader import SNAPSHOT_FILE, list_segments
 from qlease.storage.memory_storage import MemoryDisk
-from qlease.storage.recovery import SNAPSHOT_FILE, list_segments, read_content
 
 # A catalog's command is a MessagePack map. A shard's begins with a `Kind`, which is below this byte.
 _MIN_MAP_BYTE: Final = 0x80

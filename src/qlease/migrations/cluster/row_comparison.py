@@ -14,14 +14,15 @@ from typing import Final
 
 import msgspec
 
+from qlease.cluster.checked_records import update_replica_superblock
+from qlease.protocol.copies import EntryId
 from qlease.raft.inspection import connect_read_only, needs_migration
-from qlease.storage.detached_log import EntryId
-from qlease.storage.disk_storage import CORRUPTION_MARKER_FILE, RECORDS_FILE
 from qlease.storage.encoding import CorruptionError, Position
-from qlease.storage.file_system import DiskFileSystem, sync_path
+from qlease.storage.file_system import DiskFileSystem, UnreadableFileError
+from qlease.storage.log_reader import read_log, read_snapshot
+from qlease.storage.records.database import RECORDS_FILE
 from qlease.storage.records.rows import Row
 from qlease.storage.records.table_format import ROW_COLUMNS, connect_database, convert_row, is_corruption
-from qlease.storage.recovery import UnreadableFileError, read_log, read_snapshot
 
 _KEY_DIGEST_BYTES: Final = 12
 # A key's digest, its version, and whether the row is intact.
@@ -89,8 +90,7 @@ def request_rebuild_if_incomplete(
             continue
         if peer_listing.log_end >= listing.log_end and not peer_listing.count_missing_rows(listing):
             logger.warning("%s lacks %d records of %s, and will be rebuilt", directory, len(rows), peer)
-            (directory / CORRUPTION_MARKER_FILE).touch()
-            sync_path(directory)
+            update_replica_superblock(directory, has_corrupt_records=True)
             return []
         logger.warning("%s lacks %d records of %s, and copies them; run `qlease audit`", directory, len(rows), peer)
         missing += [(peer, *row) for row in rows]
@@ -137,8 +137,7 @@ def request_rebuild_of_incomplete_replicas(directories: Iterable[Path]) -> None:
 def _read_log_end(directory: Path) -> EntryId:
     with contextlib.suppress(UnreadableFileError):
         snapshot = read_snapshot(files := DiskFileSystem(directory))
-        log = read_log(files, snapshot.position if snapshot else Position())
-        return log.entries[-1].term if log.entries else log.base.term, log.base.index + len(log.entries)
+        return read_log(files, snapshot.position if snapshot else Position()).end
     return 0, 0
 
 

@@ -9,7 +9,6 @@ from typing import Annotated, Final
 
 import msgspec
 
-from qlease.cluster.backup.partial_restore import QUERY_TIMEOUT_S
 from qlease.cluster.directory import tolerate_full_disk, write_file_atomically
 from qlease.migrations.cluster.row_comparison import RowListing
 from qlease.raft.inspection import needs_migration
@@ -18,6 +17,7 @@ from qlease.storage.encoding import encode_frame, iterate_frames
 
 LISTING_FILE: Final = "unconverted-rows"
 FORMAT_VERSION: Final = 1
+QUERY_TIMEOUT_S: Final = 1.0
 CHUNK_BYTES: Final = 64 << 10
 
 # The listings that this process could not store, by the replica's directory. Its peers wait for them.

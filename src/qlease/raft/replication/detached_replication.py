@@ -2,10 +2,10 @@
 
 from functools import partial
 
+from qlease.protocol.copies import EntryId
 from qlease.raft.member import Member
 from qlease.raft.messages import DetachedAppend, DetachedReply, LogExtension
-from qlease.storage.detached_log import EntryId, EntryRun
-from qlease.storage.encoding import Entry, Vote
+from qlease.storage.encoding import Entry, EntryRun, Vote
 
 
 class DetachedSender:
@@ -91,13 +91,13 @@ class LogExtender:
         self._member = member
         self._offers: dict[str, tuple[EntryId, int]] = {}
 
-    def offer_entries(self, candidate: str, log_end: EntryId) -> None:
+    def offer_entries(self, candidate: str, log_end: EntryId, commit_index: int) -> None:
         member, now_ns = self._member, self._member.environment.read_clock()
         offered_end, resend_ns = self._offers.get(candidate, (None, 0))
         if log_end == offered_end and now_ns < resend_ns:
             return
         self._offers[candidate] = log_end, now_ns + member.election_timeout_ns
-        for run in self._list_runs(log_end):
+        for run in self._list_runs(log_end, commit_index):
             if candidate == member.name:
                 self.received_runs.append(run)
             else:
@@ -124,9 +124,14 @@ class LogExtender:
         log.commit_index = max(log.commit_index, min(run.commit_index, index))
         return True
 
-    def _list_runs(self, log_end: EntryId) -> list[EntryRun]:
+    def _list_runs(self, log_end: EntryId, commit_index: int) -> list[EntryRun]:
         log = self._member.log
         runs = [run for run in map(log.detached.read_run, log.detached.list_extensions(log_end)) if run is not None]
+        for fragment in self._member.storage.fragments:
+            if fragment.previous <= log_end < fragment.end:
+                rest = fragment.skip_through(log_end[1])
+                run = rest if rest.previous == log_end else fragment.skip_through(commit_index)
+                runs.append(run.limit_size(2 * self._member.limits.window_bytes))
         if log.jobs.is_blocked and log_end < log.get_entry_id(log.last_index):
             # This replica cannot store its own vote, so another one must lead with its entries.
             index = max(min(log_end[1], log.commit_index), log.base.index)

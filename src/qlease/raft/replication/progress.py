@@ -147,7 +147,6 @@ class PeerProgress:
             max(self._grace_ns, self._load_grace_ns),
             self.round_trip_ns,
             now_ns - self.contact_ns < member.election_timeout_ns + self._load_grace_ns,
-            member.history.summarize(),
         )
         member.send(self.peer, append)
         self._heartbeat_ns = (

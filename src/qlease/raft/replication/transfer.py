@@ -144,8 +144,7 @@ class TransferReceiver:
 
         contents, self._contents = self._contents, []
         self._storing_sequences.append(chunk.sequence)
-        member.storage.release_damaged_files()
-        member.storage.transfer_marker.create_file()
+        member.storage.prepare_transfer()
         if chunk.position is None:
             member.storage.bulk_jobs.submit(
                 lambda: _write_batch(member.storage.records.writer, contents), finish_storing

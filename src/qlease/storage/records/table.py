@@ -165,16 +165,11 @@ class RecordTable:
         if any(row.compressed_value is None for row in rows):
             self._release_free_pages()
 
-    def discard_after(self, index: int) -> None:
-        """Delete the rows that entries after `index` wrote."""
+    def limit_coverage(self, index: int) -> None:
+        """Claim no write after `index`, because the log no longer reaches it. No row may have a later version."""
         with self._open_transaction() as state:
-            state = self._replace_rows(
-                state,
-                [],
-                [row.header for row in self.iterate_rows() if row.version > index] if state.max_version > index else [],
-                covered_index=min(state.covered_index, index),
-                max_version=min(state.max_version, index),
-            )
+            assert state.max_version <= index
+            state = self._replace_rows(state, [], [], covered_index=min(state.covered_index, index))
         self._write_count = state.write_count
 
     def truncate_wal(self) -> None:

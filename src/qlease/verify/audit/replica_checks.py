@@ -10,13 +10,13 @@ from typing import Final, NamedTuple
 
 import msgspec
 
+from qlease.cluster.checked_records import load_replica_superblock
 from qlease.model.errors import QleaseError
 from qlease.protocol.layout import Layout, get_role
 from qlease.raft.inspection import InconsistentReplicaError, verify_replica
-from qlease.storage.damage import DAMAGED_PREFIX
 from qlease.storage.encoding import NewerFormatError
-from qlease.storage.recovery import SNAPSHOT_FILE
-from qlease.storage.transfer_marker import TRANSFER_MARKER_FILE
+from qlease.storage.log_reader import SNAPSHOT_FILE
+from qlease.storage.quarantine import DAMAGED_PREFIX
 from qlease.verify.audit.evidence import Violation
 from qlease.verify.audit.replica_reader import ReplicaExport, export_replica
 
@@ -50,7 +50,7 @@ def read_replica(
         return ReplicaReading()
     with tempfile.TemporaryDirectory(dir=work_directory) as temporary_path:
         source = directory if is_running else _copy_files(directory, Path(temporary_path) / directory.name)
-        had_transfer = (source / TRANSFER_MARKER_FILE).exists()
+        had_transfer = load_replica_superblock(source).is_catching_up
         try:
             if not committed_only:
                 verify_replica(source)
@@ -60,7 +60,7 @@ def read_replica(
         except NewerFormatError as error:
             raise NewerFormatError(f"{directory}: {error.message}") from None
         except (QleaseError, msgspec.DecodeError) as error:
-            had_transfer |= (source / TRANSFER_MARKER_FILE).exists()
+            had_transfer |= load_replica_superblock(source).is_catching_up
             if had_transfer and isinstance(error, InconsistentReplicaError):
                 return ReplicaReading()
             return ReplicaReading(damage=str(error).replace(str(source), str(directory)))

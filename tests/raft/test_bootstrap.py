@@ -2,7 +2,7 @@
 
 import pytest
 
-from qlease.raft.bootstrap import choose_founders
+from qlease.raft.bootstrap import build_founding_orders, choose_founders
 from qlease.raft.messages import Append
 from qlease.raft.service import ReplicaStatus
 from qlease.storage.memory_storage import MemoryDisk
@@ -22,9 +22,8 @@ class Operator:
 
         if self.founders is None:
             self.founders = choose_founders({"group": self.group.names}, query_replicas).get("group")
-        for name, incarnation in (self.founders or {}).items():
-            if name in reachable_names and name in self.group.processes:
-                self.group[name].replica.confirm_founder(incarnation)
+        orders = build_founding_orders(self.founders or {})
+        self.group.send_orders({name: order for name, order in orders.items() if name in reachable_names})
 
     def get_status(self, name):
         self.before_query(name)
@@ -80,7 +79,10 @@ def test_repeated_command_starts_no_second_history():
     group, operator = leave_only_empty_replicas()
     operator.initialize()
     assert not group.run_until(group.find_leader, 3000)
-    group.start("a", "b").check_final_state()
+    # Three empty disks of five could also have held the only copies of a later command.
+    assert not group.start("a", "b").run_until(group.find_leader, 3000)
+    assert group.force_recovery()
+    group.check_final_state()
 
 
 def test_members_that_voted_but_received_no_entry_are_not_founders():
@@ -112,6 +114,8 @@ class FoundingRun(FaultRun):
     def start_group(self):
         names = self.group.names
         self.group.start().crash(*self.random.sample(names, len(names) // 2))
+        # A disk counts as empty until its replica has been a voter.
+        self.damaged = set(names) - set(self.group.processes)
         self.operator = Operator(self.group)
         self.repeat_command()
 

@@ -1,0 +1,50 @@
+"""Chooses the replica that a stopped group's backup copies, and prepares a copy for its restore. It does no I/O."""
+
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any
+
+from qlease.protocol.copies import DiskCopy, is_majority, proves_complete
+from qlease.storage.startup import DiskSurvey
+from qlease.storage.superblock import NO_HISTORY, Status, Superblock
+
+
+def copy_complete_replica(
+    members: Sequence[str],
+    disks: Mapping[str, DiskSurvey],
+    try_copy: Callable[[str], str | None],
+    failures: dict[str, str],
+) -> str | None:
+    """Copy a replica whose log the `disks` prove complete, as an election would, and return its name.
+
+    `try_copy` returns why a replica is not intact, or None once it is copied. `failures` gets every reason.
+    """
+    copies = dict.fromkeys(members, DiskCopy(is_empty=True))
+    names = []
+    for name, disk in disks.items():
+        if is_majority([peer for peer in disks if disks[peer].history_id == disk.history_id], len(members)):
+            copies[name] = disk.copy
+            names.append(name)
+        else:
+            failures[name] = "it is empty, or its committed entries differ from those of a majority"
+    for name in sorted(names, key=lambda name: disks[name].log_end, reverse=True):
+        if not proves_complete(log_end := disks[name].log_end, copies, len(members)):
+            others = [peer for peer in members if not copies[peer].vouches_for(log_end)]
+            failures[name] = f"its log may lack entries that {', '.join(others)} acknowledged"
+        elif (failure := try_copy(name)) is None:
+            return name
+        else:
+            # A start would quarantine its files.
+            failures[name] = failure
+            copies[name] = DiskCopy(committed=copies[name].committed, lost_end=copies[name].stored_end)
+    return None
+
+
+def list_restored_fields(superblock: Superblock, member_id: int, history_id: int | None) -> dict[str, Any]:
+    """Return the changes to the superblock of a restored copy. Both IDs must be random.
+
+    With a `history_id`, every member gets the copy. Without, the copy waits until it has seen the other members.
+    """
+    fields: dict[str, Any] = {"member_id": member_id, "parent_history_id": NO_HISTORY, "restored_member_ids": ()}
+    if history_id is None:
+        return fields | {"status": Status.RESTORED}
+    return fields | {"status": Status.MEMBER, "history_id": history_id, "parent_history_id": superblock.history_id}
