@@ -11,6 +11,8 @@ Found by models that tried input from other tools.
 | Decimal commas | Not read | Read after semicolons, or if one value, such as `0,5`, rules out thousands. `1,571` alone, or beside decimal points, is refused. |
 | A header in a partition file | Read as a value | Leading lines without a number are skipped. A lost value still fails the count of qubits. |
 
+A number was not enough for PennyLane. Running it showed that IBM Runtime then compares with the target's width unless the backend says `simulator`, and deep-copies the backend for each job, which failed on its lock. A copy now shares the cluster.
+
 An unknown column of numbers is still refused, because its author expects an effect. So is a blank line in a table of one column, which is how a spreadsheet saves a missing value.
 
 Of 181 generated variants of seven bindings, partition and testbed files, none was misread. A partition with an empty cell loses that value, and then fails the count.

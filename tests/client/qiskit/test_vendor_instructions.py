@@ -1,5 +1,7 @@
 """Circuits that were written for IBM Runtime, Aer or PennyLane run unchanged."""
 
+import copy
+
 import pytest
 from qiskit import QuantumCircuit, transpile
 from qiskit.circuit import Instruction, Parameter
@@ -81,3 +83,22 @@ def test_pauli_error_in_a_loop_of_a_batch(backend):
 def test_other_noise_is_refused(backend, error, message):
     with pytest.raises(qlease.InvalidInputError, match=message):
         backend.run(build_noisy_circuit(error))
+
+
+@pytest.mark.filterwarnings("ignore:Providing `coupling_map`")
+@pytest.mark.parametrize("options", [{}, {"basis_gates": ["cx", "u"]}])
+def test_qubit_count_of_the_backend_pads_no_circuit(backend, options):
+    circuit = QuantumCircuit(3)
+    circuit.cx(0, 2)
+    assert backend.num_qubits >= 96 * 256
+    assert transpile(circuit, backend, **options).num_qubits == 3
+
+
+def test_copy_of_the_backend_shares_its_cluster_but_not_its_options():
+    with qlease.QleaseBackend("http://127.0.0.1:1", token="secret") as backend:
+        clone = copy.deepcopy(backend)
+        clone.set_options(shots=7)
+        client = clone.get_client()
+        clone.close()
+        assert backend.get_client() is client
+        assert (backend.options.shots, clone.options.shots) == (1024, 7)

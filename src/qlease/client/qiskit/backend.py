@@ -1,5 +1,6 @@
 """A Qiskit backend that runs circuits on a qlease cluster or on the virtual clock."""
 
+import copy
 import os
 import threading
 import time
@@ -26,6 +27,7 @@ from qlease.client.qiskit.result import ResultFormat
 from qlease.client.qiskit.source import build_target, convert_qiskit_errors, export_circuit
 from qlease.client.submission_group import SubmissionGroup
 from qlease.client.submissions import build_submission, get_executions
+from qlease.compiler.limits import MAX_QUBITS
 from qlease.model.batch import MAX_POINTS, BatchStatus, combine_states
 from qlease.model.errors import InvalidInputError, QleaseError
 from qlease.model.program import FINAL_STATES, ProgramStatus, Submission
@@ -83,6 +85,9 @@ class QleaseBackend(BackendV2):  # type: ignore[misc]
     and so does the interpreter's exit.
     """
 
+    # IBM Runtime's primitives check a circuit against the limits of IBM's hardware unless this is set.
+    simulator = True
+
     def __init__(
         self,
         cluster: Runner | str | None = None,
@@ -101,7 +106,14 @@ class QleaseBackend(BackendV2):  # type: ignore[misc]
         self._token = token
         self._testbed = testbed
         self._client_lock = threading.Lock()
+        self._original: QleaseBackend | None = None
         self._target = build_target(**MATRIX_WRAPPER_TYPES)
+
+    def __deepcopy__(self, memo: dict[int, Any]) -> Self:
+        """Return a backend with its own options and this one's cluster. IBM Runtime copies a backend for each job."""
+        clone = copy.copy(self)
+        clone._options, clone._original, clone._is_client_owned = copy.deepcopy(self._options, memo), self, False
+        return clone
 
     def __enter__(self) -> Self:
         return self
@@ -132,6 +144,11 @@ class QleaseBackend(BackendV2):  # type: ignore[misc]
         return self._target
 
     @property
+    def num_qubits(self) -> int:
+        """The compiler's limit, for libraries that need a number. A cluster checks its own capacity at submission."""
+        return MAX_QUBITS
+
+    @property
     def max_circuits(self) -> None:
         return None
 
@@ -141,6 +158,8 @@ class QleaseBackend(BackendV2):  # type: ignore[misc]
 
     def get_client(self) -> Runner:
         """Return the cluster's client. The first call connects, or starts the embedded cluster."""
+        if self._original is not None:
+            return self._original.get_client()
         with self._client_lock:
             if self._client is None:
                 if self._url or (self._testbed is None and os.environ.get(protocol.URL_VARIABLE)):
