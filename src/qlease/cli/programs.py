@@ -8,6 +8,7 @@ from typing import Annotated
 import typer
 
 from qlease.cli import options, output
+from qlease.model.errors import UnavailableError
 from qlease.model.program import Relaxation
 
 
@@ -266,6 +267,8 @@ def list_programs(
 ) -> None:
     """List your programs, newest first. An admin sees everyone's."""
     with options.connect(url) as client:
-        (output.print_json if as_json else output.print_programs)(
-            client.list_programs(limit, before=before, unfinished=unfinished)
-        )
+        programs = client.list_programs(limit, before=before, unfinished=unfinished, partial=True)
+    (output.print_json if as_json else output.print_programs)(programs)
+    if programs.missing_shards:
+        names = ", ".join(f"ledger-{shard}" for shard in programs.missing_shards)
+        raise UnavailableError(f"the list is incomplete: it lacks the programs of {names}, which did not answer")

@@ -12,6 +12,7 @@ import msgspec
 import typer
 
 from qlease.cli import options, output
+from qlease.client.records.output_directory import replace_file
 from qlease.model.errors import InvalidInputError
 from qlease.model.program import Relaxation
 
@@ -115,7 +116,7 @@ def sweep_parameters(
     if table_file is not None:
         result.export_table(table_file, per_trial=per_trial)
     if plot_file is not None:
-        result.plot_metric(metric).savefig(plot_file)
+        replace_file(plot_file, result.plot_metric(metric).savefig)
 
 
 def _import_function(target: str) -> Any:

@@ -58,8 +58,15 @@ class ProgramEstimate(Estimate, frozen=True):
     executions: int = 1
 
 
+class ProgramList(list[ProgramStatus]):
+    """`missing_shards` are the shards whose programs a partial listing lacks."""
+
+    missing_shards: tuple[int, ...] = ()
+
+
 class _ProgramPage(msgspec.Struct):
     programs: list[ProgramStatus]
+    missing_shards: list[int] = []
 
 
 class _UserPage(msgspec.Struct):
@@ -213,20 +220,25 @@ class Client(Runner):
         return Batch(self._connection, self._connection.call("GET", get_batch_path(batch_id), BatchStatus))
 
     def list_programs(
-        self, limit: int = 100, *, before: float | None = None, unfinished: bool = False
-    ) -> list[ProgramStatus]:
-        """Return up to `limit` programs submitted before `before` (Unix seconds), newest first and without counts."""
-        programs: list[ProgramStatus] = []
+        self, limit: int = 100, *, before: float | None = None, unfinished: bool = False, partial: bool = False
+    ) -> ProgramList:
+        """Return up to `limit` programs submitted before `before` (Unix seconds), newest first and without counts.
+
+        A shard that is down raises `UnavailableError`. With `partial`, the result names it in `missing_shards`.
+        """
+        programs = ProgramList()
         while len(programs) < limit:
             page_size = min(limit - len(programs), _PAGE_SIZE)
             query = {
                 "limit": page_size,
                 "before": programs[-1].submitted_at if programs else before,
                 "unfinished": unfinished or None,
+                "partial": partial or None,
             }
-            page = self._connection.call("GET", "/v1/programs", _ProgramPage, query=query).programs
-            programs += page
-            if len(page) < page_size:
+            page = self._connection.call("GET", "/v1/programs", _ProgramPage, query=query)
+            programs += page.programs
+            programs.missing_shards = tuple(sorted({*programs.missing_shards, *page.missing_shards}))
+            if len(page.programs) < page_size:
                 break
         return programs
 
