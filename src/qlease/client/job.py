@@ -92,7 +92,8 @@ class Job(ProgramHandle):
         from qlease.client.records.record import Configuration, build_record
 
         status = self.wait() if wait else self.get_status()
-        configuration = self._connection.call("GET", "/v1/configuration", Configuration)
+        query = {"testbed_version": status.testbed_version}
+        configuration = self._connection.call("GET", "/v1/configuration", Configuration, query=query)
         # The pairs are read after the status, so they include those of every result that it counts.
         results = islice(self.stream_results(follow=False), status.acknowledged_operation_count)
         record = build_record(

@@ -211,6 +211,7 @@ class ProgramStatus(msgspec.Struct, frozen=True, kw_only=True):
     points: PointRange | None = None
     point_counts: list[dict[str, int]] | None = None
     outputs: dict[str, int] | None = None
+    testbed_version: int = 1
 
     @property
     def point_executions(self) -> int:

@@ -288,6 +288,7 @@ class _Auditor:
             [name for name, export in exports.items() if export.position == newest.position],
             list(list_untraced_periods(self._trace_extents, shard, self._layout, self._testbed)),
             self._has_stopped,
+            later_testbeds=newest.build_later_testbeds(),
         )
         tasks = [
             _ProgramTask(

@@ -177,7 +177,7 @@ class ShardContext(NamedTuple):
     `current_replicas` equal the newest. In `untraced_periods`, a worker may have run without tracing.
     With `has_stopped`, the whole cluster was stopped by a command, so that no record of an unlisted herald is left.
     `list_isolations` returns, if the injected faults are known, the periods in which they kept every record of one
-    pair's herald from the shard.
+    pair's herald from the shard. `testbed` is version 1, and `later_testbeds` begins with version 2.
     """
 
     testbed: Testbed
@@ -192,3 +192,8 @@ class ShardContext(NamedTuple):
     untraced_periods: Sequence[TraceGap] = ()
     has_stopped: bool = False
     list_isolations: Callable[[str], Sequence[Outage] | None] | None = None
+    later_testbeds: Sequence[Testbed] = ()
+
+    def select_testbed(self, program: StoredProgram) -> "ShardContext":
+        """Return this context with the `testbed` of the program's version."""
+        return self._replace(testbed=(self.testbed, *self.later_testbeds)[program.status.testbed_version - 1])

@@ -22,7 +22,7 @@ class FinalTimes(NamedTuple):
 
 
 def collect_final_times(program: StoredProgram, context: ShardContext) -> FinalTimes:
-    late_pairs = list_late_pairs(program, context.testbed, context.now, context.outages)
+    late_pairs = list_late_pairs(program, context.select_testbed(program).testbed, context.now, context.outages)
     return FinalTimes(late_pairs, {pair.finalized_at for pair in program.pairs if pair.finalized_at is not None})
 
 

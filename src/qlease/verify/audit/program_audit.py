@@ -33,6 +33,7 @@ def audit_program(evidence: ProgramEvidence, context: ShardContext) -> AuditRepo
     checks = [_check_client_records(evidence, context)]
     tracer = None
     if program is not None:
+        context = context.select_testbed(program)
         report.add_count("programs")
         report.add_count("operations", len(program.results))
         report.add_count("pairs", len(program.pairs))

@@ -13,6 +13,7 @@ from qlease.ledger.archive.programs import DELETED_TOMBSTONE, UNKNOWN_DIGEST, Ar
 from qlease.ledger.leader.queries import LedgerQueries
 from qlease.ledger.state.machine import LedgerState
 from qlease.model.program import ProgramStatus
+from qlease.model.testbed import Testbed
 from qlease.protocol.layout import Layout, get_node_index
 from qlease.protocol.layout_history import LayoutHistory
 from qlease.raft.inspection import LoadedReplica, load_memory_disk, load_replica
@@ -35,6 +36,9 @@ class ReplicaExport(NamedTuple):
     deleted_ids: frozenset[str]
     detached_indices: tuple[range, ...] = ()
     layouts: LayoutHistory | None = None
+
+    def build_later_testbeds(self) -> list[Testbed]:
+        return [Testbed(item.testbed) for item in self.layouts.later_versions] if self.layouts else []
 
     def has_entry(self, index: int) -> bool:
         return self.position[1] >= index or any(index in indices for indices in self.detached_indices)

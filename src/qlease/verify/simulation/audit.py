@@ -64,7 +64,9 @@ class SimulatedAuditor:
             context = ShardContext(self._cluster.testbed, len(replicas), newest, replicas[newest].now, outages)
             context = context._replace(defers_corrections=layout.settings.correction_mode != "wait")
             list_isolations = partial(self._isolations.list_isolations, monitor.samples, list(replicas))
-            context = context._replace(list_isolations=list_isolations)
+            context = context._replace(
+                list_isolations=list_isolations, later_testbeds=replicas[newest].build_later_testbeds()
+            )
             position = replicas[newest].position
             prefixes = {name: replica for name, replica in replicas.items() if replica.position[0] == position[0]}
             context = context._replace(
