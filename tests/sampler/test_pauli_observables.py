@@ -2,6 +2,7 @@
 
 from random import Random
 
+import numpy as np
 import pytest
 import stim
 from msgspec.structs import replace
@@ -112,6 +113,13 @@ def test_noise_of_pairs_flips_observables_and_the_circuit_runs_as_written():
     _, expected = job.fetch_stim_circuit().compile_detector_sampler(seed=1).sample(SHOTS, separate_observables=True)
     assert job.result().remote_operation_count == 7
     assert flip_rates.min() > 0.1 and flip_rates == pytest.approx(expected.mean(axis=0), abs=0.02)
+
+
+def test_dephasing_before_the_last_gate_flips_an_observable():
+    source = "RX 0\nM 1\nCZ rec[-1] 0\nOBSERVABLE_INCLUDE(0) X0"
+    spec = replace(SPEC, t2_ms=10, measurement_duration_us=10_000)
+    job = qlease.VirtualCluster(spec).submit("R 1\nR 1\n" + source, shots=SHOTS, seed=1, processor_count=1)
+    assert job.fetch_detection_events().observables.mean() == pytest.approx(-np.expm1(-2) / 2, abs=0.02)
 
 
 def test_relaxation_is_refused_unless_twirling_is_allowed():

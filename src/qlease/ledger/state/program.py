@@ -212,7 +212,7 @@ class Program:
             heralded_pair_count=self.count_heralded_pairs(),
             consumed_pair_count=record.outcome_counts[Outcome.CONSUMED],
             processors=record.processors,
-            estimated_fidelity=float(f"{math.exp(self.history.compute_log_fidelity() / program.executions):.9g}"),
+            estimated_fidelity=float(f"{self._compute_fidelity():.9g}"),
             shots=shots,
             sampling_note=sampling_note,
             source_operation_count=program.demand.source_operation_count,
@@ -223,6 +223,12 @@ class Program:
             points=None if points is None else PointRange(points.first, points.count, points.total or points.count),
         )
         return status.with_counts(record.counts) if include_counts and record.counts is not None else status
+
+    def _compute_fidelity(self) -> float:
+        """Every remote operation counts, unless the sampler has committed the value of those that the shots ran."""
+        if self.record.fidelity is not None:
+            return self.record.fidelity
+        return math.exp(self.history.compute_log_fidelity() / self.compiled.executions)
 
     def _compute_physical_time_s(self) -> float | None:
         """A replica that had a migrated program in a snapshot lacks its first times, so no replica reports them."""

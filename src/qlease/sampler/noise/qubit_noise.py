@@ -181,7 +181,7 @@ class DataQubitNoise:
         return Excitations(errors[indices], ends, t1_durations)
 
     def _find_waits(self, job: SamplingJob, uses: _Uses, times_ns: Integers, is_excited: Flags) -> _Waits:
-        """Return the waits after which a qubit is still measured or interacts."""
+        """Return the waits after which a qubit is still measured, interacts, or is a Pauli target of an observable."""
         operations = self._operations
         # Relaxation does not commute with a declared X error, so a wait also ends at an identity before one.
         is_end = ~uses.is_idle | np.roll(is_excited & ~uses.is_first, -1)
@@ -190,6 +190,8 @@ class DataQubitNoise:
         is_observed = (operations.gates == Gate.MEASURE) | operations.is_two_qubit_gate
         last_uses = np.full(operations.qubit_count, -1)
         np.maximum.at(last_uses, qubits, np.where(is_observed[ends], ends, -1))
+        pauli_targets = job.circuit.observables.view_pauli_targets()[0]
+        np.maximum.at(last_uses, operations.first_qubits[pauli_targets], pauli_targets)
         is_reset = ((operations.gates == Gate.RESET) & ~operations.is_conditional)[ends]
         waits = np.flatnonzero(~uses.is_initialized[is_end] & ~is_reset & (ends <= last_uses[qubits]))
         end_uses = np.flatnonzero(is_end)[waits]
