@@ -178,6 +178,7 @@ class ProgramStatus(msgspec.Struct, frozen=True, kw_only=True):
     A program with bindings has `points`, and `point_counts` instead of `counts`; its `shots` are per point.
     `outputs` has the size of each stored output by name. Large counts are one, which a gateway puts in their field.
     `estimated_fidelity` is the probability that an execution has no pair error, judged by the acknowledged operations.
+    Once shots are sampled, it omits the remote gates that they skipped.
     The `source_` counts are those of the circuit as written, if it was rewritten.
     """
 
