@@ -45,7 +45,10 @@ def back_up_disks(disks):
     """Return a backup of a stopped group and the commands in it, or None if it is refused."""
 
     def find_damage(name):
-        return "its records are corrupt" if load_superblock(disks[name]).has_corrupt_records else None
+        """Check every row, as the backup of a real directory does."""
+        is_corrupt = load_superblock(disks[name]).has_corrupt_records
+        is_corrupt = is_corrupt or not all(row.is_intact() for row in RecordTable(disks[name].database).iterate_rows())
+        return "its records are corrupt" if is_corrupt else None
 
     surveys = {name: survey_disk(disk) for name, disk in disks.items()}
     if (name := copy_complete_replica(list(disks), surveys, find_damage, {})) is None:

@@ -244,3 +244,30 @@ def test_backup_is_refused_if_only_detached_entries_and_an_old_disk_would_vouch_
 def test_random_damage_backups_restores_and_forced_recoveries_lose_nothing_unnoticed(first_seed):
     for seed in range(first_seed, first_seed + 5):
         assert RecoveryRun(seed).run().acknowledged
+
+
+@pytest.mark.parametrize("is_forced", [False, True])
+def test_new_history_acknowledges_nothing_while_one_disk_has_its_first_log(is_forced):
+    group = Group(3, limits=replace(SMALL_LIMITS, transfer_bytes_per_second=10_000)).keep_voter_records().start()
+    group.commit(200, 200)
+    restore_group(group, back_up_group(group), "a")
+    if is_forced:
+        assert group.start("a", "b").force_recovery()
+    group.start(*sorted(set(group.names) - set(group.processes)))
+    command = group.commit()
+    group.crash()
+    assert command in group.start("a", disk=MemoryDisk()).start("b", "c").wait_for_leader().machine.commands
+
+
+def test_forced_recovery_replicates_a_survivor_whose_record_is_corrupt():
+    group = Group(3).keep_voter_records().start()
+    group.commit(200, 200)
+    group.crash()
+    with (database := group.disks["a"].database):
+        query = "UPDATE records SET value = x'00' WHERE rowid = (SELECT min(rowid) FROM records) RETURNING key"
+        [(key,)] = database.execute(query).fetchall()
+    group.start("a").start("b", disk=MemoryDisk()).start("c", disk=MemoryDisk())
+    assert group.force_recovery()
+    group.commit()
+    group.wait_until(lambda: all(group[name].replica.is_voter for name in group.names))
+    assert all(list(group[name].storage.records.corrupt_versions) == [key] for name in group.names)

@@ -57,7 +57,12 @@ class Follower:
         self._is_reply_due |= not append.entries or not log.jobs.is_idle or index <= log.durable_index
 
     def handle_detached_append(self, append: DetachedAppend) -> None:
-        if self._member.log.detached.durable_bytes * _DETACHED_FREE_SPACE_FACTOR < self._get_free_bytes():
+        # Detached entries need a majority to have the entries before them. A history's first log may be on one disk.
+        has_first_log = self._member.log.durable_index >= self._member.storage.superblock.first_log_index
+        if (
+            has_first_log
+            and self._member.log.detached.durable_bytes * _DETACHED_FREE_SPACE_FACTOR < self._get_free_bytes()
+        ):
             self._detached_receiver.handle_append(append)
 
     def confirm_contact(self) -> None:

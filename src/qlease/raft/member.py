@@ -124,6 +124,7 @@ class Member:
         if request.founding_end is not None and self.is_blank:
             if request.founding_end != NO_ENTRY:
                 self.adopt_history(request.history_id, request.founding_end)
+                self.storage.update_superblock(first_log_index=request.founding_end[1])
             self.storage.update_superblock(status=Status.MEMBER)
 
     def adopt_history(self, history_id: int, committed: EntryId) -> None:
@@ -145,6 +146,7 @@ class Member:
             parent_history_id=beginning.parent_history_id,
             status=Status.MEMBER,
             committed=beginning.first_log_end,
+            first_log_index=beginning.first_log_end[1],
             lost_end=NO_ENTRY,
             is_catching_up=self.log.last_index < beginning.first_log_end[1],
         )

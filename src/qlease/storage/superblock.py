@@ -54,6 +54,8 @@ class Superblock(msgspec.Struct, frozen=True, omit_defaults=True):
     # draw a new ID. `parent_history_id` is that of the data with which it began, until its first commit.
     history_id: int = NO_HISTORY
     parent_history_id: int = NO_HISTORY
+    # The index of the last entry with which a restore or a forced recovery began the history, if this disk lacked it.
+    first_log_index: int = 0
     status: Status = Status.EMPTY
     # As in `DiskCopy`.
     committed: EntryId = NO_ENTRY

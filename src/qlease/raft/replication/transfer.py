@@ -137,7 +137,9 @@ class TransferReceiver:
     def _store_content(self, chunk: TransferChunk) -> None:
         member = self._member
 
-        def finish_storing(records_index: int) -> None:
+        def finish_storing(records_index: int, corrupt_rows: list[Row]) -> None:
+            for row in corrupt_rows:
+                member.storage.records.verify_row(row)
             member.transferred_index = max(member.transferred_index, records_index)
             self._storing_sequences.popleft()
             self._send_reply(chunk.term)
@@ -147,20 +149,20 @@ class TransferReceiver:
         member.storage.prepare_transfer()
         if chunk.position is None:
             member.storage.bulk_jobs.submit(
-                lambda: _write_batch(member.storage.records.writer, contents), finish_storing
+                lambda: _write_batch(member.storage.records.writer, contents), lambda result: finish_storing(*result)
             )
         else:
             self._chunk_ns = None
-            self._snapshotter.install_snapshot(Snapshot(chunk.position, contents), lambda: finish_storing(0))
+            self._snapshotter.install_snapshot(Snapshot(chunk.position, contents), lambda: finish_storing(0, []))
 
     def _send_reply(self, term: int) -> None:
         stored_count = self._storing_sequences[0] if self._storing_sequences else self._received_count
         self._member.send(self._leader, TransferReply(term, self._transfer_id, self._received_count, stored_count))
 
 
-def _write_batch(table: RecordTable, contents: list[bytes]) -> int:
-    """Store a batch of rows, and return the version up to which the transfer is complete."""
+def _write_batch(table: RecordTable, contents: list[bytes]) -> tuple[int, list[Row]]:
+    """Store a batch of rows. Return the version up to which the transfer is complete, and the corrupt rows."""
     rows = msgspec.msgpack.decode(b"".join(contents), type=list[Row])
     # In the order of their keys, the rows visit each page of the indexes once.
     table.write_rows(sorted(rows, key=attrgetter("key")))
-    return rows[-1].version
+    return rows[-1].version, [row for row in rows if not row.is_intact()]

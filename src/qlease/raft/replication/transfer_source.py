@@ -79,11 +79,10 @@ class TransferSource:
     def _accept_batch(self, batch: _RowBatch | None) -> None:
         self._is_reading = False
         storage = self._member.storage
-        if batch is not None and batch.corrupt_rows:
+        if batch is not None:
+            # Both sides request a corrupt row from their peers. Waiting for that stops a group in which none has it.
             for row in batch.corrupt_rows:
                 storage.records.verify_row(row)
-            self._postpone()
-        elif batch is not None:
             self._cursor, self._unsent = batch.cursor, memoryview(batch.content)
         elif self.snapshot is not None:
             self._position, self._unsent = self.snapshot.position, self.snapshot.join_state()
@@ -98,8 +97,4 @@ class TransferSource:
         self._is_reading, self.snapshot = False, snapshot
         if snapshot is None:
             self._snapshotter.request_snapshot()
-            self._postpone()
-
-    def _postpone(self) -> None:
-        """Wait for the repair of a corrupt row or snapshot."""
-        self.retry_ns = self._member.environment.read_clock() + self._member.election_timeout_ns
+            self.retry_ns = self._member.environment.read_clock() + self._member.election_timeout_ns

@@ -138,7 +138,8 @@ class RecordTable:
     def write_rows(self, rows: Sequence[Row], covered_index: int = 0) -> None:
         """Store `rows`, whose keys differ, in one durable transaction. A row never replaces a later version.
 
-        Equal rows are not written again, so the replay at a start needs no disk space.
+        A corrupt row replaces only an earlier one. Equal rows are not written again, so the replay at a start
+        needs no disk space.
         """
         with self._open_transaction() as state:
             stored = self._read_headers([row.key for row in rows])
@@ -149,7 +150,7 @@ class RecordTable:
             for row in rows:
                 if row.key in equal_keys:
                     del stored[row.key]
-                elif row.key in stored and stored[row.key].version > row.version:
+                elif row.key in stored and stored[row.key].version >= row.version + row.is_intact():
                     # Damage must not suppress a write.
                     self.get_row(stored.pop(row.key).key)
                 else:
