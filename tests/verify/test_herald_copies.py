@@ -154,6 +154,16 @@ def test_heralds_are_listed_within_the_limit_if_no_replica_reaches_the_relays_wi
     assert_first_epoch_is_listed(cluster, job)
 
 
+def test_leader_lists_the_copies_in_its_own_store_although_every_query_is_lost():
+    cluster, _, job = start_program(feed_forward="ledger")
+    assert cluster.find_leader(cluster.groups[1]) in list_candidates(cluster.layout, 0)[:2]
+    lost_kinds = (Kind.HERALD_QUERY, Kind.HERALD_DETOUR)
+    cluster.simulator.interceptor = lambda _, __, payload: None if payload[0] in lost_kinds else payload
+    crash_worker(cluster, WORKER)
+    cluster.simulator.run_for(900 * MILLISECOND)
+    assert_first_epoch_is_listed(cluster, job)
+
+
 @pytest.mark.parametrize("is_paused", [False, True])
 @pytest.mark.parametrize("is_cancelled", [False, True])
 def test_heralds_of_a_restarted_worker_are_listed_after_a_long_outage(is_cancelled, is_paused):

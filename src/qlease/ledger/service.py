@@ -133,7 +133,9 @@ class LedgerService(ReplicatedService):
         self._layout_guard.check_history(history := self.state.layouts.history)
         if is_leader and history.fixed is None:
             self.replica.propose(encode_command(AdoptLayout(fix_layout(self.state.layout))))
-        self._leases = self.lease_service_type(self.environment, self.replica, self.state) if is_leader else None
+        self._leases = (
+            self.lease_service_type(self.environment, self.replica, self.state, self._heralds) if is_leader else None
+        )
         for queue in (self._long_polls, self._reads, self._writes):
             for reply in queue.list_replies():
                 self.redirect(reply)

@@ -129,12 +129,11 @@ class HeraldStore:
             self.add_copies(decode_copies(payload))
         elif payload[0] == Kind.HERALD_QUERY:
             query = _query_decoder.decode(memoryview(payload)[1:])
-            for incarnation in query.known_numbers:
-                if copies := self._find_copies(query, incarnation):
-                    response = encode_payload(Kind.HERALD_RESPONSE, copies)
-                    self._environment.send(
-                        sender, response if sender == query.leader else encode_detour(query.leader, response)
-                    )
+            for copies in self.answer_query(query):
+                response = encode_payload(Kind.HERALD_RESPONSE, copies)
+                self._environment.send(
+                    sender, response if sender == query.leader else encode_detour(query.leader, response)
+                )
         elif payload[0] == Kind.HERALD_DETOUR:
             self._environment.send(*_detour_decoder.decode(memoryview(payload)[1:]))
 
@@ -142,6 +141,10 @@ class HeraldStore:
         now_ns = self._environment.read_clock()
         for copy in copies:
             self._shards[copy.shard].add_copy(copy, now_ns, self._retention_ns)
+
+    def answer_query(self, query: HeraldQuery) -> list[list[HeraldCopy]]:
+        """Return one response for each incarnation of which `query` lacks a stored copy."""
+        return [copies for incarnation in query.known_numbers if (copies := self._find_copies(query, incarnation))]
 
     def _find_copies(self, query: HeraldQuery, incarnation: int) -> list[HeraldCopy]:
         """Return the oldest copies that `query` asks for."""

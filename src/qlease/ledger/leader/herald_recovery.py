@@ -12,7 +12,15 @@ from qlease.ledger.state.machine import LedgerState
 from qlease.ledger.tables import REPORT_ROW
 from qlease.model.ranges import add_range, list_missing_ranges
 from qlease.model.time_units import MILLISECOND
-from qlease.protocol.herald_copies import HeraldQuery, compute_retention_ns, decode_copies, encode_detour, take_new_rows
+from qlease.protocol.herald_copies import (
+    HeraldCopy,
+    HeraldQuery,
+    HeraldStore,
+    compute_retention_ns,
+    decode_copies,
+    encode_detour,
+    take_new_rows,
+)
 from qlease.protocol.layout import get_worker_name
 from qlease.protocol.node import Environment, Kind, encode_payload
 from qlease.protocol.relay_choice import list_candidates, list_neighbors
@@ -30,12 +38,14 @@ class HeraldRecovery:
         self,
         environment: Environment,
         state: LedgerState,
+        store: HeraldStore,
         propose: Callable[[bytes], None],
         term: LeaderTerm,
         sweep_ns: int,
     ) -> None:
         self._environment = environment
         self._state = state
+        self._store = store
         self._propose = propose
         self._term = term
         self._min_age_us = (sweep_ns - QUERY_LEAD_NS) // 1000
@@ -65,6 +75,7 @@ class HeraldRecovery:
     def query_holders(self, now_us: int, min_age_us: int, silent_workers: Set[int]) -> bool:
         """Ask the late workers' relays and the shard's replicas. Return whether any worker is late.
 
+        This leader reads its own store directly, so that no fault of the network delays those copies.
         The followers take turns to forward a second query, in case this leader does not reach a relay.
         Those of `silent_workers` that have generated or received the heralds are asked too. While there are any,
         the relays take turns to forward a third query, in case no replica reaches a holder.
@@ -84,15 +95,21 @@ class HeraldRecovery:
         forwarders = [*islice(self._followers, 1), *islice(self._relays, bool(silent_workers))]
         for holder, numbers in sorted(numbers_by_holder.items()):
             query = HeraldQuery(self._shard, before_us, numbers, name)
+            if holder == name:
+                for copies in self._store.answer_query(query):
+                    self._propose_copies(copies)
+                continue
             self._environment.send(holder, payload := encode_payload(Kind.HERALD_QUERY, query))
             for forwarder in forwarders:
-                if holder not in (name, forwarder):
+                if holder != forwarder:
                     self._environment.send(forwarder, encode_detour(holder, payload))
         return bool(numbers_by_holder)
 
     def handle_response(self, payload: bytes) -> None:
+        self._propose_copies(decode_copies(payload))
+
+    def _propose_copies(self, copies: list[HeraldCopy]) -> None:
         """Propose the unknown heralds of one incarnation's copies. They overtake a backlog of reports."""
-        copies = decode_copies(payload)
         command = ListHeralds(copies[0].worker, copies[0].incarnation, [], b"")
         known_numbers, tables, metadata = self._merge_numbers(command.worker, command.incarnation), [], []
         for copy in copies:

@@ -26,7 +26,7 @@ from qlease.ledger.state.pooling import ReservationSender
 from qlease.ledger.state.program import Program
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import CLOCK_DRIFT_DIVISOR, MILLISECOND
-from qlease.protocol.herald_copies import count_leading_heralds
+from qlease.protocol.herald_copies import HeraldStore, count_leading_heralds
 from qlease.protocol.layout import Layout, get_worker_name
 from qlease.protocol.ledger_api import WorkerStatus
 from qlease.protocol.node import Environment, Kind, encode_payload
@@ -91,7 +91,7 @@ def _list_heralding_neighbors(layout: Layout, testbed: Testbed) -> defaultdict[i
 class LeaseService:
     """Lives for one term of leadership."""
 
-    def __init__(self, environment: Environment, replica: Replica, state: LedgerState) -> None:
+    def __init__(self, environment: Environment, replica: Replica, state: LedgerState, heralds: HeraldStore) -> None:
         self._environment = environment
         self._replica = replica
         self._state = state
@@ -115,7 +115,7 @@ class LeaseService:
         self._started_ns = self._caught_up_ns = self._ticked_ns
         self._first_run = state.next_run
         self._term = LeaderTerm(replica.applied_index, replica.read_log_time())
-        self.recovery = HeraldRecovery(environment, state, replica.propose, self._term, timeouts.sweep_ns)
+        self.recovery = HeraldRecovery(environment, state, heralds, replica.propose, self._term, timeouts.sweep_ns)
         self._reservations: ReservationSender | None = None
         if settings.is_pooling:
             self._reservations = ReservationSender(
