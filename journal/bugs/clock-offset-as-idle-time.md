@@ -24,4 +24,4 @@ counted 8 rollbacks. So whether a leader settles in time at ten times its capaci
 
 ## Tests
 
-`tests/sampler/test_declared_times.py`.
+`tests/sampler/test_schedule.py`. The sampler now [computes a schedule](../hosts-pauses.md), which replaced the offsets between epochs.

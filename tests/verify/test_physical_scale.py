@@ -4,15 +4,11 @@ import math
 import re
 from statistics import mean
 
-import msgspec
 import pytest
 from msgspec.structs import replace
 
 import qlease
 from qlease.analysis.virtual import VirtualCluster
-from qlease.compiler.payload import encode_compile_request
-from qlease.compiler.pipeline import compile_payload
-from qlease.model.errors import ProgramRefusedError
 from qlease.model.program import Submission
 from qlease.model.testbed import TestbedSpec
 from qlease.model.time_units import SECOND
@@ -101,15 +97,3 @@ def test_workers_that_cannot_keep_a_lifetime_name_a_time_scale_that_works(factor
     refused_job, _ = run_chain(testbed, 3, 3)
     job, results = run_chain(replace(testbed, time_scale=parse_time_scale(refused_job.refusal)), 3, 3)
     assert (job.status.state, job.status.rollback_count, len(results)) == ("completed", 0, 3)
-
-
-def test_gateway_refuses_decoherence_during_the_latency_of_its_hosts():
-    def compile_chain(testbed, local_gates="t b;", **fields):
-        body = msgspec.json.encode(build_chains((0, 1), 50, 1, local_gates, **fields))
-        return compile_payload(encode_compile_request(body, testbed))
-
-    testbed = build_noisy_testbed(1, 0.01)
-    with pytest.raises(ProgramRefusedError) as refusal:
-        compile_chain(testbed)
-    assert compile_chain(replace(testbed, time_scale=parse_time_scale(refusal.value)))
-    assert compile_chain(testbed, ideal=True) and compile_chain(testbed, "s b;")

@@ -9,7 +9,6 @@ from qlease.compiler import limits
 from qlease.compiler.batch import divide_program
 from qlease.compiler.executions import is_noise_load_dependent, plan_executions
 from qlease.compiler.graph import build_graph
-from qlease.compiler.host_latency import check_host_latency
 from qlease.compiler.limits import check_limit
 from qlease.compiler.partition import Partition, choose_partition
 from qlease.compiler.payload import CompileRequest, CompileResponse
@@ -193,11 +192,11 @@ def compile_payload(payload: bytes) -> bytes:
         submission, testbed = decode_submission(request.body), _decode_testbed(request.testbed)
         if request.max_program_count is None:
             program = compile_submission(submission, testbed, request.corrections)
-            return msgspec.msgpack.encode(_build_response(program, testbed))
+            return msgspec.msgpack.encode(_build_response(program))
         programs = compile_batch(submission, testbed, request.max_program_count, request.corrections)
-        first = _build_response(programs[0], testbed)
+        first = _build_response(programs[0])
         _check_batch_memory(first, len(programs), request.max_memory_bytes)
-        return msgspec.msgpack.encode([first, *(_build_response(program, testbed) for program in programs[1:])])
+        return msgspec.msgpack.encode([first, *(_build_response(program) for program in programs[1:])])
     finally:
         gc.enable()
 
@@ -212,8 +211,7 @@ def _check_batch_memory(first: CompileResponse, program_count: int, max_bytes: i
         )
 
 
-def _build_response(program: CompiledProgram, testbed: Testbed) -> CompileResponse:
-    check_host_latency(program, testbed)
+def _build_response(program: CompiledProgram) -> CompileResponse:
     return CompileResponse(program.demand, encode_program(program))
 
 

@@ -45,13 +45,15 @@ TRANSITIONS: Final = {
 class Attempt:
     """State at one `stop` of a route. `halves` are the heralds that it has had, by link.
 
-    A booked attempt starts at `start_ns`; its booking travelled in the direction `booking_step`.
+    A booked attempt starts at `start_ns`; its booking travelled in the direction `booking_step`. From `assigned_ns`
+    on, it waits only for the generators and the route.
     It has a `priority` once it has started. `is_refusable` and the latencies are those of its `Booking`.
     `reach_transit_ns` is the real time of a message from here to the end that takes longer.
     With `has_full_lead`, it starts beyond the whole lookahead, and no estimate of real time aborts it.
     """
 
     __slots__ = (
+        "assigned_ns",
         "attempt_id",
         "booking_step",
         "halves",
@@ -85,6 +87,7 @@ class Attempt:
         self.halves: dict[int, Herald] = {}
         self.priority: int | None = None
         self.has_full_lead = False
+        self.assigned_ns = 0
 
     def enter_state(self, state: int) -> None:
         assert TRANSITIONS[self.state] & state, (
@@ -126,6 +129,9 @@ class EndAttempt(Attempt):
     not wait for it. `last_outcome` is that of the attempt before. Measuring clears `halves`, and keeps
     the half's `sequence` and `storage_ns`. `claim_priority` is kept by the retry after a booking conflict, and
     `failure_count` counts the operation's other aborts.
+
+    It requests its pairs at `requested_ns`. The earlier attempts took `waited_ns` without the hosts' pauses. If data
+    qubits relax, the measurement sets `wait_start_ns`, which is `ready_ns` postponed by all of those pauses.
     """
 
     __slots__ = (
@@ -145,9 +151,12 @@ class EndAttempt(Attempt):
         "measured_ns",
         "oldest_ns",
         "ready_ns",
+        "requested_ns",
         "sender_mask",
         "sequence",
         "storage_ns",
+        "wait_start_ns",
+        "waited_ns",
     )
     due_ns: int
     holding_ns: int
@@ -158,6 +167,7 @@ class EndAttempt(Attempt):
     oldest_ns: int
     sequence: int
     storage_ns: int
+    wait_start_ns: int
 
     def __init__(
         self,
@@ -171,11 +181,11 @@ class EndAttempt(Attempt):
         Attempt.__init__(self, execution.run, key, stop)
         self.execution = execution
         self.index = index
-        self.ready_ns = ready_ns
+        self.ready_ns = self.requested_ns = ready_ns
         self.alternatives = alternatives
         self.joined: Joined | None = None
         self.claim_priority: int | None = None
-        self.sender_mask = self.correction = self.failure_count = 0
+        self.sender_mask = self.correction = self.failure_count = self.waited_ns = 0
         self.birth_ns = NEVER_NS
 
     def create_retry(self, is_conflict: bool) -> "EndAttempt":

@@ -18,6 +18,7 @@ from qlease.devices.joining import Joiner
 from qlease.devices.messages import AbortRequest, Booking, Cancel, Herald, Offer, Probe, Request
 from qlease.devices.offers import OfferMatcher
 from qlease.devices.open_attempts import OpenAttempts
+from qlease.devices.pause_log import PauseLog
 from qlease.devices.slot_preemption import SlotPreemptor
 from qlease.devices.slots import BOOKED_PRIORITY_OFFSET, Port
 from qlease.devices.teleportation import Teleporter
@@ -44,6 +45,8 @@ class BookingAgent(ClaimingSource):
         # A sequential hop is requested by one end alone, so its herald can overtake the booking to the other.
         self._dropped_attempt_ids: deque[int] = deque(maxlen=DROPPED_HALF_COUNT * self._is_sequential)
         self._preemptor = SlotPreemptor(host, table) if self.preempts_slots else None
+        # Routes queue behind each other, so the pause of one postpones the others that wait here.
+        self._pauses = PauseLog(host.has_relaxation)
 
     def list_handlers(self) -> Handlers:
         handlers = super().list_handlers() | {Booking: self.handle_booking}
@@ -55,6 +58,9 @@ class BookingAgent(ClaimingSource):
         super().check_timeouts()
         if self._preemptor is not None:
             self._preemptor.check_timeouts()
+
+    def get_pause_log(self, attempt: Attempt) -> PauseLog:
+        return self._pauses
 
     def request_pairs(self, attempt: EndAttempt, time_ns: int, last_outcome: int) -> None:
         stop = attempt.stop
@@ -71,17 +77,23 @@ class BookingAgent(ClaimingSource):
                 Request(port.link, port.side, time_ns + port.delay_ns, run, attempt.key, 0, priority, True)
             )
             return
+        self._record_lateness(time_ns)
         if last_outcome == Outcome.LIVE:
             stop.extra_lead_ns -= stop.extra_lead_ns // EXTRA_LEAD_DECAY_COUNT
         elif attempt.failure_count >= REPEATED_FAILURE_COUNT:
             self._raise_extra_lead(attempt, last_outcome)
         self._start_probing(attempt, time_ns, last_outcome)
 
+    def handle_probe(self, probe: Probe) -> None:
+        self._record_lateness(probe.time_ns)
+        super().handle_probe(probe)
+
     def handle_booking(self, booking: Booking) -> None:
         run = self._host.runs.get(booking.run)
         if run is None:
             self._host.defer(booking.run, partial(self.handle_booking, booking))
             return
+        self._record_lateness(booking.time_ns)
         is_claimed = self._table.stops[booking.route].needs_claim
         if (attempt := self._table.get_attempt(booking) if is_claimed else self._join_route(run, booking)) is not None:
             self._decide_booking(attempt, booking)
@@ -92,6 +104,8 @@ class BookingAgent(ClaimingSource):
         port = table.ports[herald.link]
         if not is_due:
             port.backlog, port.herald_ns = herald.backlog, time_ns
+            if herald.pause_ns:
+                self._pauses.add_pause(time_ns - herald.pause_ns, time_ns)
             if not herald.is_slot_kept:
                 port.held_count += 1
         if attempt is not None and (stop := attempt.stop).is_one_hop:
@@ -128,6 +142,10 @@ class BookingAgent(ClaimingSource):
     @abstractmethod
     def _release_link(self, attempt: Attempt, port: Port, time_ns: int) -> None:
         """Free the claim of `attempt` on one link, if it has one, at its herald or its abort."""
+
+    def _record_lateness(self, time_ns: int) -> None:
+        """A step for `time_ns` is being computed. No pair can follow from it before the real clock and the lead."""
+        self._pauses.add_pause(time_ns, self._events.real_ns + self._host.pacing.min_lead_ns)
 
     def _accept_offer(self, port: Port, offer: Offer, delay_ns: int | None) -> None:
         """Count the half at once. Its use waits for an event, because the slot pool may be the caller."""
@@ -179,7 +197,9 @@ class BookingAgent(ClaimingSource):
         elif attempt.has_full_lead:
             lead_ns = max(lead_ns, self._events.lookahead_ns)
         lead_ns += 5 * attempt.transit_ns // 4
-        return max(time_ns + stop.propagation_ns + stop.max_delay_ns, self._events.real_ns + lead_ns)
+        declared_ns, real_ns = time_ns + stop.propagation_ns + stop.max_delay_ns, self._events.real_ns + lead_ns
+        self._pauses.add_pause(declared_ns, real_ns)
+        return max(declared_ns, real_ns)
 
     def _book_route(self, attempt: EndAttempt, probe: Probe) -> None:
         self._start_booking(attempt, probe.time_ns, self._compute_earliest_start_ns(attempt, probe.time_ns))
@@ -203,6 +223,7 @@ class BookingAgent(ClaimingSource):
             self._table.abort(attempt, Outcome.TOO_OLD, booking.time_ns)
             return
         attempt.start_ns = max(booking.start_ns, booking.time_ns + attempt.stop.request_lead_ns)
+        attempt.assigned_ns = attempt.start_ns
         attempt.booking_step, attempt.is_refusable = booking.step, booking.is_refusable
         attempt.has_full_lead, attempt.stop.transit_ns = booking.has_full_lead, booking.transit_ns
         attempt.adopt_latencies(booking)

@@ -23,6 +23,7 @@ from qlease.devices.messages import (
     SlotRecall,
     SlotReturn,
 )
+from qlease.devices.pause_log import PauseLog
 from qlease.devices.slots import lends_on_demand
 from qlease.model.slots import CREDIT_TARGET, count_dedicated_slots
 from qlease.model.time_units import MILLISECOND
@@ -68,6 +69,7 @@ class LinkGenerator(ABC):
         self._offer_side: int | None = None
         # By attempt ID. A query may arrive before its request, or after its herald.
         self._cutoff_queries: dict[int, CutoffQuery] = {}
+        self._pauses = PauseLog(host.has_relaxation)
         self.herald_count = 0
 
     @abstractmethod
@@ -254,7 +256,11 @@ class LinkGenerator(ABC):
             return
         # However late this event runs, the pair keeps its whole lifetime: the generation starts later instead.
         delay_ns = self._events.real_ns + self._pacing.min_lead_ns - start_ns - self._duration_ns
-        delay_ns = delay_ns if delay_ns > 0 else 0
+        if delay_ns > 0:
+            attempt_ns = end_ns - self._spec.attempt_period_ns
+            self._pauses.add_pause(attempt_ns, attempt_ns + delay_ns)
+        else:
+            delay_ns = 0
         self._free_ns = birth_ns = start_ns + delay_ns + self._duration_ns
         # Heralds cause requests and credits at once. The next birth is planned after all of them.
         self._start_ns = -NEVER_NS

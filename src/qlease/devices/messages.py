@@ -59,6 +59,7 @@ class Herald(LinkMessage, tag=3):
     `herald_copies`, or 0 in an offer. `backlog` requests still wait at the generator.
     With `is_slot_kept`, the link reuses the slot after the measurement, and expects no credit. With `is_delayed`, the
     real clock has postponed the birth by so much that the other pairs of its route would visibly decay.
+    If data qubits relax, `pause_ns` is the part of the time from the request to the birth that the real clock caused.
     """
 
     run: int
@@ -71,6 +72,7 @@ class Herald(LinkMessage, tag=3):
     backlog: int = 0
     is_slot_kept: bool = False
     is_delayed: bool = False
+    pause_ns: int = 0
 
 
 class Offer(Herald, tag=11):
@@ -168,7 +170,8 @@ class Joined(LinkMessage, tag=8):
     """Every pair and swap behind the sender is done, back to the *origin* end.
 
     Of those: `oldest_ns` is the earliest birth, `return_ns` the time at which they can have reached the origin, and
-    `bits_ns` the time at which the last bit of a swap reaches a coordinator.
+    `bits_ns` the time at which the last bit of a swap reaches a coordinator. If data qubits relax, the origin requested
+    its pairs at `requested_ns`, and `pause_ns` is the most by which hosts have postponed a processor since.
     """
 
     run: int
@@ -177,6 +180,8 @@ class Joined(LinkMessage, tag=8):
     oldest_ns: int
     return_ns: int
     bits_ns: int
+    requested_ns: int = 0
+    pause_ns: int = 0
 
 
 class Abort(RouteMessage, tag=9):

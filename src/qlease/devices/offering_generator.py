@@ -97,6 +97,7 @@ class OfferingGenerator(RequestGenerator):
             hop=request.hop,
             backlog=len(self._queue),
             is_delayed=delay_ns + request_delay_ns > self._max_delay_ns,
+            pause_ns=self._measure_pause(entry, birth_ns),
             duration_ns=birth_ns - start_ns,
             max_delay_ns=min(run.session.expires_ns - clock_ns - 1, self._host.testbed.lifetime_ns),
             credit_count=self._matcher.credit_count,

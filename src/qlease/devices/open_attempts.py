@@ -6,6 +6,7 @@ from collections.abc import Callable
 from qlease.devices.attempt import ABORTED, MEASURED, Attempt, EndAttempt
 from qlease.devices.host import KEY_BITS, DeviceHost
 from qlease.devices.messages import Abort, Herald, PlanningMessage, RouteMessage
+from qlease.devices.pause_log import PauseLog
 from qlease.devices.route_stop import RouteStops
 from qlease.devices.slots import Port, SlotPool, lends_on_demand
 from qlease.devices.trace import SlotTrace
@@ -17,11 +18,12 @@ MAX_EARLY_ABORT_COUNT = 256
 class OpenAttempts:
     """`attempts` is keyed by attempt ID, and `ports` by link.
 
-    The processor sets `request_pairs` and `withdraw_attempt` to those of its `PairSource`.
+    The processor sets `request_pairs`, `withdraw_attempt` and `get_pause_log` to those of its `PairSource`.
     """
 
     request_pairs: Callable[[EndAttempt, int, int], None]
     withdraw_attempt: Callable[[Attempt, int], None]
+    get_pause_log: Callable[[Attempt], PauseLog]
 
     def __init__(self, host: DeviceHost, processor: int, ports: dict[int, Port], slots: SlotPool) -> None:
         self._host = host
@@ -77,6 +79,11 @@ class OpenAttempts:
         channel = self.neighbor_ports[message.route[position]].neighbor_channel
         return channel.hop_ns if channel else 0
 
+    def measure_pause(self, attempt: Attempt, requested_ns: int) -> int:
+        """Return for how long since `requested_ns` the hosts have kept the halves of `attempt` from this processor."""
+        booking_pause_ns = self.get_pause_log(attempt).measure_pauses(requested_ns, attempt.assigned_ns)
+        return booking_pause_ns + max(half.pause_ns for half in attempt.halves.values())
+
     def release_half(self, port: Port, half: Herald, time_ns: int, is_booked: bool) -> None:
         """Empty the slot of `half` at `time_ns`, or when the half arrives if that is later."""
         if half.time_ns > time_ns:
@@ -131,4 +138,9 @@ class OpenAttempts:
             return
         retry = attempt.create_retry(outcome == Outcome.BOOKING_CONFLICT)
         self.attempts[retry.attempt_id] = retry
-        self.request_pairs(retry, max(time_ns, retry.ready_ns), outcome)
+        retry.requested_ns, retry.waited_ns = max(time_ns, retry.ready_ns), attempt.waited_ns
+        # Only the hosts' latency makes a pair too old.
+        if self._host.has_relaxation and outcome != Outcome.TOO_OLD:
+            pause_ns = self.get_pause_log(attempt).measure_pauses(attempt.requested_ns, retry.requested_ns)
+            retry.waited_ns += retry.requested_ns - attempt.requested_ns - pause_ns
+        self.request_pairs(retry, retry.requested_ns, outcome)

@@ -33,6 +33,7 @@ class OpenReport(Report):
     declared_local_rows: dict[int, bytearray] = msgspec.field(default_factory=dict)
     declared_end_rows: bytearray = msgspec.field(default_factory=bytearray)
     end_time_rows: bytearray = msgspec.field(default_factory=bytearray)
+    swap_time_rows: bytearray = msgspec.field(default_factory=bytearray)
 
     def add_declared_times(self, run: int, values: list[int], network_offset_ns: int) -> None:
         """`values` are those of `add_local_operations`."""
@@ -89,5 +90,5 @@ class OpenReport(Report):
         groups = [LOCAL_GROUP.pack(run, len(values) // 2, offset_us) for run, values in self.local_values.items()]
         packed.local_groups, packed.local_operations = b"".join(groups), b"".join(self.local_values.values())
         packed.declared_rows = b"".join((self.declared_end_rows, *self.declared_local_rows.values()))
-        packed.end_time_rows = bytes(self.end_time_rows)
+        packed.end_time_rows, packed.swap_time_rows = bytes(self.end_time_rows), bytes(self.swap_time_rows)
         return encode_packed_report(packed)

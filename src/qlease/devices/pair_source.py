@@ -9,6 +9,7 @@ from qlease.devices.host import DeviceHost
 from qlease.devices.joining import Joiner
 from qlease.devices.messages import Herald
 from qlease.devices.open_attempts import OpenAttempts
+from qlease.devices.pause_log import PauseLog
 from qlease.devices.teleportation import Teleporter
 
 
@@ -40,6 +41,10 @@ class PairSource(ABC):
     @abstractmethod
     def withdraw_attempt(self, attempt: Attempt, time_ns: int) -> None:
         """Free what an attempt that was aborted before its measurement has requested or claimed."""
+
+    @abstractmethod
+    def get_pause_log(self, attempt: Attempt) -> PauseLog:
+        """Return the pauses that postpone `attempt` until its `assigned_ns`."""
 
     @abstractmethod
     def check_timeouts(self) -> None:

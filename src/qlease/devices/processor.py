@@ -49,6 +49,7 @@ class Processor:
         self.joiner = Joiner(host, table, self.teleporter)
         self.source = source = source_type(host, table, self.teleporter, self.joiner)
         table.request_pairs, table.withdraw_attempt = source.request_pairs, source.withdraw_attempt
+        table.get_pause_log = source.get_pause_log
         if host.is_tracing:
             DecisionRecorder(host, table, source)
         self.executions: dict[int, PartExecution] = {}

@@ -76,7 +76,8 @@ class RequestGenerator(LinkGenerator):
             time_ns = self._events.real_ns + self._pacing.min_lead_ns
             while self._unleased:
                 entry = self._unleased.pop()
-                heappush(self._arriving, (time_ns, (*entry[:2], time_ns, *entry[3:])))
+                delay_ns = max(entry[3] + time_ns - entry[2], 0)
+                heappush(self._arriving, (time_ns, (*entry[:2], time_ns, delay_ns, *entry[4:])))
             self._plan_birth(time_ns)
 
     def _drop_withdrawn_entries(self, time_ns: int) -> None:
@@ -121,6 +122,12 @@ class RequestGenerator(LinkGenerator):
                 entry, number, start_ns, birth_ns, is_lost, delay_ns + entry[3] > self._max_delay_ns, None
             )
 
+    def _measure_pause(self, entry: QueueEntry, birth_ns: int) -> int:
+        """Return `Herald.pause_ns`. The attempt that succeeds is never part of it."""
+        if not self._host.has_relaxation:
+            return 0
+        return entry[3] + self._pauses.measure_pauses(entry[2], birth_ns - self._spec.attempt_period_ns)
+
     def _record_herald(self, entry: QueueEntry, birth_ns: int, is_lost: bool, herald_number: int) -> None:
         """Report and trace the pair of `entry`."""
         _, _, requested_ns, _, sequence, request, run = entry
@@ -160,18 +167,16 @@ class RequestGenerator(LinkGenerator):
         if not is_lost:
             self._requests.pop(attempt_id, None)
             fields = (birth_ns + self._spec.delay_ns, run.number, key, sequence, clock_ns, start_ns, hop)
-            backlog = len(self._queue)
+            backlog, delays = len(self._queue), (is_delayed, self._measure_pause(entry, birth_ns))
             if offer_side is None:
                 is_first_kept = self._use_slot(0, birth_ns, request.is_one_hop)
                 is_second_kept = self._use_slot(1, birth_ns, request.is_one_hop)
-                self.herald_senders[0](Herald(link, 0, *fields, herald_number, backlog, is_first_kept, is_delayed))
-                self.herald_senders[1](Herald(link, 1, *fields, herald_number, backlog, is_second_kept, is_delayed))
+                self.herald_senders[0](Herald(link, 0, *fields, herald_number, backlog, is_first_kept, *delays))
+                self.herald_senders[1](Herald(link, 1, *fields, herald_number, backlog, is_second_kept, *delays))
             else:
                 self.herald_senders[offer_side](OfferReceipt(link, offer_side, *fields, herald_number))
                 side = 1 - offer_side
-                herald = OfferedHerald(
-                    link, side, *fields, herald_number, backlog, is_slot_kept, is_delayed, offered_ns
-                )
+                herald = OfferedHerald(link, side, *fields, herald_number, backlog, is_slot_kept, *delays, offered_ns)
                 self.herald_senders[side](herald)
         elif sequence + 1 < SEQUENCE_COUNT:
             heappush(self._queue, (priority, attempt_id, requested_ns, request_delay_ns, sequence + 1, request, run))

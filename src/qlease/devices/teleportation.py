@@ -19,7 +19,7 @@ from qlease.devices.trace import CorrectionTrace, MeasurementTrace
 from qlease.model.time_units import CLOCK_DRIFT_DIVISOR, MILLISECOND
 from qlease.model.timing import compute_max_age_ns, compute_usable_lifetime_ns
 from qlease.protocol.ledger_api import LATENCY_BUCKETS_MS
-from qlease.protocol.report_codec import DECLARED_ROW, RowKind
+from qlease.protocol.report_codec import DECLARED_ROW, SWAP_TIME_ROW, RowKind
 from qlease.protocol.reports import ATTEMPT_BITS, NUMBER_BITS, Outcome, SwapReport
 
 # Each sample has a weight of 2 ** -WAIT_AVERAGE_BITS in `Run.mean_wait_ns`.
@@ -60,6 +60,11 @@ class Teleporter:
         attempt.measured_bit = bit = self._measure_half(attempt, port, start_ns)
         self._send_bits(attempt, bit if stop.position else bit << 1, measured_ns)
         attempt.sequence, attempt.storage_ns = half.sequence, measured_ns - half.time_ns + port.delay_ns
+        if self._host.has_relaxation:
+            resumed_ns = attempt.requested_ns + self._table.measure_pause(attempt, attempt.requested_ns)
+            if (joined := attempt.joined) is not None:
+                resumed_ns = max(resumed_ns, joined.requested_ns + joined.pause_ns)
+            attempt.wait_start_ns = resumed_ns - attempt.waited_ns
         attempt.halves.clear()
         wait_ns = start_ns - attempt.ready_ns if half.is_slot_kept and stop.is_one_hop else 0
         attempt.run.mean_wait_ns += wait_ns - attempt.run.mean_wait_ns >> WAIT_AVERAGE_BITS
@@ -177,10 +182,7 @@ class Teleporter:
             attempt.measured_ns - offset_ns,
         )
         if host.has_relaxation:
-            operation_id = run.number << NUMBER_BITS | attempt.key >> ATTEMPT_BITS
-            session.report.declared_end_rows += DECLARED_ROW.pack(operation_id, attempt.measured_ns, attempt.ready_ns)
-            end_times_ns = (0, attempt.measured_ns) if stop.position else (attempt.measured_ns, 0)
-            session.report.end_time_rows += DECLARED_ROW.pack(operation_id, *end_times_ns)
+            _report_declared_times(attempt)
         if clock_ns > session.latest_ns:
             session.latest_ns = clock_ns
         if host.is_tracing:
@@ -196,6 +198,16 @@ def bound_age_ns(clock_age_ns: int, declared_age_ns: int) -> int:
     """Return an upper bound on a pair's age, from its age on this worker's clock and its age in declared time."""
     age_ns = clock_age_ns if clock_age_ns > declared_age_ns else declared_age_ns
     return age_ns + age_ns // CLOCK_DRIFT_DIVISOR
+
+
+def _report_declared_times(attempt: EndAttempt) -> None:
+    report, measured_ns = attempt.run.session.report, attempt.measured_ns
+    operation_id = attempt.run.number << NUMBER_BITS | attempt.key >> ATTEMPT_BITS
+    report.declared_end_rows += DECLARED_ROW.pack(operation_id, measured_ns, attempt.wait_start_ns)
+    end_times_ns = (0, measured_ns) if attempt.stop.position else (measured_ns, 0)
+    report.end_time_rows += DECLARED_ROW.pack(operation_id, *end_times_ns)
+    swap_bits_ns = max(attempt.wait_start_ns, 0 if attempt.joined is None else attempt.joined.bits_ns)
+    report.swap_time_rows += SWAP_TIME_ROW.pack(operation_id, swap_bits_ns)
 
 
 def _format_pair_id(attempt: Attempt, port: Port, sequence: int) -> str:

@@ -16,10 +16,13 @@ RESULT_ROW = np.dtype([("number", "<i4"), ("frame", "u1"), ("executed_ns", "<i8"
 # Hop count, attempt, pair age, storage time, corrections (first end + 2 * second end), ready time, measurement time.
 # The storage time is in nanoseconds, and every other time in microseconds.
 REMOTE_ROW = Struct("<7q")
-# The executed time, and a remote operation's ready time or else 0, in nanoseconds of declared time.
+# The executed time, and the start of a remote operation's wait or else 0, in nanoseconds of declared time. Up to 0.6.0,
+# that start is the ready time; see `DECLARED_ROW`.
 DECLARED_TIMES_ROW = Struct("<2q")
 # The executed times of a remote operation's first and second end, in nanoseconds of declared time.
 END_TIMES_ROW = Struct("<2q")
+# The later of the start of a remote operation's wait and the time when the last bit of a swap is at a coordinator.
+SWAP_TIMES_ROW = Struct("<q")
 # Link, sequence, measured bits (Z basis at the hop's start + 2 * X basis at its end).
 HOP_ROW = Struct("<3q")
 # Key, epoch, hop, sequence, link, birth, time of the final state, outcome.

@@ -93,7 +93,8 @@ class SamplingJob(msgspec.Struct, frozen=True):
     `corrections` (uint8) has what the devices reported, with the bits of `residuals`.
 
     `frame` is `ProgramGraph.frame`. `frame_numbers` (int32, ascending) and `frame_values` (uint8) list the nonzero
-    values of `OperationResult.frame`. `executed_times_ns` (int64) has every operation's executed time, by number.
+    values of `OperationResult.frame`. `executed_times_ns` (int64) has every operation's executed time, by number. If
+    data qubits relax, all times are those of `sampler.noise.schedule`.
     """
 
     program_id: str

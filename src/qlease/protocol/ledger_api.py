@@ -107,7 +107,10 @@ class WriteBlob(LedgerRequest, frozen=True):
 
 
 class ReadBlob(LedgerRequest, frozen=True):
-    """-> PackedBlob, one batch of the first section of a program's blob. That never changes, so it needs no barrier."""
+    """-> PackedBlob, one batch of a program's blob. That never changes, so it needs no barrier.
+
+    Only a program that is not archived has more than the first section.
+    """
 
     program_id: str
     user: str | None

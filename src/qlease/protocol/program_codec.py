@@ -3,9 +3,9 @@
 | Section | Reader | Content |
 |---|---|---|
 | `SOURCE_SECTION` | samplers, audit | The `CompiledProgram` with a graph that has only its `frame` |
-| `TABLE_SECTION` | ledger | A header, and the columns that the ledger reads, which it uses in place |
+| `TABLE_SECTION` | ledger, samplers | A header, and the columns that the ledger reads, which it uses in place |
 | `FRAME_SECTION` | one worker | `graph.frame` |
-| `FIRST_PART_SECTION + part` | that part's worker | `graph.parts[part]` |
+| `FIRST_PART_SECTION + part` | that part's worker, samplers | `graph.parts[part]` |
 """
 
 import struct
@@ -87,6 +87,17 @@ def migrate_program(encoded: bytes) -> PackedBlob:
 def decode_source(packed: PackedBlob) -> CompiledProgram:
     """Return the program in `SOURCE_SECTION`. `packed` needs only the pieces of that section."""
     return _program_decoder.decode(packed.unpack_section(SOURCE_SECTION))
+
+
+def decode_program(packed: PackedBlob) -> CompiledProgram:
+    """Return the program with its whole graph, or like `decode_source` if `packed` lacks the later sections."""
+    program = decode_source(packed)
+    if packed.next_index < packed.blob.piece_count:
+        return program
+    sections = range(FIRST_PART_SECTION, len(packed.blob.section_sizes))
+    parts = tuple(bytes(packed.unpack_section(section)) for section in sections)
+    graph = decode_tables(packed.unpack_section(TABLE_SECTION)).graph
+    return replace(program, graph=replace(graph, parts=parts, frame=program.graph.frame))
 
 
 def decode_summary(packed: PackedBlob) -> CompiledProgram:

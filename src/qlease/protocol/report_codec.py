@@ -49,8 +49,11 @@ ROW: Final = Struct("<" + "".join(ROW_FIELDS.values()))
 LOCAL_GROUP: Final = Struct("<3q")
 LOCAL_OPERATION_BYTES: Final = 16
 FRAME_ROW: Final = Struct("<2q")
-# `run << NUMBER_BITS | number`, the executed time, and an end's ready time or else 0, in nanoseconds of declared time.
+# `run << NUMBER_BITS | number`, the executed time, and the start of an end's wait or else 0, in nanoseconds of declared
+# time. That start is its ready time, plus the time for which hosts have postponed its pairs.
 DECLARED_ROW: Final = Struct("<3q")
+# The same ID, and the later of that start and the time when the last bit of a swap reaches a coordinator.
+SWAP_TIME_ROW: Final = Struct("<2q")
 
 
 class PackedReport(msgspec.Struct, array_like=True, gc=False):
@@ -79,6 +82,8 @@ class PackedReport(msgspec.Struct, array_like=True, gc=False):
     # Then also one for each end, with the executed times of the first and the second end. The other end's is 0.
     end_time_rows: bytes = b""
     unused_herald_numbers: list[int] = []
+    # A `SWAP_TIME_ROW` for each of `end_time_rows`.
+    swap_time_rows: bytes = b""
 
 
 class _Codecs(threading.local):
@@ -112,8 +117,8 @@ def encode_report(report: Report, max_lag_us: int = 0) -> bytes:
 def encode_packed_report(report: PackedReport) -> bytes:
     """The rows compress to about a fifth, and every replica receives and writes them."""
     fields = (report.worker, report.incarnation, report.sequence, report.acknowledged_sequence, report.offset_us)
-    # The last three fields are omitted if they are empty.
-    body = report if report.declared_rows or report.unused_herald_numbers else msgspec.structs.astuple(report)[:-3]
+    # The last four fields are omitted if they are empty.
+    body = report if report.declared_rows or report.unused_herald_numbers else msgspec.structs.astuple(report)[:-4]
     return _HEADER.pack(Kind.REPORT, *fields) + _codecs.compressor.compress(_encoder.encode(body))
 
 

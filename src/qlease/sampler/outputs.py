@@ -4,14 +4,14 @@ import contextlib
 
 import msgspec
 
-from qlease.ledger.archive.pages import ResultPage, build_sampling_job, summarize_results
+from qlease.ledger.archive.pages import ResultPage, build_sampling_job, join_summaries, summarize_results
 from qlease.model.errors import InvalidInputError, LimitExceededError
 from qlease.model.program import PARITIES_OUTPUT, STIM_OUTPUT, Counts
 from qlease.model.results import SamplingJob
-from qlease.protocol.program_codec import decode_source
+from qlease.protocol.program_codec import decode_program
 from qlease.sampler.circuit.trace_bits import FidelityMean
-from qlease.sampler.noise.placements import add_placements
 from qlease.sampler.noise.run_noise import NoiseModel
+from qlease.sampler.noise.timing import add_schedule
 from qlease.sampler.parities import encode_parities, pack_parities, sample_with_stim
 from qlease.sampler.planning.plan import (
     APPROXIMATION_NOTE,
@@ -39,8 +39,8 @@ def decode_job(payload: bytes) -> SamplingJob:
         page = msgspec.msgpack.decode(encoded_page, type=ResultPage)
         summaries.append(summarize_results(page))
         epoch_processors[page.epoch] = page.qubit_processors
-    job = build_sampling_job(fetched.program_id, decode_source(fetched.source), summaries)
-    return add_placements(job, summaries, epoch_processors, fetched.revocation_times_us)
+    program, summary = decode_program(fetched.source), join_summaries(summaries)
+    return add_schedule(build_sampling_job(fetched.program_id, program, summary), program, summary, epoch_processors)
 
 
 def sample_outputs(job: SamplingJob) -> bytes:

@@ -5,11 +5,13 @@ from collections.abc import Callable
 
 from qlease.devices.host import Run
 from qlease.devices.open_report import OpenReport
+from qlease.devices.pause_log import PauseLog
 from qlease.devices.shard_session import ShardSession
 from qlease.devices.timeline import Timeline
 from qlease.protocol.ledger_api import WorkerStatus
 from qlease.protocol.node import Environment
-from qlease.protocol.reports import ReadyReport
+from qlease.protocol.pacing import MIN_REPORT_INTERVAL_NS
+from qlease.protocol.reports import Grant, ReadyReport
 
 # A herald's number and report row, or an end's readiness.
 PromptItem = tuple[int, bytes] | ReadyReport
@@ -45,6 +47,7 @@ class PoolSession(ShardSession):
         self._prompt_report: OpenReport | None = None
         self._delayed_count = 0
         self._sent_times_ns: deque[int] = deque()
+        self._pauses = PauseLog(is_enabled=True)
 
     @property
     def is_idle(self) -> bool:
@@ -54,6 +57,18 @@ class PoolSession(ShardSession):
         """Return whether a report has been unacknowledged for longer than `max_age_ns`."""
         count = len(self._unacknowledged)
         return count > 0 and self._timeline.now_ns - self._sent_times_ns[-count] > max_age_ns
+
+    def accept_grant(self, sender: str, grant: Grant) -> bool:
+        self.update_pause_log()
+        return super().accept_grant(sender, grant)
+
+    def update_pause_log(self) -> PauseLog:
+        """Return the periods in which a renewal was overdue, or in which this worker did not run."""
+        now_ns, offset_ns = self._timeline.now_ns, self._timeline.network_offset_ns
+        if self.leased_runs and now_ns - self._granted_ns > self._resend_timeout_ns:
+            # The silence began at some time within one renewal interval.
+            self._pauses.add_pause(self._granted_ns + self._renewal_interval_ns // 2 + offset_ns, now_ns + offset_ns)
+        return self._pauses
 
     def report_promptly(self, item: PromptItem, delay_ns: int) -> None:
         self._delayed_count += 1
@@ -66,6 +81,12 @@ class PoolSession(ShardSession):
             self._delayed_count += 1
             self.latest_ns = max(self.latest_ns, self._timeline.now_ns) + 1
             self._timeline.schedule(self.latest_ns + self._delay_ns, self._send_batch, report)
+
+    def _handle_timer(self, due_ns: int) -> None:
+        now_ns, offset_ns = self._timeline.now_ns, self._timeline.network_offset_ns
+        if now_ns - due_ns > MIN_REPORT_INTERVAL_NS:
+            self._pauses.add_pause(due_ns + offset_ns, now_ns + offset_ns)
+        super()._handle_timer(due_ns)
 
     def _add_prompt_item(self, item: PromptItem) -> None:
         self._delayed_count -= 1

@@ -26,6 +26,7 @@ from qlease.devices.messages import (
     Withdrawal,
 )
 from qlease.devices.open_attempts import OpenAttempts
+from qlease.devices.pause_log import PauseLog
 from qlease.devices.pooling.session import get_pool_session
 from qlease.devices.route_stop import Route
 from qlease.devices.slots import Port
@@ -69,6 +70,9 @@ class PoolSource(ClaimingSource):
             Assignment: self._handle_assignment,
             Eviction: self._handle_eviction,
         }
+
+    def get_pause_log(self, attempt: Attempt) -> PauseLog:
+        return get_pool_session(attempt.run).update_pause_log()
 
     def request_pairs(self, attempt: EndAttempt, time_ns: int, last_outcome: int) -> None:
         if attempt.stop.is_one_hop:
@@ -195,7 +199,7 @@ class PoolSource(ClaimingSource):
         hop_count = max(stop.position, stop.hop_count - stop.position)
         attempt.reach_transit_ns = assignment.transit_ns * hop_count // stop.hop_count
         attempt.has_full_lead = (attempt.key + 1) % FULL_LEAD_INTERVAL == 0
-        time_ns = max(assignment.time_ns, self._events.real_ns)
+        attempt.assigned_ns = time_ns = max(assignment.time_ns, self._events.real_ns)
         max_age_ns = _get_pool_timing(self._host.testbed, stop.route, self._margin_ns).max_assignment_age_ns
         found = [self._halves.pop((run, sequence), None) for sequence in sequences.values()]
         halves = [(port, half) for port, half in zip(stop.ports, found, strict=True) if half is not None]

@@ -9,7 +9,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from qlease.ledger.archive.condition_bits import ConditionBits, count_condition_bits, unpack_condition_bits
-from qlease.ledger.archive.declared_times import compute_epoch_offsets
 from qlease.ledger.tables import Mask, Table, compute_by_products, pack_columns, pack_empty_table, unpack_columns
 from qlease.model.circuit import GATE_NAMES
 from qlease.model.fidelity import compute_stored_fidelity, convert_to_werner
@@ -58,7 +57,8 @@ class ResultPage(Page, kw_only=True):
     nanoseconds from the executed time to the finish time, frame, and in a rewritten circuit the source operation.
     Before `format_version` 3 they end with the condition, and storage times are in microseconds.
     `declared_times` has a `DECLARED_TIMES_ROW` for each result. It is empty without relaxation, and before 0.6.0.
-    So is `end_times`, which has an `END_TIMES_ROW` for each remote result.
+    So is `end_times`, which has an `END_TIMES_ROW` for each remote result. `swap_times` has a
+    `SWAP_TIMES_ROW` for each of those, from 0.7.0 on.
     """
 
     format_version: int = 2
@@ -71,6 +71,7 @@ class ResultPage(Page, kw_only=True):
     hops: bytes = pack_empty_table(3)
     declared_times: bytes = b""
     end_times: bytes = b""
+    swap_times: bytes = b""
 
 
 class EpochLease(msgspec.Struct, array_like=True):
@@ -91,15 +92,14 @@ class PairPage(Page, kw_only=True):
 
 
 class ResultSummary(NamedTuple):
-    """Columns for a `SamplingJob`. The first six have a row for every result, and the others for each remote one.
+    """Columns for a `SamplingJob`. The first five have a row for every result, and the others for each remote one.
 
-    `log_times_ns` has the executed times in log time. The other times are declared ones, if the page has those.
-    `end_leads_ns` says how long before the executed time each end measured, and is 0 where that is unknown.
+    `executed_times_ns` is in log time. The last two columns count from the start of an operation's wait for its pairs:
+    until each end has measured, and until the last bit of a swap is at a coordinator, or 0 if that is unknown.
     """
 
     numbers: Table
     epochs: Table
-    log_times_ns: Table
     executed_times_ns: Table
     frames: Table
     processors: NDArray[np.int32]
@@ -107,8 +107,8 @@ class ResultSummary(NamedTuple):
     corrections: Table
     residuals: Table
     fidelities: NDArray[np.float64]
-    ready_times_ns: Table
-    end_leads_ns: Table
+    end_waits_ns: Table
+    swap_waits_ns: Table
 
 
 def compute_fidelities(
@@ -123,18 +123,15 @@ def compute_fidelities(
 
 def summarize_results(page: ResultPage) -> ResultSummary:
     results, remotes, hops, is_remote = _unpack_tables(page)
-    log_times_ns = _compute_executed_times(results)
-    executed_times_ns, ready_times_ns = log_times_ns, 1000 * remotes[5]
+    executed_times_ns = _compute_executed_times(results)
+    end_times_ns, start_times_ns = executed_times_ns[is_remote], 1000 * remotes[5]
     if page.declared_times:
-        declared_times = unpack_columns(page.declared_times)
-        executed_times_ns, ready_times_ns = declared_times[0], declared_times[1, is_remote]
-    end_leads_ns = np.zeros((remotes.shape[1], 2), np.int64)
-    if page.end_times:
-        end_leads_ns = (executed_times_ns[is_remote] - unpack_columns(page.end_times)).T
+        end_times_ns, start_times_ns = unpack_columns(page.declared_times)[:, is_remote]
+    end_times_ns = unpack_columns(page.end_times) if page.end_times else np.tile(end_times_ns, (2, 1))
+    swap_times_ns = unpack_columns(page.swap_times)[0] if page.swap_times else start_times_ns
     return ResultSummary(
         results[0],
-        np.full(len(log_times_ns), page.epoch),
-        log_times_ns,
+        np.full(len(executed_times_ns), page.epoch),
         executed_times_ns,
         results[8],
         np.array(page.qubit_processors, np.int32)[np.where(results[3:5] < 0, results[3], results[3:5]).T],
@@ -142,34 +139,20 @@ def summarize_results(page: ResultPage) -> ResultSummary:
         remotes[4],
         compute_by_products(remotes[0], hops[2]) ^ remotes[4],
         compute_fidelities(remotes, hops, page.links, page.coherence_ns),
-        ready_times_ns,
-        end_leads_ns,
+        np.maximum(end_times_ns - start_times_ns, 0).T,
+        swap_times_ns - start_times_ns,
     )
 
 
-def build_sampling_job(program_id: str, program: CompiledProgram, summaries: Iterable[ResultSummary]) -> SamplingJob:
-    """Return the job of a program, given the summaries of all its result pages."""
-    summary = ResultSummary(*(np.concatenate(columns) for columns in zip(*summaries, strict=True)))
+def join_summaries(summaries: Iterable[ResultSummary]) -> ResultSummary:
+    return ResultSummary(*(np.concatenate(columns) for columns in zip(*summaries, strict=True)))
+
+
+def build_sampling_job(program_id: str, program: CompiledProgram, summary: ResultSummary) -> SamplingJob:
+    """Return the job of a program, in log time, given the summary of all its result pages."""
     order, remote_order = summary.numbers.argsort(), summary.remote_numbers.argsort()
     frames = summary.frames[order]
     (frame_numbers,) = frames.nonzero()
-    offsets_ns = compute_epoch_offsets(
-        summary.epochs, summary.processors, summary.executed_times_ns, summary.log_times_ns
-    )[order]
-    executed_times_ns = summary.executed_times_ns[order] + offsets_ns
-    ready_times_ns = summary.ready_times_ns + offsets_ns[summary.remote_numbers]
-    delays, delays_ns = np.frombuffer(program.graph.leading_delays, np.int64).reshape(-1, 2).T
-    count = program.circuit.operation_count
-    start_count = program.executions if program.demand.barrier_ns else 1
-    delays, delays_ns = (np.arange(start_count)[:, None] * count + delays).ravel(), np.tile(delays_ns, start_count)
-    remote_starts = np.column_stack((summary.remote_numbers, ready_times_ns))
-    starts = (
-        remote_starts[summary.remote_numbers < start_count * count],
-        np.column_stack((delays, executed_times_ns[delays] - delays_ns)),
-    )
-    end_leads_ns = np.zeros((len(order) if summary.end_leads_ns.any() else 0, 2), np.int64)
-    if len(end_leads_ns):
-        end_leads_ns[summary.remote_numbers] = summary.end_leads_ns
     return SamplingJob(
         program_id,
         program.circuit,
@@ -184,7 +167,7 @@ def build_sampling_job(program_id: str, program: CompiledProgram, summaries: Ite
         corrections=summary.corrections[remote_order].astype(np.uint8).tobytes(),
         frame_numbers=frame_numbers.astype(np.int32).tobytes(),
         frame_values=frames[frame_numbers].astype(np.uint8).tobytes(),
-        executed_times_ns=executed_times_ns.tobytes(),
+        executed_times_ns=summary.executed_times_ns[order].tobytes(),
         methods=program.sampling_methods,
         limit_s=program.sampling_limit_s,
         processor_specs=program.processor_specs,
@@ -193,8 +176,6 @@ def build_sampling_job(program_id: str, program: CompiledProgram, summaries: Ite
         twirled_qubits=program.twirled_qubits,
         is_twirling_allowed=program.is_twirling_allowed,
         note=program.sampling_note,
-        start_times_ns=np.concatenate(starts).tobytes(),
-        end_leads_ns=end_leads_ns.tobytes(),
         has_barriers=bool(program.demand.barrier_ns),
     )
 

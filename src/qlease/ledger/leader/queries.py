@@ -157,10 +157,15 @@ class LedgerQueries:
             start = page.next_start
 
     def read_blob(self, program_id: str, user: str | None, name: str, first_index: int) -> PackedBlob:
-        """Return a batch of the first section of the program's own blob, or of one of its outputs."""
+        """Return a batch of the first section of the program's own blob, or of one of its outputs.
+
+        Until the program is archived, a `first_index` beyond that section reads the others.
+        """
         program = self.find_program(program_id, user)
         if isinstance(program, Program) and name == PROGRAM_BLOB:
             pieces = program.packed.select_section(SOURCE_SECTION)
+            if first_index >= len(pieces):
+                pieces = program.packed.pieces
             return PackedBlob(program.packed.blob, take_batch(pieces[first_index:]), first_index)
         if (stored := _find_stored_blob(program, name)) is None:
             raise NotFoundError(f"program {program_id} has no output named {name[:64]!r}")

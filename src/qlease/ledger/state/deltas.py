@@ -23,7 +23,7 @@ from qlease.model.program import Placement
 _NO_ROWS: Final = bytearray()
 _COMPRESSION_LEVEL: Final = -1
 # The large tables of a `HistoryRecord`. All but the last belong to the results.
-_TABLE_NAMES: Final = ("results", "remotes", "hops", "declared_times", "end_times", "pairs")
+_TABLE_NAMES: Final = ("results", "remotes", "hops", "declared_times", "end_times", "swap_times", "pairs")
 
 
 class _ProgramDelta(msgspec.Struct, array_like=True, gc=False):

@@ -24,7 +24,7 @@ class Commits(NamedTuple):
     """Newly committed operations. `frames` has the OR of each one's reported frame values.
 
     `declared_times` has a `DECLARED_TIMES_ROW` for each, with the later end's times. It is 0 if none was reported.
-    So is `end_times`, which has an `END_TIMES_ROW` for each.
+    So are `end_times` and `swap_times`, which have an `END_TIMES_ROW` and a `SWAP_TIMES_ROW` for each.
     """
 
     ids: Table
@@ -33,6 +33,7 @@ class Commits(NamedTuple):
     frames: Table
     declared_times: Table
     end_times: Table
+    swap_times: Table
 
 
 class _PendingValues:
@@ -75,12 +76,14 @@ class Frontier:
         self._frames = _PendingValues(record.frames, 1, np.bitwise_or)
         self._declared_times = _PendingValues(record.declared_rows, 2, np.maximum)
         self._end_times = _PendingValues(record.end_time_rows, 2, np.maximum)
+        self._swap_times = _PendingValues(record.swap_time_rows, 1, np.maximum)
         self._index_runs()
 
     def update_record(self) -> None:
         self._record.waiting, self._record.frames = self._waiting.tobytes(), self._frames.rows.tobytes()
         self._record.declared_rows = self._declared_times.rows.tobytes()
         self._record.end_time_rows = self._end_times.rows.tobytes()
+        self._record.swap_time_rows = self._swap_times.rows.tobytes()
 
     def add_run(self, run: int, progress: Progress) -> None:
         """`run` must be above the other live runs."""
@@ -93,6 +96,7 @@ class Frontier:
         self._frames.remove_run(run)
         self._declared_times.remove_run(run)
         self._end_times.remove_run(run)
+        self._swap_times.remove_run(run)
         self._index_runs()
 
     def commit_operations(self, ids: Table, finish_times_us: Table, executed_times_ns: Table) -> tuple[Mask, Commits]:
@@ -126,7 +130,9 @@ class Frontier:
         frames = self._frames.take_values(committed_ids, record.new_frames, self.live_runs)[:, 0]
         declared_times = self._declared_times.take_values(committed_ids, record.new_declared_rows, self.live_runs)
         end_times = self._end_times.take_values(committed_ids, record.new_end_time_rows, self.live_runs)
-        commits = Commits(committed_ids, times_us[is_committed], committed[:, 2], frames, declared_times, end_times)
+        swap_times = self._swap_times.take_values(committed_ids, record.new_swap_time_rows, self.live_runs)
+        values = (frames, declared_times, end_times, swap_times)
+        commits = Commits(committed_ids, times_us[is_committed], committed[:, 2], *values)
         return is_first[old_count:], commits
 
     def _index_runs(self) -> None:

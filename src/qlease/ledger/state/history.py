@@ -1,5 +1,7 @@
 """Turns a program's committed rows into pages, and moves full pages out of memory."""
 
+from struct import Struct
+
 import numpy as np
 
 from qlease.ledger.archive.condition_bits import pack_condition_bits
@@ -14,6 +16,7 @@ from qlease.ledger.tables import (
     PAIR_ROW,
     REMOTE_ROW,
     RESULT_ROW,
+    SWAP_TIMES_ROW,
     Rows,
     Table,
     pack_columns,
@@ -121,6 +124,7 @@ class History:
             tail.result_starts.append(page.next_start)
             tail.declared_times = tail.declared_times[DECLARED_TIMES_ROW.size * (page.next_start - page.first) :]
             tail.end_times = tail.end_times[END_TIMES_ROW.size * remote_bytes // REMOTE_ROW.size :]
+            tail.swap_times = tail.swap_times[SWAP_TIMES_ROW.size * remote_bytes // REMOTE_ROW.size :]
             tail.stored_log_fidelity = self.compute_log_fidelity()
             self._extend_physical_range()
             tail.results, tail.remotes, tail.hops = bytearray(), bytearray(), bytearray()
@@ -151,10 +155,7 @@ class History:
         remote_count = self._count_remotes(numbers)
         remotes = read_columns(tail.remotes[len(tail.remotes) - remote_count * REMOTE_ROW.size :], REMOTE_ROW)
         hops = read_columns(tail.hops[len(tail.hops) - int(remotes[0].sum()) * HOP_ROW.size :], HOP_ROW)
-        offset = DECLARED_TIMES_ROW.size * (start - tail.result_starts[-1])
-        declared_times = tail.declared_times[offset : offset + DECLARED_TIMES_ROW.size * len(numbers)]
-        offset = END_TIMES_ROW.size * (len(tail.remotes) // REMOTE_ROW.size - remote_count)
-        end_times = tail.end_times[offset : offset + END_TIMES_ROW.size * remote_count]
+        first_remote = len(tail.remotes) // REMOTE_ROW.size - remote_count
         return ResultPage(
             program_id=record.program_id,
             operation_count=circuit.operation_count,
@@ -174,8 +175,11 @@ class History:
             results=pack_columns(results),
             remotes=pack_columns(remotes),
             hops=pack_columns(hops),
-            declared_times=pack_columns(read_columns(declared_times, DECLARED_TIMES_ROW)) if declared_times else b"",
-            end_times=pack_columns(read_columns(end_times, END_TIMES_ROW)) if end_times else b"",
+            declared_times=_pack_times(
+                tail.declared_times, DECLARED_TIMES_ROW, start - tail.result_starts[-1], len(numbers)
+            ),
+            end_times=_pack_times(tail.end_times, END_TIMES_ROW, first_remote, remote_count),
+            swap_times=_pack_times(tail.swap_times, SWAP_TIMES_ROW, first_remote, remote_count),
         )
 
     def build_pair_page(self, start: int, live_pairs: list[HeraldReport]) -> PairPage:
@@ -252,6 +256,12 @@ class History:
             link: (*specs[link].ends, specs[link].initial_fidelity)
             for link in np.flatnonzero(np.bincount(links)).tolist()
         }
+
+
+def _pack_times(table: bytearray, row_format: Struct, first: int, count: int) -> bytes:
+    """Return `count` rows from `first` as a packed table, or no bytes if the workers reported none."""
+    rows = table[row_format.size * first : row_format.size * (first + count)]
+    return pack_columns(read_columns(rows, row_format)) if rows else b""
 
 
 def _pack_pair(pair: HeraldReport, epoch: int, outcome: int, time_us: int) -> bytes:

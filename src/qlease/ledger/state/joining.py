@@ -61,6 +61,8 @@ class ReportJoiner:
             self._record.new_declared_rows.append(report.declared_rows)
         if report.end_time_rows:
             self._record.new_end_time_rows.append(report.end_time_rows)
+        if report.swap_time_rows:
+            self._record.new_swap_time_rows.append(report.swap_time_rows)
         if report.local_groups:
             self._record.local_groups.append(report.local_groups)
             self._record.local_operations.append(report.local_operations)
@@ -165,6 +167,8 @@ class ReportJoiner:
                     program.record.history.declared_times += declared_times.tobytes()
                     if (end_times := commits.end_times[start:end][is_remote[start:end]]).any():
                         program.record.history.end_times += end_times.tobytes()
+                    if (swap_times := commits.swap_times[start:end][is_remote[start:end]]).any():
+                        program.record.history.swap_times += swap_times.tobytes()
                 programs.append(program)
                 if self.new_numbers is not None:
                     self.new_numbers.setdefault(program.record.program_id, []).append(numbers[start:end])

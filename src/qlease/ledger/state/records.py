@@ -42,6 +42,8 @@ class JoinRecord(msgspec.Struct):
     new_declared_rows: list[bytes] = []
     end_time_rows: bytes = b""
     new_end_time_rows: list[bytes] = []
+    swap_time_rows: bytes = b""
+    new_swap_time_rows: list[bytes] = []
 
 
 class RunRecord(msgspec.Struct, array_like=True):
@@ -80,8 +82,9 @@ class HistoryRecord(msgspec.Struct):
     has_bounded_pages: bool = False
     # A `DECLARED_TIMES_ROW` for each of `results`, or none if the epoch's workers do not report them.
     declared_times: bytearray = bytearray()
-    # Likewise, an `END_TIMES_ROW` for each of `remotes`.
+    # Likewise, an `END_TIMES_ROW` and, from format 6 on, a `SWAP_TIMES_ROW` for each of `remotes`.
     end_times: bytearray = bytearray()
+    swap_times: bytearray = bytearray()
 
 
 class ProgressRecord(msgspec.Struct):

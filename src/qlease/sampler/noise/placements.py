@@ -1,14 +1,11 @@
 """Where a re-placed program's qubits are at each time, and their relaxation over a wait that spans placements.
 
-A placement ends at the revocation of its last epoch that committed a result. The next one covers the pause after that.
+A placement ends with the last operation that committed on it, and the next one follows without a pause.
 """
-
-from collections.abc import Sequence
 
 import msgspec
 import numpy as np
 
-from qlease.ledger.archive.pages import ResultSummary
 from qlease.model.results import SamplingJob
 from qlease.sampler.circuit.operations import Floats, Integers
 
@@ -37,29 +34,16 @@ class MovedJob(SamplingJob, frozen=True, kw_only=True):
 
 
 def add_placements(
-    job: SamplingJob,
-    summaries: Sequence[ResultSummary],
-    epoch_processors: dict[int, list[int]],
-    revocation_times_us: dict[int, int],
+    job: SamplingJob, result_epochs: Integers, times_ns: Integers, epoch_processors: dict[int, list[int]]
 ) -> SamplingJob:
-    """Return `job`, as a `MovedJob` if it has data-qubit noise and `epoch_processors[epoch][qubit]` ever changes."""
-    if not job.processor_specs or len(epoch_processors) < 2:
-        return job
-    columns = ((summary.epochs, summary.numbers, summary.log_times_ns) for summary in summaries)
-    result_epochs, numbers, log_times_ns = map(np.concatenate, zip(*columns, strict=True))
+    """Return `job`, as a `MovedJob` if `epoch_processors[epoch][qubit]` changes. The results are in commit order."""
     epochs, starts = np.unique(result_epochs, return_index=True)
     processors = np.array([epoch_processors[epoch] for epoch in epochs], np.int32)
     is_moved = (processors[:-1] != processors[1:]).any(axis=1)
     if not is_moved.any():
         return job
-    times_ns = np.frombuffer(job.executed_times_ns, np.int64)[numbers]
-    revoked_ns = 1000 * np.array([revocation_times_us.get(epoch, 0) for epoch in epochs])
-    # The job's times differ from log time, so a revocation is measured from the last result of its epoch.
-    lags_ns = np.maximum(revoked_ns - np.maximum.reduceat(log_times_ns, starts), 0)
-    ends_ns = np.maximum.reduceat(times_ns, starts) + lags_ns
-    move_times_ns = np.minimum(ends_ns[:-1], np.minimum.reduceat(times_ns, starts)[1:])[is_moved]
     return MovedJob(
         *msgspec.structs.astuple(job),
         qubit_processors=processors[np.append(is_moved, True)],
-        move_times_ns=np.maximum.accumulate(move_times_ns),
+        move_times_ns=np.maximum.accumulate(times_ns)[starts[1:] - 1][is_moved],
     )

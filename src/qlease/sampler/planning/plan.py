@@ -99,7 +99,7 @@ class CostEstimator:
                 ]
         self.is_twirled = noisy_circuit.noise.is_twirled
         has_qubit_noise = noisy_circuit.noise.data_qubits is not None
-        self._setup_s = circuit.operation_count * executions * (1e-6 if has_qubit_noise else 2e-7)
+        self._setup_s = circuit.operation_count * executions * (2e-6 if has_qubit_noise else 2e-7)
         self._setup_s += circuit.noise.site_count * 4e-7 + circuit.count_condition_terms() * 1.5e-6
         self._batch_s = 3e-6 * sum(condition.count_terms() for _, condition in circuit.computed_bits)
         if compute_parity_bytes(circuit, 1):

@@ -10,38 +10,27 @@ import msgspec
 
 from qlease.ledger.archive.blob_store import PROGRAM_BLOB
 from qlease.ledger.blob_client import ShardCaller, iterate_batches, upload_output
+from qlease.model.errors import NotFoundError
 from qlease.model.program import Counts
 from qlease.protocol.blobs import PackedBlob, pack_blob
 from qlease.protocol.ledger_api import (
     MAX_INLINE_COUNTS_BYTES,
     CommitCounts,
     ReadBlob,
-    ReadPairs,
     ReadResults,
     SamplingClaim,
 )
 
-# A `ReadPairs` past every final pair returns the last page, which lists the leases.
-_LAST_PAIR_PAGE_START = 1 << 53
-
 
 class _PageEnd(msgspec.Struct):
     next_start: int
-    epoch: int = 0
-
-
-class _PageLeases(msgspec.Struct):
-    """The `EpochLease` rows of a `PairPage`, whose module would load NumPy into the sampler node."""
-
-    leases: list[tuple[int, int, int, int | None]]
+    declared_times: memoryview = memoryview(b"")
 
 
 class FetchedJob(msgspec.Struct):
     program_id: str
     source: PackedBlob
     pages: list[msgspec.Raw]
-    # By epoch. It is empty if all results have one epoch.
-    revocation_times_us: dict[int, int] = {}
 
 
 class SamplingOutputs(msgspec.Struct):
@@ -54,22 +43,26 @@ class SamplingOutputs(msgspec.Struct):
 
 
 async def fetch_job(client: ShardCaller, replicas: Sequence[str], claim: SamplingClaim) -> bytes:
-    """Return an encoded `FetchedJob`. The claim of a small program holds all of it."""
+    """Return an encoded `FetchedJob`. The claim of a small program holds all of it, unless data qubits relax.
+
+    The schedule of those needs the program's graph, so all sections of its blob are fetched.
+    """
     request = ReadBlob(claim.program_id, claim.user, PROGRAM_BLOB)
     pieces = [
         piece async for batch in iterate_batches(client, replicas, request, claim.source) for piece in batch.pieces
     ]
     pages = [claim.first_page]
-    first = last = msgspec.msgpack.decode(claim.first_page, type=_PageEnd)
+    last = msgspec.msgpack.decode(claim.first_page, type=_PageEnd)
     while last.next_start < claim.result_count:
         page_request = ReadResults(claim.program_id, claim.user, last.next_start, is_continuation=True)
         pages.append(await client.call(replicas, page_request, msgspec.Raw))
         last = msgspec.msgpack.decode(pages[-1], type=_PageEnd)
-    job = FetchedJob(claim.program_id, PackedBlob(claim.source.blob, pieces), pages)
-    if last.epoch != first.epoch:
-        pairs = await client.call(replicas, ReadPairs(claim.program_id, claim.user, _LAST_PAIR_PAGE_START), _PageLeases)
-        job.revocation_times_us = {epoch: revoked_us for epoch, _, _, revoked_us in pairs.leases if revoked_us}
-    return msgspec.msgpack.encode(job)
+    while last.declared_times and len(pieces) < claim.source.blob.piece_count:
+        request = msgspec.structs.replace(request, first_index=len(pieces))
+        if not (batch := await client.call(replicas, request, PackedBlob)).pieces:
+            raise NotFoundError(f"program {claim.program_id} was archived while its sampler read it")
+        pieces += batch.pieces
+    return msgspec.msgpack.encode(FetchedJob(claim.program_id, PackedBlob(claim.source.blob, pieces), pages))
 
 
 def encode_outputs(

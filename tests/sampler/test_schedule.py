@@ -1,0 +1,208 @@
+"""Data qubits relax on the schedule of the declared hardware, whatever the hosts do. All times are virtual."""
+
+import math
+from random import Random
+from types import NoneType
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from qlease.devices import open_report
+from qlease.devices.shard_session import ShardSession
+from qlease.ledger.state import history
+from qlease.ledger.tables import unpack_columns
+from qlease.model.program import Submission
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.catalog_api import SetDrained
+from qlease.sampler import outputs
+from qlease.sampler.noise import schedule
+from qlease.verify import simulated_cluster
+from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
+from tests.verify.dynamic_circuits import create_dynamic_operations, format_qasm
+from tests.verify.harness import build_line_testbed, create_cluster
+
+HEADER = 'OPENQASM 3; include "stdgates.inc"; qubit[8] q; bit[8] c; bit m;'
+# Each pair takes 2 ms, so equal programs have equal schedules.
+CERTAIN_LINKS = {"success_probability": 1, "attempt_period_us": 2000, "memory_loss_probability": 0}
+FEED_FORWARD = "cx q[0], q[1]; t q[1]; m = measure q[0]; if (m) h q[1]; delay[3ms] q[1];"
+CONTENDED_GATES = "cx q[0], q[1]; cx q[2], q[3]; cx q[4], q[5]; cx q[6], q[7];"
+
+
+@pytest.fixture
+def sampling_jobs(monkeypatch):
+    jobs = []
+    monkeypatch.setattr(simulated_cluster, "decode_job", lambda data: jobs.append(outputs.decode_job(data)) or jobs[-1])
+    return jobs
+
+
+def get_times_ns(job):
+    return np.frombuffer(job.executed_times_ns, np.int64)
+
+
+def restart_worker(cluster):
+    cluster.crash_node("worker-1")
+    cluster.simulator.run_for(200 * MILLISECOND)
+    cluster.start_node("worker-1")
+
+
+def pause_nodes(cluster, names, duration_ms):
+    for name in names:
+        cluster.simulator.pause_node(name, duration_ms * MILLISECOND)
+    cluster.simulator.run_for(duration_ms * MILLISECOND)
+
+
+def pause_worker_repeatedly(cluster, worker):
+    for duration_ms in (30, 60, 100, 300) * 2:
+        pause_nodes(cluster, [worker], duration_ms)
+        cluster.simulator.run_for(50 * MILLISECOND)
+
+
+def set_drained(cluster, processor, is_drained):
+    cluster.call(cluster.groups[0], SetDrained(is_drained, processor), NoneType)
+
+
+def suspend_program(cluster):
+    set_drained(cluster, 1, True)
+    cluster.simulator.run_for(SECOND)
+    set_drained(cluster, 1, False)
+
+
+FAULTS = {
+    "worker restart": restart_worker,
+    "one worker paused": lambda cluster: pause_worker_repeatedly(cluster, "worker-1"),
+    "its neighbor paused": lambda cluster: pause_worker_repeatedly(cluster, "worker-2"),
+    "relays paused": lambda cluster: pause_nodes(cluster, cluster.layout.list_relays(), 300),
+    "election": lambda cluster: cluster.crash_node(cluster.find_leader(cluster.groups[1])),
+    "shard paused beyond its leases": lambda cluster: pause_nodes(cluster, cluster.groups[1], 3000),
+    "suspension": suspend_program,
+    "clock step": lambda cluster: cluster.simulator.get_node("worker-0")._events.adopt_network_time(3600 * SECOND),
+}
+
+
+def run_program(body, partition, inject_fault=None, shots=1, **settings):
+    """Run `body` with a fault after 0.3 s, and return its status."""
+    testbed = build_line_testbed(4, t1_ms=2000.0, t2_ms=1000.0, **CERTAIN_LINKS)
+    cluster = create_cluster(testbed, worker_count=4, **settings)
+    cluster.run_until(SECOND)
+    source, partition = f"{HEADER} {body} c = measure q;", partition * (8 // len(partition))
+    job = cluster.submit(Submission(source, partition, pinned=True, executions=1, shots=shots, seed=1))
+    cluster.simulator.run_for(300 * MILLISECOND)
+    if inject_fault is not None:
+        assert not job.is_done
+        inject_fault(cluster)
+    assert cluster.run_until_done(60 * SECOND)
+    assert job.status.state == "completed"
+    return job.status
+
+
+def repeat(body, count):
+    return f"for int i in [1:{count}] {{ {body} }}"
+
+
+@pytest.mark.parametrize("corrections", ["frame", "local", "wait"])
+@pytest.mark.parametrize("seed", range(4))
+def test_schedule_without_a_pause_is_that_of_the_devices(monkeypatch, sampling_jobs, corrections, seed):
+    random, pages, summarize_results = Random(seed), [], outputs.summarize_results
+    monkeypatch.setattr(outputs, "summarize_results", lambda page: pages.append(page) or summarize_results(page))
+    monkeypatch.setattr(schedule, "_CHUNK_EDGE_COUNT", 1 << 18 * (seed % 2))
+    testbed = build_line_testbed(4, t1_ms=100.0, coordinator_round_trip_ms=(2, 20), seed=seed)
+    cluster = create_cluster(testbed, worker_count=1, seed=seed, corrections=corrections, lookahead_ms=200.0)
+    source = format_qasm(create_dynamic_operations(random, 4, 4), 4)
+    cluster.submit(Submission(source, random.sample((0, 0, 1, 2, 3), 4), pinned=True, executions=2, shots=2))
+    assert cluster.run_until_done()
+    numbers = np.concatenate([unpack_columns(page.results)[0] for page in pages])
+    declared_ns = np.concatenate([unpack_columns(page.declared_times)[0] for page in pages])
+    offsets_ns = declared_ns - get_times_ns(sampling_jobs[0])[numbers]
+    executions = numbers // sampling_jobs[0].circuit.operation_count
+    assert [np.ptp(offsets_ns[executions == execution]) for execution in range(2)] == [0, 0]
+
+
+def compare_runs(sampling_jobs, body, partition, fault, **settings):
+    """Return the times of the operations without and with `fault`, and the real time that it cost."""
+    expected, actual = (run_program(body, partition, inject, **settings) for inject in (None, FAULTS[fault]))
+    pause_ns = (actual.physical_time_s - expected.physical_time_s) * SECOND
+    assert pause_ns > 30 * MILLISECOND
+    return *map(get_times_ns, sampling_jobs), pause_ns
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_fault_changes_no_time_of_a_chain_on_one_link(sampling_jobs, fault):
+    """The small lease window lets an election stall the program."""
+    expected_ns, actual_ns, _ = compare_runs(sampling_jobs, repeat(FEED_FORWARD, 30), (1, 2), fault, lease_window=4)
+    assert actual_ns.tolist() == expected_ns.tolist()
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_fault_is_left_out_of_a_chain_on_three_hops(sampling_jobs, fault):
+    expected_ns, actual_ns, pause_ns = compare_runs(
+        sampling_jobs, repeat(FEED_FORWARD, 30), (0, 3), fault, lease_window=4
+    )
+    assert np.abs(actual_ns - expected_ns).max() < 0.05 * pause_ns
+
+
+@pytest.mark.parametrize("fault", ["worker restart", "one worker paused", "its neighbor paused", "suspension"])
+def test_fault_is_left_out_of_the_queue_of_a_link(sampling_jobs, fault):
+    expected_ns, actual_ns, _ = compare_runs(sampling_jobs, repeat(CONTENDED_GATES, 100), (1, 2), fault)
+    assert actual_ns.max() == pytest.approx(expected_ns.max(), rel=0.01)
+
+
+@pytest.mark.parametrize("fault", ["one worker paused", "election", "shard paused beyond its leases"])
+def test_fault_is_left_out_of_the_waits_for_reservations(sampling_jobs, fault):
+    settings = {"policy": "reserve-after-herald"}
+    expected_ns, actual_ns, pause_ns = compare_runs(
+        sampling_jobs, repeat(CONTENDED_GATES, 60), (1, 2), fault, **settings
+    )
+    assert actual_ns.max() == pytest.approx(expected_ns.max(), abs=min(pause_ns / 2, 150 * MILLISECOND))
+
+
+@pytest.mark.parametrize(
+    "fault", ["worker restart", "one worker paused", "shard paused beyond its leases", "suspension"]
+)
+def test_fault_during_a_long_delay_does_not_change_the_distribution(fault):
+    """Qubit 0 measures T1 and qubit 2 measures T2, while qubit 4 commits results in every epoch."""
+    body = f"x q[0]; delay[2s] q[0]; h q[2]; delay[1s] q[2]; h q[2]; {repeat('delay[10ms] q[4]; x q[4];', 200)}"
+    counts = run_program(body, (1,), FAULTS[fault], shots=20_000).counts
+    probabilities = [sum(count for key, count in counts.items() if key[-1 - qubit] == "1") / 20_000 for qubit in (0, 2)]
+    assert probabilities == pytest.approx([math.exp(-1), (1 - math.exp(-1)) / 2], abs=0.015)
+
+
+def test_times_do_not_depend_on_pages_reports_or_the_estimates_of_log_time(monkeypatch, sampling_jobs):
+    run_program(body := repeat(FEED_FORWARD, 30), (0, 3))
+    random, get_offset_ns = Random(1), ShardSession.log_offset_ns.fget
+    inexact_offset = property(lambda session: get_offset_ns(session) - random.randrange(3 * MILLISECOND))
+    monkeypatch.setattr(ShardSession, "log_offset_ns", inexact_offset)
+    monkeypatch.setattr(history, "PAGE_ROW_COUNT", 8)
+    monkeypatch.setattr(open_report, "MAX_REPORTED_LOCAL_OPERATIONS", 2)
+    run_program(body, (0, 3), FAULTS["election"])
+    assert np.abs(get_times_ns(sampling_jobs[1]) - get_times_ns(sampling_jobs[0])).max() < MILLISECOND
+
+
+def test_results_of_release_0_6_0_without_swap_times_get_a_schedule(monkeypatch, sampling_jobs):
+    run_program(body := repeat(FEED_FORWARD, 10), (1, 2))
+    summarize_results = outputs.summarize_results
+    monkeypatch.setattr(outputs, "summarize_results", lambda page: summarize_results(replace(page, swap_times=b"")))
+    run_program(body, (1, 2))
+    assert sampling_jobs[1].executed_times_ns == sampling_jobs[0].executed_times_ns
+
+
+def test_relay_that_is_slower_than_declared_adds_no_idle_time(sampling_jobs):
+    testbed = build_line_testbed(2, t1_ms=10.0, coordinator_round_trip_ms=(0.1, 0.1), **CERTAIN_LINKS)
+    for latency_ns in (1000, 2 * MILLISECOND):
+        cluster = SimulatedCluster(build_layout(testbed, coordinator_count=1), latency_ns=latency_ns)
+        cluster.submit(Submission(f"{HEADER} {repeat(FEED_FORWARD, 30)}", (0, 1) * 4, executions=1, shots=1))
+        assert cluster.run_until_done()
+    assert get_times_ns(sampling_jobs[1]).tolist() == get_times_ns(sampling_jobs[0]).tolist()
+
+
+def test_fault_lengthens_none_of_the_default_executions(sampling_jobs):
+    """Each starts at a barrier, after the previous one has committed."""
+    cluster = create_cluster(build_line_testbed(4, t1_ms=100.0), worker_count=4)
+    job = cluster.submit(Submission(f"{HEADER} {repeat(FEED_FORWARD, 3)} c = measure q;", (1, 2) * 4, pinned=True))
+    cluster.simulator.run_for(300 * MILLISECOND)
+    restart_worker(cluster)
+    assert cluster.run_until_done()
+    times_ns = get_times_ns(sampling_jobs[0]).reshape(job.status.executions, -1)
+    assert job.status.rollback_count and len(times_ns) > 1
+    lengths_ns = np.diff(times_ns.max(axis=1), prepend=0)
+    assert np.ptp(lengths_ns) < 50 * MILLISECOND
