@@ -37,6 +37,13 @@ Simulator, four workers, links that succeed at every attempt. The error is the l
 | Four chains on one link | Worker paused eight times | 550 ms | 5 ms of 800 |
 | The same under `reserve-after-herald` | Paused shard; paused worker; election | 3.1 s; 1.0 s; 0.33 s | 24 ms; 83 ms; 125 ms |
 
+On real processes, with a paused worker, a paused shard and a killed worker in one run of 20,000 shots, P(1) was:
+
+| Program | 0.6.0 without and with the faults | Now |
+|---|---|---|
+| A delay of T1 | 0.369, 0.089 | 0.365, 0.370 |
+| An idle qubit beside 120 remote gates on three hops | 0.475, 0.204 | 0.479, 0.485 |
+
 ## What remains
 
 A rollback drops the wait that an unfinished remote operation had accumulated. That shows on saturated, crossing routes: a one-hop chain that bookings had starved ended at 754 to 864 ms
