@@ -19,11 +19,17 @@ def change_superblock(disk, **fields):
 
 
 def corrupt_database(disk, random):
-    """Mark the database as the scrubber does. Half of the time a row is lost, and otherwise only an index is bad."""
+    """Mark the database as the scrubber does, and return the keys of the lost rows.
+
+    Half of the time a row is lost, and otherwise only an index is bad.
+    """
+    rows = []
     if random.random() < 0.5 and disk.database.execute("SELECT count(*) FROM sqlite_master").fetchone()[0]:
         with disk.database:
-            disk.database.execute("DELETE FROM records WHERE rowid = (SELECT min(rowid) FROM records)")
+            query = "DELETE FROM records WHERE rowid = (SELECT min(rowid) FROM records) RETURNING key"
+            rows = disk.database.execute(query).fetchall()
     change_superblock(disk, has_corrupt_records=True)
+    return [key for (key,) in rows]
 
 
 def interrupt_start(disk, random):

@@ -163,7 +163,7 @@ class Group:
         self.cut_links, self.stalled_disks, self.drop_filter = set(), set(), None
         self.digests, self.leaders, self.acknowledged, self.client_inbox = {}, {}, {}, []
         # The disks of an abandoned history, and the index at which each acknowledged command was applied.
-        self.unchecked_disks, self.command_indices = [], {}
+        self.unchecked_disks, self.command_indices, self.lost_record_values = [], {}, set()
         self.command_ids, self.disk_delays_ns = itertools.count(), {}
         self.link_delays_ns, self.link_bytes_per_second, self.link_idle_ns = {}, {}, {}
         # Empty by default, as if every restart were a reboot.
@@ -200,7 +200,7 @@ class Group:
 
     def query_recovery_statuses(self):
         return {
-            name: item.replica.recovery.build_status(item.replica.is_leader, item.storage.can_write())
+            name: item.replica.recovery.build_status(item.replica.is_elected, item.storage.can_write())
             for name, item in self.processes.items()
             if not item.is_paused
         }
@@ -322,5 +322,6 @@ class Group:
             for command, count in self.acknowledged.items():
                 assert commands[count - 1 : count] == [command], f"{process.name} lost an acknowledged command"
             expected = {key: value for key, value in dict(map(get_record_write, commands)).items() if value}
+            expected = {key: value for key, value in expected.items() if value not in self.lost_record_values}
             rows = process.storage.records.scan("item/", None, None, RECORD_KEY_COUNT)
             assert {key: value for key, _, value in rows} == expected

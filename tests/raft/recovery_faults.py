@@ -18,6 +18,7 @@ import msgspec
 from qlease.model.errors import ConflictError
 from qlease.storage.memory_storage import MemoryDisk
 from tests.raft.disks import back_up_disks, corrupt_database, interrupt_start, restore_disk, survey_disk
+from tests.raft.harness import get_record_write
 from tests.raft.random_faults import VoterRecordRun
 
 COMMAND_PATTERN = re.compile(rb"command-\d+\b")
@@ -179,12 +180,12 @@ class RecoveryRun(VoterRecordRun):
             self.force_recovery(group.names, {name: disk.clone() for name, disk in group.disks.items()})
 
     def damage_disks(self, names):
-        random = self.random
+        random, self.destroyed_keys = self.random, {name: [] for name in self.group.names}
         for name in names:
             disk = self.group.disks[name]
             for kind in random.choices(["log", "snapshot", "vote", "missing log", "database"], [8, 2, 1, 1, 2], k=2):
                 if kind == "database":
-                    corrupt_database(disk, random)
+                    self.destroyed_keys[name] += corrupt_database(disk, random)
                 elif kind != "missing log":
                     disk.corrupt_file(random, kind)
                 elif segments := [file for file in disk.list_files() if file.startswith("log-")]:
@@ -204,7 +205,9 @@ class RecoveryRun(VoterRecordRun):
         group.start(*names)
         while not group.run_until(group.find_leader, 3000):
             with contextlib.suppress(ConflictError):
-                group.force_recovery(random.choice([1, 2, 78, 80, 82, 300, 300]))
+                # Like the command, this leaves a group alone whose leader is still sending its first log.
+                if not any(status.has_leader for status in group.query_recovery_statuses().values()):
+                    group.force_recovery(random.choice([1, 2, 78, 80, 82, 300, 300]))
             if random.random() < 0.3:
                 group.crash(name := random.choice(names), tear=True)
                 interrupt_start(group.disks[name], random)
@@ -224,6 +227,11 @@ class RecoveryRun(VoterRecordRun):
         assert intact_commands <= served | list_named_commands(*kept_contents), "a forced recovery destroyed a command"
         self.counts["forced recoveries that served every intact command"] += intact_commands <= served
         self.begin_history({command: count for count, command in enumerate(leader.machine.commands, 1)}, {})
+        # A row that the damage destroyed on the survivor stays lost until a command writes its key again.
+        values = dict(map(get_record_write, leader.machine.commands))
+        lost_keys = [key for key in self.destroyed_keys[leader.name] if leader.storage.records.get(key) is None]
+        group.lost_record_values.update(map(values.get, lost_keys))
+        self.counts["rows lost with their survivor's copy"] += sum(bool(values.get(key)) for key in lost_keys)
         group.command_indices |= dict.fromkeys(leader.machine.commands, leader.replica.applied_index)
         abandoned_names = [
             name for name in (*absent_names, *left_names) if not survey_disk(group.disks[name]).copy.is_empty

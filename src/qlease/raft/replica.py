@@ -71,6 +71,11 @@ class Replica(Member):
         return self._leader is not None and self._leader.is_ready
 
     @property
+    def is_elected(self) -> bool:
+        """Whether this replica leads, even if its first commit still waits for a transfer."""
+        return self._leader is not None
+
+    @property
     def leader(self) -> str | None:
         """The member that is believed to lead."""
         if self._leader is not None:

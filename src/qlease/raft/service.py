@@ -197,7 +197,7 @@ class ReplicatedService:
     def _route_request(self, request: object, reply: Reply) -> None:
         replica = self.replica
         if isinstance(request, GetRecoveryStatus):
-            reply.send(replica.recovery.build_status(replica.is_leader, self.storage.can_write()))
+            reply.send(replica.recovery.build_status(replica.is_elected, self.storage.can_write()))
         elif isinstance(request, RecoveryOrder):
             replica.recovery.execute_order(request)
             reply.send(None)
