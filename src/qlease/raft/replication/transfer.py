@@ -108,6 +108,8 @@ class TransferReceiver:
         self._transfer_id = 0
         self._received_count = 0
         self._contents: list[bytes] = []
+        # By sequence, the chunks that have overtaken an earlier one. The sender's window bounds their number.
+        self._early_chunks: dict[int, TransferChunk] = {}
         # The sequence of each last chunk whose content awaits the disk.
         self._storing_sequences: deque[int] = deque()
 
@@ -122,16 +124,19 @@ class TransferReceiver:
             if self._storing_sequences:
                 return
             self._transfer_id, self._received_count, self._contents = chunk.transfer_id, 0, []
+            self._early_chunks.clear()
         if chunk.transfer_id != self._transfer_id or chunk.received_count > self._received_count:
             # A delayed chunk of an earlier transfer has displaced this one.
             self._member.send(self._leader, TransferReply(chunk.term, chunk.transfer_id, None, 0))
             return
-        if chunk.sequence == self._received_count:
+        if chunk.sequence >= self._received_count:
+            self._early_chunks[chunk.sequence] = chunk
+        while next_chunk := self._early_chunks.pop(self._received_count, None):
             self._received_count += 1
             self._chunk_ns = self._member.environment.read_clock()
-            self._contents.append(chunk.content)
-            if chunk.is_last:
-                self._store_content(chunk)
+            self._contents.append(next_chunk.content)
+            if next_chunk.is_last:
+                self._store_content(next_chunk)
         self._send_reply(chunk.term)
 
     def _store_content(self, chunk: TransferChunk) -> None:
