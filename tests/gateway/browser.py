@@ -8,6 +8,8 @@ from playwright.sync_api import expect, sync_playwright
 
 from tests.gateway.harness import TIMEOUT_S
 
+COMPLETED = {"state": "completed", "finished_at": 1001.0, "acknowledged_operation_count": 10}
+
 expect.set_options(timeout=TIMEOUT_S * 1000)
 
 

@@ -17,11 +17,10 @@ from qlease.model.program import PointRange
 from qlease.model.testbed import BUILT_IN_TESTBEDS
 from qlease.protocol.catalog_api import GetClusterStatus
 from qlease.protocol.ledger_api import ListPrograms, ReadResults
-from tests.gateway.browser import download_text
+from tests.gateway.browser import COMPLETED, download_text
 from tests.gateway.harness import PROGRAM_ID, wait_until
 from tests.gateway.test_dashboard import update_status
 
-COMPLETED = {"state": "completed", "finished_at": 1001.0, "acknowledged_operation_count": 10}
 ROTATION = 'OPENQASM 3; include "stdgates.inc"; input float a; qubit[2] q; bit[2] c; rx(a) q[0]; c = measure q;'
 
 
@@ -254,6 +253,7 @@ def test_batch_failover_and_sign_out_with_tls_and_several_shards(page, tmp_path)
         cluster.stop_node("worker-0")
         expect(page.locator("#banner")).to_contain_text("1 worker unreachable: worker-0")
         page.click("#sign-out")
+        cluster.wait_until_ready(["gateway-0-c0"])
         page.goto(cluster.urls[0])
         expect(page.locator("#sign-in")).to_be_visible()
         assert page.evaluate("sessionStorage.length") == 0

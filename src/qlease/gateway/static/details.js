@@ -80,8 +80,7 @@ const listCountTables = (subject) => subject.point_counts ?? [subject.counts ?? 
 
 const rankOutcomes = (counts) => Object.entries(counts).sort(([a, countA], [b, countB]) => countB - countA || (a < b ? -1 : 1));
 
-function createCounts(subject) {
-  const [counts = {}] = listCountTables(subject);
+function createCounts(subject, point, counts) {
   const outcomes = rankOutcomes(counts);
   if (!outcomes.length) return [];
   const shotCount = sumValues(Object.values(counts));
@@ -94,13 +93,31 @@ function createCounts(subject) {
     { title: "", className: "wide", render: ([, count]) => createMeter([{ tone: "accent", fraction: count / outcomes[0][1] }]) },
   ];
   const scope = [
-    hasPoints(subject) && `point ${formatCount(getFirstPoint(subject))}`,
+    hasPoints(subject) && `point ${formatCount(point)}`,
     `${formatCount(shotCount)} shots`,
     `${formatCount(executionCount)} execution${executionCount > 1 ? "s" : ""}`,
     outcomes.length > MAX_OUTCOME_COUNT && `the ${MAX_OUTCOME_COUNT} most frequent of ${formatCount(outcomes.length)} outcomes`,
   ];
   const title = createHtml("h2", {}, "Counts ", createHtml("small", {}, scope.filter(Boolean).join(", ")));
   return [title, createTable(columns, outcomes.slice(0, MAX_OUTCOME_COUNT))];
+}
+
+export async function createPointCounts(subject, point) {
+  let index = getFirstPoint(subject);
+  for await (const counts of readCountTables(subject)) if (index++ === point) return createCounts(subject, point, counts);
+  return [];
+}
+
+/** The key makes the input start again at the first point of another subject. */
+function createCountsSection(subject) {
+  const [counts] = listCountTables(subject);
+  if (!counts) return [];
+  const first = getFirstPoint(subject);
+  const last = first + (subject.point_count ?? subject.points?.count ?? 1) - 1;
+  const section = createHtml("div", { id: "details-counts" }, ...createCounts(subject, first, counts));
+  if (first === last) return [section];
+  const input = createHtml("input", { id: "details-point", type: "number", required: "", min: first, max: last, value: first });
+  return [createHtml("label", { class: "point", "data-key": subject.id }, "Point", input, `of ${formatCount(first)} to ${formatCount(last)}`), section];
 }
 
 /** Large counts are outputs too, but the program object already holds them. */
@@ -113,7 +130,7 @@ export function createDetails(subject) {
   const countNames = listCountTables(subject).length ? ["counts.csv"] : [];
   const names = [subject.programs ? "batch.json" : "program.json", ...countNames, "results.ndjson", "pairs.ndjson", ...listOutputs(subject)];
   const buttons = names.map((name) => createHtml("button", { type: "button", "data-download": name }, name));
-  return [createHtml("dl", {}, ...facts), createHtml("p", { class: "downloads" }, "Download", ...buttons), ...createCounts(subject)];
+  return [createHtml("dl", {}, ...facts), createHtml("p", { class: "downloads" }, "Download", ...buttons), ...createCountsSection(subject)];
 }
 
 async function* readCountTables(subject) {

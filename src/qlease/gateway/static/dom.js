@@ -89,10 +89,14 @@ export const formatCount = (value) => Math.round(value).toLocaleString("en-US");
 
 export const formatCompact = (value) => value.toLocaleString("en-US", { notation: "compact", maximumFractionDigits: 1 });
 
-/** Rounds down, so that 100% means all. */
+/** Rounds to the nearest value, except that 0% means none and 100% means all. */
 export function formatPercent(fraction, digits = 1) {
   if (!Number.isFinite(fraction)) return "–";
-  return `${(Math.floor(fraction * 10 ** (digits + 2) + 1e-9) / 10 ** digits).toFixed(digits)}%`;
+  const stepCount = 10 ** (digits + 2);
+  const steps = Math.round(fraction * stepCount);
+  const formatSteps = (count) => `${(count / 10 ** digits).toFixed(digits)}%`;
+  if (steps === 0 && fraction > 0) return `<${formatSteps(1)}`;
+  return steps === stepCount && fraction < 1 ? `>${formatSteps(steps - 1)}` : formatSteps(steps);
 }
 
 export function formatDuration(seconds) {

@@ -10,12 +10,12 @@ import { createHtml, getElement, patchChildren, saveBlob } from "./dom.js";
 import { Gateways, ResponseError } from "./gateways.js";
 import { createNodeTable, listProblems } from "./health.js";
 import { History, WINDOW_S, findQuantile } from "./history.js";
+import { FIRST_PAGE, fetchPage, groupPrograms } from "./listing.js";
 import * as panels from "./panels.js";
 import * as programs from "./programs.js";
 import { Topology } from "./topology.js";
 
 const POLL_INTERVAL_MS = 1000;
-const RECENT_PROGRAM_COUNT = 100;
 const UNFINISHED_PROGRAM_COUNT = 2000;
 const MAX_TOKEN_LENGTH = 1024;
 const TOKEN_KEY = "qlease-token";
@@ -30,8 +30,9 @@ const getFilter = () => getElement("program-filter").value.trim();
 /** The `*Error` fields are null while their request succeeds. */
 class Session {
   history = new History();
-  programLists = [];
-  missingShards = [];
+  /** The pages from the first to the selected one. `listing` is the last response, which may be of another page. */
+  pages = [FIRST_PAGE];
+  listing = null;
   subjectRequests = new Map();
   controller = new AbortController();
   signal = this.controller.signal;
@@ -95,16 +96,28 @@ class Session {
 
   async refreshPrograms() {
     this.requireLeader("catalog");
-    const queries = [`limit=${RECENT_PROGRAM_COUNT}`, `limit=${UNFINISHED_PROGRAM_COUNT}&unfinished=true`];
-    const listings = await Promise.all(queries.map((query) => this.fetchJson(`v1/programs?${query}&partial=true`)));
-    const missingShards = [...new Set(listings.flatMap((listing) => listing.missing_shards))];
-    const lists = listings.map((listing) => listing.programs);
+    const page = this.pages.at(-1);
+    const missingShards = new Set();
+    const listPrograms = async (query) => {
+      const response = await this.fetchJson(`v1/programs?${query}&partial=true`);
+      for (const shard of response.missing_shards) missingShards.add(shard);
+      return response.programs;
+    };
+    const unfinishedRequest = page === FIRST_PAGE ? listPrograms(`limit=${UNFINISHED_PROGRAM_COUNT}&unfinished=true`) : [];
+    const [{ programs: paged, nextPage }, unfinished] = await Promise.all([fetchPage(page, listPrograms), unfinishedRequest]);
+    const lists = [paged, unfinished];
     // The request for a program of a missing shard would occupy a connection until its timeout.
-    if (programs.PROGRAM_ID_PATTERN.test(getFilter()) && !missingShards.length) {
+    if (programs.PROGRAM_ID_PATTERN.test(getFilter()) && !missingShards.size) {
       lists.push(await this.fetchJson(`v1/programs/${getFilter()}`).catch(() => []));
     }
-    this.programLists = lists;
-    this.missingShards = missingShards;
+    if (page === this.pages.at(-1)) this.listing = { page, nextPage, missingShards, rows: groupPrograms(lists.flat()) };
+  }
+
+  selectPage(pages) {
+    this.pages = pages;
+    getElement("programs").scrollTop = 0;
+    this.renderPrograms();
+    this.update("programsError", () => this.refreshPrograms());
   }
 
   /** A click and a poll share one request, because two copies of a large batch can fill the browser's blob storage. */
@@ -180,12 +193,18 @@ class Session {
   renderPrograms() {
     if (!this.cluster) return;
     const isAdmin = this.user.role === "admin";
-    const missingGroups = this.missingShards.map((shard) => `ledger-${shard}`).join(", ");
-    const extent = missingGroups ? `incomplete, without those of ${missingGroups}` : `every unfinished one, then the newest ${RECENT_PROGRAM_COUNT}`;
+    const { listing, pages } = this;
+    const missingGroups = [...(listing?.missingShards ?? [])].map((shard) => `ledger-${shard}`).join(", ");
+    const order = pages.length > 1 ? `page ${pages.length}` : "every unfinished one, then the newest";
+    const extent = missingGroups ? `incomplete, without those of ${missingGroups}` : order;
     const scope = `${isAdmin ? "of all users" : "yours"}: ${extent}`;
     patchChildren(getElement("programs-scope"), [this.programsError ? `not updating: ${this.programsError}` : scope]);
-    if (!this.programLists.length) return;
-    const listed = programs.mergePrograms(this.programLists, getFilter());
+    if (!listing) return;
+    const isCurrent = listing.page === pages.at(-1);
+    getElement("newer-page").disabled = pages.length === 1;
+    getElement("older-page").disabled = !isCurrent || !listing.nextPage;
+    getElement("pages").hidden = pages.length === 1 && isCurrent && !listing.nextPage;
+    const listed = programs.selectRows(listing.rows, getFilter());
     patchChildren(getElement("programs"), [programs.createProgramTable(listed, this.cluster.time, isAdmin, getFilter())]);
   }
 
@@ -200,6 +219,14 @@ class Session {
     this.renderedDetails = subject;
     patchChildren(getElement("details-title"), [subject?.programs ? "Batch" : "Program"]);
     patchChildren(getElement("details-body"), subject ? details.createDetails(subject) : []);
+  }
+
+  /** A large batch takes seconds to read, so a response is dropped if another point was selected meanwhile. */
+  async showPoint(input) {
+    const [subject, point] = [this.renderedDetails, input.valueAsNumber];
+    const error = createHtml("p", { class: "error" }, `The point must be an integer from ${input.min} to ${input.max}.`);
+    const nodes = input.validity.valid ? await details.createPointCounts(subject, point) : [error];
+    if (subject === this.renderedDetails && input.isConnected && Object.is(point, input.valueAsNumber)) patchChildren(getElement("details-counts"), nodes);
   }
 
   async download(name) {
@@ -221,7 +248,7 @@ function resetPage(isSignedIn) {
   activeSession = null;
   const userElementIds = ["programs", "programs-scope", "refusals", "testbed-summary", "identity", "banner"];
   for (const id of [...userElementIds, "details-body", "details-error", "download-error"]) getElement(id).replaceChildren();
-  for (const id of ["dashboard", "banner", "failover"]) getElement(id).hidden = true;
+  for (const id of ["dashboard", "banner", "failover", "pages"]) getElement(id).hidden = true;
   getElement("details").close();
   getElement("program-filter").value = "";
   getElement("sign-in").hidden = isSignedIn;
@@ -273,6 +300,9 @@ getElement("open-gateway").addEventListener("click", () => {
   location.replace(url);
 });
 getElement("program-filter").addEventListener("input", () => activeSession.renderPrograms());
+getElement("newer-page").addEventListener("click", () => activeSession.selectPage(activeSession.pages.slice(0, -1)));
+getElement("older-page").addEventListener("click", () => activeSession.selectPage([...activeSession.pages, activeSession.listing.nextPage]));
+getElement("details").addEventListener("input", (event) => activeSession.showPoint(event.target));
 getElement("programs").addEventListener("click", (event) => {
   const id = event.target.closest("tr")?.dataset.key;
   if (!id || event.ctrlKey || event.metaKey || event.shiftKey) return;

@@ -1,8 +1,10 @@
-// The table of programs.
+// The table of programs and batches.
 
-import { createBadge, createEmptyNote, createHtml, createMeter, createTable, formatCount, formatDuration, formatPercent } from "./dom.js";
+import { createBadge, createEmptyNote, createHtml, createMeter, createTable, formatCount, formatDuration, formatPercent, sumValues } from "./dom.js";
 
-const STATE_TONES = { queued: "neutral", running: "accent", sampling: "accent", suspended: "warning", completed: "good", failed: "bad", cancelled: "warning" };
+const STATE_TONES = { queued: "neutral", running: "accent", sampling: "accent", suspended: "warning", completed: "good", failed: "bad", cancelled: "warning", partial: "neutral" };
+// A batch has the first of these stages that any of its programs has.
+const STAGE_PRECEDENCE = ["running", "sampling", "suspended", "queued", "failed", "cancelled", "completed"];
 
 export const PROGRAM_ID_PATTERN = /^[0-9a-f]{24}$/;
 
@@ -18,36 +20,53 @@ export const createStageBadge = (program) => createBadge(STATE_TONES[getStage(pr
 export const describePoints = ({ first, count, total }) =>
   `${formatCount(first)} to ${formatCount(first + count - 1)} of a batch of ${formatCount(total)}`;
 
-function createProgress(program) {
-  if (program.error) return createHtml("div", { class: "error wrapped" }, program.error);
-  const fraction = program.acknowledged_operation_count / program.operation_count;
-  const meter = createMeter([{ tone: STATE_TONES[getStage(program)], fraction }]);
+const sumField = (row, name) => sumValues(row.programs.map((program) => program[name]));
+
+/** A batch of which only some completed programs are listed may have failed or deleted ones. */
+function getRowStage(row) {
+  const stages = row.programs.map(getStage);
+  const stage = STAGE_PRECEDENCE.find((candidate) => stages.includes(candidate));
+  return row.isPartial && stage === "completed" ? "partial" : stage;
+}
+
+function describeRow({ isBatch, isPartial, pointCount, programs: [{ name, points }] }) {
+  if (!isBatch) return [name, points && `(points ${describePoints(points)})`].filter(Boolean).join(" ");
+  const listed = isPartial ? `, ${formatCount(pointCount)} of them listed` : "";
+  return `${name ?? ""} (batch of ${formatCount(points.total)} point${points.total > 1 ? "s" : ""}${listed})`.trim();
+}
+
+function createProgress(row) {
+  const error = row.programs.find((program) => program.error)?.error;
+  if (error) return createHtml("div", { class: "error wrapped" }, error);
+  const fraction = sumField(row, "acknowledged_operation_count") / sumField(row, "operation_count");
+  const meter = createMeter([{ tone: STATE_TONES[getRowStage(row)], fraction }]);
   return createHtml("div", { class: "progress" }, meter, formatPercent(fraction, 0));
 }
 
-/** Returns each program once: the unfinished ones first, and then the newest first. Earlier lists take precedence. */
-export function mergePrograms(lists, filter) {
-  const programs = new Map(lists.flat().reverse().map((program) => [program.id, program]));
-  const listTexts = (program) => [program.id, program.name ?? "", program.user, getStage(program)];
-  return [...programs.values()]
-    .filter((program) => listTexts(program).some((text) => text.toLowerCase().includes(filter.toLowerCase())))
-    .sort((first, second) => isFinished(first) - isFinished(second) || second.submitted_at - first.submitted_at);
+/** Returns the rows that match `filter`: the unfinished ones first, and then the newest first. */
+export function selectRows(rows, filter) {
+  const listTexts = (row) => [row.id, getRowStage(row), ...row.programs.flatMap((program) => [program.id, program.name ?? "", program.user])];
+  return rows
+    .filter((row) => listTexts(row).some((text) => text.toLowerCase().includes(filter.toLowerCase())))
+    .sort((first, second) => first.programs.every(isFinished) - second.programs.every(isFinished));
 }
 
-export function createProgramTable(programs, now, showsUsers, filter) {
-  if (!programs.length) {
+export function createProgramTable(rows, now, showsUsers, filter) {
+  if (!rows.length) {
     return createEmptyNote(filter ? "No listed program matches. A whole ID finds any program." : "No programs yet. Submit one with qlease run or qlease submit.");
   }
+  const createSumColumn = (title, name) => ({ title, className: "number", render: (row) => formatCount(sumField(row, name)) });
+  const getEndTime = (row) => Math.max(...row.programs.map((program) => program.finished_at ?? now));
   const columns = [
     { title: "ID", className: "identifier", render: ({ id }) => createHtml("a", { href: `#program=${id}`, draggable: false }, id) },
-    { title: "Name", className: "wrapped name", render: ({ name, points }) => [name, points && `(points ${describePoints(points)})`].filter(Boolean).join(" ") },
-    ...(showsUsers ? [{ title: "User", className: "wrapped", render: (program) => program.user }] : []),
-    { title: "State", render: createStageBadge },
-    { title: "Progress", render: createProgress },
-    { title: "Operations", className: "number", render: (program) => formatCount(program.operation_count) },
-    { title: "Remote", className: "number", render: (program) => formatCount(program.remote_operation_count) },
-    { title: "Rollbacks", className: "number", render: (program) => formatCount(program.rollback_count) },
-    { title: "Elapsed", className: "number", render: (program) => formatDuration((program.finished_at ?? now) - program.submitted_at) },
+    { title: "Name", className: "wrapped name", render: describeRow },
+    ...(showsUsers ? [{ title: "User", className: "wrapped user", render: (row) => row.programs[0].user }] : []),
+    { title: "State", className: "state", render: (row) => createBadge(STATE_TONES[getRowStage(row)], getRowStage(row)) },
+    { title: "Progress", className: "completion", render: createProgress },
+    createSumColumn("Operations", "operation_count"),
+    createSumColumn("Remote", "remote_operation_count"),
+    createSumColumn("Rollbacks", "rollback_count"),
+    { title: "Elapsed", className: "number elapsed", render: (row) => formatDuration(getEndTime(row) - row.oldestAt) },
   ];
-  return createTable(columns, programs, (program) => program.id);
+  return createTable(columns, rows, (row) => row.id);
 }
