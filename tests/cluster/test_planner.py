@@ -122,6 +122,29 @@ def test_verdict_names_the_exhausted_resource():
     assert "GiB of memory" in list_problems([host._replace(memory_gib=0.2) for host in build_hosts(400)])[0]
 
 
+def test_disks_last_until_the_first_host_reaches_the_minimum(load_text):
+    hosts = load_text('hosts = ["a[0-1]"]\ncores = 32\ndisk_gib = 500\n[[groups]]\nhosts = ["b"]\ndisk_gib = 100.5')
+    disk = assess_capacity(build_plan(hosts), hosts, 50_000).disk
+    assert (disk.host, disk.bytes_per_hour) == ("b", 8_100_000_000)
+    assert disk.duration_s == round(3600 * 100 * 2**30 / disk.bytes_per_hour)
+    assert "the 100.5 GiB free on b last about 13 hours" in disk.describe()
+
+
+def test_shards_on_separate_hosts_divide_the_growth_of_their_coordinator():
+    config = build_plan(hosts := build_hosts(60))
+    disk = assess_capacity(config, hosts, 50_000).disk
+    assert 8.1e9 / config.layout.shard_count <= disk.bytes_per_hour < 8.1e9 / 2
+    assert disk.duration_s is None
+
+
+def test_disk_below_the_minimum_is_a_problem_only_on_a_host_with_a_replica():
+    hosts = [Host(f"c{index}", 32, 128, index, 100) for index in range(3)] + [Host("worker", 64, 256, None, 0.1)]
+    assert assess_capacity(build_plan(hosts), hosts, 50_000).problems == []
+    hosts[1] = hosts[1]._replace(disk_gib=0.25)
+    (problem,) = assess_capacity(build_plan(hosts), hosts, 50_000).problems
+    assert "disk_gib = 0.25 of c1 leaves nothing above min_free_disk_mib = 512" in problem
+
+
 def test_plan_keeps_secrets_private_and_running_nodes_see_a_replaced_host(tmp_path):
     write_deployment(build_plan(build_hosts(3), "small"), tmp_path)
     for name in ("admin.token", "ca.key", "credentials/cluster.secret", "credentials/node.pem"):

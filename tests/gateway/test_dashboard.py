@@ -183,6 +183,21 @@ def test_dead_nodes_are_named(gateway, page, names, badge):
     expect(page.locator("#coordinators .unreachable")).to_have_count(sum("-c" in name for name in names))
 
 
+def test_low_disk_of_one_follower_degrades_the_gateway_and_is_named_with_its_remedy(gateway, page):
+    get_status = gateway.cluster._get_replica_status
+
+    async def get_status_with_low_disk(request, replicas):
+        status = await get_status(request, replicas)
+        return status._replace(free_disk_bytes=3 << 20) if replicas == ["ledger-1-c2"] else status
+
+    gateway.cluster._get_replica_status = get_status_with_low_disk
+    readiness = gateway.anonymous.get("/readyz").raise_for_status().json()
+    assert (readiness["status"], readiness["outages"]) == ("degraded", [])
+    assert "on ledger-1-c2 (3 MiB). Add disk space" in readiness["low_disk"]
+    page.goto(f"{gateway.url}/#token=alice-token")
+    expect(page.locator("#banner")).to_have_text(f"Low disk: {readiness['low_disk']}")
+
+
 def test_reload_during_an_outage_names_it_and_offers_sign_out(gateway, page):
     gateway.cluster.unreachable_replicas.update(["catalog-c0", "catalog-c1"])
     gateway.cluster.fail_requests(GetCredentials, UnavailableError("no leader"))

@@ -23,6 +23,7 @@ from qlease.cli.cluster_options import (
 )
 from qlease.cli.options import JsonOption
 from qlease.cli.output import print_json, print_table
+from qlease.protocol.low_disk import describe_low_disks
 from qlease.protocol.outage import describe_unwritable_disks, is_unwritable
 
 if TYPE_CHECKING:
@@ -50,7 +51,6 @@ def start_local_cluster(
     """
     import shlex
 
-    from qlease.cluster.config import list_replicas
     from qlease.cluster.launcher import start_cluster
 
     options = build_cluster_options(
@@ -69,8 +69,11 @@ def start_local_cluster(
     )
     cluster = start_cluster(data_directory, options)
     layout = cluster.layout
-    if unwritable := cluster.list_unwritable_replicas(list_replicas(layout)):
+    nodes = cluster.list_nodes()
+    if unwritable := [node.name for node in nodes if is_unwritable(node.storage)]:
         print(f"warning: {describe_unwritable_disks(unwritable)}", file=sys.stderr)
+    if low_disk := describe_low_disks(nodes, layout.settings):
+        print(f"warning: {low_disk}", file=sys.stderr)
     sizes = f"coordinators: {layout.coordinator_count}, shards: {layout.shard_count}, workers: {layout.worker_count}"
     print(f"# The cluster is up ({sizes}). Dashboard: {cluster.urls[0]}/")
     print(f"export QLEASE_URL={','.join(cluster.urls)}")
@@ -80,19 +83,27 @@ def start_local_cluster(
 
 
 def print_cluster_status(data_directory: DataDirectoryOption, as_json: JsonOption = False) -> None:
-    """Print the gateway URLs and every node."""
+    """Print the gateway URLs, every node, and how long the disks last."""
+    from qlease.cluster.diagnostics.disks import forecast_cluster_disks
+
     cluster = open_handle(data_directory)
     cluster.check_connection()
     nodes = cluster.list_nodes()
     outages = cluster.list_outages(nodes)
+    low_disk, forecasts = describe_low_disks(nodes, cluster.layout.settings), forecast_cluster_disks(cluster, nodes)
     if as_json:
         ca_file = cluster.ca_file and str(cluster.ca_file)
-        print_json({"urls": cluster.urls, "ca_file": ca_file, "nodes": nodes, "outages": outages})
+        disks = {"low_disk": low_disk, "disk_forecasts": forecasts}
+        print_json({"urls": cluster.urls, "ca_file": ca_file, "nodes": nodes, "outages": outages, **disks})
         return
     print(f"URLs: {','.join(cluster.urls)}\n")
     is_local = cluster.config.is_local
     rows = [(node.name, node.host, node.pid or "-", _describe_node(node, is_local), node.crash_count) for node in nodes]
     print_table([("NODE", "HOST", "PID", "STATE", "CRASHES"), *rows])
+    if low_disk:
+        print(f"\nLow disk: {low_disk}.")
+    else:
+        print(*(f"\nDisk at the {load} load: {forecast.describe()}." for load, forecast in forecasts.items()), sep="")
     for outage in outages:
         print(f"\n{outage}.")
     for node in nodes:

@@ -66,6 +66,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
     moved_to: str | None = None
     storage: StorageStatus | None = None
     wait_reason: str | None = None
+    free_disk_bytes: int | None = None
 
 
 class ClusterHandle:
@@ -174,6 +175,7 @@ class ClusterHandle:
                 moved_to=moves.get(name),
                 storage=statuses[name].storage if name in statuses else None,
                 wait_reason=wait_reasons.get(name),
+                free_disk_bytes=statuses[name].free_disk_bytes if name in statuses else None,
             )
             for name in list_node_names(self.layout)
         ]

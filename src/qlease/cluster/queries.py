@@ -96,8 +96,9 @@ def is_gateway_ready(directory: ClusterDirectory, config: ClusterConfig, name: s
         connection = http.client.HTTPSConnection(host, port, timeout=timeout_s, context=context)
     try:
         connection.request("GET", "/readyz")
-        # A degraded gateway answers with 200 too, but has not reached a leader of every group.
-        return bool(json.load(connection.getresponse()).get("status") == "ok")
+        # A gateway with `outages` answers with 200 too. A low disk must not block the start that lets an admin free it.
+        response = connection.getresponse()
+        return response.status == 200 and not json.load(response).get("outages")
     except (OSError, http.client.HTTPException, ValueError):
         return False
     finally:

@@ -5,15 +5,17 @@ from typing import Final
 
 import msgspec
 
-from qlease.cluster.config import ClusterConfig
+from qlease.cluster.config import ClusterConfig, list_replicas
 from qlease.cluster.deployment.cost_model import (
     PEAK_LINK_UTILIZATION,
     compute_link_rate,
     estimate_failover_goodput,
     find_host_limit,
 )
+from qlease.cluster.deployment.disk_forecast import DiskForecast, forecast_disk
 from qlease.cluster.deployment.inventory import Host
 from qlease.protocol.layout import get_role
+from qlease.protocol.low_disk import compute_usable_bytes
 
 NODE_MEMORY_GIB: Final = {
     "worker": 0.15,
@@ -31,6 +33,7 @@ class CapacityReport(msgspec.Struct, frozen=True):
     """Goodput is in remote operations per second, of one-hop programs. The hosts suffice if there are no `problems`.
 
     `limit` names what keeps `estimated_goodput` from being higher. `failover_goodput` is that without one coordinator.
+    `disk` is the forecast at `target_goodput`.
     """
 
     target_goodput: int
@@ -40,6 +43,7 @@ class CapacityReport(msgspec.Struct, frozen=True):
     busiest_host: str
     unused_host_count: int
     problems: list[str]
+    disk: DiskForecast
 
 
 def assess_capacity(config: ClusterConfig, hosts: Sequence[Host], target_goodput: float) -> CapacityReport:
@@ -49,6 +53,8 @@ def assess_capacity(config: ClusterConfig, hosts: Sequence[Host], target_goodput
         memory_gib = sum(_estimate_memory_gib(config, name) for name in nodes_by_host.get(host.name, ()))
         if memory_gib > host.memory_gib and len(problems) < 5:
             problems.append(f"{host.name} needs {memory_gib:.1f} GiB of memory and has {host.memory_gib:g}")
+    disk_sizes = {host.name: round(host.disk_gib * 2**30) for host in hosts if host.disk_gib is not None}
+    problems += _list_disk_problems(config, disk_sizes)[:5]
     core_counts = {host.name: host.core_count for host in hosts}
     goodput, limit, busiest_host = estimate_goodput(config, core_counts)
     if goodput < target_goodput * 0.999:
@@ -56,8 +62,16 @@ def assess_capacity(config: ClusterConfig, hosts: Sequence[Host], target_goodput
     unused_count = len(hosts) - len(nodes_by_host)
     node_hosts = {name: address.host for name, address in config.addresses.items()}
     failover_goodput = min(estimate_failover_goodput(config.layout, node_hosts, core_counts), goodput)
+    disk = forecast_disk(config, disk_sizes, max(target_goodput, 1))
     return CapacityReport(
-        round(target_goodput), round(goodput), round(failover_goodput), limit, busiest_host, unused_count, problems
+        round(target_goodput),
+        round(goodput),
+        round(failover_goodput),
+        limit,
+        busiest_host,
+        unused_count,
+        problems,
+        disk,
     )
 
 
@@ -70,6 +84,17 @@ def estimate_goodput(config: ClusterConfig, core_counts: dict[str, int], speed: 
         return link_goodput, "the links' rate", host
     roles = ", ".join(sorted(set(map(get_role, config.group_nodes_by_host()[host]))))
     return goodput * speed, f"the CPU of {host} ({roles})", host
+
+
+def _list_disk_problems(config: ClusterConfig, disk_sizes: dict[str, int]) -> list[str]:
+    settings = config.layout.settings
+    replica_hosts = {config.addresses[name].host for name in list_replicas(config.layout)}
+    return [
+        f"every submission would be refused, because disk_gib = {size / 2**30:g} of {host} leaves nothing above "
+        f"min_free_disk_mib = {settings.min_free_disk_mib}; give it a larger disk"
+        for host, size in disk_sizes.items()
+        if host in replica_hosts and compute_usable_bytes(size, settings) <= 0
+    ]
 
 
 def _estimate_memory_gib(config: ClusterConfig, name: str) -> float:

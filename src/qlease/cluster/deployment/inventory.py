@@ -23,21 +23,24 @@ _HOST_PATTERN: Final = re.compile(rf"{_LABEL}(\.{_LABEL})*")
 
 CoreCount = Annotated[int, Meta(ge=1, le=4096)]
 MemorySize = Annotated[float, Meta(gt=0)]
+DiskSize = Annotated[float, Meta(gt=0, le=1e9)]
 
 
 class Host(NamedTuple):
-    """`coordinator` reserves the host for one coordinator."""
+    """`coordinator` reserves the host for one coordinator. `disk_gib` is the space for its data, if known."""
 
     name: str
     core_count: int = 1
     memory_gib: float = 4
     coordinator: int | None = None
+    disk_gib: float | None = None
 
 
 class _HostGroup(msgspec.Struct, frozen=True):
     hosts: list[str]
     cores: CoreCount | None = None
     memory_gib: MemorySize | None = None
+    disk_gib: DiskSize | None = None
     coordinator: Annotated[int, Meta(ge=0)] | None = None
 
 
@@ -45,6 +48,7 @@ class _InventoryFile(msgspec.Struct, frozen=True):
     hosts: tuple[str, ...] = ()
     cores: CoreCount = 1
     memory_gib: MemorySize = 4
+    disk_gib: DiskSize | None = None
     groups: tuple[_HostGroup, ...] = ()
 
 
@@ -53,8 +57,9 @@ def load_inventory(path: Path) -> list[Host]:
     hosts: list[Host] = []
     for group in (_HostGroup(list(inventory.hosts)), *inventory.groups):
         core_count, memory_gib = group.cores or inventory.cores, group.memory_gib or inventory.memory_gib
+        fields = (core_count, memory_gib, group.coordinator, group.disk_gib or inventory.disk_gib)
         for pattern in group.hosts:
-            hosts += (Host(name, core_count, memory_gib, group.coordinator) for name in expand_host_range(pattern))
+            hosts += (Host(name, *fields) for name in expand_host_range(pattern))
             if len(hosts) > MAX_HOST_COUNT:
                 raise LimitExceededError(f"{path} lists more than {MAX_HOST_COUNT} hosts")
     for name, count in collections.Counter(host.name for host in hosts).items():

@@ -16,6 +16,7 @@ from qlease.cluster.diagnostics.route_survey import RouteSurvey, WorkerTiming, d
 from qlease.cluster.handle import ClusterHandle
 from qlease.cluster.queries import query_nodes
 from qlease.protocol.layout import Layout, get_node_index, get_role
+from qlease.protocol.low_disk import describe_low_disks
 from qlease.runtime.runner import PROBE_PREFIX
 
 PING_TIMEOUT_S: Final = 5.0
@@ -60,7 +61,10 @@ def examine_cluster(cluster: ClusterHandle) -> DoctorReport:
     # A replica that waits, or whose group has no leader, still answers every probe.
     nodes = cluster.list_nodes()
     waits = [f"{node.name} waits: {node.wait_reason}" for node in nodes if node.wait_reason]
-    return msgspec.structs.replace(report, problems=report.problems + (cluster.list_outages(nodes) or waits)[:3])
+    problems = report.problems + (cluster.list_outages(nodes) or waits)[:3]
+    if low_disk := describe_low_disks(nodes, cluster.layout.settings):
+        problems.append(low_disk)
+    return msgspec.structs.replace(report, problems=problems)
 
 
 def collect_measurements(

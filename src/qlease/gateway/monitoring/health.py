@@ -11,6 +11,7 @@ from qlease.gateway.backend import Backend, mark_exception_retrieved
 from qlease.model.errors import ConflictError, QleaseError, UnavailableError
 from qlease.protocol.catalog_api import GetClusterStatus, ListUnreachableShards
 from qlease.protocol.layout import get_coordinator, get_node_index, get_role
+from qlease.protocol.low_disk import describe_low_disks
 from qlease.protocol.outage import StorageStatus, describe_group_outage, is_unwritable
 from qlease.raft.service import GetReplicaStatus, ReplicaStatus
 
@@ -98,6 +99,9 @@ class HealthMonitor:
         reasons = {item.name: item.wait_reason for item in replicas if item.wait_reason}
         outage = describe_group_outage(members, voter_flags, storage_statuses=statuses, wait_reasons=reasons)
         return f": {outage}" if outage else ""
+
+    async def describe_low_disks(self) -> str | None:
+        return describe_low_disks(await self.replicas.get_value(), self._backend.layout.settings)
 
     async def _fetch_unreachable_shards(self, include_congested: bool = True) -> list[int]:
         try:

@@ -37,7 +37,7 @@ class PublicRoutes:
         return build_json_response({"status": "ok", "gateway": self._gateway.options.node_name})
 
     async def get_readiness(self, request: web.Request) -> web.Response:
-        """Every gateway sees a shard's outage, so failing for it would stop the other shards' traffic too."""
+        """Every gateway sees a shard's outage or a low disk, so failing for one would stop reads and deletions too."""
         gateway = self._gateway
         if not gateway.has_compilers:
             raise UnavailableError("the compiler processes are starting")
@@ -45,25 +45,23 @@ class PublicRoutes:
         if "catalog" in groups or len(groups) == len(gateway.backend.shard_replicas):
             outage = await gateway.health.describe_outage(next(iter(groups.values())))
             raise UnavailableError(f"no leader is reachable for {', '.join(groups)}{outage}")
-        outages = await self._describe_outages(groups)
-        return build_json_response(
-            {"status": "degraded" if outages else "ok", "gateway": gateway.options.node_name, "outages": outages}
-        )
+        problems = await self._describe_problems(groups)
+        status = "degraded" if any(problems.values()) else "ok"
+        return build_json_response({"status": status, "gateway": gateway.options.node_name, **problems})
 
     async def get_node_health(self, request: web.Request) -> web.Response:
         """A token cannot be checked without the catalog, and this must describe the catalog's outage too."""
         options = self._gateway.options
         nodes = await self._gateway.nodes.list_nodes()
-        outages = await self._describe_outages(await self._gateway.health.list_leaderless_groups())
-        return build_json_response(
-            {"gateway": options.node_name, "urls": options.urls, "nodes": nodes, "outages": outages}
-        )
+        problems = await self._describe_problems(await self._gateway.health.list_leaderless_groups())
+        return build_json_response({"gateway": options.node_name, "urls": options.urls, "nodes": nodes, **problems})
 
-    async def _describe_outages(self, groups: Mapping[str, Sequence[str]]) -> list[dict[str, str]]:
-        return [
+    async def _describe_problems(self, groups: Mapping[str, Sequence[str]]) -> dict[str, object]:
+        outages = [
             {"group": group, "message": (await self._gateway.health.describe_outage(members)).removeprefix(": ")}
             for group, members in groups.items()
         ]
+        return {"outages": outages, "low_disk": await self._gateway.health.describe_low_disks()}
 
     async def get_static_file(self, request: web.Request) -> web.Response:
         name = request.match_info.get("name", "index.html")

@@ -12,8 +12,9 @@ function joinNames(names) {
 const countNouns = (count, noun) => `${count} ${noun}${count === 1 ? "" : "s"}`;
 
 /** Returns `{tone, title, detail}` for each problem, the worst first. `cluster` is null while the catalog is silent. */
-export function listProblems({ nodes, outages }, cluster) {
+export function listProblems({ nodes, outages, low_disk: lowDisk }, cluster) {
   const problems = outages.map(({ group, message }) => ({ tone: "bad", title: `${group} has no leader`, detail: message }));
+  if (lowDisk) problems.push({ tone: "bad", title: "Low disk", detail: lowDisk });
   const add = (tone, title, names) => names.length && problems.push({ tone, title, detail: joinNames(names) });
   const listNames = (selected) => selected.map((node) => node.name);
   const down = nodes.filter((node) => node.state === "unreachable");

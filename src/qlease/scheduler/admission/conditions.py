@@ -9,6 +9,7 @@ from qlease.model.errors import OverloadedError, ProgramRefusedError, Resource
 from qlease.model.program import Demand
 from qlease.model.settings import Settings
 from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.low_disk import LOW_DISK_REMEDY, compute_usable_bytes
 from qlease.scheduler.performance.footprint import Footprint
 from qlease.scheduler.reservations.table import ProgramTable, ScheduledProgram
 
@@ -77,16 +78,16 @@ class Conditions:
 
     def check_disk(self, settings: Settings) -> None:
         free_bytes, minimum_mib = self.free_disk_bytes, settings.min_free_disk_mib
-        if free_bytes is not None and free_bytes < minimum_mib * _MIB:
+        if free_bytes is not None and compute_usable_bytes(free_bytes, settings) < 0:
             detail = f"a coordinator has {free_bytes // _MIB} MiB free, below min_free_disk_mib = {minimum_mib}"
-            raise build_refusal("disk", detail, MAX_RETRY_AFTER_S)
+            raise build_refusal("disk", f"{detail}. {LOW_DISK_REMEDY}", MAX_RETRY_AFTER_S)
 
     def check_disk_reservation(self, settings: Settings, new_bytes: int, shard_count: int) -> None:
         """Raise unless `min_free_disk_mib` stay free once the unfinished programs and `new_bytes` are stored."""
         stored_bytes = self.reserved_disk_bytes + new_bytes
         needed_bytes = self.disk_copy_count * (stored_bytes + min(2 * stored_bytes, shard_count * _MAX_TRANSIENT_BYTES))
         free_bytes, minimum_mib = self.free_disk_bytes, settings.min_free_disk_mib
-        if free_bytes is not None and free_bytes - needed_bytes < minimum_mib * _MIB:
+        if free_bytes is not None and compute_usable_bytes(free_bytes, settings) < needed_bytes:
             detail = (
                 f"the submission and the unfinished programs need up to {needed_bytes / _MIB:,.1f} MiB on a disk that "
                 f"has {free_bytes // _MIB:,} MiB free, of which min_free_disk_mib = {minimum_mib} must stay free"
