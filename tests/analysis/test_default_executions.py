@@ -15,7 +15,8 @@ from qlease.model.errors import ProgramRefusedError
 from qlease.model.program import Submission
 from qlease.model.testbed import BUILT_IN_TESTBEDS, ProcessorOverride, Testbed, TestbedSpec
 from qlease.model.time_units import SECOND
-from qlease.protocol.catalog_api import Estimate, EstimateProgram
+from qlease.protocol.catalog_api import EstimateProgram
+from qlease.protocol.estimates import AdmissionEstimate
 from qlease.workloads.profiles import profile_submission
 
 HEADER = 'OPENQASM 3; include "stdgates.inc"; qubit[2] q; bit[2] c;'
@@ -118,9 +119,9 @@ def test_points_of_a_batch_share_one_placement_on_unequal_devices():
 def test_estimate_includes_every_execution_and_barrier():
     cluster = start_simulation(ION, None, 1)
     request = EstimateProgram(compile_source(BELL).demand, "researcher")
-    estimate = cluster.client.run_task(cluster.client.call(cluster.groups[0], request, Estimate), SECOND)
+    estimate = cluster.client.run_task(cluster.client.call(cluster.groups[0], request, AdmissionEstimate), SECOND)
     status = VirtualCluster(ION).submit(BELL, seed=1).result()
-    assert estimate.remote_operation_count == status.executions > 1
+    assert request.demand.remote_operation_count == status.executions > 1
     assert estimate.duration_s == pytest.approx(status.operations_finished_at - status.submitted_at, rel=0.25)
 
 

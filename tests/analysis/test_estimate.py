@@ -1,24 +1,28 @@
-from statistics import mean
-
 import pytest
+from msgspec.structs import replace
 
 from qlease.analysis.virtual import start_simulation
 from qlease.compiler.pipeline import compile_submission
+from qlease.forecast.program_dataflow import build_dataflow
+from qlease.forecast.trials import Forecaster
 from qlease.model.program import Submission
 from qlease.model.settings import Settings
-from qlease.model.testbed import LinkOverride
-from qlease.protocol.catalog_api import Estimate, EstimateProgram
+from qlease.model.testbed import BUILT_IN_TESTBEDS, LinkOverride, Testbed
+from qlease.model.time_units import SECOND
+from qlease.protocol.catalog_api import EstimateProgram
+from qlease.protocol.estimates import AdmissionEstimate
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
-from tests.analysis.circuits import HEADER, TESTBED
-from tests.expected_failures import expect_failure
+from tests.analysis.circuits import HEADER, TESTBED, build_chain
+from tests.analysis.estimate_grid import Case, build_case, compare_with_runs, estimate_program
 from tests.verify.harness import build_line_testbed
-from tests.verify.test_lone_programs import build_chains
+
+BELL = Submission(f"{HEADER}qreg q[2]; creg c[2]; h q[0]; cx q[0], q[1]; measure q -> c;")
 
 
 def estimate_local_program_s(lease_window):
     cluster = SimulatedCluster(build_layout(TESTBED, coordinator_count=3, settings=Settings(lease_window=lease_window)))
     demand = compile_submission(Submission(f"{HEADER}qreg q[40];\n" + "x q;\n" * 500), cluster.testbed).demand
-    return cluster.call(cluster.groups[0], EstimateProgram(demand), Estimate).duration_s
+    return cluster.call(cluster.groups[0], EstimateProgram(demand), AdmissionEstimate).duration_s
 
 
 def test_lease_window_bounds_the_estimate_of_a_local_program():
@@ -27,40 +31,78 @@ def test_lease_window_bounds_the_estimate_of_a_local_program():
     assert duration_s == pytest.approx(2 * estimate_local_program_s(50), rel=0.02)
 
 
-def measure_fidelities(settings=None, **fields):
-    """Return the estimated and the actual mean fidelity of a chain over three hops."""
-    cluster = start_simulation(build_line_testbed(4, coordinator_round_trip_ms=(1, 1), **fields), settings, 1)
-    program = compile_submission(build_chains((0, 3), 200, shots=0, optimize=False), cluster.testbed)
-    estimate = cluster.call(cluster.groups[0], EstimateProgram(program.demand), Estimate)
-    job = cluster.submit(program)
-    assert cluster.run_until_done()
-    fidelity = mean(result.fidelity for result in cluster.read_results(job) if result.pairs)
-    return estimate.mean_remote_fidelity, fidelity
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        ("reference", "default", "wide", 1),
+        ("reference", "default", "brickwork", 2),
+        ("reference", "default", "random", 2, 3),
+        ("reference", "default", "unpinned", 1, 3),
+        ("reference", "wait", "conditions", 3),
+        ("reference", "local", "repeated", 2),
+        ("slow", "default", "chain", 4),
+        ("slow", "default", "wide", 3),
+        ("slow", "sequential", "chain", 2),
+        ("slow", "greedy", "wide", 4),
+        ("unequal", "default", "parallel", 6),
+        ("unequal", "sequential", "phases", 2),
+        ("unequal", "reserve-after-herald", "chain", 3),
+        ("trapped-ion", "default", "t-chain", 3),
+        ("trapped-ion", "calendar", "wide", 4),
+        ("trapped-ion", "reserve-after-herald", "wide", 2),
+        ("superconducting", "default", "wide", 3),
+        ("superconducting", "sequential", "brickwork", 2),
+        ("superconducting", "reserve-after-herald", "chain", 1),
+        ("superconducting", "wait", "wide", 6, 3),
+        ("lossy", "try-release", "random", 2),
+        ("few-slots", "wound-wait", "parallel", 3),
+        ("four-slots", "default", "phases", 2, 3),
+        ("distant", "shortest-path", "chain", 6),
+        ("slow-gates", "default", "wide", 1, 3),
+    ],
+    ids=lambda arguments: "-".join(map(str, arguments)),
+)
+def test_estimate_agrees_with_the_run(arguments):
+    assert compare_with_runs(build_case(*arguments)).is_accurate
 
 
-@pytest.mark.parametrize("probability", [0.05, 0.5, 1])
-def test_estimate_has_the_fidelity_of_a_multi_hop_route(probability):
-    fields = {"success_probability": probability, "attempt_period_us": 4000 * probability, "memory_coherence_ms": 100}
-    estimated, actual = measure_fidelities(**fields)
-    assert estimated == pytest.approx(actual, abs=0.015)
-
-
-@pytest.mark.parametrize("periods_ms", [(1, 15, 1), (15, 1, 1), (15, 1, 15), (2, 5, 10)])
-def test_estimate_has_the_fidelity_of_unequal_reliable_links(periods_ms):
+@pytest.mark.parametrize("policy", ["reserve-ahead", "reserve-after-herald"])
+@pytest.mark.parametrize("periods_ms", [(10, 10, 10), (1, 15, 1), (15, 1, 15)])
+def test_estimate_agrees_with_the_run_on_reliable_links(periods_ms, policy):
     links = tuple(LinkOverride((hop, hop + 1), attempt_period_us=1000 * periods_ms[hop]) for hop in range(3))
-    estimated, actual = measure_fidelities(success_probability=1, memory_coherence_ms=100, link_overrides=links)
-    assert estimated == pytest.approx(actual, abs=0.03)
+    fields = {"success_probability": 1, "memory_coherence_ms": 100, "coordinator_round_trip_ms": (1, 1)}
+    testbed = build_line_testbed(4, link_overrides=links, memory_loss_probability=0, **fields)
+    submission = Submission(build_chain(100), (0, 3), pinned=True, shots=0)
+    assert compare_with_runs(Case("", testbed, Settings(policy=policy), submission)).is_accurate
 
 
-def test_estimate_has_storage_times_for_pools_of_reliable_links():
-    fields = {"success_probability": 1, "attempt_period_us": 10_000, "memory_coherence_ms": 100}
-    estimated, actual = measure_fidelities(Settings(policy="reserve-after-herald"), **fields)
-    # The simulated network has no latency, so pairs wait less in its pools than in real ones.
-    assert estimated <= actual
+@pytest.mark.parametrize("policy", ["reserve-ahead", "reserve-after-herald"])
+@pytest.mark.parametrize("testbed", ["small", "trapped-ion"])
+def test_estimate_has_the_commits_of_a_small_program_and_between_its_executions(testbed, policy):
+    assert compare_with_runs(Case("", BUILT_IN_TESTBEDS[testbed], Settings(policy=policy), BELL), 3).is_accurate
 
 
-@expect_failure("the route model has no term for a pair's wait in its pool", "estimated == pytest.approx")
-def test_estimate_has_the_fidelity_of_pools():
-    fields = {"success_probability": 1, "attempt_period_us": 10_000, "memory_coherence_ms": 100}
-    estimated, actual = measure_fidelities(Settings(policy="reserve-after-herald"), **fields)
-    assert estimated == pytest.approx(actual, abs=0.03)
+def test_estimate_has_the_waits_for_lease_windows():
+    submission = Submission(f"{HEADER}qreg q[40];" + "x q;" * 100, shots=0, optimize=False)
+    assert compare_with_runs(Case("", TESTBED, Settings(lease_window=25), submission)).is_accurate
+
+
+def test_running_programs_lengthen_the_estimate():
+    case = build_case("reference", "default", "wide", 1)
+    cluster = start_simulation(case.testbed, case.settings, 1)
+    program = compile_submission(case.submission, cluster.testbed)
+    idle_s = estimate_program(cluster, program).duration_s
+    cluster.submit(replace(case.submission, executions=10), "other")
+    cluster.run_until(cluster.time_ns + SECOND // 5)
+    assert estimate_program(cluster, program).duration_s == pytest.approx(2 * idle_s, rel=0.25)
+
+
+def test_forecast_beyond_its_event_limit_is_extrapolated():
+    testbed = Testbed(TESTBED)
+    graph = compile_submission(Submission(build_chain(3000), (0, 2), pinned=True), testbed).graph
+    dataflow = build_dataflow(graph.parts, graph.frame, [testbed.processors[0], testbed.processors[2]])
+    forecaster = Forecaster(testbed, Settings(), [[(0, 1, 2)]], 0)
+    whole = forecaster.forecast_run(dataflow)
+    assert forecaster.forecast_run(dataflow, max_event_count=5000) == pytest.approx(whole, rel=0.1)
+    repeated = forecaster.forecast_run(dataflow, 500, max_event_count=5000)
+    assert repeated.physical_time_s == pytest.approx(500 * whole.physical_time_s, rel=0.1)

@@ -12,12 +12,12 @@ from qlease.protocol.catalog_api import (
     AdmitProgram,
     BatchMember,
     CreateUser,
-    Estimate,
     EstimateProgram,
     GetMemoryLimit,
     RenewAdmissions,
     User,
 )
+from qlease.protocol.estimates import AdmissionEstimate
 from qlease.protocol.ledger_api import MemoryStatus, PlaceProgram
 from tests.catalog.harness import CatalogCluster
 from tests.expected_failures import expect_failure
@@ -167,7 +167,9 @@ def send_waiting_estimates(cluster, monkeypatch, count):
     monkeypatch.setattr(queue.tasks, "run_step", lambda: None)
     process, request = cluster.simulator.hosts["gateway-0-c0"].process, EstimateProgram(build_demand(), "heavy")
     for _ in range(count):
-        process.call_later(0, lambda: process.node.call(cluster.replicas, request, Estimate, print, 10 * SECOND))
+        process.call_later(
+            0, lambda: process.node.call(cluster.replicas, request, AdmissionEstimate, print, 10 * SECOND)
+        )
     cluster.run_for(3)
     return queue
 

@@ -5,7 +5,8 @@ import pytest
 from qlease.catalog.planning.tasks import TaskQueue
 from qlease.model.errors import OverloadedError
 from qlease.model.time_units import SECOND
-from qlease.protocol.catalog_api import AdmitProgram, CheckAdmission, Estimate, EstimateProgram, SetDrained
+from qlease.protocol.catalog_api import AdmitProgram, CheckAdmission, EstimateProgram, SetDrained
+from qlease.protocol.estimates import AdmissionEstimate
 from qlease.protocol.ledger_api import GetDemand, PlaceProgram
 from tests.catalog.harness import CatalogCluster
 from tests.scheduler.demands import build_demand, list_chain_edges
@@ -148,11 +149,10 @@ def test_low_disk_of_a_follower_refuses_until_that_follower_is_down(monkeypatch)
 
 def test_estimate_describes_a_placement_and_admits_nothing():
     cluster = CatalogCluster()
-    estimate = cluster.call(EstimateProgram(build_demand(pinned=(0, 2), depth=600)), Estimate)
+    estimate = cluster.call(EstimateProgram(build_demand(pinned=(0, 2), depth=600)), AdmissionEstimate)
     assert (estimate.placement.processors, estimate.mean_hop_count, estimate.queue_wait_s) == ((0, 2), 2, 0)
-    assert estimate.pair_count == pytest.approx(1200, rel=0.02)
     assert 600 * 0.010 < estimate.duration_s < 600 * 0.035
-    assert 0.96 < estimate.mean_remote_fidelity < 0.98
+    assert estimate.costs.load_factor == 1
     assert cluster.get_status().running_count == 0
 
 

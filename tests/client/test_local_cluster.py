@@ -129,6 +129,8 @@ def test_every_interface_optimizes_unless_told_not_to(cluster, tmp_path):
     estimate = cluster.estimate(path)
     assert (estimate.remote_operation_count, estimate.as_written.remote_operation_count) == (2, 18)
     assert len(estimate.partition) == 6
+    assert (estimate.pair_count, estimate.as_written.pair_count) == pytest.approx((2, 18), rel=0.01)
+    assert estimate.mean_remote_fidelity == pytest.approx(0.989, abs=0.001)
     assert "As written" in run_command(cluster, "estimate", path).stdout
     assert cluster.estimate(path, optimize=False).as_written is None
 

@@ -12,7 +12,8 @@ from qlease.model.errors import ProgramRefusedError
 from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec, build_grid_links
 from qlease.model.time_units import MILLISECOND, SECOND
-from qlease.protocol.catalog_api import Estimate, EstimateProgram
+from qlease.protocol.catalog_api import EstimateProgram
+from qlease.protocol.estimates import AdmissionEstimate
 from qlease.verify.circuits import generate_mirror_program
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.audit import SimulatedAuditor
@@ -103,7 +104,7 @@ def start_mix(seed, time_scale=None):
         program = draw_program(random, testbed.processor_count)
         demand = compile_submission(program.submission, cluster.testbed, settings.correction_mode).demand
         try:
-            estimate_s = cluster.call(cluster.groups[0], EstimateProgram(demand), Estimate).duration_s
+            estimate_s = cluster.call(cluster.groups[0], EstimateProgram(demand), AdmissionEstimate).duration_s
         except ProgramRefusedError:
             estimate_s = 0
         if estimate_s <= MAX_ESTIMATE_S * testbed.time_scale:

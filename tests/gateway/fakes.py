@@ -8,14 +8,15 @@ from typing import NamedTuple
 import msgspec
 
 from qlease.catalog.status import ClusterStatus, LinkSummary, ProcessorSummary, ShardSummary
-from qlease.compiler.payload import CompileRequest, encode_compile_request
+from qlease.compiler.payload import FORECAST_PREFIX, CompileRequest, encode_compile_request
 from qlease.compiler.pipeline import compile_payload
 from qlease.compiler.submission import decode_submission
 from qlease.ledger.archive.pages import PAGE_ROW_COUNT
 from qlease.model.errors import ConflictError, NotFoundError, UnavailableError
 from qlease.model.program import FINAL_STATES, Placement, PointRange, ProgramStatus
 from qlease.model.testbed import BUILT_IN_TESTBEDS
-from qlease.protocol.catalog_api import Credentials, Estimate, Retention, User
+from qlease.protocol.catalog_api import Credentials, Retention, User
+from qlease.protocol.estimates import AdmissionEstimate, RunForecast, RuntimeCosts
 from qlease.protocol.ledger_api import LATENCY_BUCKETS_MS, StoredRefusal
 from qlease.protocol.program_codec import decode_summary
 from qlease.protocol.tokens import hash_token
@@ -62,6 +63,8 @@ class FakePool:
         pass
 
     async def run(self, payload, timeout_s):
+        if payload.startswith(FORECAST_PREFIX):
+            return msgspec.msgpack.encode(RunForecast(3.0, 0.05, 0.98))
         source = decode_submission(msgspec.msgpack.decode(payload, type=CompileRequest).body).source
         self.sources.append(source)
         while source in self.blockers and not self.blockers[source].is_set():
@@ -163,7 +166,7 @@ class FakeCluster:
         return list(self.users.values())
 
     async def _estimate_program(self, request, replicas):
-        return Estimate(Placement((4, 5), (((4, 5),),)), 3, 1.0, 3.0, 0.0, 0.05, 0.98)
+        return AdmissionEstimate(Placement((4, 5), (((4, 5),),)), 1.0, 0.0, 0.09, RuntimeCosts(1.0, 0.0, 0))
 
     async def _get_cluster_status(self, request, replicas):
         self.status = msgspec.structs.replace(self.status, time=self.status.time + 1)

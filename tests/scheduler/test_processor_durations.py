@@ -7,7 +7,8 @@ from qlease.compiler.graph import repeat_demand
 from qlease.compiler.pipeline import compile_submission
 from qlease.model.program import Submission
 from qlease.model.testbed import ProcessorOverride
-from qlease.protocol.catalog_api import Estimate, EstimateProgram
+from qlease.protocol.catalog_api import EstimateProgram
+from qlease.protocol.estimates import AdmissionEstimate
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.scheduler.demands import build_line_spec
 
@@ -32,7 +33,7 @@ def test_estimate_and_deadline_follow_the_durations_of_the_pinned_processors(nam
     cluster = build_cluster()
     submission = Submission(HEADER + SOURCES[name], (0, 0, 1, 1), pinned=True, executions=executions, shots=0)
     demand = compile_submission(submission, cluster.testbed).demand
-    estimate_s = cluster.call(cluster.groups[0], EstimateProgram(demand), Estimate).duration_s
+    estimate_s = cluster.call(cluster.groups[0], EstimateProgram(demand), AdmissionEstimate).duration_s
     job = cluster.submit(submission)
     assert cluster.run_until_done()
     duration_s = job.status.finished_at - job.status.submitted_at
@@ -49,7 +50,7 @@ def test_estimate_and_deadline_count_measured_bits_between_processors(gate):
     exchange = f"h q[0]; measure q[0] -> c[0]; if (c == 1) {gate} q[2]; measure q[2] -> d[0]; if (d == 1) {gate} q[0];"
     submission = Submission(f"{HEADER} creg d[1]; {exchange * 10}", (0, 0, 3, 3), pinned=True, shots=0)
     demand = compile_submission(submission, cluster.testbed).demand
-    estimate_s = cluster.call(cluster.groups[0], EstimateProgram(demand), Estimate).duration_s
+    estimate_s = cluster.call(cluster.groups[0], EstimateProgram(demand), AdmissionEstimate).duration_s
     job, late_job = cluster.submit(submission), cluster.submit(replace(submission, deadline_s=0.5))
     assert cluster.run_until_done()
     assert estimate_s == pytest.approx(job.status.finished_at - job.status.submitted_at, rel=0.15)
@@ -74,7 +75,7 @@ def test_estimate_counts_a_measured_bit_in_each_execution_only_if_its_sender_wai
     source = f"{HEADER} creg d[1]; {SIGNALLING_SOURCES[name]}"
     submission = Submission(source, (0, 0, 3, 3), pinned=True, executions=50, shots=0, optimize=False)
     demand = compile_submission(submission, cluster.testbed).demand
-    estimate_s = cluster.call(cluster.groups[0], EstimateProgram(demand), Estimate).duration_s
+    estimate_s = cluster.call(cluster.groups[0], EstimateProgram(demand), AdmissionEstimate).duration_s
     job = cluster.submit(submission)
     assert cluster.run_until_done()
     assert estimate_s == pytest.approx(job.status.finished_at - job.status.submitted_at, rel=0.15, abs=0.05)

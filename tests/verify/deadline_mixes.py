@@ -15,7 +15,8 @@ from qlease.model.program import Submission
 from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec, build_grid_links
 from qlease.model.time_units import SECOND
-from qlease.protocol.catalog_api import Estimate, EstimateProgram
+from qlease.protocol.catalog_api import EstimateProgram
+from qlease.protocol.estimates import AdmissionEstimate
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 
 PROGRAM_COUNT = 12
@@ -82,7 +83,7 @@ def run_mix(seed, coordinator_count=1):
         program = compile_submission(submission, cluster.testbed)
         factor = random.choice([1.25, 1.5, 2, 4, 20]) if random.random() < 0.5 else None
         try:
-            estimate = cluster.call(cluster.groups[0], EstimateProgram(program.demand), Estimate)
+            estimate = cluster.call(cluster.groups[0], EstimateProgram(program.demand), AdmissionEstimate)
         except ProgramRefusedError:
             continue
         programs.append(replace(submission, deadline_s=factor and factor * estimate.duration_s))

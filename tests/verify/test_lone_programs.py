@@ -15,7 +15,8 @@ from qlease.model.settings import Settings
 from qlease.model.testbed import LinkOverride, ProcessorOverride, TestbedSpec, build_grid_links
 from qlease.model.testbed_file import validate_testbed
 from qlease.model.time_units import MILLISECOND, SECOND
-from qlease.protocol.catalog_api import Estimate, EstimateProgram
+from qlease.protocol.catalog_api import EstimateProgram
+from qlease.protocol.estimates import AdmissionEstimate
 from qlease.scheduler.performance import route_model
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.audit import SimulatedAuditor
@@ -155,7 +156,7 @@ def run_lone_program(cluster, submission, max_estimate_s=MAX_ESTIMATE_S):
     """Return the job and the ratio of its turnaround to its estimate, which is None unless it ran."""
     auditor, job = SimulatedAuditor(cluster), cluster.submit(submission, at_ns=cluster.time_ns + SECOND // 10)
     try:
-        estimate_s = cluster.call(cluster.groups[0], EstimateProgram(job.program.demand), Estimate).duration_s
+        estimate_s = cluster.call(cluster.groups[0], EstimateProgram(job.program.demand), AdmissionEstimate).duration_s
     except ProgramRefusedError:
         assert cluster.run_until_done(SECOND)
         check_refusal(cluster, submission, job.refusal)

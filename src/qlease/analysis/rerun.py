@@ -18,8 +18,7 @@ from qlease.client.stim_outputs import decode_detection_events
 from qlease.client.submissions import build_submission
 from qlease.model.errors import InvalidInputError
 from qlease.model.program import PARITIES_OUTPUT, Relaxation, Submission
-from qlease.model.schema import convert_document
-from qlease.model.settings import Settings
+from qlease.model.settings import convert_reported_settings
 
 Record = ProgramRecord | BatchRecord
 
@@ -87,9 +86,7 @@ def open_runner(record: Record, engine: Engine | None, client: Client | None) ->
         if client.get_testbed() != testbed:
             raise InvalidInputError(f"the cluster at {client.urls[0]} has another testbed than the record")
         return nullcontext(client)
-    # A setting that this release no longer has cannot be applied.
-    values = {key: value for key, value in provenance.settings.items() if key in Settings.__struct_fields__}
-    settings = convert_document(msgspec.to_builtins(values), Settings, "the record's settings")
+    settings = convert_reported_settings(provenance.settings, "the record's settings")
     if (engine or provenance.engine) == "simulator":
         return VirtualCluster(testbed, settings=settings)
     return LocalCluster(testbed, settings=settings)

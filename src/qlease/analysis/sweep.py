@@ -21,10 +21,10 @@ from qlease.analysis.trial import (
     simulate_encoded_trial,
     simulate_trial,
 )
-from qlease.analysis.virtual import TestbedInput, resolve_testbed
 from qlease.client.platforms import is_linux
 from qlease.client.sources import CircuitInput
 from qlease.client.submissions import SubmissionOptions, build_submission
+from qlease.client.testbed_choice import TestbedChoice, TestbedInput, choose_testbed
 from qlease.cluster.options import count_usable_cores
 from qlease.compiler.limits import MAX_SEED
 from qlease.compiler.source import parse_source
@@ -47,7 +47,7 @@ def run_sweep(
     subject: "CircuitInput | Workload",
     parameters: Mapping[str, Iterable[Any]],
     *,
-    testbed: TestbedInput | None = None,
+    testbed: TestbedInput | TestbedChoice | None = None,
     settings: Settings | None = None,
     fixed_values: Mapping[str, Any] | None = None,
     seeds: int | Iterable[int] = 5,
@@ -60,6 +60,8 @@ def run_sweep(
 ) -> SweepResult:
     """Run `subject` at each combination of `parameters`, once per seed. A count of `seeds` means 1 to that count.
 
+    Without `testbed`, a workload has its own, and a circuit the testbed and the settings of the cluster at
+    `QLEASE_URL`, or else `reference`.
     `fixed_values` has parameters with one value at every point, and no column in the result.
     `functions` adds metrics by name: each maps a program's counts to a number, such as an energy. `options` apply to
     every submission; without `functions`, `shots` defaults to 0 unless a two-qubit gate has a condition.
@@ -78,12 +80,13 @@ def run_sweep(
         raise InvalidInputError(f"seeds has {duplicates[0]} more than once; the intervals need independent trials")
     functions = dict(functions or {})
     _check_function_names(functions, points[0])
-    spec, jobs = _resolve_subject(subject, testbed, options)
+    base = choose_testbed(subject.testbed if testbed is None and isinstance(subject, Workload) else testbed)
+    jobs = _list_jobs(subject, options)
     if not functions and "shots" not in options:
-        jobs = _apply_default_shots(jobs, spec)
+        jobs = _apply_default_shots(jobs, base.spec)
     fixed = {key: normalize_value(value) for key, value in (fixed_values or {}).items()}
     # Keys depend on each other, as `link_rate` does on `success_probability`, so all are applied together.
-    configurations = [build_configuration(spec, settings, fixed | point) for point in points]
+    configurations = [build_configuration(base.spec, settings or base.settings, fixed | point) for point in points]
     trials = [
         Trial(
             configuration.testbed,
@@ -104,11 +107,22 @@ def run_sweep(
             on_progress(len(results), len(trials))
 
     _run_trials(trials, engine, process_count, store_result)
-    return build_sweep_result(points, seed_list, [results[index] for index in range(len(trials))], list(functions))
+    return build_sweep_result(
+        points, seed_list, [results[index] for index in range(len(trials))], list(functions), base.source
+    )
 
 
 def _check_function_names(functions: Mapping[str, CountsFunction], parameter_names: Iterable[str]) -> None:
-    taken_names = {*METRIC_LABELS, *parameter_names, "outcome", "reason", "sampling_note", "seed_count", "trial_seed"}
+    taken_names = {
+        *METRIC_LABELS,
+        *parameter_names,
+        "outcome",
+        "reason",
+        "sampling_note",
+        "seed_count",
+        "testbed",
+        "trial_seed",
+    }
     for name, function in functions.items():
         if name in taken_names or name.endswith("_ci") or not callable(function):
             raise InvalidInputError(f"functions: {name!r} must be callable, and not be named like another column")
@@ -144,16 +158,11 @@ def _list_points(parameters: Mapping[str, Iterable[Any]], seed_count: int) -> li
     return [dict(zip(axes, values, strict=True)) for values in itertools.product(*axes.values())]
 
 
-def _resolve_subject(
-    subject: "CircuitInput | Workload", testbed: TestbedInput | None, options: SubmissionOptions
-) -> tuple[TestbedSpec, list[WorkloadJob]]:
+def _list_jobs(subject: "CircuitInput | Workload", options: SubmissionOptions) -> list[WorkloadJob]:
     if not isinstance(subject, Workload):
-        job = WorkloadJob(0.0, "researcher", build_submission(subject, **options))
-        return resolve_testbed(testbed or "reference"), [job]
-    jobs = [
-        msgspec.structs.replace(job, submission=build_submission(job.submission, **options)) for job in subject.jobs
-    ]
-    return resolve_testbed(testbed or subject.testbed), jobs
+        return [WorkloadJob(0.0, "researcher", build_submission(subject, **options))]
+    replace = msgspec.structs.replace
+    return [replace(job, submission=build_submission(job.submission, **options)) for job in subject.jobs]
 
 
 def _apply_default_shots(jobs: list[WorkloadJob], spec: TestbedSpec) -> list[WorkloadJob]:

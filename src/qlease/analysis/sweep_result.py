@@ -50,6 +50,7 @@ class SweepResult:
     In `summary`, each metric is the mean over the seeds, and `<metric>_ci` is the half-width of its 95% Student's t
     interval. A point with a refused or failed trial has that `outcome`, its `reason` and no metrics.
     With functions, `sampling_note` says if the counts that they received were approximate, fewer or absent.
+    `testbed` names the testbed to which the parameters were applied.
     """
 
     parameter_names: list[str]
@@ -101,7 +102,11 @@ class SweepResult:
 
 
 def build_sweep_result(
-    points: Sequence[Mapping[str, Any]], seeds: Sequence[int], results: Sequence[TrialResult], function_names: list[str]
+    points: Sequence[Mapping[str, Any]],
+    seeds: Sequence[int],
+    results: Sequence[TrialResult],
+    function_names: list[str],
+    testbed_source: str,
 ) -> SweepResult:
     """Return the tables of `results`, which lists every seed of the first point, then of the second, and so on."""
     metric_names = [*METRIC_LABELS, *function_names]
@@ -134,6 +139,7 @@ def build_sweep_result(
             "; ".join(rows.dropna().unique()) or None for _, rows in trials["sampling_note"].groupby(point_indices)
         ]
         summary["sampling_note"] = pd.array(notes, dtype="string")
+    trials["testbed"] = summary["testbed"] = testbed_source
     return SweepResult(list(parameters), trials, summary, metric_names)
 
 

@@ -2,7 +2,6 @@
 
 import functools
 import importlib.metadata
-import os
 import random
 from collections.abc import Sequence
 from typing import Unpack
@@ -13,19 +12,17 @@ from qlease.client.handles import BatchHandle, ProgramHandle, Runner
 from qlease.client.records.record import Configuration, ProgramRecord, build_record
 from qlease.client.sources import CircuitInput
 from qlease.client.submissions import Bindings, SubmissionOptions, build_batch_submission, build_submission
+from qlease.client.testbed_choice import TestbedChoice, TestbedInput, choose_testbed
 from qlease.cluster.options import ClusterOptions, build_local_config
 from qlease.compiler.pipeline import compile_batch
 from qlease.model.batch import MAX_PROGRAMS, BatchStatus, build_batch_status
 from qlease.model.program import FINAL_STATES, CompiledProgram, ProgramStatus, Submission, derive_program_id
 from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec
-from qlease.model.testbed_file import load_testbed
 from qlease.model.time_units import SECOND
 from qlease.protocol.catalog_api import AdmitBatch, BatchMember
 from qlease.verify.simulated_cluster import READ_TIMEOUT_NS, SimulatedCluster
 from qlease.verify.simulation.job import SimulatedJob
-
-TestbedInput = str | os.PathLike[str] | TestbedSpec
 
 # Elections and the workers' first contact are over by then, as on a cluster that is already running.
 WARM_UP_NS = SECOND
@@ -94,18 +91,19 @@ class VirtualCluster(Runner):
 
     A submission's `seed` determines its whole run, timing included. One without a seed gets the next of a sequence
     that `seed` determines. A program that is unfinished after `timeout_s` of virtual time raises `TimeoutError`.
+    Without `testbed`, it has the testbed and the settings of the cluster at `QLEASE_URL`, or else `reference`.
     """
 
     def __init__(
         self,
-        testbed: TestbedInput = "reference",
+        testbed: TestbedInput | TestbedChoice | None = None,
         *,
         settings: Settings | None = None,
         seed: int | None = None,
         timeout_s: float = 3600.0,
     ) -> None:
-        self._testbed = resolve_testbed(testbed)
-        self._settings = settings
+        choice = choose_testbed(testbed)
+        self._testbed, self._settings = choice.spec, settings or choice.settings
         # Forked processes would inherit the state of a generator, and all draw the same seeds.
         self._seeds = random.SystemRandom() if seed is None else random.Random(seed)
         self._timeout_s = timeout_s
@@ -172,7 +170,7 @@ async def _submit_programs(cluster: SimulatedCluster, programs: list[CompiledPro
 
 def simulate_program(
     circuit: CircuitInput,
-    testbed: TestbedInput = "reference",
+    testbed: TestbedInput | None = None,
     *,
     settings: Settings | None = None,
     timeout_s: float = 3600.0,
@@ -184,10 +182,6 @@ def simulate_program(
         .submit(circuit, **options)
         .fetch_record()
     )
-
-
-def resolve_testbed(testbed: TestbedInput) -> TestbedSpec:
-    return testbed if isinstance(testbed, TestbedSpec) else load_testbed(os.fspath(testbed))
 
 
 def start_simulation(testbed: TestbedSpec, settings: Settings | None, seed: int) -> SimulatedCluster:

@@ -52,7 +52,7 @@ def plan_cluster(
     from qlease.cluster.deployment.planner import compute_default_goodput, plan_deployment
 
     options = build_cluster_options(
-        testbed or "reference",
+        "reference" if testbed is None else testbed,
         workers,
         settings,
         coordinator_count=coordinator_count,

@@ -3,6 +3,7 @@
 import io
 import os
 import sys
+import warnings
 
 # What Typer exits with after Ctrl-C.
 _TYPER_INTERRUPT_STATUS = 130
@@ -19,10 +20,16 @@ def main(arguments: list[str] | None = None) -> None:
         if sys.platform == "win32" and isinstance(stream, io.TextIOWrapper):
             stream.reconfigure(encoding="utf-8")
     try:
-        _run_command(arguments)
+        with warnings.catch_warnings():
+            warnings.showwarning = _print_warning
+            _run_command(arguments)
     except KeyboardInterrupt:
         print("error: interrupted", file=sys.stderr)
         sys.exit(1)
+
+
+def _print_warning(message: Warning | str, *_: object, **__: object) -> None:
+    print(f"warning: {message}", file=sys.stderr)
 
 
 def _run_command(arguments: list[str] | None) -> None:

@@ -15,6 +15,7 @@ from qlease.client.platforms import require_linux
 from qlease.client.sources import decode_text, read_text_file
 from qlease.client.submission_group import SubmissionGroup
 from qlease.client.submissions import SubmissionOptions, build_batch_submission, build_submission
+from qlease.client.testbed_choice import TestbedChoice, choose_testbed
 from qlease.model.batch import is_batch_id
 from qlease.model.errors import InvalidInputError, NotFoundError, QleaseError
 from qlease.model.program import FINAL_STATES, Submission
@@ -57,15 +58,21 @@ def find_handle(client: Client, identifier: str) -> Job | Batch:
 def open_runner(
     url: str | None, testbed: str | None, engine: str | None, submission: Submission
 ) -> AbstractContextManager[Runner]:
-    """Return the virtual clock or a cluster. The former takes the testbed of the cluster at `url` by default."""
+    """Return the virtual clock or a cluster. The former takes the testbed and settings at `url` by default."""
     if engine != "simulator":
         return open_cluster(url, testbed, submission)
     from qlease.analysis.virtual import VirtualCluster
 
-    if testbed is None and url:
-        with Client(url) as client:
-            return VirtualCluster(client.get_testbed())
-    return VirtualCluster(testbed or "reference")
+    choice = choose_testbed(testbed, url)
+    print_testbed(choice, "simulator")
+    return VirtualCluster(choice)
+
+
+def print_testbed(choice: TestbedChoice, engine: str) -> None:
+    """Say what a command measures, unless that is the cluster itself."""
+    settings = "" if choice.settings is None else ", with its settings"
+    runner = "the virtual clock" if engine == "simulator" else "a temporary cluster"
+    print(f"Testbed: {choice.describe_testbed()}{settings}, on {runner}", file=sys.stderr)
 
 
 def report_run(handle: ProgramHandle | BatchHandle, output_directory: Path | None, as_json: bool) -> None:
@@ -81,12 +88,9 @@ def report_run(handle: ProgramHandle | BatchHandle, output_directory: Path | Non
 @contextmanager
 def open_cluster(url: str | None, testbed: str | None, submission: Submission) -> Iterator[Client]:
     """Yield a client of the cluster at `url`, or of an embedded one, which is started only for a valid submission."""
-    from qlease.model.testbed_file import load_testbed
-
-    spec = load_testbed(testbed or "reference")
     if url:
         with Client(url) as client:
-            if testbed is not None and client.get_testbed() != spec:
+            if testbed is not None and client.get_testbed() != choose_testbed(testbed).spec:
                 raise InvalidInputError(f"the cluster at {url} has another testbed than --testbed {testbed}")
             yield client
         return
@@ -96,8 +100,10 @@ def open_cluster(url: str | None, testbed: str | None, submission: Submission) -
     from qlease.compiler.pipeline import compile_batch, compile_submission
     from qlease.model.testbed import Testbed
 
-    (compile_batch if submission.bindings else compile_submission)(submission, Testbed(spec))
-    with LocalCluster(spec) as client:
+    choice = choose_testbed("reference" if testbed is None else testbed)
+    (compile_batch if submission.bindings else compile_submission)(submission, Testbed(choice.spec))
+    print_testbed(choice, "cluster")
+    with LocalCluster(choice.spec) as client:
         yield client
 
 

@@ -33,7 +33,11 @@ def sweep_parameters(
     fixed: Annotated[
         list[str] | None, typer.Option("--set", metavar="KEY=VALUE", help="A fixed testbed key or setting; repeatable.")
     ] = None,
-    testbed: Annotated[str | None, typer.Option(metavar="NAME|FILE", help="The base testbed [reference].")] = None,
+    testbed: Annotated[
+        str | None,
+        typer.Option(metavar="NAME|FILE", help="The base testbed [the workload's, the cluster's, or reference]."),
+    ] = None,
+    url: options.UrlOption = None,
     processors: options.ProcessorsOption = None,
     partition: options.PartitionOption = None,
     pinned: options.PinnedOption = False,
@@ -67,10 +71,14 @@ def sweep_parameters(
     ] = None,
     as_json: options.JsonOption = False,
 ) -> None:
-    """Vary testbed keys or policies over several seeds, and report means with 95% confidence intervals."""
+    """Vary testbed keys or policies over several seeds, and report means with 95% confidence intervals.
+
+    --url or QLEASE_URL gives the base testbed and settings. The trials never run on that cluster.
+    """
     from qlease.analysis.sweep import run_sweep
-    from qlease.analysis.virtual import resolve_testbed
-    from qlease.workloads.workload import Workload, read_workload
+    from qlease.cli.submission import print_testbed
+    from qlease.client.testbed_choice import choose_testbed
+    from qlease.workloads.workload import read_workload
 
     # As with `python -m`, the module of a function or a placement policy may be in the working directory.
     sys.path.append(os.getcwd())
@@ -82,7 +90,8 @@ def sweep_parameters(
     metric = metric or next(iter(functions), "physical_time_s")
     _check_outputs(table_file, plot_file, metric, list(functions))
     source = read_workload(subject) if subject.is_dir() else subject
-    spec = resolve_testbed(testbed or (source.testbed if isinstance(source, Workload) else "reference"))
+    workload_file = subject / "testbed.toml"
+    base = choose_testbed(workload_file if testbed is None and workload_file.is_file() else testbed, url)
     fixed_values = _parse_assignments(fixed or [])
     if any(len(values) != 1 for values in fixed_values.values()):
         raise InvalidInputError("--set takes one value per key; use --vary for several, and [5,25] for a range")
@@ -96,10 +105,11 @@ def sweep_parameters(
         "relaxation": relaxation,
         "executions": executions,
     }
+    print_testbed(base, engine)
     result = run_sweep(
         source,
         _parse_assignments(vary),
-        testbed=spec,
+        testbed=base,
         fixed_values={key: values[0] for key, values in fixed_values.items()},
         seeds=range(seed, seed + seeds),
         engine=engine,

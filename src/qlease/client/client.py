@@ -5,7 +5,7 @@ import re
 import secrets
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Any, Literal, TypedDict, TypeVar, Unpack
+from typing import TYPE_CHECKING, Any, Literal, TypedDict, TypeVar, Unpack
 from urllib.parse import quote
 
 import msgspec
@@ -21,8 +21,12 @@ from qlease.model.batch import BatchStatus
 from qlease.model.errors import ConflictError, InvalidInputError, OverloadedError, UnavailableError
 from qlease.model.program import ProgramStatus, Submission
 from qlease.model.testbed import TestbedSpec
-from qlease.protocol.catalog_api import Estimate, User
+from qlease.protocol.catalog_api import User
+from qlease.protocol.estimates import Estimate
 from qlease.protocol.tokens import MIN_SECRET_KEY_LENGTH
+
+if TYPE_CHECKING:
+    from qlease.client.records.record import Configuration
 
 T = TypeVar("T")
 
@@ -244,6 +248,12 @@ class Client(Runner):
 
     def get_testbed(self) -> TestbedSpec:
         return self._connection.call("GET", "/v1/testbed", TestbedSpec)
+
+    def get_configuration(self) -> "Configuration":
+        """Return the cluster's version, testbed and settings."""
+        from qlease.client.records.record import Configuration
+
+        return self._connection.call("GET", "/v1/configuration", Configuration)
 
     def get_cluster_status(self) -> dict[str, Any]:
         """Return the body of `GET /v1/cluster`."""

@@ -5,10 +5,14 @@ import msgspec
 from qlease.ledger.memory import estimate_program_bytes
 from qlease.model.frame import CorrectionMode
 from qlease.model.program import Demand
+from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec
 from qlease.protocol.blobs import PackedBlob
+from qlease.protocol.estimates import AdmissionEstimate
 
-COMPILE_TARGET = "qlease.compiler.pipeline:compile_payload"
+COMPILE_TARGET = "qlease.compiler.tasks:run_task"
+# No MessagePack value starts with this byte.
+FORECAST_PREFIX = b"\xc1"
 
 
 class CompileRequest(msgspec.Struct, frozen=True, array_like=True):
@@ -34,6 +38,21 @@ class CompileResponse(msgspec.Struct, frozen=True, array_like=True):
     @property
     def memory_bytes(self) -> int:
         return estimate_program_bytes(self.program, self.demand.operation_count)
+
+
+class ForecastRequest(msgspec.Struct, frozen=True, array_like=True):
+    """The response is a `RunForecast`. Its program is `program` or, without one, the submission `body` as written."""
+
+    program: PackedBlob | None
+    body: bytes
+    demand: Demand
+    estimate: AdmissionEstimate
+    testbed: TestbedSpec
+    settings: Settings
+
+
+def encode_forecast_request(request: ForecastRequest) -> bytes:
+    return FORECAST_PREFIX + msgspec.msgpack.encode(request)
 
 
 def encode_compile_request(

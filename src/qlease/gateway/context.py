@@ -22,6 +22,7 @@ from qlease.gateway.monitoring.steps import StepCollector
 from qlease.gateway.options import GatewayOptions
 from qlease.gateway.submission.batches import BatchSubmitter
 from qlease.gateway.submission.compile_queue import CompileQueue
+from qlease.gateway.submission.estimates import Estimator
 from qlease.gateway.submission.programs import SMALL_BODY_BYTES, SubmissionRequest, Submitter
 from qlease.gateway.submission.refusals import ConnectionHistory, convert_refusal, offer_retry_key
 from qlease.model.errors import (
@@ -62,6 +63,7 @@ class Gateway:
         queue = CompileQueue(options.compiler_process_count, limits, self._reserve_compilers)
         self.metrics = GatewayMetrics([self.streams, self.buffers, queue.pending])
         self.submitter = Submitter(self.backend, self.authenticator, self.health, queue, self._run_compiler)
+        self.estimator = Estimator(self.backend, queue, self.submitter.compile_body, self._run_compiler)
         self.batch_submitter = BatchSubmitter(self.backend, self.submitter, self.health)
         self.nodes = NodeMonitor(layout, self.health, options.probe_client)
         self.turns, self.contents = TurnQueue(), ContentCache()

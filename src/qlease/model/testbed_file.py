@@ -1,6 +1,7 @@
 """Reads, validates and writes testbed files."""
 
 import math
+import warnings
 from pathlib import Path
 from typing import Any, Final
 
@@ -19,10 +20,12 @@ def load_testbed(name_or_path: str | Path) -> TestbedSpec:
     if isinstance(name_or_path, str) and name_or_path in BUILT_IN_TESTBEDS:
         return BUILT_IN_TESTBEDS[name_or_path]
     path = Path(name_or_path)
-    if not path.exists():
+    if not name_or_path or not path.exists():
         names = ", ".join(BUILT_IN_TESTBEDS)
-        raise InvalidInputError(f"testbed {str(path)!r} is neither a file nor a built-in testbed ({names})")
-    return parse_testbed(read_toml(path), str(path))
+        raise InvalidInputError(f"testbed {str(name_or_path)!r} is neither a file nor a built-in testbed ({names})")
+    if not (table := read_toml(path)):
+        warnings.warn(f"the testbed file {path} has no key, so it describes the testbed `reference`", stacklevel=2)
+    return parse_testbed(table, str(path))
 
 
 def parse_testbed(table: dict[str, Any], location: str = "testbed") -> TestbedSpec:

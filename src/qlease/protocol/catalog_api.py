@@ -8,7 +8,7 @@ from typing import Literal
 
 import msgspec
 
-from qlease.model.program import Demand, Placement
+from qlease.model.program import Demand
 
 # An admission whose program has not appeared in its shard this long after its last renewal is released. If it appears
 # later, it is adopted.
@@ -144,20 +144,10 @@ class RenewAdmissions(CatalogRequest, frozen=True):
 
 
 class EstimateProgram(CatalogRequest, frozen=True):
-    """Place a program under the present load without admitting it -> Estimate."""
+    """Place a program under the present load without admitting it -> AdmissionEstimate."""
 
     demand: Demand
     user: str = ""
-
-
-class Estimate(msgspec.Struct, frozen=True):
-    placement: Placement
-    remote_operation_count: int
-    mean_hop_count: float
-    pair_count: float
-    queue_wait_s: float
-    duration_s: float
-    mean_remote_fidelity: float
 
 
 class SetDrained(_Change, frozen=True):

@@ -13,7 +13,7 @@ from qlease.model.errors import ProgramRefusedError
 from qlease.model.fair_share import exceeds_share
 from qlease.model.program import Demand
 from qlease.model.time_units import MILLISECOND
-from qlease.protocol.catalog_api import Estimate
+from qlease.protocol.estimates import AdmissionEstimate
 from qlease.raft.replica import Replica
 from qlease.scheduler.admission.conditions import build_refusal
 from qlease.scheduler.admission.decision import Admission
@@ -87,7 +87,7 @@ class DecisionQueue:
             add_task()
 
     def estimate_program(
-        self, user: str, demand: Demand, callback: Callable[[Estimate | ProgramRefusedError], None]
+        self, user: str, demand: Demand, callback: Callable[[AdmissionEstimate | ProgramRefusedError], None]
     ) -> None:
         self._check_task_count(user)
         self.tasks.add_task(self._estimate_program(user, demand, callback), user, is_slow=is_costly_to_plan(demand))
@@ -138,7 +138,7 @@ class DecisionQueue:
             callback(None)
 
     def _estimate_program(
-        self, user: str, demand: Demand, callback: Callable[[Estimate | ProgramRefusedError], None]
+        self, user: str, demand: Demand, callback: Callable[[AdmissionEstimate | ProgramRefusedError], None]
     ) -> Steps[None]:
         try:
             plan, blocker = yield from self._admission.plan_admission(ScheduledProgram("", user, demand, 0.0))
@@ -146,8 +146,10 @@ class DecisionQueue:
             callback(error)
         else:
             wait_s = 0.0 if blocker is None else self._admission.estimate_queue_wait_s(user)
+            keeper, conditions = self._keeper, self._admission.conditions
+            commit_ns = conditions.commit_latency_ns + conditions.round_trip_ns
             callback(
-                build_estimate(self._keeper.dispatcher.network, demand, plan, self._keeper.table.running_load, wait_s)
+                build_estimate(keeper.dispatcher.network, demand, plan, keeper.table.running_load, wait_s, commit_ns)
             )
 
     def _dispatch_programs(self) -> Steps[None]:

@@ -167,7 +167,7 @@ class QleaseBackend(BackendV2):  # type: ignore[misc]
                 else:
                     from qlease.client.local_cluster import LocalCluster
 
-                    self._client = LocalCluster(self._testbed or "reference")
+                    self._client = LocalCluster("reference" if self._testbed is None else self._testbed)
             return self._client
 
     def close(self) -> None:

@@ -38,7 +38,7 @@ async def submit_program(call: Call) -> web.StreamResponse:
 
 async def estimate_program(call: Call) -> web.Response:
     body = await call.read_submission_body()
-    estimate = await call.gateway.submitter.estimate_program(call.user, body)
+    estimate = await call.gateway.estimator.estimate_program(call.user, body)
     await call.revalidate()
     return build_json_response(estimate)
 

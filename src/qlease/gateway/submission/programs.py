@@ -35,7 +35,7 @@ from qlease.model.errors import (
     StaleCredentialsError,
     UnavailableError,
 )
-from qlease.model.program import Demand, ProgramStatus, derive_program_id
+from qlease.model.program import ProgramStatus, derive_program_id
 from qlease.protocol.blobs import PackedBlob
 from qlease.protocol.catalog_api import (
     ADMISSION_LAPSE_S,
@@ -43,11 +43,8 @@ from qlease.protocol.catalog_api import (
     AdmitProgram,
     BatchMember,
     CheckAdmission,
-    Estimate,
-    EstimateProgram,
     GetMemoryLimit,
     RenewAdmissions,
-    User,
 )
 from qlease.protocol.ledger_api import (
     REFUSAL_LIFETIME_S,
@@ -58,7 +55,6 @@ from qlease.protocol.ledger_api import (
     RefuseProgram,
     StoredRefusal,
 )
-from qlease.protocol.program_codec import decode_summary
 
 T = TypeVar("T")
 
@@ -119,7 +115,7 @@ class _PendingSubmission(NamedTuple):
 
 
 class Submitter:
-    """Submits and estimates programs. `run_compiler` runs `compile_payload` in another process."""
+    """Submits programs. `run_compiler` runs `compile_payload` in another process."""
 
     def __init__(
         self,
@@ -173,28 +169,6 @@ class Submitter:
             if status := await self._commit_refusal(attempt):
                 return status
             raise
-
-    async def estimate_program(self, user: User, body: bytes) -> dict[str, object]:
-        """Return what the program would use under the present load, without admitting it."""
-        async with self._queue.hold_slot(user, len(body)):
-            compiled = await self._compile_body(body)
-        estimate = await self._estimate_demand(user, compiled.demand)
-        program = decode_summary(compiled.program)
-        as_written = None
-        if program.source_demand is not None:
-            with contextlib.suppress(ProgramRefusedError):
-                as_written = await self._estimate_demand(user, program.source_demand)
-        return estimate | {
-            "executions": program.executions,
-            "shots": program.shots,
-            "sampling_note": program.sampling_note,
-            "partition": program.parts[: sum((program.source_demand or program.demand).qubit_counts)],
-            "as_written": as_written,
-        }
-
-    async def _estimate_demand(self, user: User, demand: Demand) -> dict[str, object]:
-        estimate = await self._backend.call_catalog(EstimateProgram(demand, user.name), Estimate)
-        return msgspec.structs.asdict(estimate) | {"operation_count": demand.operation_count}
 
     async def compile_batch(
         self, request: SubmissionRequest, max_program_count: int, is_accepted: bool = False
@@ -352,7 +326,7 @@ class Submitter:
                 await self._backend.call_catalog(precheck, NoneType)
                 if is_large and (status := await self.find_program(attempt)):
                     return status
-            compiled = await self._compile_body(body)
+            compiled = await self.compile_body(body)
         if has_waited and not is_large and (status := await self.find_program(attempt)):
             return status
         token_hash = attempt.request.identity.token_hash
@@ -384,6 +358,6 @@ class Submitter:
         with convert_refusal():
             return await self._backend.call_shard(request.program_id, request, ProgramStatus)
 
-    async def _compile_body(self, body: bytes) -> CompileResponse:
+    async def compile_body(self, body: bytes) -> CompileResponse:
         payload = await self._encode_request(body)
         return decode_compile_response(await self._run_compiler(payload))

@@ -1,4 +1,4 @@
-"""How long a placed program takes beside the programs that already run."""
+"""How long admission allows a placed program beside the programs that already run, from its `Demand` alone."""
 
 import math
 from collections.abc import Sequence
@@ -8,7 +8,7 @@ from scipy.special import gammainccinv
 
 from qlease.model.program import Demand
 from qlease.model.time_units import MILLISECOND, SECOND
-from qlease.protocol.catalog_api import Estimate
+from qlease.protocol.estimates import AdmissionEstimate, RuntimeCosts
 from qlease.protocol.pacing import DEADLINE_SAFETY_FACTOR, choose_pacing, compute_lease_window
 from qlease.scheduler.admission.sampling_deadlines import compute_sampling_reserve_s
 from qlease.scheduler.performance.footprint import Footprint
@@ -58,12 +58,21 @@ def estimate_start_and_finish_s(network: Network) -> float:
 
 def estimate_duration_s(network: Network, footprint: Footprint, load: Load, phase_factor: float = 1.0) -> float:
     """Return the expected time of a program while the programs of `load` share its resources."""
+    competing_s = _estimate_competing_s(footprint, load)
+    return phase_factor * _estimate_device_time_s(network, footprint, competing_s) + estimate_start_and_finish_s(
+        network
+    )
+
+
+def _estimate_competing_s(footprint: Footprint, load: Load) -> FloatArray:
+    """Other programs take their share of a resource for as long as this one runs, or until their work ends."""
     resources = footprint.resources
-    # Other programs take their share of a resource for as long as this one runs, or until their work ends.
-    competing_s = np.minimum(load.backlog_s[resources], load.utilization[resources] * footprint.duration_s)
+    return np.minimum(load.backlog_s[resources], load.utilization[resources] * footprint.duration_s)
+
+
+def _estimate_device_time_s(network: Network, footprint: Footprint, competing_s: FloatArray | float) -> float:
     resource_s = float(((footprint.work_s + competing_s) * compute_delay_factors(network, footprint)).max(initial=0))
-    duration_s = float(np.linalg.norm([footprint.chain_s, resource_s], _NORM_EXPONENT))
-    return phase_factor * duration_s + estimate_start_and_finish_s(network)
+    return float(np.linalg.norm([footprint.chain_s, resource_s], _NORM_EXPONENT))
 
 
 def estimate_lease_time_s(network: Network, demand: Demand) -> float:
@@ -155,14 +164,21 @@ def estimate_reserve_s(network: Network, demand: Demand, footprint: Footprint, r
     return compute_sampling_reserve_s(demand.sampling_cost_s, network.model.failover_ns / SECOND) + uncovered_s
 
 
-def build_estimate(network: Network, demand: Demand, plan: Plan, load: Load, queue_wait_s: float) -> Estimate:
-    run_time_s = estimate_run_time_s(network, demand, plan.footprint, load)
-    return Estimate(
+def build_estimate(
+    network: Network, demand: Demand, plan: Plan, load: Load, queue_wait_s: float, commit_ns: int
+) -> AdmissionEstimate:
+    footprint = plan.footprint
+    idle_s = _estimate_device_time_s(network, footprint, 0.0)
+    loaded_s = _estimate_device_time_s(network, footprint, _estimate_competing_s(footprint, load))
+    min_duration_s = max(
+        estimate_host_time_s(network, demand, footprint), estimate_network_time_s(network, demand, footprint)
+    )
+    return AdmissionEstimate(
         placement=plan.placement,
-        remote_operation_count=demand.remote_operation_count,
-        mean_hop_count=plan.footprint.mean_hop_count,
-        pair_count=plan.footprint.pair_count,
+        mean_hop_count=footprint.mean_hop_count,
         queue_wait_s=queue_wait_s,
-        duration_s=add_network_time_s(network, demand, plan.footprint, run_time_s),
-        mean_remote_fidelity=plan.footprint.mean_fidelity,
+        duration_s=add_network_time_s(
+            network, demand, footprint, estimate_run_time_s(network, demand, footprint, load)
+        ),
+        costs=RuntimeCosts(loaded_s / idle_s if idle_s else 1.0, min_duration_s, commit_ns),
     )

@@ -35,7 +35,6 @@ class Footprint:
     has_alternative_routes: bool
     has_slot_claims: bool
     pair_count: float
-    mean_fidelity: float
     min_window_ns: int
     max_step_s: float
     max_pair_s: float
@@ -70,7 +69,7 @@ class FootprintBuilder:
         self._processors = processors
         self._link_pair_counts = np.zeros(network.link_count)
         self._half_waits_s = np.zeros(network.processor_count)
-        self._pair_s = self._correction_s = self._hop_count = self._pair_count = self._fidelity = 0.0
+        self._pair_s = self._correction_s = self._hop_count = self._pair_count = 0.0
         self._operation_count = 0
         self._has_alternative_routes = self._has_slot_claims = False
         self._max_latency_s = self._max_pair_s = 0.0
@@ -98,7 +97,6 @@ class FootprintBuilder:
             self._max_pair_s = max(self._max_pair_s, profile.pair_s)
             self._hop_count += share * hop_count
             self._pair_count += share * hop_count * profile.attempt_count
-            self._fidelity += share * profile.fidelity
             self._min_window_ns = min(self._min_window_ns, profile.window_ns)
 
     def build_footprint(self) -> Footprint:
@@ -131,7 +129,6 @@ class FootprintBuilder:
             has_alternative_routes=self._has_alternative_routes,
             has_slot_claims=self._has_slot_claims,
             pair_count=self._pair_count,
-            mean_fidelity=self._fidelity / divisor if self._operation_count else 1.0,
             min_window_ns=self._min_window_ns,
             max_step_s=max([self._max_latency_s, *signal_times_s]) + local_s,
             max_pair_s=self._max_pair_s,

@@ -8,7 +8,6 @@ from typing import NamedTuple
 
 from scipy.special import gammainc
 
-from qlease.model.fidelity import compute_pair_fidelity
 from qlease.model.sequential_swapping import compute_sequential_window_ns, has_sequential_hops, is_generated_in_reverse
 from qlease.model.settings import Settings
 from qlease.model.slots import list_demand_times_ns, needs_slot_claim
@@ -43,7 +42,6 @@ class RouteProfile(NamedTuple):
     pair_s: float
     correction_s: float
     half_waits_s: tuple[float, ...]
-    fidelity: float
     is_usable: bool
 
 
@@ -161,7 +159,6 @@ class RouteModel:
             pair_ns / SECOND,
             correction_ns / SECOND,
             tuple(wait_ns / SECOND for wait_ns in slot_waits_ns),
-            self._compute_fidelity(route, specs, half_waits_ns),
             success_probability >= MIN_SUCCESS_PROBABILITY,
         )
 
@@ -224,12 +221,6 @@ class RouteModel:
             )
             rest_ns = slowest_ns + excess_ns - first_ns
         return first_ns + min(max(rest_ns, 0), window_ns)
-
-    def _compute_fidelity(self, route: Route, specs: Sequence[LinkSpec], half_waits_ns: Sequence[float]) -> float:
-        end = self.testbed.processors[route[0]]
-        storage_ns = sum(2 * (spec.delay_ns + end.gate_duration_ns + end.measurement_duration_ns) for spec in specs)
-        fidelities = (spec.initial_fidelity for spec in specs)
-        return compute_pair_fidelity(fidelities, storage_ns + sum(half_waits_ns), self.testbed.coherence_ns)
 
 
 def _compute_spread(specs: Sequence[LinkSpec], settings: Settings) -> float:

@@ -1,0 +1,23 @@
+"""Forecasts a compiled and placed program. It runs in a compiler process, because it can take a second."""
+
+import msgspec
+
+from qlease.compiler.payload import ForecastRequest
+from qlease.compiler.pipeline import compile_submission
+from qlease.compiler.submission import decode_submission
+from qlease.forecast.runs import forecast_program
+from qlease.model.testbed import Testbed
+from qlease.protocol.estimates import RunForecast
+from qlease.protocol.program_codec import FIRST_PART_SECTION, FRAME_SECTION
+
+
+def forecast_request(request: ForecastRequest) -> RunForecast:
+    testbed = Testbed(request.testbed)
+    if request.program is None:
+        submission = msgspec.structs.replace(decode_submission(request.body), optimize=False, shots=0, executions=1)
+        graph = compile_submission(submission, testbed, request.settings.correction_mode).graph
+        part_graphs, frame_graph = list(graph.parts), graph.frame
+    else:
+        sections = range(FIRST_PART_SECTION, FIRST_PART_SECTION + len(request.demand.qubit_counts))
+        frame_graph, *part_graphs = (bytes(request.program.unpack_section(i)) for i in (FRAME_SECTION, *sections))
+    return forecast_program(part_graphs, frame_graph, request.demand, request.estimate, testbed, request.settings)
