@@ -1,5 +1,6 @@
 from types import NoneType
 
+import msgspec
 import pytest
 
 from qlease.catalog.planning.tasks import TaskQueue
@@ -106,7 +107,11 @@ def test_failover_keeps_placements_queue_and_drains():
     cluster.run_for(5)
     after = cluster.get_status()
     assert after.leader != before.leader
-    assert (after.processors, after.queued_count) == (before.processors, 1)
+    assert after.queued_count == 1
+    # A processor has 3 links at 100 of 500 pairs/s. Each leader measures that over 1 s or more, to within one herald.
+    slot_count = pytest.approx(3 * 100 / 500, rel=1 / 100)
+    expected = [msgspec.structs.replace(item, occupied_slot_count=slot_count) for item in before.processors]
+    assert before.processors == expected and after.processors == expected
     assert [program.order_count for program in programs] == [1, 1, 0]
     cluster.finish_program(programs[0])
     cluster.run_for(0.05)
