@@ -11,3 +11,6 @@ A page's boundary can divide a batch, whose row would then have the wrong state.
 batches are whole or it has 1,024 programs, and later pages omit what it showed. A batch that still lacks programs says so, and is `partial` instead of `completed`.
 
 Shares were rounded down so that 100% meant all, which printed 2/3 as 66.6%. They are now rounded to the nearest, with `>99.9%` and `<0.1%` at the ends.
+
+An election also emptied the refusals, which only the catalog's leader held. Logging them would add writes exactly under overload, so followers copy them from the hints
+that the leader sends each second. A leader's crash loses at most that second, and a restart of all replicas loses the list.

@@ -94,7 +94,7 @@ class CatalogLeader:
             shard.prefer_replica(hints.shard_leaders)
         self.admission = Admission(self.keeper.dispatcher, layout.shard_count, self.keeper.memory)
         self.admission.conditions.sampling_counts = self.keeper.sampling.counts
-        self.decisions = DecisionQueue(replica, self.keeper, self.admission)
+        self.decisions = DecisionQueue(replica, self.keeper, self.admission, standby.refusal_log)
         self.workers = WorkerMonitor(environment, layout, model.testbed, self.client, hints.down_workers)
         self._round_trip_monitor = RoundTripMonitor(layout, self.client, model.round_trips)
         self._layout = layout
@@ -246,7 +246,10 @@ class CatalogLeader:
     def _send_hints(self) -> None:
         leaders = frozenset(shard.get_leader() for shard in self.keeper.shards)
         down_workers = frozenset(self.workers.down_workers - self.workers.partial_outages.keys())
-        hints = LeaderHints(self._replica.applied_index, down_workers, leaders, self.uptime_ns, self.avoided_node_ticks)
+        refusals = self.decisions.refusal_log.list_refusals()
+        hints = LeaderHints(
+            self._replica.applied_index, down_workers, leaders, self.uptime_ns, self.avoided_node_ticks, refusals
+        )
         for peer in self._replica.peers:
             send_message(self.environment, peer, hints)
 

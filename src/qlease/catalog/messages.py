@@ -4,6 +4,7 @@ import msgspec
 import numpy as np
 
 from qlease.catalog.state.administration import Administration
+from qlease.catalog.status import Refusal
 from qlease.model.program import Demand
 from qlease.model.time_units import SECOND
 from qlease.protocol.node import Environment, Kind
@@ -28,6 +29,7 @@ class LeaderHints(_Message, frozen=True):
     uptime_ns: int = 0
     # By node that a disconnected worker has left, the failover ticks for which it remains the last choice.
     avoided_node_ticks: dict[str, int] = {}
+    recent_refusals: list[Refusal] = []
 
 
 class StandbyReady(_Message, frozen=True):

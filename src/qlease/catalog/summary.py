@@ -83,7 +83,7 @@ def _build_status(leader: CatalogLeader, devices: _DeviceSummaries) -> ClusterSt
             for name, count in table.active_counts.most_common()
         ],
         refusal_counts=dict(leader.decisions.refusal_counts),
-        recent_refusals=list(reversed(leader.decisions.recent_refusals.values())),
+        recent_refusals=leader.decisions.refusal_log.list_refusals(),
     )
 
 

@@ -1,14 +1,14 @@
 """The leader's queue of admissions, estimates and starts of waiting programs."""
 
 import contextlib
-from collections import Counter, OrderedDict
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 
 from qlease.catalog.controllers.programs import ProgramKeeper
 from qlease.catalog.messages import PlanItem
 from qlease.catalog.planning.delegation import BATCH_SIZE, PlanDelegator
 from qlease.catalog.planning.tasks import TaskQueue
-from qlease.catalog.status import Refusal
+from qlease.catalog.refusal_log import RefusalLog
 from qlease.model.errors import ProgramRefusedError
 from qlease.model.fair_share import exceeds_share
 from qlease.model.program import Demand
@@ -22,7 +22,6 @@ from qlease.scheduler.placement.planner import Plan, Steps, is_costly_to_plan
 from qlease.scheduler.reservations.table import ProposedPlan, ScheduledProgram
 
 MAX_TASK_COUNT = 1024
-MAX_RECENT_REFUSAL_COUNT = 256
 # A backlog outside the slow lane gets several steps per turn. With one, its retries take most of the CPU time.
 _STEPS_PER_TASK = 4
 _MAX_TURN_STEP_COUNT = 64
@@ -34,11 +33,11 @@ _MAX_PROPOSED_TASK_COUNT = 2 * BATCH_SIZE
 class DecisionQueue:
     """Each decision is a task. One that needs a plan first waits for a follower's proposal, where followers plan."""
 
-    def __init__(self, replica: Replica, keeper: ProgramKeeper, admission: Admission) -> None:
+    def __init__(self, replica: Replica, keeper: ProgramKeeper, admission: Admission, refusal_log: RefusalLog) -> None:
         self.tasks = TaskQueue()
         self.delegator = PlanDelegator(replica, keeper.dispatcher)
         self.refusal_counts: Counter[str] = Counter()
-        self.recent_refusals: OrderedDict[tuple[str, str], Refusal] = OrderedDict()
+        self.refusal_log = refusal_log
         self._environment = replica.environment
         self._keeper = keeper
         self._admission = admission
@@ -164,14 +163,5 @@ class DecisionQueue:
         except ProgramRefusedError as error:
             resource = error.resource or "infeasible"
             self.refusal_counts[resource] += 1
-            previous = self.recent_refusals.pop((user, resource), None)
-            self.recent_refusals[user, resource] = Refusal(
-                user=user,
-                resource=resource,
-                count=previous.count + 1 if previous else 1,
-                refused_at=self._keeper.read_time_s(),
-                message=error.message,
-            )
-            if len(self.recent_refusals) > MAX_RECENT_REFUSAL_COUNT:
-                self.recent_refusals.popitem(last=False)
+            self.refusal_log.add_refusal(user, resource, self._keeper.read_time_s(), error.message)
             raise

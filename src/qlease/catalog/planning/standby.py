@@ -14,6 +14,7 @@ from qlease.catalog.messages import (
 )
 from qlease.catalog.planning.delegation import is_planning_delegated
 from qlease.catalog.planning.tasks import advance_task
+from qlease.catalog.refusal_log import RefusalLog
 from qlease.catalog.state.machine import CatalogEntry, CatalogState
 from qlease.model.errors import ProgramRefusedError
 from qlease.model.program import Demand
@@ -53,6 +54,7 @@ class Standby:
     def __init__(
         self, replica: Replica, state: CatalogState, layout: Layout, network: Network, policy: PlacementPolicy
     ) -> None:
+        self.refusal_log = RefusalLog()
         self._replica = replica
         self._environment = replica.environment
         self._state = state
@@ -80,6 +82,7 @@ class Standby:
     def handle_hints(self, leader: str, hints: LeaderHints) -> None:
         """Keep `hints`. On a large testbed, also prepare to plan and to take over."""
         self._hints = hints
+        self.refusal_log.merge_refusals(hints.recent_refusals)
         self._hints_expiry_ns = self._environment.read_clock() + self._network.testbed.scale_host_duration(
             MAX_HINT_AGE_NS
         )
