@@ -13,6 +13,7 @@ from qlease.model.errors import InvalidInputError
 from qlease.model.settings import Settings
 from qlease.model.testbed import BUILT_IN_TESTBEDS
 from qlease.protocol.layout import DEVICE_ROLES, get_coordinator, get_role
+from tests.cluster.harness import run_qlease
 
 
 def build_hosts(host_count, core_count=1):
@@ -128,6 +129,13 @@ def test_disks_last_until_the_first_host_reaches_the_minimum(load_text):
     assert (disk.host, disk.bytes_per_hour) == ("b", 8_100_000_000)
     assert disk.duration_s == round(3600 * 100 * 2**30 / disk.bytes_per_hour)
     assert "the 100.5 GiB free on b last about 13 hours" in disk.describe()
+
+
+@pytest.mark.parametrize(("line", "expected"), [("", "set disk_gib"), ("disk_gib = 1000", "last about 5 days")])
+def test_plan_command_prints_the_disk_forecast(tmp_path, line, expected):
+    (path := tmp_path / "hosts.toml").write_text(f'hosts = ["a[0-2]"]\ncores = 32\n{line}')
+    output = run_qlease("cluster", "plan", "--inventory", path, "--output", tmp_path / "plan", "--goodput", 50_000)
+    assert "7.5 GiB per hour at 50,000" in output.stdout and expected in output.stdout
 
 
 def test_shards_on_separate_hosts_divide_the_growth_of_their_coordinator():

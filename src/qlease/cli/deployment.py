@@ -23,6 +23,8 @@ from qlease.cli.cluster_options import (
 from qlease.cli.options import JsonOption
 from qlease.cli.output import print_json, print_table
 
+_UNKNOWN_DISK_HINT = "; set disk_gib in the inventory to see how long the disks last"
+
 
 def plan_cluster(
     inventory_path: Annotated[Path, typer.Option("--inventory", metavar="FILE", help="TOML file of hosts.")],
@@ -85,6 +87,7 @@ def plan_cluster(
         ("Goodput", f"about {report.estimated_goodput:,}/s, limited by {report.limit}"),
         ("Failover", f"about {report.failover_goodput:,}/s without one coordinator"),
         ("Target", f"{report.target_goodput:,}/s"),
+        ("Disk", report.disk.describe() + ("" if report.disk.free_bytes is not None else _UNKNOWN_DISK_HINT)),
         ("Verdict", "the hosts do not suffice for the target" if report.problems else "the hosts suffice"),
     ]
     print_table([*rows, *(("Problem", problem) for problem in report.problems)])
