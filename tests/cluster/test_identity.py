@@ -1,5 +1,6 @@
 """A replica's directory belongs to one cluster, layout and group, and a copy of a data directory is another cluster."""
 
+import contextlib
 import dataclasses
 import errno
 import os
@@ -175,3 +176,22 @@ def test_copy_runs_beside_an_original_whose_nodes_are_down(tmp_path):
         shutil.rmtree(path)
         original.start_node("ledger-0-c2")
         original.wait_until_ready(["ledger-0-c2"])
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize("is_cold_start", [False, True])
+def test_replica_without_a_superblock_and_a_usable_log_is_refilled(tmp_path, is_cold_start):
+    with contextlib.ExitStack() as stack:
+        program_id = run_circuit(cluster := stack.enter_context(start_cluster(tmp_path, OPTIONS)))
+        stack.close() if is_cold_start else cluster.stop_node("ledger-0-c0")
+        for name in (*SUPERBLOCK_FILES, "log-000000000001"):
+            with (tmp_path / "nodes/ledger-0-c0" / name).open("r+b") as file:
+                file.write(bytes(512))
+        if is_cold_start:
+            cluster = stack.enter_context(start_cluster(tmp_path, OPTIONS))
+        else:
+            cluster.start_node("ledger-0-c0")
+            cluster.wait_until_ready(["ledger-0-c0"])
+        cluster.stop_node("ledger-0-c1")
+        assert read_counts(cluster, program_id) == {"11": 10}
+    assert list(tmp_path.glob("nodes/ledger-0-c0/unverified-*/log-*"))

@@ -165,3 +165,15 @@ def test_forced_recovery_ends_the_wait_for_a_missing_peer(tmp_path):
         wait_until(lambda: list(cluster.query_recovery_statuses(group[:2])) == [group[1]])
         assert sorted(force_recovery(cluster, [])) == group[:2]
         assert read_counts(cluster, program_id) == {"11": 10}
+
+
+@pytest.mark.cluster
+def test_replica_of_an_earlier_release_that_has_only_records_is_refilled(tmp_path):
+    """That is also the state of an emptied replica in the middle of a transfer."""
+    history = History(ARCHIVES[0].with_name("0.6.0.tar.xz"), tmp_path / "data")
+    directory = history.directory / "nodes/ledger-0-c1"
+    for path in (*directory.glob("log-*"), directory / "snapshot"):
+        path.unlink()
+    with start_cluster(history.directory, ClusterOptions(is_owned=True)):
+        assert StoredPositions(directory).commit_index
+    history.assert_programs_match(history.read_programs(1))

@@ -19,10 +19,12 @@ from qlease.migrations.cluster.log_comparison import StoredPositions, Verdict, j
 from qlease.migrations.cluster.replica_content import read_replica_content
 from qlease.model.errors import InvalidInputError
 from qlease.model.testbed import Testbed
+from qlease.protocol.copies import NO_ENTRY
 from qlease.protocol.layout import get_group_name, get_role
+from qlease.raft.inspection import survey_directory
 from qlease.storage.file_system import DiskFileSystem, UnreadableFileError, sync_path
 from qlease.storage.log_reader import SEGMENT_PREFIX, SNAPSHOT_FILE
-from qlease.storage.superblock import NO_HISTORY, Owner, read_superblock
+from qlease.storage.superblock import LEGACY_HISTORY, NO_HISTORY, Owner, Status, Superblock, read_superblock
 
 UNVERIFIED_PREFIX: Final = "unverified-"
 
@@ -86,15 +88,19 @@ class IdentityChecker:
         superblock = read_superblock(DiskFileSystem(self._directory.get_node_directory(name)))
         return superblock is not None and superblock.owner is not None
 
+    def needs_verdict(self, name: str) -> bool:
+        """Return whether replica `name` has data whose history only a comparison with its peers can show."""
+        return not self.has_identity(name) and self._load_superblock(name).history_id != NO_HISTORY
+
     def has_owner(self, name: str) -> bool:
         return self._read_identity(name) is not None
 
     def compare_logs(self, names: Collection[str]) -> dict[str, Verdict]:
-        """Return the verdict on each of the stopped peers `names` that has no identity. Nothing is changed.
+        """Return the verdict on each of the stopped peers `names` that has data and no identity. Nothing is changed.
 
         Raise `InvalidInputError` if one of them may hold the newest log, and may also be of another cluster.
         """
-        verified_names = set(filter(self.has_identity, names))
+        verified_names = {name for name in names if not self.needs_verdict(name)}
         if verified_names.issuperset(names):
             return {}
         logs = {name: StoredPositions(self._directory.get_node_directory(name)) for name in names}
@@ -119,11 +125,13 @@ class IdentityChecker:
         """
         self.check_replica(name)
         create_directory(path := self._directory.get_node_directory(name))
-        stored_id = load_replica_superblock(path).history_id
-        if history_id is None or stored_id == NO_HISTORY or self.has_identity(name):
-            history_id = stored_id
+        stored = self._load_superblock(name)
+        if history_id is None or not self.needs_verdict(name):
+            history_id = stored.history_id
         with tolerate_full_disk(path):
-            update_replica_superblock(path, owner=self._build_identity(name), history_id=history_id)
+            update_replica_superblock(
+                path, owner=self._build_identity(name), history_id=history_id, status=stored.status
+            )
 
     def record_start(self) -> None:
         """Check every replica of a single-machine cluster, and then add a start to its history."""
@@ -168,6 +176,14 @@ class IdentityChecker:
     def _build_identity(self, name: str) -> Owner:
         start_id = self._start_ids[-1] if self._start_ids else None
         return Owner(get_cluster_id(self._config), self._layout_digest, get_group_name(name), start_id)
+
+    def _load_superblock(self, name: str) -> Superblock:
+        """Records without a superblock, a log and a snapshot are data too. Their file's name does not show that."""
+        superblock = load_replica_superblock(path := self._directory.get_node_directory(name))
+        is_unknown = superblock.history_id == NO_HISTORY and not self.has_identity(name) and path.is_dir()
+        if is_unknown and survey_directory(path).copy.committed != NO_ENTRY:
+            return msgspec.structs.replace(superblock, history_id=LEGACY_HISTORY, status=Status.MEMBER)
+        return superblock
 
     def _read_identity(self, name: str) -> Owner | None:
         return load_replica_superblock(self._directory.get_node_directory(name)).owner

@@ -312,10 +312,9 @@ async def _wait_until_verified(
     """Keep replica `name` out of its group while it has data without a superblock, and no peer shows whose that is."""
     data_directory, layout = directory.get_node_directory(name), addresses.config.layout
     (checker := IdentityChecker(directory, addresses.config)).check_replica(name)
-    if checker.has_identity(name) or not (log := StoredPositions(data_directory)).commit_index:
+    if not checker.needs_verdict(name) or load_replica_superblock(data_directory).status == Status.RESTORED:
         return
-    if load_replica_superblock(data_directory).status == Status.RESTORED:
-        return
+    log = StoredPositions(data_directory)
     async with (
         _run_waiting_node(name, addresses, credentials, data_directory) as (node, probes),
         open_client(credentials, addresses.resolve_address, PROBE_PREFIX) as client,

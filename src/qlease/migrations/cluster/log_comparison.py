@@ -13,9 +13,9 @@ import msgspec
 from qlease.storage.encoding import CorruptionError, Position
 from qlease.storage.file_system import DiskFileSystem
 from qlease.storage.log_reader import StoredLog, read_log, read_snapshot
-from qlease.storage.superblock import LEGACY_HISTORY
+from qlease.storage.superblock import LEGACY_HISTORY, NO_HISTORY
 
-# "obsolete": a verified peer has committed more, so the replica loses nothing by starting empty.
+# "obsolete": a verified peer has committed more than the usable log, so the replica starts empty.
 # "undecided": the peers that have not answered decide.
 LogState = Literal["verified", "obsolete", "undecided", "refused"]
 
@@ -96,7 +96,7 @@ def judge_log(name: str, log: LogReader, peers: Mapping[str, LogSummary | None],
     `has_owner` says that release 0.6.0 has recorded its group. Only a conflict then shows another history.
     """
     if not log.commit_index:
-        return Verdict("verified")
+        return Verdict("verified") if has_owner else _judge_unusable_log(name, peers)
     related: dict[str, LogSummary] = {}
     unrelated: dict[str, LogSummary] = {}
     for peer, summary in peers.items():
@@ -110,14 +110,26 @@ def judge_log(name: str, log: LogReader, peers: Mapping[str, LogSummary | None],
     history_ids = [item.history_id for item in related.values() if item.state == "verified"]
     if history_ids or 2 * (len(related) + 1) > len(peers) + 1:
         return Verdict("verified", history_id=history_ids[0] if history_ids and not has_owner else LEGACY_HISTORY)
-    silent_names = [peer for peer, summary in peers.items() if summary is None]
     if unrelated:
+        silent_names = [peer for peer, summary in peers.items() if summary is None]
         reason = f"{name} has no log entry in common with {', '.join(unrelated)}"
         if any(item.state == "verified" and item.commit_index > log.commit_index for item in unrelated.values()):
             return Verdict("obsolete", reason)
         commit_indices = {name: log.commit_index} | {peer: item.commit_index for peer, item in unrelated.items()}
         return Verdict("refused", f"{reason}. {_describe_unrelated_logs(commit_indices, silent_names)}")
-    if silent_names:
+    return _wait_for_silent_peers(peers)
+
+
+def _judge_unusable_log(name: str, peers: Mapping[str, LogSummary | None]) -> Verdict:
+    """Without a commit to compare, the data can stay only in a group that still has the history of earlier releases."""
+    history_ids = {item.history_id for item in peers.values() if item and item.state == "verified"} - {NO_HISTORY}
+    if history_ids - {LEGACY_HISTORY}:
+        return Verdict("obsolete", f"{name} has neither a superblock nor a usable log")
+    return Verdict("verified") if history_ids else _wait_for_silent_peers(peers)
+
+
+def _wait_for_silent_peers(peers: Mapping[str, LogSummary | None]) -> Verdict:
+    if silent_names := [peer for peer, summary in peers.items() if summary is None]:
         return Verdict("undecided", f"only {', '.join(silent_names)} can verify its log; start each, {EMPTY_DISK_HINT}")
     return Verdict("verified")
 
@@ -137,7 +149,7 @@ def _describe_unrelated_logs(commit_indices: Mapping[str, int], silent_names: Co
 def judge_stopped_group(
     logs: Mapping[str, LogReader], history_ids: Mapping[str, int], owned_names: Collection[str]
 ) -> dict[str, Verdict]:
-    """Return the verdict on each of a group's `logs`. Only the replicas in `history_ids` have a superblock."""
+    """Return the verdict on each of a group's `logs`. The replicas in `history_ids` need none."""
     verdicts = dict.fromkeys(logs, Verdict("undecided"))
     verdicts |= {name: Verdict("verified", history_id=history_id) for name, history_id in history_ids.items()}
     # A verified log can verify another, so the longest chain takes one round for each.
