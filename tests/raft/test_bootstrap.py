@@ -114,8 +114,6 @@ class FoundingRun(FaultRun):
     def start_group(self):
         names = self.group.names
         self.group.start().crash(*self.random.sample(names, len(names) // 2))
-        # A disk counts as empty until its replica has been a voter.
-        self.damaged = set(names) - set(self.group.processes)
         self.operator = Operator(self.group)
         self.repeat_command()
 

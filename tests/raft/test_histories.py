@@ -3,6 +3,7 @@
 from dataclasses import replace
 from random import Random
 
+import msgspec
 import pytest
 
 from qlease.model.errors import ConflictError
@@ -128,6 +129,18 @@ def test_restored_replica_waits_for_a_group_that_was_left_out():
     problem = find_restore_problem("ledger-0-c0", groups, {"ledger-0-c0": restored, "catalog-c0": empty})
     assert "no running replica of catalog was restored" in problem
     assert find_restore_problem("ledger-0-c0", groups, {"ledger-0-c0": restored, "catalog-c0": restored}) is None
+
+
+@pytest.mark.parametrize("is_same_restore", [False, True])
+def test_restored_replica_that_starts_late_counts_only_the_groups_of_its_own_restore(is_same_restore):
+    group = Group(3).start()
+    group.commit()
+    restore_group(group, back_up_group(group), "a")
+    restored = group.start("a").query_recovery_statuses()["a"]
+    member_ids = (7, restored.member_id if is_same_restore else 8)
+    serving = msgspec.structs.replace(restored, status=Status.MEMBER, member_id=7, restored_member_ids=member_ids)
+    reports = {"ledger-0-c0": restored, "catalog-c0": serving}
+    assert (find_restore_problem("ledger-0-c0", [[name] for name in reports], reports) is None) == is_same_restore
 
 
 def test_single_disk_beside_empty_ones_serves_only_if_forced():

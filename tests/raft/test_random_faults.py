@@ -58,3 +58,7 @@ def test_vote_that_ignores_detached_entries_is_detected():
 @pytest.mark.parametrize("replica_class", [CommitsWithoutQuorum, VotesBeforeCatchUp, VotesAfterHearingALeader])
 def test_planted_defect_is_detected(replica_class):
     assert find_safety_violation(FaultRun(seed, replica_class) for seed in range(200))
+
+
+def test_seed_replays_exactly():
+    assert FaultRun(7).run().digests == FaultRun(7).run().digests

@@ -171,12 +171,16 @@ def test_vote_that_a_voter_cannot_store_counts_toward_no_majority():
     group = start_group(5)
     group.disks["c"].is_full = True
     group.commit(3)
-    # A replica that lacks entries gets them from c, which raises its term.
-    group.wait_until(lambda: all(group[name].replica.log.durable_index == 4 for name in "bde"))
     group.crash("a", "b")
     term = group["d"].replica.term
-    group.start("b").run_for(3000)
-    assert group["d"].replica.term == term
+    group.start("b")
+
+    def has_new_vote():
+        """A replica that gets entries from a peer raises its term too, but votes for nobody."""
+        votes = (process.replica.log.vote for process in group.processes.values())
+        return any(vote.term > term and vote.candidate for vote in votes)
+
+    assert not group.run_until(has_new_vote, 3000)
 
 
 def test_cold_start_proceeds_when_the_longest_log_is_on_a_full_disk():
