@@ -27,6 +27,7 @@ class SubmissionOptions(TypedDict, total=False):
     shots: int | None
     ideal: bool
     relaxation: Relaxation
+    max_iterations: int | None
     optimize: bool | None
     deadline_s: float | None
     seed: int | None

@@ -59,6 +59,7 @@ class CircuitBuilder:
         self.parameters: list[float] = []
         self.noise = NoiseTable()
         self.computed_bits: dict[int, Condition] = {}
+        self.exhaustion: Condition | None = None
         self.condition: Condition | None = None
         self._condition_start = 0
         self._condition_indices: dict[Condition, int] = {}
@@ -70,6 +71,8 @@ class CircuitBuilder:
         self._reserved_end = 0
         self._unproductive_step_count = 0
         self._credited_row_count = 0
+        self._scanned_row_count = 0
+        self._last_measured_qubit: int | None = None
 
     def add_qubits(self, count: int) -> range:
         """Allocate `count` qubits."""
@@ -135,6 +138,11 @@ class CircuitBuilder:
         """Return the number of loop iterations and of expansion steps so far."""
         return self._iteration_count, self._step_count
 
+    def get_usage(self) -> tuple[int, int, int, int]:
+        """Return the number of operations, of bits that their conditions read, and the values of `get_work`."""
+        self.set_condition(self.condition)
+        return len(self.rows), self.condition_read_count, *self.get_work()
+
     def check_work(self, iteration_count: int, step_count: int) -> None:
         """Check that that many more loop iterations and expansion steps fit the limits."""
         check_limit(self._iteration_count + iteration_count, limits.MAX_LOOP_ITERATIONS, "loop iterations")
@@ -151,6 +159,25 @@ class CircuitBuilder:
         self.set_condition(condition and msgspec.structs.replace(condition, skipped_value=skipped_value))
         self.add(Gate.MEASURE, qubit, clbit)
         self.set_condition(condition)
+
+    def add_store(self, value: Condition) -> int | None:
+        """Return a new scratch bit that has `value` in every shot, or None if no qubit has been measured.
+
+        A measurement that every shot skips writes it, on the qubit of the last measurement.
+        """
+        for row in reversed(self.rows[self._scanned_row_count :]):
+            gate, qubit, _ = unpack_row(row)
+            if gate == Gate.MEASURE:
+                self._last_measured_qubit = qubit
+                break
+        self._scanned_row_count = len(self.rows)
+        if self._last_measured_qubit is None:
+            return None
+        condition, (clbit,) = self.condition, self.add_scratch_bits(1)
+        self.set_condition(Condition("or"))
+        self.add_measurement(self._last_measured_qubit, clbit, value)
+        self.set_condition(condition)
+        return clbit
 
     def add_template(self, template: Template, qubits: Sequence[int]) -> None:
         """Append the operations of `template` on `qubits`."""
@@ -197,6 +224,7 @@ class CircuitBuilder:
                 (clbit, self._renumber_scratch_bits(condition))
                 for clbit, condition in sorted(self.computed_bits.items())
             ),
+            exhaustion=self.exhaustion and self._renumber_scratch_bits(self.exhaustion),
         )
 
     def _renumber_scratch_bits(self, condition: Condition) -> Condition:

@@ -16,7 +16,7 @@ import rustworkx
 from numpy.typing import NDArray
 
 from qlease.compiler.frame import CompiledFrame, compile_frame, pack_column
-from qlease.compiler.limits import MAX_DELAY_S
+from qlease.compiler.limits import MAX_CLASSICAL_DEPENDENCIES, MAX_DELAY_S
 from qlease.compiler.part_depths import compute_part_depths
 from qlease.compiler.phases import compute_phase_factor
 from qlease.model.circuit import PARAMETER_COUNTS, Circuit, Gate, view_int32
@@ -28,7 +28,6 @@ from qlease.model.program import Demand, PathLength
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import MICROSECOND, MILLISECOND, SECOND
 
-MAX_CLASSICAL_DEPENDENCIES = 1_000_000
 # This cap on each term of an operation's duration keeps a path of the largest program within 64 bits.
 _MAX_STEP_NS = 1 << 40
 

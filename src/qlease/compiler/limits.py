@@ -36,6 +36,8 @@ MAX_UNPRODUCTIVE_STEPS = 5_000_000
 STEPS_PER_OPERATION = 1000
 # Classical bits that the conditions of all operations read together. Each is an edge of the dependency graph.
 MAX_CONDITION_READS = 4_000_000
+# The lower limit on that count for a circuit whose dependency graph is built.
+MAX_CLASSICAL_DEPENDENCIES = 1_000_000
 MAX_CONDITION_TERMS = 100_000
 MAX_INTEGER_BITS = 4096
 MAX_CONTROLS = 64

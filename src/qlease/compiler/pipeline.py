@@ -63,7 +63,7 @@ def compile_batch(
 
 def _compile_point(submission: Submission, testbed: Testbed, corrections: CorrectionMode) -> CompiledProgram:
     validate_submission(submission)
-    circuit = parse_source(submission.source, submission.bindings, testbed.spec)
+    circuit = parse_source(submission.source, submission.bindings, testbed.spec, submission.max_iterations)
     if not circuit.operation_count:
         raise InvalidInputError("the circuit has no operations")
     executions = submission.executions or 1

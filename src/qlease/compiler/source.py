@@ -19,12 +19,16 @@ _QASM_START = re.compile(
 
 
 def parse_source(
-    source: str, bindings: Mapping[str, Sequence[float]] | None = None, testbed: TestbedSpec | None = None
+    source: str,
+    bindings: Mapping[str, Sequence[float]] | None = None,
+    testbed: TestbedSpec | None = None,
+    max_iterations: int | None = None,
 ) -> Circuit:
     """Return the lowered form of OpenQASM 2, OpenQASM 3 or Stim text, or raise `InvalidInputError`.
 
     `bindings` has one column of values for each `input`, and gives `Circuit.points`. If the points would differ in more
     than angles, this raises `StructuralInputError`. `testbed` gives the durations for `durationof` and `box`.
+    `max_iterations` bounds each loop on measured bits.
     """
     byte_count = len(source) if source.isascii() else len(source.encode(errors="replace"))
     check_limit(byte_count, limits.MAX_SOURCE_BYTES, "bytes of source")
@@ -34,7 +38,7 @@ def parse_source(
     if not source or source.isspace():
         raise InvalidInputError("source is empty")
     if _QASM_START.match(source):
-        return parse_qasm(source, bindings, testbed)
+        return parse_qasm(source, bindings, testbed, max_iterations=max_iterations)
     if bindings:
         raise InvalidInputError("a Stim circuit has no inputs to bind")
     return parse_stim(source)

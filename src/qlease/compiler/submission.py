@@ -28,6 +28,7 @@ def validate_submission(submission: Submission) -> None:
     """Raise `InvalidInputError` if a field is out of range or contradicts another."""
     _check_range("executions", submission.executions, 1, limits.MAX_EXECUTIONS)
     _check_range("shots", submission.shots, 0, limits.MAX_SHOTS)
+    _check_range("max_iterations", submission.max_iterations, 1, limits.MAX_LOOP_ITERATIONS)
     _check_range("seed", submission.seed, 0, limits.MAX_SEED)
     _check_range("processor_count", submission.processor_count, 1, limits.MAX_QUBITS)
     if submission.deadline_s is not None and not submission.deadline_s > 0:

@@ -55,6 +55,7 @@ class Condition(msgspec.Struct, frozen=True, omit_defaults=True):
     and equally long. The other operators combine `operands`.
 
     Only the whole condition of a measurement has a `skipped_value`. Its bit takes that where the condition fails.
+    Only a whole condition `is_in_loop`: it can skip an iteration, so a one-qubit gate's error depends on it too.
     """
 
     operator: Literal["equals", "less", "not", "and", "or", "xor"]
@@ -62,6 +63,7 @@ class Condition(msgspec.Struct, frozen=True, omit_defaults=True):
     value_bits: tuple[int, ...] = ()
     operands: tuple["Condition", ...] = ()
     skipped_value: "Condition | None" = None
+    is_in_loop: bool = False
 
     def list_clbits(self) -> set[int]:
         """Return every classical bit that the condition reads."""
@@ -195,6 +197,8 @@ class Circuit(msgspec.Struct, frozen=True):
 
     `noiseless_operations` (int32, ascending) only store a classical value, so they take no time and get no noise.
     Only stored programs of prereleases of 0.6.0 have them.
+
+    `exhaustion` holds, before `computed_bits` apply, in the shots in which `max_iterations` stopped a loop.
     """
 
     qubit_count: int
@@ -216,6 +220,7 @@ class Circuit(msgspec.Struct, frozen=True):
     points: Points | None = None
     copies: Copies | None = None
     noiseless_operations: bytes = b""
+    exhaustion: Condition | None = None
 
     def __post_init__(self) -> None:
         if self.noise_channels:

@@ -34,6 +34,7 @@ class Submission(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
 
     `bindings` lists the values of each OpenQASM 3 `input`, one for each point. `executions` and `shots` are per point.
     Without `executions`, the compiler chooses as many as give the counts their binomial error.
+    `max_iterations` bounds each loop on measured bits.
     """
 
     source: str
@@ -49,6 +50,7 @@ class Submission(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     optimize: bool | None = None
     bindings: dict[str, tuple[float, ...]] | None = None
     relaxation: Relaxation = "exact"
+    max_iterations: int | None = None
 
     @property
     def is_optimized(self) -> bool:

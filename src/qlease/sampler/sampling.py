@@ -16,6 +16,7 @@ from qlease.sampler.backends.meter import MAX_CPU_TIME_S, MAX_STATE_BYTES, WorkM
 from qlease.sampler.backends.methods import ComponentSampler, Method
 from qlease.sampler.backends.stabilizer import StabilizerSampler, StimSampler
 from qlease.sampler.circuit.conditions import evaluate_condition
+from qlease.sampler.circuit.exhaustion import ExhaustionCounter
 from qlease.sampler.circuit.noisy_circuit import Component, NoisyCircuit
 from qlease.sampler.circuit.operations import Bits, Integers
 from qlease.sampler.circuit.trace_bits import FidelityMean
@@ -33,10 +34,11 @@ def sample_counts(
     method: Method | None = None,
     injected_errors: InjectedErrors | None = None,
     fidelity: FidelityMean | None = None,
+    exhaustion: ExhaustionCounter | None = None,
 ) -> dict[str, int]:
     """Return the counts, keyed as Qiskit's `get_counts()` does. `method` overrides the choice of the cheapest one."""
     counter = KeyCounter(job.circuit.registers)
-    for clbits in iterate_batches(job, method, injected_errors, fidelity):
+    for clbits in iterate_batches(job, method, injected_errors, fidelity, exhaustion):
         counter.add_batch(clbits)
     return counter.get_counts()
 
@@ -62,8 +64,9 @@ def iterate_batches(
     method: Method | None = None,
     injected_errors: InjectedErrors | None = None,
     fidelity: FidelityMean | None = None,
+    exhaustion: ExhaustionCounter | None = None,
 ) -> Iterator[Bits]:
-    """Yield `clbits[clbit, shot]` for batches of the shots, without added bits. Add them to `fidelity`.
+    """Yield `clbits[clbit, shot]` for batches of the shots, without added bits. Add them to the accumulators.
 
     Errors can make a compressed state far more costly than in the trial run. With `job.limit_s`, such a job takes its
     shots in small batches and in random order, and starts none after that limit. No batch is dropped, because that
@@ -97,18 +100,22 @@ def iterate_batches(
             sampler.sample(errors, executions, clbits, generator)
         if circuit.noise.data_qubits:
             circuit.noise.data_qubits.apply_terminal_noise(clbits, executions, generator)
-        _compute_bits(job, clbits)
+        _compute_bits(job, clbits, exhaustion)
         fidelity.add_batch(clbits, executions)
         yield clbits[: job.circuit.copies.first_clbit if job.circuit.copies else job.circuit.clbit_count]
 
 
-def sample_points(job: SamplingJob, fidelity: FidelityMean | None = None) -> list[dict[str, int]]:
+def sample_points(
+    job: SamplingJob, fidelity: FidelityMean | None = None, exhaustion: ExhaustionCounter | None = None
+) -> list[dict[str, int]]:
     """Return the counts of each point. The point with index i in its batch has the seed `job.seed + i`."""
     points = job.circuit.points
     assert points is not None
     circuit = NoisyCircuit(job)
     if not is_ensemble_suitable(circuit):
-        return [sample_counts(point_job, fidelity=fidelity) for point_job in iterate_point_jobs(job)]
+        return [
+            sample_counts(point_job, fidelity=fidelity, exhaustion=exhaustion) for point_job in iterate_point_jobs(job)
+        ]
     samplers = [EnsembleSampler(job.circuit, component) for component in circuit.components]
     generators = [_create_generator(compute_point_seed(job, point)) for point in range(points.count)]
     counts = [Counter[bytes]() for _ in generators]
@@ -120,7 +127,9 @@ def sample_points(job: SamplingJob, fidelity: FidelityMean | None = None) -> lis
         for first in range(0, points.count, group_size):
             group = range(first, min(first + group_size, points.count))
             draws = [_PointDraw(point, point * executions_per_point + executions, generators[point]) for point in group]
-            keys = iter(_format_keys(_sample_ensemble(job, circuit, samplers, draws), job.circuit.registers))
+            clbits = _sample_ensemble(circuit, samplers, draws)
+            _compute_bits(job, clbits, exhaustion)
+            keys = iter(_format_keys(clbits, job.circuit.registers))
             for point in group:
                 counts[point].update(itertools.islice(keys, len(executions)))
     return list(map(_decode_keys, counts))
@@ -134,9 +143,7 @@ class _PointDraw(NamedTuple):
     generator: np.random.Generator
 
 
-def _sample_ensemble(
-    job: SamplingJob, circuit: NoisyCircuit, samplers: list[EnsembleSampler], draws: list[_PointDraw]
-) -> Bits:
+def _sample_ensemble(circuit: NoisyCircuit, samplers: list[EnsembleSampler], draws: list[_PointDraw]) -> Bits:
     """Return `clbits[clbit, shot]` for the shots of all `draws`, which have equally many."""
     size = len(draws[0].executions)
     shot_points = np.repeat([draw.point for draw in draws], size)
@@ -149,7 +156,6 @@ def _sample_ensemble(
     if data_qubits := circuit.noise.data_qubits:
         for draw, point_clbits in zip(draws, np.hsplit(clbits, len(draws)), strict=True):
             data_qubits.apply_terminal_noise(point_clbits, draw.executions, draw.generator)
-    _compute_bits(job, clbits)
     return clbits
 
 
@@ -157,8 +163,10 @@ def _create_generator(seed: int | None) -> np.random.Generator:
     return np.random.default_rng(None if seed is None else seed % 2**64)
 
 
-def _compute_bits(job: SamplingJob, clbits: Bits) -> None:
-    """Apply the circuit's `computed_bits`."""
+def _compute_bits(job: SamplingJob, clbits: Bits, exhaustion: ExhaustionCounter | None) -> None:
+    """Evaluate the circuit's `exhaustion`, then apply its `computed_bits`."""
+    if exhaustion is not None:
+        exhaustion.add_batch(job.circuit, clbits)
     values = [evaluate_condition(condition, cast(list[int], clbits)) for _, condition in job.circuit.computed_bits]
     for (clbit, _), value in zip(job.circuit.computed_bits, values, strict=True):
         clbits[clbit] = value

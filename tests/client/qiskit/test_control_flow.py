@@ -199,15 +199,17 @@ def test_jump_in_a_loop_with_parameters_and_a_custom_gate(jump, expected):
         _build_submissions(CircuitSweep(circuit, np.array([[math.pi]]), None))
 
 
-def test_jump_on_a_measured_bit_is_refused_with_its_reason():
+def test_jump_on_a_measured_bit_skips_the_rest_of_the_iteration():
     circuit = QuantumCircuit(1, 1)
-    with circuit.for_loop(range(3)) as index:
-        circuit.rx(index, 0)
+    with circuit.for_loop(range(3)):
         circuit.measure(0, 0)
         with circuit.if_test((0, 1)):
             circuit.continue_loop()
-    with pytest.raises(InvalidInputError, match="'continue' under a condition on measured bits"):
-        list_outcomes(load_source(circuit))
+        circuit.x(0)
+    expected = QuantumCircuit(1, 1)
+    expected.x(0)
+    expected.measure(0, 0)
+    assert list_outcomes(load_source(circuit)) == list_outcomes(load_source(expected))
 
 
 @pytest.mark.parametrize(

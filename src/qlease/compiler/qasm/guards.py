@@ -1,7 +1,9 @@
-"""The conditions of the enclosing `if` statements."""
+"""The conditions of the enclosing `if` statements, and the masks of the enclosing loops."""
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
+
+from msgspec.structs import replace
 
 from qlease.compiler.builder import CircuitBuilder
 from qlease.compiler.qasm.predicates import Truth, combine_truths, negate_truth
@@ -20,11 +22,13 @@ class Guard:
 
 
 class GuardStack:
-    """Keeps the builder's condition equal to the conjunction of the guards."""
+    """Keeps the builder's condition equal to the conjunction of the guards and the masks."""
 
     def __init__(self, builder: CircuitBuilder) -> None:
         self._builder = builder
         self._guards: list[Guard] = []
+        # By the nesting level of a loop, the shots that still run it. The bits of these truths are pinned.
+        self.masks: dict[int, Truth] = {}
 
     def __len__(self) -> int:
         return len(self._guards)
@@ -32,6 +36,18 @@ class GuardStack:
     def get_truth(self, depth: int = 0) -> Truth:
         """Return the conjunction of every guard but the first `depth`."""
         return combine_truths("and", [guard.truth for guard in self._guards[depth:]])
+
+    def get_condition(self) -> Truth:
+        """Return the conjunction of all guards and masks."""
+        return combine_truths("and", [*self.masks.values(), *(guard.truth for guard in self._guards)])
+
+    def set_mask(self, level: int, truth: Truth) -> None:
+        self.masks[level] = truth
+        self._set_condition()
+
+    def remove_mask(self, level: int) -> None:
+        del self.masks[level]
+        self._set_condition()
 
     def list_guards(self, depth: int) -> list[Guard]:
         """Return every guard but the first `depth`."""
@@ -71,9 +87,10 @@ class GuardStack:
         return clbit in guard.truth.condition.list_clbits()
 
     def _set_condition(self) -> None:
-        truth = self.get_truth()
+        truth = self.get_condition()
         if isinstance(truth, bool):
             self._builder.set_condition(None)
         else:
             self._builder.count_steps(_TERM_STEPS * truth.size)
-            self._builder.set_condition(truth.condition)
+            is_in_loop = any(mask is not True for mask in self.masks.values())
+            self._builder.set_condition(replace(truth.condition, is_in_loop=True) if is_in_loop else truth.condition)

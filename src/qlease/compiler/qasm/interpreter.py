@@ -15,6 +15,7 @@ from qlease.compiler.qasm.gate_table import GateTable
 from qlease.compiler.qasm.guards import Guard, GuardStack
 from qlease.compiler.qasm.indexing import ArrayCopy, build_range
 from qlease.compiler.qasm.loops import LoopChecker
+from qlease.compiler.qasm.measured_loops import MeasuredLoops
 from qlease.compiler.qasm.operators import apply_binary
 from qlease.compiler.qasm.predicates import Truth, combine_truths
 from qlease.compiler.qasm.quantum import QuantumEmitter
@@ -62,7 +63,12 @@ class Interpreter:
     """The `Scope` of expressions. A handler returns "break", "continue" or "return" to leave its block, or None."""
 
     def __init__(
-        self, builder: CircuitBuilder, gates: GateTable, bindings: Mapping[str, Sequence[float]], testbed: TestbedSpec
+        self,
+        builder: CircuitBuilder,
+        gates: GateTable,
+        bindings: Mapping[str, Sequence[float]],
+        testbed: TestbedSpec,
+        max_iterations: int | None = None,
     ) -> None:
         self.gates = gates
         self.symbols = SymbolTable(builder)
@@ -74,6 +80,7 @@ class Interpreter:
         self.variables = Variables(builder, self.symbols, self._guards, bindings)
         self.quantum = QuantumEmitter(builder, self.gates, self)
         self._loops = LoopChecker(builder, self.symbols, self.gates.definitions, self)
+        self.measured_loops = MeasuredLoops(builder, self.symbols, self._guards, self.variables, max_iterations)
         self._return_value: Value = None
         self._is_timing = False
         self._handlers: dict[type[Statement], Callable[[Any], str | None]] = {
@@ -98,7 +105,7 @@ class Interpreter:
             syntax.Switch: self._run_switch,
             syntax.ForLoop: self._run_for_loop,
             syntax.WhileLoop: self._run_while_loop,
-            syntax.Jump: lambda statement: statement.keyword,
+            syntax.Jump: lambda statement: self.measured_loops.apply_jump(statement.keyword),
         }
 
     def run_statement(self, statement: Statement) -> str | None:
@@ -153,7 +160,9 @@ class Interpreter:
         row_start, parameter_start = len(builder.rows), len(builder.parameters)
         was_timing, self._is_timing = self._is_timing, True
         box_qubits, self.quantum.box_qubits = self.quantum.box_qubits, None
+        self.variables.bits.can_store = False
         self._run_block(body)
+        self.variables.bits.can_store = not was_timing
         self._is_timing, self.quantum.box_qubits = was_timing, box_qubits
         finish_times = compute_finish_times(builder, row_start, parameter_start, self._testbed)
         del builder.rows[row_start:], builder.parameters[parameter_start:]
@@ -299,7 +308,10 @@ class Interpreter:
                 self._guards.push(Guard(truth, body[-1] if is_last and body else None))
             jump = self._run_block(body)
             if jump and len(self._guards) > depth:
-                raise InvalidInputError(f"{jump!r} under a condition on measured bits is not supported")
+                if jump == "return":
+                    raise InvalidInputError("'return' under a condition on measured bits is not supported")
+                # The loop's mask now excludes the shots that jumped.
+                jump = None
             if is_last:
                 break
             self._guards.negate_innermost()
@@ -314,13 +326,21 @@ class Interpreter:
         values = self._list_loop_values(statement.values(self))
         if len(self.symbols.scopes) > 1 and len(values) > limits.UNCHECKED_ITERATIONS:
             self._loops.check_repetitions(statement, len(values))
-        for value, _ in zip(values, self._loops.watch_long_loop(statement, values), strict=False):
+        loops, watcher, jump = self.measured_loops, self._loops.watch_long_loop(statement, values), None
+        state = loops.enter_loop(statement, len(values))
+        for value in values:
+            if not state.is_measured:
+                next(watcher)
+            elif not loops.check_bound(state):
+                break
             value_type = scalar_type or (INT if type(value) is int else get_type(value))
             variable = Variable(value_type, len(self._guards), cast_value(value_type, value))
+            state.iteration_count += 1
             jump = self._run_block(statement.body, {statement.name: variable})
             if jump in ("break", "return"):
-                return jump if jump == "return" else None
-        return None
+                break
+            loops.finish_iteration(state)
+        return loops.exit_loop(jump)
 
     def _list_loop_values(self, values: Value) -> Sequence[Value]:
         if isinstance(values, Clbits | Word | Sized) and get_type(values).name == "bit":
@@ -334,16 +354,23 @@ class Interpreter:
 
     def _run_while_loop(self, statement: syntax.WhileLoop) -> str | None:
         watcher, long_watcher = self._loops.watch_while_loop(statement), self._loops.watch_long_loop(statement)
+        loops, jump = self.measured_loops, None
+        state = loops.enter_loop(statement)
         while True:
-            next(long_watcher)
+            if not state.is_measured:
+                next(long_watcher)
             self._builder.count_iterations(1)
             self._builder.count_steps(statement.step_count)
             truth = self._convert_condition(statement.condition(self))
             if not isinstance(truth, bool):
-                raise InvalidInputError("'while' on measured bits is not supported; use a 'for' loop around an 'if'")
-            if not truth:
-                return None
-            next(watcher)
+                loops.apply_condition(state, truth)
+            if truth is False or (state.is_measured and not loops.check_bound(state)):
+                break
+            if not state.is_measured:
+                next(watcher)
+            state.iteration_count += 1
             jump = self._run_block(statement.body)
             if jump in ("break", "return"):
-                return jump if jump == "return" else None
+                break
+            loops.finish_iteration(state)
+        return loops.exit_loop(jump)

@@ -8,6 +8,7 @@ import msgspec
 
 from qlease.compiler.builder import CircuitBuilder
 from qlease.compiler.diagnostics import SourceError, locate_error, quote_text
+from qlease.compiler.qasm.bit_store import convert_truth
 from qlease.compiler.qasm.fast_path import FastPath
 from qlease.compiler.qasm.gate_table import GateTable, get_predefined_gates
 from qlease.compiler.qasm.interpreter import Interpreter
@@ -28,6 +29,7 @@ def parse_qasm(
     bindings: Mapping[str, Sequence[float]] | None = None,
     testbed: TestbedSpec | None = None,
     use_fast_path: bool = True,
+    max_iterations: int | None = None,
 ) -> Circuit:
     """Return the lowered form of `source`, whose lines end with LF. `use_fast_path` changes only the speed."""
     builder, testbed = CircuitBuilder(), testbed or TestbedSpec()
@@ -38,8 +40,10 @@ def parse_qasm(
         version = _parse_version(lexer)
         lexer.literal_names = ("true", "false") if version == 3 else ()
         gates = GateTable(builder, get_predefined_gates(lexer.source, version, float(dt_s)))
-        interpreter = Interpreter(builder, gates, bindings or {}, testbed)
+        interpreter = Interpreter(builder, gates, bindings or {}, testbed, max_iterations)
         _run_program(lexer, version, interpreter, builder, dt_s, use_fast_path)
+        if max_iterations is not None:
+            builder.exhaustion = convert_truth(interpreter.measured_loops.exhausted)
         return _finish_circuit(interpreter, builder)
     except (SourceError, InvalidInputError) as error:
         failure: Exception = error

@@ -16,6 +16,7 @@ from qlease.compiler.qasm.casts import cast_value
 from qlease.compiler.qasm.guards import GuardStack
 from qlease.compiler.qasm.indexing import check_index, copy_array, is_slice, list_indices, select_elements
 from qlease.compiler.qasm.operators import select_value
+from qlease.compiler.qasm.predicates import Truth
 from qlease.compiler.qasm.simplification import TautologyChecker
 from qlease.compiler.qasm.symbols import SymbolTable, Variable
 from qlease.compiler.qasm.values import (
@@ -138,6 +139,30 @@ class Variables:
     def capture_value(self, value: Value) -> Value:
         """Return `value` in a form that later measurements do not change."""
         return self.bits.pin_value(value) if isinstance(value, Clbits | Word) else value
+
+    def copy_value(self, value: Value) -> Value:
+        """Return `value` in a form that later assignments to its elements do not change."""
+        self._builder.count_steps(measure_size(value))
+        return copy_array(value)
+
+    def merge_values(self, scalar_type: ScalarType, selector: Truth, if_true: Value, if_false: Value) -> Value:
+        """Return `if_true` where `selector` holds and `if_false` elsewhere, or None for two floats or durations.
+
+        An operand without a value counts as 0.
+        """
+        self._builder.count_steps(_ELEMENT_STEPS)
+        if isinstance(if_true, list) and isinstance(if_false, list):
+            return [self.merge_values(scalar_type, selector, *pair) for pair in zip(if_true, if_false, strict=True)]
+        if isinstance(selector, bool) or if_true is if_false:
+            return if_true if selector else if_false
+        if scalar_type.name in _COMPILE_TIME_TYPES:
+            return if_true if not isinstance(if_true, Swept) and if_true == if_false else None
+        zero = words.wrap_integer(scalar_type, 0)
+        operands = (zero if value is None else resolve_input(value) for value in (if_true, if_false))
+        merged = select_value(words.wrap_truth(selector), *operands)
+        if not isinstance(merged, Word):
+            return merged
+        return words.build_word(merged.type, self.bits.pin_truths(merged.bits, is_loop_state=True))
 
     def _assign_bits(self, clbits: Clbits, value: Value) -> None:
         self._builder.count_steps(_BIT_STEPS * len(clbits.indices))

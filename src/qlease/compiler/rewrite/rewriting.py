@@ -52,6 +52,9 @@ def rewrite_circuit(circuit: Circuit, partition: Partition, is_given: bool, test
     # A Pauli on one of several copies of a qubit is not that Pauli on the qubit.
     if circuit.observables.pauli_targets:
         return None
+    # Added teleportations have no condition, so their errors would affect the shots that skip an iteration.
+    if any(condition.is_in_loop for condition in circuit.conditions):
+        return None
     written_counts = _count_pairs(circuit, partition.parts)
     # No plan joins the same parts with fewer pairs than one between each two.
     if written_counts.total() <= len(written_counts) < len(set(partition.parts)):

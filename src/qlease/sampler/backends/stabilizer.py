@@ -162,6 +162,13 @@ class StabilizerSampler:
         decay_rows, decays = component.error_rows[is_decay], error_registers[is_decay]
         is_toggle = component.error_kinds < DECAY
         toggled_rows, toggled_kinds = component.error_rows[is_toggle], component.error_kinds[is_toggle]
+        # The errors of a conditional Pauli gate occur only in the shots that run it.
+        is_masked = np.isin(component.error_rows, self._pauli_rows)
+        self._pauli_error_registers: dict[int, list[int]] = {}
+        for row, register in zip(
+            component.error_rows[is_masked].tolist(), error_registers[is_masked].tolist(), strict=True
+        ):
+            self._pauli_error_registers.setdefault(row, []).append(register)
         reset_rows, resets = component.error_rows[self._is_reset], error_registers[self._is_reset]
         x_target_rows, z_target_rows = (np.flatnonzero(component.observed_paulis & bit) for bit in (1, 2))
         # A decay keeps the shots in which the bit is 1, and toggles the bit and the X frame in them.
@@ -279,6 +286,8 @@ class StabilizerSampler:
             self._update_frames(branch.registers, start, row)
             start = row
             taken_mask, qubit = self._evaluate_row(branch, row), self._operations.first_qubits[row]
+            for register in self._pauli_error_registers.get(row, ()):
+                branch.registers[register] &= taken_mask
             if name in ("X", "Y"):
                 branch.registers[self._x_offset + qubit] ^= taken_mask
             if name in ("Y", "Z"):

@@ -259,6 +259,10 @@ class DataQubitNoise:
         one_qubit_errors, two_qubit_errors = map(convert_gate_error, self._gate_errors, (1, 2))
         gates = np.flatnonzero(operations.is_one_qubit_gate & (operations.gates != Gate.ID) & self._is_noisy)
         targets = locator.locate_paulis(gates + 1, operations.first_qubits[gates])
+        # An error in the gate's own row is skipped with the gate. The last entry serves the condition index -1.
+        is_in_loop = np.array([*(condition.is_in_loop for condition in operations.conditions), False])
+        is_skippable = is_in_loop[operations.condition_indices[gates]]
+        targets[is_skippable] = locator.rows[gates[is_skippable], None] << ROW_SHIFT | np.arange(2)
         yield build_uniform_channels(targets, one_qubit_errors[processors[gates, 0]])
         gates = np.flatnonzero(operations.is_two_qubit_gate & ~self._is_remote)
         targets = locator.rows[gates, None] << ROW_SHIFT | np.arange(4)
