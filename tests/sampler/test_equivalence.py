@@ -21,8 +21,13 @@ NOISY_SPEC = replace(RELAXING_SPEC, t2_ms=120, one_qubit_gate_error=0.02, two_qu
 LONG_LOOP = "qubit u; bit done; for int i in [1:12] if (!done) {{ h u; done = measure u; z u; }}"
 
 
+def submit_source(spec, source, shots=20_000, executions=1, **options):
+    """With one execution, equivalent circuits have the same waits for pairs, which all shots share."""
+    return VirtualCluster(spec).submit(source, shots=shots, executions=executions, seed=1, **options)
+
+
 def run_source(spec, source, shots=20_000, **options):
-    return VirtualCluster(spec).submit(source, shots=shots, seed=1, **options).result()
+    return submit_source(spec, source, shots, **options).result()
 
 
 def compute_one_probability(counts, clbit):
@@ -268,9 +273,7 @@ def test_an_initial_excitation_relaxes_like_a_gate_at_every_point(wait, partitio
         source = (
             f"{QASM3}input float theta; qubit q; qubit r; bit d; bit c; {excitation} {wait} c = measure q; rz(theta) r;"
         )
-        job = VirtualCluster(spec).submit(
-            source, bindings={"theta": [0.1, 0.2, 0.3]}, partition=partition, optimize=False, shots=20_000, seed=1
-        )
+        job = submit_source(spec, source, bindings={"theta": [0.1, 0.2, 0.3]}, partition=partition, optimize=False)
         return job.result().point_counts
 
     declared_counts, gate_counts = map(measure_points, (format_bit_flip(0.5), "h q;"))
@@ -331,7 +334,7 @@ def test_the_earlier_end_of_a_remote_gate_relaxes_once(gates):
         processor_overrides=(ProcessorOverride(1, measurement_duration_us=5000),),
     )
     source = f"{QASM3}qubit[3] q; bit c; x q[0];" + f"cz q[0], q[1]; {gates}" * 20 + "c = measure q[0];"
-    job = VirtualCluster(spec).submit(source, partition=[0, 1, 2], pinned=True, optimize=False, shots=2000, seed=1)
+    job = submit_source(spec, source, 2000, partition=[0, 1, 2], pinned=True, optimize=False)
     assert job.result().sampling_note is None
     times_s = job.fetch_record().results.sort_values("operation")["executed_at"].tolist()
     probability = math.exp(-(times_s[-1] - 100e-6 - times_s[0]) / 0.15)
@@ -342,7 +345,7 @@ def test_the_earlier_end_of_a_remote_gate_does_not_relax_while_the_other_measure
     overrides = (ProcessorOverride(0, t1_ms=100), ProcessorOverride(1, measurement_duration_us=5000))
     spec = TestbedSpec(processor_count=2, links=((0, 1),), measurement_duration_us=100, processor_overrides=overrides)
     source = f"{QASM3}qubit[2] q; bit c; x q[0]; cx q[0], q[1]; c = measure q[1];"
-    job = VirtualCluster(spec).submit(source, partition=[0, 1], pinned=True, optimize=False, shots=20_000, seed=1)
+    job = submit_source(spec, source, partition=[0, 1], pinned=True, optimize=False)
     record = job.fetch_record()
     times_s = record.results.sort_values("operation")["executed_at"].tolist()
     excited = math.exp(-(times_s[1] - 4900e-6 - times_s[0]) / 0.1)
@@ -354,13 +357,12 @@ def measure_beside_slow_processor(body, duration_us):
     """Return the counts of three points. Only q relaxes, and the measurements of r take `duration_us`."""
     overrides = (ProcessorOverride(0, t1_ms=20), ProcessorOverride(1, measurement_duration_us=duration_us))
     spec = replace(SPEC, success_probability=1, initial_fidelity=1, memory_coherence_ms=1e8)
-    job = VirtualCluster(replace(spec, measurement_duration_us=100, processor_overrides=overrides)).submit(
+    job = submit_source(
+        replace(spec, measurement_duration_us=100, processor_overrides=overrides),
         f"{QASM3}input float theta; qubit q; qubit r; bit c; {body} rz(theta) r;",
         bindings={"theta": [0.1, 0.2, 0.3]},
         partition=[0, 1],
         pinned=True,
-        shots=20_000,
-        seed=1,
     )
     return job.result().point_counts
 
