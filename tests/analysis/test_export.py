@@ -9,7 +9,7 @@ import pytest
 import qlease
 from qlease import analysis
 from qlease.cli.main import main
-from qlease.client.records.record import build_record
+from qlease.client.records.record import RECORD_VERSION, build_record
 from qlease.client.records.tables import PAIR_SCHEMA, RESULT_SCHEMA, write_table
 
 
@@ -28,7 +28,10 @@ def test_saved_record_loads_unchanged(record, saved_directory):
 
 @pytest.mark.parametrize(
     ("name", "content", "message"),
-    [("program.json", '{"version": 3}', "version 3"), ("pairs.parquet", "truncated", "not a saved program")],
+    [
+        ("program.json", json.dumps({"version": RECORD_VERSION + 1}), f"version {RECORD_VERSION + 1}"),
+        ("pairs.parquet", "truncated", "not a saved program"),
+    ],
 )
 def test_unreadable_record_is_invalid_input(saved_directory, name, content, message):
     (saved_directory / name).write_text(content)
