@@ -9,42 +9,15 @@ import argparse
 import gc
 import json
 import time
-from collections import Counter
 from random import Random
 from statistics import median
 
 from qlease.model.settings import Settings
-from qlease.model.time_units import MICROSECOND, MILLISECOND, SECOND
-from qlease.protocol.layout import get_role
-from qlease.protocol.ledger_api import GetShardStatus, ShardStatus
-from qlease.verify.host_costs import assign_cores
-from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
+from qlease.model.testbed_file import load_testbed
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.verify.simulated_cluster import build_layout
+from qlease.verify.simulated_goodput import create_cluster, measure_goodput
 from qlease.workloads.generation import WorkloadOptions, generate_workload
-
-PROGRAM_COUNT = 200
-ONE_CORE_ROLES = {"coordinator_count": 5, "shard_count": 5, "relay_count": 2}
-
-
-def read_counters(cluster):
-    counters = Counter()
-    for group in cluster.groups[1:]:
-        counters.update(cluster.call(group, GetShardStatus(), ShardStatus).counters)
-    for name, host in cluster.simulator.hosts.items():
-        counters[name] = host.core.busy_ns / SECOND if host.core else 0
-    for name, traffic in cluster.get_traffic().items():
-        counters[f"{get_role(name)}_frames"] += traffic.message_count
-    counters["seconds"] = cluster.time_ns / SECOND
-    return counters
-
-
-def run_closed_loop(cluster, jobs, duration_s):
-    """Keep `PROGRAM_COUNT` programs submitted. Each has its own user, so that fair shares do not matter."""
-    end_ns = cluster.time_ns + duration_s * SECOND
-    while cluster.time_ns < end_ns:
-        for _ in range(PROGRAM_COUNT - sum(not job.is_done for job in cluster.jobs)):
-            job = next(jobs)
-            cluster.submit(job.submission, f"user-{len(cluster.jobs)}", expected=job.expected)
-        cluster.simulator.run_for(20 * MILLISECOND)
 
 
 def schedule_stall(cluster, random, rate):
@@ -55,55 +28,70 @@ def schedule_stall(cluster, random, rate):
     )
 
 
-def main():
+def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("workload")
+    parser.add_argument("--testbed", default="reference")
     parser.add_argument("--topology", default="grid")
+    parser.add_argument("--programs", type=int, default=200, help="programs that are kept submitted")
     parser.add_argument("--workers", type=int, default=16)
     parser.add_argument("--latency-us", type=int, default=100, help="one way; a quarter of it is jitter")
     parser.add_argument("--stall-rate", type=float, default=0, help="pauses of 5 to 25 ms, per worker and second")
     parser.add_argument("--one-core", action="store_true")
+    parser.add_argument("--shards", type=int, default=5, help="with --one-core")
+    parser.add_argument("--relays", type=int, default=2, help="per coordinator, with --one-core")
     parser.add_argument("--warm-up", type=float, default=1)
     parser.add_argument("--duration", type=float, default=2)
     parser.add_argument("--max-operations", type=int, default=20_000)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--set", action="append", default=[], metavar="KEY=JSON")
-    arguments = parser.parse_args()
+    return parser.parse_args()
+
+
+def print_host_figures(cluster, measurement):
+    operation_count, layout = max(measurement.counters["remote_operations"], 1), cluster.layout
+    frames = ", ".join(f"{role} {count / operation_count:.2f}" for role, count in measurement.frame_counts.items())
+    print(f"{measurement.frames_per_operation:.2f} frames per operation, by sender: {frames}")
+    leaders = filter(None, map(cluster.find_leader, cluster.groups[1:]))
+    for role, names in (("workers", layout.list_workers()), ("relays", layout.list_relays()), ("leaders", leaders)):
+        shares = [measurement.busy_shares[name] for name in names]
+        print(f"{role}: {median(shares):.0%} busy, at most {max(shares):.0%}")
+
+
+def main():
+    arguments = parse_arguments()
     gc.set_threshold(100_000, 50, 1000)
-    sizes = {"min_operations": arguments.max_operations // 10, "max_operations": arguments.max_operations}
-    count = PROGRAM_COUNT + round((arguments.warm_up + arguments.duration) * 100 * 20_000 / arguments.max_operations)
-    options = WorkloadOptions(seed=arguments.seed, topology=arguments.topology, duration_s=0, burst=count, **sizes)
+    program_rate = 100 * 20_000 / arguments.max_operations
+    options = WorkloadOptions(
+        seed=arguments.seed,
+        testbed=load_testbed(arguments.testbed),
+        topology=arguments.topology,
+        duration_s=0,
+        burst=arguments.programs + round((arguments.warm_up + arguments.duration) * program_rate),
+        min_operations=arguments.max_operations // 10,
+        max_operations=arguments.max_operations,
+    )
     workload = generate_workload(arguments.workload, options)
     settings = Settings(**{key: json.loads(value) for key, value in (item.split("=") for item in arguments.set)})
-    roles = ONE_CORE_ROLES if arguments.one_core else {"coordinator_count": 1}
+    roles = {"coordinator_count": 1}
+    if arguments.one_core:
+        roles = {"coordinator_count": 5, "shard_count": arguments.shards, "relay_count": arguments.relays}
     layout = build_layout(workload.testbed, arguments.workers, settings=settings, **roles)
-    jitter_ns = arguments.latency_us * MICROSECOND // 4
-    cluster = SimulatedCluster(layout, arguments.seed, latency_ns=3 * jitter_ns, jitter_ns=jitter_ns)
+    cluster = create_cluster(layout, arguments.seed, arguments.latency_us, arguments.one_core)
     if arguments.stall_rate:
         schedule_stall(cluster, Random(arguments.seed), arguments.stall_rate * layout.worker_count)
-    if arguments.one_core:
-        assign_cores(cluster.simulator, {name: name for name in cluster.simulator.hosts})
-    cluster.run_until(SECOND)
-    jobs = iter(workload.jobs)
-    run_closed_loop(cluster, jobs, arguments.warm_up)
-    first, start_s = read_counters(cluster), time.process_time()
-    run_closed_loop(cluster, jobs, arguments.duration)
-    counts = read_counters(cluster) - first
-    finished = [job for job in cluster.jobs if job.is_done and job.status and job.status.counts]
-    assert all(list(job.status.counts) == [job.expected] for job in finished if job.expected), "wrong answer"
+    start_s = time.process_time()
+    measurement = measure_goodput(cluster, workload.jobs, arguments.programs, arguments.warm_up, arguments.duration)
+    counters = measurement.counters
     print(
-        f"{counts['remote_operations'] / counts['seconds']:,.0f} remote operations/s, "
-        f"{counts['pairs_consumed'] / counts['seconds']:,.0f} pairs/s, "
-        f"{counts['pairs_consumed'] / counts['pairs_heralded']:.1%} consumed, {counts['rollbacks']} rollbacks, "
-        f"{len(finished)} right answers, "
-        f"{counts['worker_frames'] / counts['seconds'] / layout.worker_count:,.0f} frames/s per worker, "
-        f"{counts['relay_frames'] / counts['seconds']:,.0f} from the relay, "
-        f"{1e6 * (time.process_time() - start_s) / counts['remote_operations']:.0f} us of CPU time per operation"
+        f"{measurement.goodput:,.0f} remote operations/s, "
+        f"{counters['pairs_consumed'] / measurement.duration_s:,.0f} pairs/s, "
+        f"{counters['pairs_consumed'] / max(counters['pairs_heralded'], 1):.1%} consumed, "
+        f"{counters['rollbacks']} rollbacks, {measurement.answer_count} right answers, "
+        f"simulated in {time.process_time() - start_s:.0f} s of CPU time"
     )
     if arguments.one_core:
-        leaders = list(map(cluster.find_leader, cluster.groups[1:]))
-        for role, names in (("workers", layout.list_workers()), ("relays", layout.list_relays()), ("leaders", leaders)):
-            print(f"{role}: {median(counts[name] for name in names) / counts['seconds']:.0%} busy")
+        print_host_figures(cluster, measurement)
 
 
 if __name__ == "__main__":

@@ -318,7 +318,9 @@ class SimulatedCluster:
             worker = WorkerProcess(environment.name, process)
 
         trace = store_trace if self.layout.settings.trace else None
-        return self._node_types.worker(environment, self.layout, trace, discard_traces=discard_traces)
+        return self._node_types.worker(
+            environment, self.layout, trace, set_coalescing=process.set_coalescing, discard_traces=discard_traces
+        )
 
     async def _run_sampler(self, replicas: list[str]) -> None:
         while True:

@@ -45,9 +45,16 @@ class NetworkFaults:
 
 
 class NodeCosts(NamedTuple):
-    """CPU time for a frame in either direction, a turn on an idle core, a clock read and a byte of a report."""
+    """CPU times. As in `SocketRunner`, a frame is one write with all payloads of a turn for one peer.
 
-    frame_ns: int = 0
+    The network stack takes `packet_ns` at each end of a frame. The process takes `socket_call_ns` to write it, and to
+    read everything that one peer has sent since the last turn. Each further payload of such a call takes `payload_ns`.
+    `wakeup_ns` precedes a turn on an idle core.
+    """
+
+    packet_ns: int = 0
+    socket_call_ns: int = 0
+    payload_ns: int = 0
     wakeup_ns: int = 0
     clock_read_ns: int = 0
     report_byte_ns: int = 0
@@ -79,6 +86,8 @@ class SimulatedHost:
         self.costs = NodeCosts()
         self.sent_counts: Counter[str] = Counter()
         self.sent_bytes = 0
+        # Counted only on a host with a `core`.
+        self.sent_frame_count = 0
 
 
 class Process:
@@ -102,6 +111,9 @@ class Process:
         self._scheduled_times: set[int] = set()
         self._reads_until_pause = 0
         self._pause_duration_ns = 0
+        self._written_peers: set[str] = set()
+        self._unread_frame_count = 0
+        self._coalescing_ns = self._blocked_until_ns = 0
 
     def read_clock(self) -> int:
         if self._reads_until_pause:
@@ -115,8 +127,13 @@ class Process:
         return START_UNIX_NS + self.local_time_ns + self.host.wall_clock_offset_ns
 
     def send(self, destination: str, payload: bytes) -> None:
-        self.local_time_ns += self.host.costs.frame_ns
+        if self.host.core is not None:
+            self._charge_write(destination)
         self._simulator.transmit(self, destination, payload)
+
+    def set_coalescing(self, duration_ns: int) -> None:
+        """On a host with a `core`, let no message interrupt a sleep of up to `duration_ns`, as in `SocketRunner`."""
+        self._coalescing_ns = duration_ns
 
     def call_later(self, delay_ns: int, callback: Callable[[], None]) -> None:
         """Run `callback` in a turn of this process after `delay_ns`, unless the process crashes first."""
@@ -138,7 +155,7 @@ class Process:
     def enqueue(self, sender: str | None, item: Any) -> None:
         """Add a payload from `sender`, or a callback if `sender` is None, to the next turn."""
         self._inbox.append((sender, item))
-        self.request_turn(self._simulator.time_ns)
+        self.request_turn(max(self._simulator.time_ns, self._blocked_until_ns))
 
     def request_turn(self, time_ns: int) -> None:
         if time_ns < self._turn_time_ns:
@@ -162,18 +179,35 @@ class Process:
         self.local_time_ns = time_ns + (costs.wakeup_ns if core is not None and core.free_ns < time_ns else 0)
         if self._inbox:
             inbox, self._inbox = self._inbox, []
+            read_peers = set()
+            self.local_time_ns += costs.packet_ns * self._unread_frame_count
+            self._unread_frame_count = 0
             for sender, item in inbox:
                 if sender is None:
                     item()
                 else:
-                    self.local_time_ns += costs.frame_ns
+                    self.local_time_ns += costs.payload_ns if sender in read_peers else costs.socket_call_ns
+                    read_peers.add(sender)
                     if costs.report_byte_ns and item[0] == Kind.REPORT:
                         self.local_time_ns += costs.report_byte_ns * len(item)
                     self.node.handle_message(sender, item)
         wake_time_ns = self.convert_to_simulator_time(self.node.advance())
         if core is not None:
             core.free_ns, core.busy_ns = self.local_time_ns, core.busy_ns + self.local_time_ns - time_ns
+            self._blocked_until_ns = wake_time_ns if wake_time_ns - self.local_time_ns <= self._coalescing_ns else 0
+            self._written_peers.clear()
         self.request_turn(wake_time_ns if wake_time_ns > self.local_time_ns else self.local_time_ns + MIN_SLEEP_NS)
+
+    def _charge_write(self, destination: str) -> None:
+        costs = self.host.costs
+        if destination in self._written_peers:
+            self.local_time_ns += costs.payload_ns
+            return
+        self._written_peers.add(destination)
+        self.local_time_ns += costs.socket_call_ns + costs.packet_ns
+        self.host.sent_frame_count += 1
+        if (receiver := self._simulator.hosts.get(destination)) is not None and receiver.process is not None:
+            receiver.process._unread_frame_count += 1
 
 
 class Simulator:
