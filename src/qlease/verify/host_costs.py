@@ -15,7 +15,7 @@ from qlease.protocol.node import Node
 from qlease.verify.simulation.simulator import Core, NodeCosts, Process, SimulatedHost, Simulator
 
 NETWORK_COSTS: Final = NodeCosts(
-    packet_ns=45 * MICROSECOND, socket_call_ns=45 * MICROSECOND, payload_ns=5 * MICROSECOND, wakeup_ns=45 * MICROSECOND
+    packet_ns=45 * MICROSECOND, socket_call_ns=45 * MICROSECOND, payload_ns=10 * MICROSECOND, wakeup_ns=45 * MICROSECOND
 )
 # A worker reads its clock once for each device event, and a shard leader's work follows the size of the reports.
 COSTS_BY_ROLE: Final = {
