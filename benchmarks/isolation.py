@@ -22,7 +22,7 @@ import numpy as np
 import uvloop
 from heavy_users import FINAL_STATES, QASM_HEADER, SCENARIOS, HttpUser, open_session, run_heavy_user
 
-from qlease.benchmark.runner import raise_open_file_limit
+from qlease.benchmark.generators import raise_open_file_limit
 from qlease.cluster.launcher import start_cluster
 from qlease.cluster.options import ClusterOptions
 from qlease.model.testbed import BUILT_IN_TESTBEDS

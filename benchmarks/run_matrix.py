@@ -40,13 +40,19 @@ def format_number(value, digit_count=3):
     return "-" if value is None else f"{value:.{digit_count}g}"
 
 
-def format_percentiles(percentiles):
-    return "/".join(format_number((percentiles or {}).get(key)) for key in ("p50", "p99", "p999"))
+def format_percentiles(percentiles, infinity_text="-"):
+    if percentiles is None:
+        return "-"
+    values = (percentiles[key] for key in ("p50", "p99", "p999"))
+    return "/".join(infinity_text if value is None else format_number(value) for value in values)
 
 
 def format_report(report):
     """Return one line. Percentiles are p50/p99/p99.9; a role is cores/us per remote operation/peak RSS in MiB."""
     checks, setup = report["checks"], report["setup"]
+    cluster_costs_us = [
+        usage["cpu_us_per_remote_operation"] or 0 for role, usage in report["roles"].items() if role != "load_generator"
+    ]
     fields = {
         "goodput": round(report["goodput"]),
         "bound": round(report["bound"]["capacity"]),
@@ -61,7 +67,8 @@ def format_report(report):
         "checked": checks["answer_count"],
         "wrong": checks["wrong_count"] + checks["wrong_stream_count"],
         "failed": checks["failed_count"],
-        "cpu_us": round(sum(usage["cpu_us_per_remote_operation"] or 0 for usage in report["roles"].values())),
+        "cpu_us": round(sum(cluster_costs_us)),
+        "wait_s": format_percentiles(report.get("waits", {}).get("all", {}).get("wait_s"), "never"),
         "turnaround_s": format_percentiles(report["turnaround_s"]),
         "sampling_s": format_percentiles(report["sampling_s"]),
         "submit_s": format_percentiles(report["submit_latency_s"]),

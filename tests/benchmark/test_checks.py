@@ -172,3 +172,12 @@ def test_counts_of_every_point_are_checked(point_counts, wrong_count):
     status = replace(COMPLETED, counts=None, point_counts=point_counts)
     summary = check_outcomes([JobOutcome(job, status=status)], False)
     assert (summary.answer_count, summary.wrong_count) == (1, wrong_count)
+
+
+@pytest.mark.parametrize(
+    ("counts", "wrong_count"), [({"0": 880, "1": 120}, 0), ({"0": 500, "1": 500}, 1), ({"0": 990}, 1), (None, 1)]
+)
+def test_noisy_counts_need_the_expected_outcome_at_the_estimated_fidelity(counts, wrong_count):
+    job = replace(JOB, submission=replace(JOB.submission, ideal=False, shots=1000), checks_noisy_counts=True)
+    status = replace(COMPLETED, counts=counts, shots=1000, estimated_fidelity=0.9)
+    assert check_outcomes([JobOutcome(job, status=status)], False).wrong_count == wrong_count

@@ -1,5 +1,6 @@
 """Checks programs' answers, and a sample of their full result streams, after the timed window."""
 
+import math
 import random
 import tempfile
 from collections.abc import Iterable, Sequence
@@ -44,6 +45,14 @@ class CheckSummary(msgspec.Struct):
         )
         del self.messages[_MAX_MESSAGE_COUNT:]
 
+    def add_summary(self, other: "CheckSummary") -> None:
+        own_count, other_count = (item.wrong_count + item.wrong_stream_count for item in (self, other))
+        self.messages[own_count:own_count] = other.messages[:other_count]
+        self.messages = (self.messages + other.messages[other_count:])[:_MAX_MESSAGE_COUNT]
+        for name in self.__struct_fields__:
+            if name != "messages":
+                setattr(self, name, getattr(self, name) + getattr(other, name))
+
 
 class _StreamCheck(msgspec.Struct):
     endpoint: Endpoint
@@ -60,20 +69,30 @@ class _StreamProblem(msgspec.Struct):
 def check_outcomes(outcomes: Iterable[JobOutcome], allows_unfinished: bool) -> CheckSummary:
     summary = CheckSummary()
     for outcome in outcomes:
-        status = outcome.status
-        label = f"program {status.id}" if status else f"job at {outcome.job.at_s:g} s"
-        if outcome.refusal or (allows_unfinished and status and status.state == "cancelled" and not outcome.error):
-            continue
-        if status is None or outcome.error or status.state != "completed":
-            summary.failed_count += 1
-            reason = outcome.error or (status and (status.error or f"{status.state} after the drain timeout"))
-            summary.add_message(f"{label}: {reason}")
-            continue
-        summary.answer_count += _has_known_answer(outcome.job) and any(list_count_tables(status))
-        if problem := find_answer_problem(outcome.job, status):
-            summary.wrong_count += 1
-            summary.add_message(f"{label}: {problem}", is_wrong=True)
+        check_outcome(summary, outcome, allows_unfinished)
     return summary
+
+
+def check_outcome(summary: CheckSummary, outcome: JobOutcome, allows_unfinished: bool) -> bool:
+    """Add `outcome` to `summary`, and return whether its program completed with a right answer."""
+    status = outcome.status
+    label = f"program {status.id}" if status else f"job at {outcome.job.at_s:g} s"
+    if outcome.refusal or (allows_unfinished and status and status.state == "cancelled" and not outcome.error):
+        return False
+    if status is None or outcome.error or status.state != "completed":
+        summary.failed_count += 1
+        reason = outcome.error or (status and (status.error or f"{status.state} after the drain timeout"))
+        summary.add_message(f"{label}: {reason}")
+        return False
+    has_expectation = _has_known_answer(outcome.job) or outcome.job.checks_noisy_counts
+    summary.answer_count += has_expectation and any(list_count_tables(status))
+    problem = find_answer_problem(outcome.job, status)
+    if not problem and outcome.downloaded_line_count not in (None, status.operation_count):
+        problem = f"its download has {outcome.downloaded_line_count} results, expected {status.operation_count}"
+    if problem:
+        summary.wrong_count += 1
+        summary.add_message(f"{label}: {problem}", is_wrong=True)
+    return not problem
 
 
 def list_count_tables(status: ProgramStatus) -> list[dict[str, int]]:
@@ -111,13 +130,22 @@ def find_answer_problem(job: WorkloadJob, status: ProgramStatus) -> str | None:
     for name, actual, expected in comparisons:
         if actual != expected:
             return f"{name} is {actual!s:.200}, expected {expected!s:.200}"
-    return None
+    return _find_noisy_count_problem(job, status) if job.checks_noisy_counts else None
+
+
+def _find_noisy_count_problem(job: WorkloadJob, status: ProgramStatus) -> str | None:
+    """Every shot without a pair error gives `expected`. By Hoeffding's inequality, under 1e-12 of right runs fail."""
+    shot_count, count = job.submission.shots or status.shots, (status.counts or {}).get(job.expected or "", 0)
+    min_count = shot_count * status.estimated_fidelity - math.sqrt(shot_count * math.log(1e12) / 2)
+    if count >= min_count:
+        return None
+    return f"{count} shots gave {job.expected}, expected {min_count:.0f} or more at {status.estimated_fidelity=:.3f}"
 
 
 def check_streams(
     summary: CheckSummary, outcomes: Sequence[JobOutcome], share: float, endpoint: Endpoint, testbed: TestbedSpec
-) -> None:
-    """Fetch and check the results and pairs of a random `share` of the completed programs, and add to `summary`."""
+) -> set[str]:
+    """Check the results and pairs of a random `share` of the completed programs. Return the IDs of the wrong ones."""
     checks = [
         _StreamCheck(endpoint, outcome.status.id, outcome.job.submission, testbed)
         for outcome in outcomes
@@ -126,11 +154,15 @@ def check_streams(
     checks = random.Random(0).sample(checks, min(len(checks), max(round(share * len(checks)), share > 0)))
     summary.stream_count += len(checks)
     problems = map_payloads(check_stream_payload, [msgspec.msgpack.encode(check) for check in checks])
+    wrong_ids = set()
     for check, encoded in zip(checks, problems, strict=True):
         if problem := msgspec.msgpack.decode(encoded, type=_StreamProblem | None):
             summary.wrong_stream_count += problem.is_wrong
             summary.unread_stream_count += not problem.is_wrong
             summary.add_message(f"program {check.program_id}: {problem.message}", problem.is_wrong)
+            if problem.is_wrong:
+                wrong_ids.add(check.program_id)
+    return wrong_ids
 
 
 def check_stream_payload(payload: bytes) -> bytes:

@@ -3,8 +3,8 @@
 import asyncio
 import itertools
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
-from typing import TypeVar
+from contextlib import asynccontextmanager, suppress
+from typing import NamedTuple, TypeVar
 
 import aiohttp
 import msgspec
@@ -30,6 +30,11 @@ class Endpoint(msgspec.Struct, frozen=True):
     urls: list[str]
     token: str
     ca_file: str | None
+
+
+class Download(NamedTuple):
+    byte_count: int
+    line_count: int
 
 
 class GatewayGroup:
@@ -73,6 +78,18 @@ class GatewayGroup:
                     request.record_error_response(url, error)
             self.retry_count += 1
             await asyncio.sleep(request.compute_retry_delay_s(len(self._urls), _RETRY_TIMEOUT_S))
+
+    async def download(self, path: str, token: str) -> Download | None:
+        """Read a response without storing or decoding it. Return None if the only attempt fails."""
+        url, request = self._choose_url("download") + path, RetriedRequest("GET", path, token, None, None, False)
+        byte_count = line_count = 0
+        with suppress(aiohttp.ClientError, TimeoutError):
+            async with asyncio.timeout(_ATTEMPT_TIMEOUT_S), self._session.get(url, headers=request.headers) as response:
+                async for chunk in response.content.iter_any():
+                    byte_count, line_count = byte_count + len(chunk), line_count + chunk.count(b"\n")
+                if response.ok:
+                    return Download(byte_count, line_count)
+        return None
 
     async def probe_gateway(self, session: aiohttp.ClientSession, url: str) -> None:
         """Track the health of one gateway until cancelled."""

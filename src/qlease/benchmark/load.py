@@ -2,29 +2,28 @@
 
 import asyncio
 import contextlib
+import itertools
+import math
 import secrets
 import threading
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Coroutine, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
 import msgspec
 
 from qlease.benchmark.gateways import Endpoint, GatewayGroup, cancel_tasks, open_gateways
-from qlease.benchmark.monitor import CounterSample, Monitor, ProcessSample
-from qlease.cluster.launcher import ClusterHandle
+from qlease.benchmark.monitor import CounterSample, Monitor
 from qlease.model.errors import ConflictError, OverloadedError, PermissionDeniedError, ProgramRefusedError, QleaseError
 from qlease.model.program import FINAL_STATES, ProgramStatus
-from qlease.runtime.step_meter import LongestStep
 from qlease.workloads.workload import WorkloadJob
 
 _POLL_S = 20
 _USER_CREATION_CONCURRENCY = 32
-_COUNTER_SETTLING_S = 5.0
 _MAX_KEY_CHANGE_COUNT = 8
 _CANCELLATION_TIMEOUT_S = 10.0
-_PROGRESS_INTERVAL_S = 5.0
+_REFUSED_STEP_DELAY_S = 1.0
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -47,6 +46,7 @@ class JobOutcome:
     """What became of one job. Both latencies count from its arrival time, so they include any delay of the generator.
 
     `status` is the last program object; it is None if the job was refused, or if `error` prevented its submission.
+    `ended_s` is when the generator had the final status, and so the counts. A failed download takes infinite time.
     """
 
     job: WorkloadJob
@@ -55,6 +55,13 @@ class JobOutcome:
     status: ProgramStatus | None = None
     refusal: ProgramRefusedError | None = None
     error: str | None = None
+    ended_s: float | None = None
+    download_s: float | None = None
+    downloaded_line_count: int | None = None
+
+    @property
+    def remote_operation_count(self) -> int:
+        return self.status.acknowledged_remote_operation_count if self.status else 0
 
     @property
     def is_pending(self) -> bool:
@@ -71,18 +78,10 @@ class JobOutcome:
 # asyncio formats its main task's result when it restores the SIGINT handler, and that would include every circuit.
 @dataclass(repr=False)
 class Recording:
-    """Everything that a run observed. The first counter sample precedes every job, and the last follows them."""
+    """What `drive_load` observed. The first counter sample precedes every job, and the last follows them."""
 
     outcomes: list[JobOutcome]
-    counter_samples: list[CounterSample] = field(default_factory=list)
-    process_samples: list[ProcessSample] = field(default_factory=list)
-    longest_steps: dict[str, LongestStep] = field(default_factory=dict)
-    user_count: int = 0
-    retry_count: int = 0
-    started_at: float = 0.0
-
-    def sum_remote_operations(self) -> int:
-        return sum(item.status.acknowledged_remote_operation_count for item in self.outcomes if item.status)
+    counter_samples: list[CounterSample]
 
 
 class _CreatedUser(msgspec.Struct):
@@ -93,36 +92,30 @@ async def drive_load(
     jobs: Sequence[WorkloadJob],
     endpoint: Endpoint,
     options: LoadOptions,
-    cluster: ClusterHandle | None = None,
     report_progress: Callable[[str], None] = lambda line: None,
 ) -> Recording:
-    """Run `jobs` in real time. Programs that are unfinished at the end, or on cancellation, are cancelled."""
+    """Run `jobs` from this process. Programs that are unfinished at the end, or on cancellation, are cancelled."""
     async with open_gateways(endpoint) as gateways:
-        tokens = await _obtain_tokens(gateways, endpoint.token, (job.user for job in jobs))
-        recording = Recording([JobOutcome(job) for job in jobs], user_count=len(set(tokens.values())))
-        monitor = Monitor(gateways, endpoint.token, cluster)
-        monitor.counter_samples.append(await monitor.read_counters())
-        monitor.counter_samples[0].elapsed_s = 0.0
-        monitor.started_at, recording.started_at = time.monotonic(), time.time()
+        tokens = await obtain_tokens(gateways, endpoint.token, name_accounts(job.user for job in jobs))
+        outcomes, monitor = list(map(JobOutcome, jobs)), Monitor(gateways, endpoint.token, None)
+        await monitor.read_first_counters()
+        monitor.started_at = time.monotonic()
         options.started.set()
-        observers = [
-            asyncio.create_task(monitor.sample_counters(options.sample_interval_s)),
-            asyncio.create_task(monitor.sample_processes()),
-            asyncio.create_task(_report_progress(monitor, recording, report_progress)),
-        ]
-        try:
-            await _Driver(gateways, tokens, monitor).run_jobs(recording.outcomes, options)
-        finally:
-            await cancel_tasks(observers)
-        await _wait_for_counters(monitor, recording.sum_remote_operations())
-        recording.counter_samples, recording.process_samples = monitor.counter_samples, monitor.process_samples
-        recording.longest_steps = await monitor.read_longest_steps()
-        recording.retry_count = gateways.retry_count
-        return recording
+        async with monitor.observe_cluster(options.sample_interval_s, report_progress):
+            driver = LoadDriver(gateways, tokens, monitor.get_elapsed_s, options)
+            await driver.run_chains([outcome] for outcome in outcomes)
+        arrived = [outcome for outcome in outcomes if outcome.send_delay_s is not None]
+        await monitor.wait_for_counters(sum(outcome.remote_operation_count for outcome in arrived))
+        return Recording(arrived, monitor.counter_samples)
 
 
-async def _obtain_tokens(gateways: GatewayGroup, token: str, users: Iterable[str]) -> dict[str, str]:
-    """Return a token for each user, as the account `qlease-bench-N`. Without the admin role, all share `token`."""
+def name_accounts(users: Iterable[str]) -> dict[str, str]:
+    """Return the account `qlease-bench-N` of each user."""
+    return {user: f"qlease-bench-{index}" for index, user in enumerate(sorted(set(users)))}
+
+
+async def obtain_tokens(gateways: GatewayGroup, token: str, accounts: Mapping[str, str]) -> dict[str, str]:
+    """Return a new token for each user of `accounts`. Without the admin role, all share `token`."""
     semaphore = asyncio.Semaphore(_USER_CREATION_CONCURRENCY)
 
     async def obtain_token(name: str) -> str:
@@ -134,48 +127,87 @@ async def _obtain_tokens(gateways: GatewayGroup, token: str, users: Iterable[str
             except PermissionDeniedError:
                 return token
 
-    names = sorted(set(users))
-    tokens = await asyncio.gather(*(obtain_token(f"qlease-bench-{index}") for index in range(len(names))))
-    return dict(zip(names, tokens, strict=True))
+    return dict(zip(accounts, await asyncio.gather(*map(obtain_token, accounts.values())), strict=True))
 
 
-class _Driver:
-    def __init__(self, gateways: GatewayGroup, tokens: dict[str, str], monitor: Monitor) -> None:
+class LoadDriver:
+    """Keeps only the jobs in progress. It passes every job that has arrived to `handle_outcome`, once."""
+
+    def __init__(
+        self,
+        gateways: GatewayGroup,
+        tokens: Mapping[str, str],
+        get_elapsed_s: Callable[[], float],
+        options: LoadOptions,
+        handle_outcome: Callable[[JobOutcome], None] = lambda outcome: None,
+    ) -> None:
         self._gateways = gateways
         self._tokens = tokens
-        self._monitor = monitor
+        self._get_elapsed_s = get_elapsed_s
+        self._options = options
+        self._handle_outcome = handle_outcome
         self._run_id = secrets.token_hex(8)
+        self._job_indices = itertools.count()
+        self._open_outcomes: dict[int, JobOutcome] = {}
+        self._chain_tasks: set[asyncio.Task[None]] = set()
+        self._submission_tasks: set[asyncio.Task[None]] = set()
 
-    async def run_jobs(self, outcomes: list[JobOutcome], options: LoadOptions) -> None:
-        submissions: list[asyncio.Task[None]] = []
-        waits: list[asyncio.Task[None]] = []
+    async def run_chains(self, chains: Iterable[Sequence[JobOutcome]]) -> None:
+        """Start each chain at its first job's time. Each later job arrives when the one before it has ended."""
         try:
-            for index, outcome in enumerate(outcomes):
-                await asyncio.sleep(outcome.job.at_s - self._monitor.get_elapsed_s())
-                if submissions and options.stop_arrivals.is_set():
-                    del outcomes[index:]
+            for index, chain in enumerate(chains):
+                await asyncio.sleep(chain[0].job.at_s - self._get_elapsed_s())
+                if index and self._options.stop_arrivals.is_set():
                     break
-                submissions.append(asyncio.create_task(self._submit_job(outcome, f"{self._run_id}-{index}", waits)))
-            await asyncio.wait(submissions)
-            if waits:
-                await asyncio.wait(waits, timeout=options.drain_timeout_s)
+                _start_task(self._chain_tasks, self._run_chain(chain))
+                # The task starts before `chains` builds the next circuit.
+                await asyncio.sleep(0)
+            await _wait_for_tasks(self._submission_tasks)
+            await _wait_for_tasks(self._chain_tasks, self._options.drain_timeout_s)
+            await cancel_tasks(list(self._chain_tasks))
+            await _wait_for_tasks(self._submission_tasks)
         finally:
-            await cancel_tasks(submissions + waits)
+            await cancel_tasks([*self._chain_tasks, *self._submission_tasks])
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_CANCELLATION_TIMEOUT_S):
-                    await asyncio.gather(*(self._cancel_program(item) for item in outcomes if item.is_pending))
+                    pending = (outcome for outcome in self._open_outcomes.values() if outcome.is_pending)
+                    await asyncio.gather(*map(self._cancel_program, pending))
+        for outcome in self._open_outcomes.values():
+            self._handle_outcome(outcome)
 
-    async def _submit_job(self, outcome: JobOutcome, key: str, waits: list[asyncio.Task[None]]) -> None:
-        job = outcome.job
-        outcome.send_delay_s = max(0.0, self._monitor.get_elapsed_s() - job.at_s)
+    async def _run_chain(self, chain: Sequence[JobOutcome]) -> None:
+        async with asyncio.TaskGroup() as downloads:
+            for step, outcome in enumerate(chain):
+                if step:
+                    if chain[step - 1].status is None:
+                        await asyncio.sleep(_REFUSED_STEP_DELAY_S)
+                    outcome.job = msgspec.structs.replace(outcome.job, at_s=self._get_elapsed_s())
+                self._open_outcomes[index := next(self._job_indices)] = outcome
+                outcome.send_delay_s = max(0.0, self._get_elapsed_s() - outcome.job.at_s)
+                # A submission outlasts the drain timeout, so that its program is known and can be cancelled.
+                await asyncio.shield(_start_task(self._submission_tasks, self._submit_job(outcome, index)))
+                while outcome.is_pending:
+                    await self._update_status(outcome, "GET", f"?wait_s={_POLL_S}")
+                outcome.ended_s = self._get_elapsed_s()
+                downloads.create_task(self._close_outcome(index))
+
+    async def _submit_job(self, outcome: JobOutcome, index: int) -> None:
         try:
-            outcome.status = await self._create_program(outcome, key)
-            outcome.submit_latency_s = self._monitor.get_elapsed_s() - job.at_s
-            waits.append(asyncio.create_task(self._wait_for_program(outcome)))
+            outcome.status = await self._create_program(outcome, f"{self._run_id}-{index}")
+            outcome.submit_latency_s = self._get_elapsed_s() - outcome.job.at_s
         except ProgramRefusedError as error:
             outcome.refusal = error
         except QleaseError as error:
             outcome.error = error.message
+
+    async def _close_outcome(self, index: int) -> None:
+        outcome = self._open_outcomes[index]
+        if outcome.job.is_downloaded and outcome.status and outcome.status.state == "completed":
+            path, start_s = f"/v1/programs/{outcome.status.id}/results", self._get_elapsed_s()
+            outcome.download_s = math.inf
+            if download := await self._gateways.download(path, self._tokens[outcome.job.user]):
+                outcome.download_s, outcome.downloaded_line_count = self._get_elapsed_s() - start_s, download.line_count
+        self._handle_outcome(self._open_outcomes.pop(index))
 
     async def _create_program(self, outcome: JobOutcome, key: str) -> ProgramStatus:
         """Like `Client.submit`, take another key while the key's shard refuses."""
@@ -188,10 +220,6 @@ class _Driver:
                 if error.resource != "shard":
                     raise
         return await submit(key)
-
-    async def _wait_for_program(self, outcome: JobOutcome) -> None:
-        while outcome.is_pending:
-            await self._update_status(outcome, "GET", f"?wait_s={_POLL_S}")
 
     async def _cancel_program(self, outcome: JobOutcome) -> None:
         if outcome.status is not None:
@@ -206,29 +234,18 @@ class _Driver:
             outcome.error = error.message
 
 
-async def _wait_for_counters(monitor: Monitor, remote_operation_count: int) -> None:
-    """Append a last sample. The catalog's counters trail the shards, so wait until they cover the programs' counts."""
-    expected = monitor.counter_samples[0].remote_operation_count + remote_operation_count
-    deadline_s = monitor.get_elapsed_s() + _COUNTER_SETTLING_S
-    while True:
-        sample = await monitor.read_counters()
-        if sample.remote_operation_count >= expected or sample.elapsed_s > deadline_s:
-            monitor.counter_samples.append(sample)
-            return
-        await asyncio.sleep(0.1)
+def _start_task(tasks: set[asyncio.Task[None]], coroutine: Coroutine[None, None, None]) -> asyncio.Task[None]:
+    """Keep the new task in `tasks` while it runs, or for `cancel_tasks` to raise its error."""
+
+    def discard_task(task: asyncio.Task[None]) -> None:
+        if task.cancelled() or task.exception() is None:
+            tasks.discard(task)
+
+    tasks.add(task := asyncio.create_task(coroutine))
+    task.add_done_callback(discard_task)
+    return task
 
 
-async def _report_progress(monitor: Monitor, recording: Recording, report_progress: Callable[[str], None]) -> None:
-    previous = monitor.counter_samples[-1]
-    while True:
-        await asyncio.sleep(_PROGRESS_INTERVAL_S)
-        sample = monitor.counter_samples[-1]
-        count = sample.remote_operation_count - previous.remote_operation_count
-        goodput = count / max(sample.elapsed_s - previous.elapsed_s, 1e-9)
-        refused_count = sum(outcome.refusal is not None for outcome in recording.outcomes)
-        pending_count = sum(outcome.is_pending for outcome in recording.outcomes)
-        report_progress(
-            f"{monitor.get_elapsed_s():4.0f} s: {goodput:7,.0f} remote operations/s, {sample.running_count} running, "
-            f"{sample.queued_count} queued, {refused_count} refused, {pending_count} jobs to go"
-        )
-        previous = sample
+async def _wait_for_tasks(tasks: set[asyncio.Task[None]], timeout_s: float | None = None) -> None:
+    if tasks:
+        await asyncio.wait(tasks, timeout=timeout_s)

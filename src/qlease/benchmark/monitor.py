@@ -3,20 +3,20 @@
 import asyncio
 import contextlib
 import time
-from collections import Counter
+from collections.abc import AsyncIterator, Callable, Sequence
 
 import msgspec
-import psutil
 
-from qlease.benchmark.gateways import GatewayGroup
+from qlease.benchmark.gateways import GatewayGroup, cancel_tasks
+from qlease.benchmark.processes import ProcessMeter, ProcessSample
 from qlease.cluster.launcher import ClusterHandle
 from qlease.model.errors import QleaseError
-from qlease.protocol.layout import get_role
 from qlease.runtime.step_meter import MAX_WINDOW_S, LongestStep
 
 _COUNTER_TIMEOUT_S = 2.0
 _PROCESS_INTERVAL_S = 1.0
-_POOL_ROLES = {"gateway": "compiler", "sampler": "sampler"}
+_COUNTER_SETTLING_S = 5.0
+_PROGRESS_INTERVAL_S = 5.0
 
 
 class CounterSample(msgspec.Struct):
@@ -35,15 +35,6 @@ class CounterSample(msgspec.Struct):
         return self.counters.get("remote_operations", 0)
 
 
-class ProcessSample(msgspec.Struct):
-    """By role: cumulative CPU seconds, including those of exited processes, and the largest process's memory."""
-
-    elapsed_s: float
-    cpu_s: dict[str, float]
-    rss_bytes: dict[str, int]
-    process_count: int
-
-
 class Monitor:
     """`started_at` is the workload's time zero on the monotonic clock."""
 
@@ -54,10 +45,14 @@ class Monitor:
         self._gateways = gateways
         self._token = token
         self._cluster = cluster
-        self._cpu_s_by_process: dict[tuple[str, int], float] = {}
 
     def get_elapsed_s(self) -> float:
         return time.monotonic() - self.started_at
+
+    async def read_first_counters(self) -> None:
+        """Read the sample that precedes every job, and counts as that of time zero."""
+        self.counter_samples.append(await self.read_counters())
+        self.counter_samples[0].elapsed_s = 0.0
 
     async def read_counters(self) -> CounterSample:
         sample = await self._gateways.call("GET", "/v1/cluster?replicas=false", self._token, CounterSample)
@@ -85,26 +80,46 @@ class Monitor:
             if sample.remote_operation_count >= self.counter_samples[-1].remote_operation_count:
                 self.counter_samples.append(sample)
 
-    async def sample_processes(self) -> None:
+    async def sample_processes(self, generator_pids: Sequence[int]) -> None:
         """Append to `process_samples` until cancelled, if the cluster is local."""
-        while self._cluster is not None:
+        meter = ProcessMeter(self._cluster, generator_pids) if self._cluster else None
+        while meter is not None:
             with contextlib.suppress(QleaseError):
-                self.process_samples.append(await asyncio.to_thread(self._read_processes, self._cluster))
+                self.process_samples.append(await asyncio.to_thread(meter.read_sample, self.get_elapsed_s))
             await asyncio.sleep(_PROCESS_INTERVAL_S - self.get_elapsed_s() % _PROCESS_INTERVAL_S)
 
-    def _read_processes(self, cluster: ClusterHandle) -> ProcessSample:
-        roles = {process.pid: get_role(name) for name, process in cluster.get_processes().items() if process.pid}
-        parents = {process.pid: process.info["ppid"] for process in psutil.process_iter(["ppid"])}
-        # A pool's processes are the children of its fork server.
-        servers = {pid: _POOL_ROLES[roles[node]] for pid, node in parents.items() if roles.get(node) in _POOL_ROLES}
-        roles |= servers | {pid: servers[parent] for pid, parent in parents.items() if parent in servers}
-        rss_bytes: dict[str, int] = {}
-        for pid, role in [*roles.items(), (psutil.Process().pid, "load_generator")]:
-            with contextlib.suppress(psutil.Error):
-                process = psutil.Process(pid)
-                self._cpu_s_by_process[role, pid] = sum(process.cpu_times()[:2])
-                rss_bytes[role] = max(rss_bytes.get(role, 0), process.memory_info().rss)
-        cpu_s: Counter[str] = Counter()
-        for (role, _), process_cpu_s in self._cpu_s_by_process.items():
-            cpu_s.update({role: process_cpu_s})
-        return ProcessSample(self.get_elapsed_s(), dict(cpu_s), rss_bytes, len(roles))
+    async def wait_for_counters(self, remote_operation_count: int) -> None:
+        """Append a last sample. The catalog's counters trail the shards, so wait until they cover the given count."""
+        expected = self.counter_samples[0].remote_operation_count + remote_operation_count
+        deadline_s = self.get_elapsed_s() + _COUNTER_SETTLING_S
+        while True:
+            sample = await self.read_counters()
+            if sample.remote_operation_count >= expected or sample.elapsed_s > deadline_s:
+                self.counter_samples.append(sample)
+                return
+            await asyncio.sleep(0.1)
+
+    async def report_progress(self, print_line: Callable[[str], None]) -> None:
+        previous = self.counter_samples[-1]
+        while True:
+            await asyncio.sleep(_PROGRESS_INTERVAL_S)
+            sample = self.counter_samples[-1]
+            count = sample.remote_operation_count - previous.remote_operation_count
+            goodput = count / max(sample.elapsed_s - previous.elapsed_s, 1e-9)
+            print_line(
+                f"{self.get_elapsed_s():4.0f} s: {goodput:7,.0f} remote operations/s, {sample.running_count} running, "
+                f"{sample.queued_count} queued"
+            )
+            previous = sample
+
+    @contextlib.asynccontextmanager
+    async def observe_cluster(
+        self, interval_s: float, print_line: Callable[[str], None], generator_pids: Sequence[int] = ()
+    ) -> AsyncIterator[None]:
+        """Sample and print progress during the block."""
+        samplers = (self.sample_counters(interval_s), self.sample_processes(generator_pids))
+        tasks = list(map(asyncio.create_task, (*samplers, self.report_progress(print_line))))
+        try:
+            yield
+        finally:
+            await cancel_tasks(tasks)

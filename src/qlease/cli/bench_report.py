@@ -2,7 +2,9 @@
 
 import math
 
-from qlease.benchmark.report import BenchmarkReport, Setup
+from qlease.benchmark.processes import GENERATOR_ROLE
+from qlease.benchmark.records import Setup
+from qlease.benchmark.report import BenchmarkReport
 from qlease.benchmark.statistics import Percentiles
 from qlease.cli.output import print_table
 from qlease.workloads.bounds import Bound
@@ -11,15 +13,19 @@ from qlease.workloads.bounds import Bound
 def print_report(report: BenchmarkReport) -> None:
     print_table(_list_summary_rows(report))
     print()
+    _print_waits(report)
+    print()
     distributions = (
         ("Turnaround, s", report.turnaround_s),
         ("Turnaround / ideal", report.turnaround_ratio),
         ("Sampling, s", report.sampling_s),
         ("Submit latency, s", report.submit_latency_s),
         ("Generator delay, s", report.send_delay_s),
-        ("Added latency, ms (at most)", report.added_latency_ms),
+        ("Download, s", report.download_s),
+        ("Dashboard refresh, s", report.dashboard_refresh_s),
     )
-    rows = [(name, *_format_percentiles(values)) for name, values in distributions]
+    rows = [(name, *_format_percentiles(values)) for name, values in distributions if values]
+    rows.append(("Added latency, ms (at most)", *_format_percentiles(report.added_latency_ms, "over 50")))
     print_table([("", "p50", "p99", "p99.9", "max", "count"), *rows])
     print()
     _print_groups(report)
@@ -60,7 +66,10 @@ def _list_summary_rows(report: BenchmarkReport) -> list[tuple[str, str]]:
         ("Consumed", _format_share(report.consumed_share) + " of heralded pairs"),
         ("Rollbacks", f"{report.rollback_count:,}"),
         ("Request retries", f"{report.retry_count:,}"),
+        ("Load generator", _format_generator(report)),
     ]
+    if report.share != (1, 1):
+        rows.insert(1, ("Share", "{}/{} of the jobs; goodput and counters cover all shares".format(*report.share)))
     if report.deadline_count:
         rows.append(("Deadlines met", f"{report.deadline_met_count:,} of {report.deadline_count:,}"))
     rows += [("Refused", f"{count:,}: {reason}") for reason, count in report.refusal_counts.items()]
@@ -92,6 +101,24 @@ def _format_setup(setup: Setup) -> str:
     return f"{sizes}, fsync on, time_scale {setup.time_scale:g}"
 
 
+def _format_generator(report: BenchmarkReport) -> str:
+    usages = report.generator.processes
+    delay_s = max((usage.loop_delay_s.p99 for usage in usages if usage.loop_delay_s), default=0.0)
+    return (
+        f"{'LIMITED THE RUN; raise --processes or add cores' if report.generator.is_limit else 'not the limit'} "
+        f"({len(usages)} processes, at most {max((usage.cpu_share for usage in usages), default=0):.0%} busy, "
+        f"timers {1e3 * delay_s:.0f} ms late at p99)"
+    )
+
+
+def _print_waits(report: BenchmarkReport) -> None:
+    rows = [(name, *_format_percentiles(item.wait_s), item.unserved_count) for name, item in report.waits.items()]
+    if rows:
+        print_table([("Wait until the counts, s", "p50", "p99", "p99.9", "max", "count", "unserved"), *rows])
+    else:
+        print("Waits are not measured with --no-drain, or without an arrival after the warm-up")
+
+
 def _print_groups(report: BenchmarkReport) -> None:
     rows = [
         (
@@ -106,21 +133,35 @@ def _print_groups(report: BenchmarkReport) -> None:
 
 
 def _print_roles(report: BenchmarkReport) -> None:
-    usages = report.roles.values()
     rows = [
-        (role, f"{usage.cores:.2f}", f"{usage.cpu_us_per_remote_operation or 0:,.1f}", f"{usage.peak_rss_mib:,.0f}")
+        (
+            role,
+            f"{usage.cores:.2f}",
+            f"{usage.cpu_us_per_remote_operation or 0:,.1f}",
+            f"{usage.cpu_ms_per_program or 0:,.1f}",
+            "" if usage.leader_share is None else f"{usage.leader_share:.0%}",
+            f"{usage.peak_rss_mib:,.0f}",
+        )
         for role, usage in report.roles.items()
     ]
-    total_us = sum(usage.cpu_us_per_remote_operation or 0 for usage in usages)
-    total = ("total", f"{sum(usage.cores for usage in usages):.2f}", f"{total_us:,.1f}", "")
-    print_table([("Role", "cores", "CPU us per remote operation", "peak RSS per process, MiB"), *rows, total])
+    usages = [usage for role, usage in report.roles.items() if role != GENERATOR_ROLE]
+    total = (
+        "cluster total",
+        f"{sum(usage.cores for usage in usages):.2f}",
+        f"{report.cpu_us_per_remote_operation or 0:,.1f}",
+        f"{sum(usage.cpu_ms_per_program or 0 for usage in usages):,.1f}",
+        "",
+        "",
+    )
+    header = ("Role", "cores", "CPU us per remote operation", "ms per program", "by leaders", "peak RSS, MiB")
+    print_table([header, *rows, total])
 
 
-def _format_percentiles(values: Percentiles | None) -> tuple[str, ...]:
+def _format_percentiles(values: Percentiles | None, infinity_text: str = "never") -> tuple[str, ...]:
     if values is None:
         return ("-", "-", "-", "-", "0")
     numbers = (values.p50, values.p99, values.p999, values.max)
-    return (*(f"{number:.3f}" if math.isfinite(number) else "over 50" for number in numbers), f"{values.count:,}")
+    return (*(f"{number:.3f}" if math.isfinite(number) else infinity_text for number in numbers), f"{values.count:,}")
 
 
 def _format_share(share: float | None) -> str:

@@ -18,8 +18,9 @@ import uvloop
 
 from qlease.benchmark.checks import CheckSummary, check_outcomes
 from qlease.benchmark.gateways import Endpoint
+from qlease.benchmark.generators import raise_open_file_limit
 from qlease.benchmark.load import LoadOptions, Recording, drive_load
-from qlease.benchmark.runner import open_local_cluster, raise_open_file_limit
+from qlease.benchmark.runner import open_local_cluster
 from qlease.cluster.config import list_node_names, list_replica_groups, list_replicas
 from qlease.cluster.launcher import ClusterHandle
 from qlease.experiments.results import ExperimentOptions, Figure
@@ -72,7 +73,7 @@ class LoadedCluster:
 
         def run_load() -> None:
             try:
-                load = drive_load(workload.jobs, self.endpoint, load_options, None, self._options.report_progress)
+                load = drive_load(workload.jobs, self.endpoint, load_options, self._options.report_progress)
                 self._recording.set_result(uvloop.run(load))
             except BaseException as error:
                 self._recording.set_exception(error)

@@ -8,7 +8,7 @@ from statistics import fmean, median
 from typing import Final
 
 from qlease.benchmark.load import JobOutcome, Recording
-from qlease.benchmark.report import is_deadline_met
+from qlease.benchmark.records import is_deadline_met
 from qlease.benchmark.statistics import CounterSeries, compute_share
 from qlease.experiments.loaded_cluster import WARM_UP_S, generate_load, list_program_figures, open_loaded_cluster
 from qlease.experiments.results import ExperimentOptions, Figure, Measurement

@@ -248,6 +248,7 @@ BUILT_IN_TESTBEDS = {
     "reference": TestbedSpec(),
     "small": TestbedSpec(processor_count=8, links=build_grid_links(2, 4)),
     "large": TestbedSpec(processor_count=320, links=build_grid_links(8, 40)),
+    "xlarge": TestbedSpec(processor_count=1024, links=build_grid_links(32, 32)),
     # docs/testbed.md gives the source of each figure of these two.
     "trapped-ion": TestbedSpec(
         processor_count=8,

@@ -154,11 +154,13 @@ def compute_bound(
     concurrency: int = DEFAULT_CONCURRENCY,
     arrival_span_s: float = 0.0,
     is_batch: bool = False,
+    is_sample: bool = False,
 ) -> Bound:
     """Return the bound on the goodput of this mix of programs, with at most `concurrency` of them running at once.
 
     An `arrival_span_s` of 0 omits the arrivals. With `is_batch` the bound applies to the time until the last program
-    ends, which is at least the longest critical path.
+    ends, which is at least the longest critical path. If `profiles` `is_sample` of a longer stream, whose pinned
+    programs use other processors, then only the hop counts of its pinned routes matter.
     """
     remote_count = sum(profile.remote_operation_count for profile in profiles)
     if not remote_count:
@@ -172,6 +174,8 @@ def compute_bound(
         raise InvalidInputError("the workload has remote operations, but its testbed has no link")
     pair_counts = [capacity.count_minimum_pairs(profile) for profile in profiles]
     free_pair_count = sum(count for count, profile in zip(pair_counts, profiles, strict=True) if not profile.is_pinned)
+    if is_sample:
+        demands, free_pair_count = Counter(), sum(pair_counts)
     paths_s = [capacity.compute_critical_path_s(profile) for profile in profiles]
     link_time_s, joint_time_s = capacity.compute_flow_times_s(demands, free_pair_count)
     slot_time_s = _compute_slot_time_s(capacity.testbed, sum(pair_counts), demands)

@@ -84,8 +84,7 @@ def generate_workload(name: str, options: WorkloadOptions | None = None) -> Work
     options = options or WorkloadOptions()
     if name not in RECIPES:
         raise InvalidInputError(f"workload {name!r} is neither a directory nor one of {', '.join(RECIPES)}")
-    if not 1 <= options.min_operations <= options.max_operations:
-        raise InvalidInputError(f"operation counts {options.min_operations} to {options.max_operations} are no range")
+    check_size_range(options.min_operations, options.max_operations)
     recipe = RECIPES[name]._replace(phases=options.phases or RECIPES[name].phases)
     spec = apply_topology(options.testbed, options.topology)
     programs = _ProgramSequence(TestbedCapacity(Testbed(spec)), recipe, options)
@@ -102,6 +101,11 @@ def generate_workload(name: str, options: WorkloadOptions | None = None) -> Work
     if options.optimize:
         jobs = [replace(job, submission=replace(job.submission, optimize=True)) for job in jobs]
     return Workload(name, spec, jobs)
+
+
+def check_size_range(min_operations: int, max_operations: int) -> None:
+    if not 1 <= min_operations <= max_operations:
+        raise InvalidInputError(f"operation counts {min_operations} to {max_operations} are no range")
 
 
 class _ProgramSequence:

@@ -1,7 +1,7 @@
 """The kinds of program that the built-in workloads draw."""
 
 import itertools
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from random import Random
 
 import msgspec
@@ -12,18 +12,18 @@ from qlease.model.program import Submission
 from qlease.model.testbed import Testbed, TestbedSpec
 from qlease.workloads.algorithms import FAMILIES
 from qlease.workloads.bounds import TestbedCapacity
-from qlease.workloads.circuits import PartLayout, build_mirror_circuit
+from qlease.workloads.circuits import Indices, PartLayout, build_mirror_circuit
 from qlease.workloads.parallel import map_payloads
 from qlease.workloads.profiles import profile_mirror_circuit
 from qlease.workloads.workload import WorkloadJob
 
 SHOT_COUNT = 128
+HOT_PROGRAM_SHARE = 0.2
 
 # About a second of work, which is what starting a child process takes.
 _BATCH_PROGRAM_COUNT = 500
 _SIZE_TAIL_INDEX = 1.2
 _HOT_PAIR_COUNT = 4
-_HOT_PROGRAM_SHARE = 0.2
 _CONDITION_COUNT = 4
 _ALGORITHM_PART_COUNTS = (2, 4)
 _DEADLINE_FACTOR = 5.0
@@ -36,6 +36,13 @@ _GRID_SHAPES = (
     ((0, 1), (0, 2), (1, 3), (2, 3), (2, 4), (3, 5), (4, 5)),  # ladder
     ((0, 1), (0, 2), (0, 3), (1, 4), (1, 5)),  # tree
 )
+_WIDE_SIDE = 8
+# A square grid without wrapping.
+_WIDE_EDGES = [
+    (first, second)
+    for first, second in itertools.combinations(range(_WIDE_SIDE**2), 2)
+    if second - first == _WIDE_SIDE or (second - first == 1 and second % _WIDE_SIDE)
+]
 
 
 class ProgramSeries(msgspec.Struct, frozen=True):
@@ -66,11 +73,20 @@ def build_program_batch(payload: bytes) -> bytes:
 
 
 class ProgramFactory:
-    """Draws programs with `size_range` operations. Each depends on `seed` and its index only."""
+    """Draws programs with `size_range` operations. Each depends on `seed` and its index only.
+
+    `draw_pinned_pair` replaces the choice of a pinned program's two processors.
+    """
 
     def __init__(
-        self, capacity: TestbedCapacity, kind_weights: Mapping[str, float], size_range: tuple[int, int], seed: int
+        self,
+        capacity: TestbedCapacity,
+        kind_weights: Mapping[str, float],
+        size_range: tuple[int, int],
+        seed: int,
+        draw_pinned_pair: Callable[[np.random.Generator], Indices] | None = None,
     ) -> None:
+        self._draw_pinned_pair = draw_pinned_pair or self._draw_distant_pair
         self._capacity = capacity
         self._kinds = list(kind_weights)
         self._kind_probabilities = np.array(list(kind_weights.values())) / sum(kind_weights.values())
@@ -100,8 +116,7 @@ class ProgramFactory:
         )
         parts = layout.list_parts()
         if kind == "pinned":
-            processors = random.choice(self._hot_pairs if random.random() < _HOT_PROGRAM_SHARE else self._distant_pairs)
-            parts = processors[parts].tolist()
+            parts = self._draw_pinned_pair(random)[parts].tolist()
         submission = Submission(
             circuit.source,
             partition=None if kind == "automatic" else tuple(parts),
@@ -132,6 +147,10 @@ class ProgramFactory:
         )
         return WorkloadJob(0.0, "", submission, expected)
 
+    def _draw_distant_pair(self, random: np.random.Generator) -> Indices:
+        pairs = self._hot_pairs if random.random() < HOT_PROGRAM_SHARE else self._distant_pairs
+        return np.asarray(random.choice(pairs), dtype=np.int64)
+
     def _draw_size(self, random: np.random.Generator) -> int:
         """Return an operation count from a bounded Pareto distribution, above the minimum because it may lose one."""
         low, high = self._size_range
@@ -146,6 +165,8 @@ class ProgramFactory:
             part_count, part_size, edges = int(random.integers(2, 4)), 3, _GRID_SHAPES[0]
         elif kind == "all-pairs":
             part_count, part_size, edges = 4, 8, list(itertools.combinations(range(4), 2))
+        elif kind == "wide":
+            part_count, part_size, edges = _WIDE_SIDE**2, 4, _WIDE_EDGES
         elif kind == "automatic":
             part_count, part_size, edges = 4, 12, _GRID_SHAPES[0]
         else:

@@ -39,6 +39,8 @@ class WorkloadJob(msgspec.Struct, frozen=True):
     """One arrival. `expected` is the only bitstring that an ideal run may give.
 
     Jobs with the same `phase` are reported together. `profile` is set where the generator already knows it.
+    The result stream of a job that `is_downloaded` is read during the run. With `checks_noisy_counts`, a noisy run must
+    give `expected` at least as often as it has no pair error.
     """
 
     at_s: float
@@ -47,6 +49,8 @@ class WorkloadJob(msgspec.Struct, frozen=True):
     expected: str | None = None
     phase: str | None = None
     profile: ProgramProfile | None = None
+    is_downloaded: bool = False
+    checks_noisy_counts: bool = False
 
 
 class Workload(NamedTuple):

@@ -1,0 +1,29 @@
+# Waits, `service`, and a load generator in several processes
+
+## Problem
+The report had turnarounds of completed programs only. They omit sampling, and they improve when the cluster refuses its slowest programs.
+The generator was one process with every circuit in memory: 600 s of `service` would be 168,000 large circuits, about 11 GB of text. Building one takes 2.5 ms, so 280 a second need 0.7 cores before any request.
+
+## Decisions
+| Question | Chosen | Not chosen |
+|---|---|---|
+| When a wait ends | When the generator has the response with the counts | The server's `finished_at`, which omits the last read and a gateway's delays |
+| A program's class | Its name without the number | A field in `jobs.jsonl`, which 0.6.0 would refuse, so that one directory could not serve alternating runs |
+| Dividing the load | By user, greedily by expected jobs | By arrival. It balances better, but every host would need every token, and obtaining a token revokes the last. The most active user has 12% of `service`, so more than eight processes do not lighten the busiest |
+| Merging | One short record per job, and exact percentiles | Histograms. They need constant memory, but the report's groups and windows would each need their own |
+| Where the load runs | Always in child processes; the parent only monitors | In the parent for one process: a second code path, in which reading `/proc` delays arrivals |
+| Optimizer loops | Poisson starts and 20 steps | A fixed number of endless loops. Their share would grow with the cluster's speed, and the stream would have no digest |
+| Checking noisy counts | Mirror circuits, whose ideal outcome must be as frequent as `estimated_fidelity` says | Only the sum of the counts, which a wrong correction passes |
+| The bound | The first 2,000 large programs, with pinned routes as hop counts; 13 to 19 s | The whole stream: 7 minutes of CPU time without parsing. A flow over the sample's pinned pairs is no bound for a stream that uses other pairs |
+
+Small circuits have a barrier between their halves, so that a future peephole pass may not cancel them.
+
+## Figures
+A quarter of seed 1 (42,125 large programs) has 1,402 remote operations and 2,000 pairs per program, counting automatic partitions by the layout that generated them.
+The 2,016 links make 1,006,992 pairs/s, so they bound the mix at 706,000 operations/s. 300 small programs had 4.0 remote operations each after rewriting.
+So 1,000 programs/s offer 395,400 remote operations/s, and a goodput of 400,000 needs `--scale 1.02`. The process that built those circuits stayed at 157 MiB.
+
+The sample's own span gave 374,000 to 399,000/s for the arrivals, so that term now uses the mean rate.
+
+## CPU time that the report missed
+Pools start and end children while they run. One that lived between two samples was not counted, and any other lost up to its last second. The report now adds each fork server's times for its exited children.
