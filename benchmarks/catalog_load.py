@@ -20,7 +20,7 @@ from types import NoneType
 import msgspec
 
 from qlease.catalog.service import CatalogService
-from qlease.cluster.node.main import GC_THRESHOLDS
+from qlease.cluster.node.garbage import YOUNG_OBJECT_COUNT
 from qlease.compiler.pipeline import compile_submission
 from qlease.gateway.options import GatewayLimits
 from qlease.gateway.submission.programs import PRECHECK_DURATION_S
@@ -440,6 +440,8 @@ def main():
     parser.add_argument("--shards", type=int, default=88)
     parser.add_argument("--slowdown", type=float, default=0, help="a host's CPU time per CPU time of this machine")
     parser.add_argument("--fail", choices=["leader", "follower"], help="then kill its coordinator and 7 workers")
+    parser.add_argument("--warm-up", type=int, default=WARM_UP_S, help="simulated seconds")
+    parser.add_argument("--window", type=int, default=WINDOW_S, help="simulated seconds")
     parser.add_argument("--profile", action="store_true")
     parser.add_argument("--set", action="append", default=[], metavar="NAME=JSON")
     options = parser.parse_args()
@@ -455,10 +457,11 @@ def main():
         cluster.client.start_task(cluster.refresh_credentials())
         cluster.client.start_task(cluster.refresh_shard_list())
     gc.freeze()
-    gc.set_threshold(*GC_THRESHOLDS)
-    cluster.simulator.run_for(WARM_UP_S * SECOND)
+    # As in a busy node, only young collections run.
+    gc.set_threshold(YOUNG_OBJECT_COUNT, 2**31 - 1, 2**31 - 1)
+    cluster.simulator.run_for(options.warm_up * SECOND)
     MeasuredCatalog.profile = cProfile.Profile() if options.profile else None
-    running_count = measure_window(cluster, WINDOW_S)
+    running_count = measure_window(cluster, options.window)
     print_placement_quality(cluster.get_leader())
     if options.fail:
         cluster.kill_hosts(options.fail == "leader")

@@ -20,7 +20,8 @@ def measure_roles(nodes):
 
 
 if __name__ == "__main__":
-    nodes = open_cluster(sys.argv[1]).list_nodes()
+    if not (nodes := [node for node in open_cluster(sys.argv[1]).list_nodes() if node.pid]):
+        sys.exit(f"no node of {sys.argv[1]} runs")
     for minute in itertools.count():
         try:
             print(minute, measure_roles(nodes), flush=True)

@@ -49,8 +49,8 @@ class TimedWorker(Worker):
 
     steps_ns = []  # noqa: RUF012
 
-    def __init__(self, environment, *arguments):
-        super().__init__(environment, *arguments)
+    def __init__(self, environment, *arguments, **callbacks):
+        super().__init__(environment, *arguments, **callbacks)
         self.process, self._timeline.read_clock = environment.read_clock.__self__, self.read_clock
 
     def read_clock(self):
