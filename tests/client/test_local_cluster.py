@@ -13,8 +13,9 @@ import stim
 from qiskit import QuantumCircuit
 
 import qlease
-from qlease.model.errors import ConflictError
+from qlease.model.errors import ConflictError, NotFoundError
 from qlease.model.testbed import BUILT_IN_TESTBEDS
+from qlease.model.testbed_file import load_testbed
 from qlease.workloads.algorithms import build_inverse_qft
 from tests.client.test_interruptions import run_in_fork
 
@@ -35,6 +36,16 @@ def run_command(cluster, *arguments):
     environment = {"QLEASE_URL": cluster.urls[0], "QLEASE_TOKEN": cluster.token}
     command = [sys.executable, "-m", "qlease", *map(str, arguments)]
     return subprocess.run(command, env=environment, capture_output=True, text=True, timeout=400)
+
+
+def test_program_names_a_testbed_version_that_loads_as_a_file(cluster, tmp_path):
+    record = cluster.submit("M 0", shots=1).fetch_record()
+    assert (record.status.testbed_version, record.testbed) == (1, TESTBED)
+    (tmp_path / "shown.toml").write_text(run_command(cluster, "testbed", "show", "--version", 1).stdout)
+    assert load_testbed(tmp_path / "shown.toml") == TESTBED
+    assert json.loads(run_command(cluster, "testbed", "show", "--json").stdout)["version"] == 1
+    with pytest.raises(NotFoundError, match="version 2 does not exist; the last version is 1"):
+        cluster.get_testbed_version(2)
 
 
 def test_qiskit_circuit_gives_results_pairs_and_counts(cluster):

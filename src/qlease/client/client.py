@@ -68,6 +68,11 @@ class ProgramList(list[ProgramStatus]):
     missing_shards: tuple[int, ...] = ()
 
 
+class VersionedTestbed(msgspec.Struct, frozen=True):
+    version: int
+    testbed: TestbedSpec
+
+
 class _ProgramPage(msgspec.Struct):
     programs: list[ProgramStatus]
     missing_shards: list[int] = []
@@ -254,6 +259,12 @@ class Client(Runner):
         from qlease.client.records.record import Configuration
 
         return self._connection.call("GET", "/v1/configuration", Configuration)
+
+    def get_testbed_version(self, version: int | None = None) -> VersionedTestbed:
+        """Return the testbed that a program's `testbed_version` names, or by default the latest."""
+        return self._connection.call(
+            "GET", f"/v1/testbeds/{'latest' if version is None else version}", VersionedTestbed
+        )
 
     def get_cluster_status(self) -> dict[str, Any]:
         """Return the body of `GET /v1/cluster`."""
