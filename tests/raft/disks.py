@@ -11,6 +11,9 @@ from qlease.storage.startup import survey_files
 from qlease.storage.superblock import write_superblock
 from tests.raft.harness import ListMachine
 
+# The other rowids are those of packed tombstones.
+IS_OLDEST_ROW = "rowid = (SELECT min(rowid) FROM records WHERE rowid > 0)"
+
 
 def change_superblock(disk, **fields):
     was_full, disk.is_full, superblock = disk.is_full, False, load_superblock(disk)
@@ -26,7 +29,7 @@ def corrupt_database(disk, random):
     rows = []
     if random.random() < 0.5 and disk.database.execute("SELECT count(*) FROM sqlite_master").fetchone()[0]:
         with disk.database:
-            query = "DELETE FROM records WHERE rowid = (SELECT min(rowid) FROM records) RETURNING key"
+            query = f"DELETE FROM records WHERE {IS_OLDEST_ROW} RETURNING key"
             rows = disk.database.execute(query).fetchall()
     change_superblock(disk, has_corrupt_records=True)
     return [key for (key,) in rows]

@@ -12,7 +12,7 @@ from qlease.raft.messages import Append
 from qlease.raft.recovery import find_restore_problem
 from qlease.storage.memory_storage import MemoryDisk
 from qlease.storage.superblock import SUPERBLOCK_FILES, Status
-from tests.raft.disks import back_up_disks, corrupt_database, restore_disk
+from tests.raft.disks import IS_OLDEST_ROW, back_up_disks, corrupt_database, restore_disk
 from tests.raft.harness import SMALL_LIMITS, Group
 from tests.raft.recovery_faults import RecoveryRun, list_named_commands
 
@@ -277,7 +277,7 @@ def test_forced_recovery_replicates_a_survivor_whose_record_is_corrupt():
     group.commit(200, 200)
     group.crash()
     with (database := group.disks["a"].database):
-        query = "UPDATE records SET value = x'00' WHERE rowid = (SELECT min(rowid) FROM records) RETURNING key"
+        query = f"UPDATE records SET value = x'00' WHERE {IS_OLDEST_ROW} RETURNING key"
         [(key,)] = database.execute(query).fetchall()
     group.start("a").start("b", disk=MemoryDisk()).start("c", disk=MemoryDisk())
     assert group.force_recovery()

@@ -254,10 +254,10 @@ def test_old_segment_does_not_splice_replaced_entries_into_the_log():
 
 def test_later_format_of_the_database_is_refused_and_left_unchanged(group):
     group.crash("a")
-    state = encode_frame(("qlease", 3)).hex()
+    state = encode_frame(("qlease", 4)).hex()
     execute_script(group.root / "a", f"PRAGMA user_version = 3; UPDATE coverage SET state = x'{state}'")
     content = (group.root / "a" / RECORDS_FILE).read_bytes()
-    with pytest.raises(NewerFormatError, match="format version 3"):
+    with pytest.raises(NewerFormatError, match="format version 4"):
         DiskStorage(group.root / "a", [].append)
     assert (group.root / "a" / RECORDS_FILE).read_bytes() == content
 

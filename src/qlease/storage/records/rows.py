@@ -5,7 +5,7 @@ import re
 import zlib
 from collections import defaultdict
 from collections.abc import Iterable
-from typing import Final
+from typing import Final, NamedTuple
 
 import msgspec
 import zstandard
@@ -19,6 +19,11 @@ _ORDER_SHIFTS: Final = (0, 20, 28, 36, 44)
 _CATEGORY_PATTERN: Final = re.compile(r"[^/:]*[/:]")
 _COMPRESSION_LEVEL: Final = 1
 _ROW_OVERHEAD_BYTES: Final = 100
+# A state machine's own tombstones have this prefix and a short value. They are packed like those of the store.
+MARKER_PREFIX: Final = "deleted/"
+_MAX_MARKER_BYTES: Final = 16
+# The version of a local page, which no query by version returns.
+_LOCAL_VERSION: Final = -1
 
 
 class RowHeader(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -57,6 +62,17 @@ class Row(msgspec.Struct, frozen=True, array_like=True, gc=False):
         has_value = int(self.compressed_value is not None)
         return RowHeader(self.key, self.owner, self.order, self.version, self.checksum, has_value)
 
+    @property
+    def is_local(self) -> bool:
+        """Whether this is a page of a `PageSpace`, with its content in `compressed_value`."""
+        return self.version == _LOCAL_VERSION
+
+    def is_packable(self) -> bool:
+        """Return whether this is a tombstone that its key, version and value describe completely."""
+        value = self.compressed_value
+        is_tombstone = value is None or (self.key.startswith(MARKER_PREFIX) and len(value) <= _MAX_MARKER_BYTES)
+        return is_tombstone and not (self.owner or self.order) and self.is_intact()
+
     def compute_checksum(self) -> int:
         fields = (self.key, self.owner, self.order, self.version, self.compressed_value is None)
         return zlib.crc32(self.compressed_value or b"", zlib.crc32(msgspec.msgpack.encode(fields)))
@@ -71,8 +87,35 @@ class Row(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return _ROW_OVERHEAD_BYTES + len(self.key) + len(self.compressed_value or b"")
 
 
+class PageSpace(NamedTuple):
+    """Rows that a replica writes for itself and never sends, ordered by an integer position."""
+
+    prefix: str
+    scope: Scope
+
+    def build_key(self, position: int) -> str:
+        return f"{self.prefix}{position:016x}"
+
+    def build_page(self, position: int, content: bytes) -> Row:
+        return seal_row(self.build_key(position), "", 0, _LOCAL_VERSION, content)
+
+
+SEGMENTS: Final = PageSpace("#s", Scope(2, (0, 12, 20, 28, 36)))
+BUCKETS: Final = PageSpace("#b", Scope(3, (0, 16, 24)))
+
+
+def get_page_position(key: str) -> int:
+    return int(key[-16:], 16)
+
+
 def build_row(key: str, owner: str, order: int, version: int, value: bytes | None) -> Row:
-    row = Row(key, owner, order, version, 0, None if value is None else zstandard.compress(value, _COMPRESSION_LEVEL))
+    compressed_value = None if value is None else zstandard.compress(value, _COMPRESSION_LEVEL)
+    return seal_row(key, owner, order, version, compressed_value)
+
+
+def seal_row(key: str, owner: str, order: int, version: int, compressed_value: bytes | None) -> Row:
+    """Return the row with its checksum."""
+    row = Row(key, owner, order, version, 0, compressed_value)
     return msgspec.structs.replace(row, checksum=row.compute_checksum())
 
 
@@ -95,11 +138,19 @@ def compute_differences(added: Iterable[RowHeader], removed: Iterable[RowHeader]
     differences: dict[Node, int] = defaultdict(int)
     for sign, headers in ((1, added), (-1, removed)):
         for header in headers:
-            nodes = list_nodes(KEY_SCOPE, hash_name(header.key, salt)) + list_nodes(VERSION_SCOPE, header.version)
-            if (category := header.category) is not None:
-                for owner in (None, header.owner):
-                    nodes += list_nodes(get_order_scope(category, owner, salt), header.order)
             difference = sign * header.compute_fingerprint()
-            for node in nodes:
+            for node in _list_row_nodes(header, salt):
                 differences[node] += difference
     return differences
+
+
+def _list_row_nodes(header: RowHeader, salt: bytes) -> list[Node]:
+    if header.version == _LOCAL_VERSION:
+        for space in (SEGMENTS, BUCKETS):
+            if header.key.startswith(space.prefix):
+                return list_nodes(space.scope, get_page_position(header.key))
+    nodes = list_nodes(KEY_SCOPE, hash_name(header.key, salt)) + list_nodes(VERSION_SCOPE, header.version)
+    if (category := header.category) is not None:
+        for owner in (None, header.owner):
+            nodes += list_nodes(get_order_scope(category, owner, salt), header.order)
+    return nodes

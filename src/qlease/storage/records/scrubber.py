@@ -22,7 +22,7 @@ _MAX_WAL_BYTES: Final = 128 << 20
 class Scrubber:
     """A pass checks each row that exists at its start, and then the structure. The first begins with the process.
 
-    `table` and `jobs` are its own connection and thread.
+    It also has the tombstones of earlier formats packed. `table` and `jobs` are its own connection and thread.
     """
 
     def __init__(
@@ -50,17 +50,19 @@ class Scrubber:
             self._table.connection.interrupt()
         return min(self._due_ns, retry_ns)
 
-    def _check_batch(self) -> tuple[list[Row], int]:
+    def _check_batch(self) -> tuple[list[Row], list[Row], int]:
         table, start_ns = self._table, time.monotonic_ns()
         if self._version < 0:
             self._max_version = table.get_max_version()
         rows = table.list_changes(self._version, self._max_version, _BATCH_BYTES)
         for row in rows:
             table.check_lookups(row)
-        return rows, time.monotonic_ns() - start_ns
+        return rows, table.select_unpacked_tombstones(rows), time.monotonic_ns() - start_ns
 
-    def _finish_batch(self, result: tuple[list[Row], int]) -> None:
-        rows, duration_ns = result
+    def _finish_batch(self, result: tuple[list[Row], list[Row], int]) -> None:
+        rows, unpacked_tombstones, duration_ns = result
+        if unpacked_tombstones:
+            self._records.pack_tombstones(unpacked_tombstones)
         for row in rows:
             self._records.verify_row(row)
         if rows:

@@ -1,6 +1,8 @@
 """Large, cold replicated data, kept outside memory and outside the snapshot."""
 
+import contextlib
 import logging
+import sqlite3
 from collections.abc import Iterable
 
 from qlease.model.errors import UnavailableError
@@ -112,6 +114,15 @@ class RecordStore:
     def import_rows(self, rows: list[Row]) -> None:
         """Store committed rows from a peer."""
         self._jobs.submit(lambda: self.writer.write_rows(rows))
+
+    def pack_tombstones(self, rows: list[Row]) -> None:
+        """Shrink tombstones of an earlier format. If the disk is full, they wait for the scrubber's next pass."""
+
+        def try_packing() -> None:
+            with contextlib.suppress(sqlite3.OperationalError):
+                self.writer.pack_tombstones(rows)
+
+        self._jobs.submit(try_packing)
 
     def _read_value(self, row: Row) -> bytes | None:
         if row.key not in self._unwritten and not self.verify_row(row):

@@ -1,8 +1,10 @@
 """The SQLite table under the record store. Every read is checked against the digest tree."""
 
 import contextlib
+import heapq
 import sqlite3
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import partial
 from operator import attrgetter
 from typing import Any, Final
 
@@ -20,7 +22,8 @@ from qlease.storage.records.rows import (
     get_order_scope,
     hash_name,
 )
-from qlease.storage.records.table_format import HEADER_COLUMNS, ROW_COLUMNS, TableState, convert_row
+from qlease.storage.records.table_format import HEADER_COLUMNS, ROW_COLUMNS, TableState, convert_row, list_columns
+from qlease.storage.records.tombstones import PackedTombstones, replace_pages, select_latest_rows
 
 _SELECT_ROWS: Final = f"SELECT {ROW_COLUMNS} FROM records"
 _MATCH_KEYS: Final = "FROM (VALUES {}) CROSS JOIN records ON key = column1"
@@ -28,7 +31,7 @@ _MATCH_KEYS: Final = "FROM (VALUES {}) CROSS JOIN records ON key = column1"
 _SELECT_HEADERS: Final = f"SELECT json_group_array(json_array({HEADER_COLUMNS})) {_MATCH_KEYS}"
 _DELETE_ROWS: Final = f"DELETE FROM records WHERE rowid IN (SELECT records.rowid {_MATCH_KEYS})"
 _SELECT_EQUAL_KEYS: Final = f"SELECT json_group_array(key) {_MATCH_KEYS} WHERE value IS column2"
-_INSERT_ROWS: Final = "INSERT INTO records VALUES {}"
+_INSERT_ROWS: Final = f"INSERT INTO records ({ROW_COLUMNS}, category, rowid) VALUES {{}}"
 # It also waits several times per statement. Every SQLite accepts this many parameters.
 _PARAMETERS_PER_STATEMENT: Final = 999
 # A vacuum writes each page that it moves to the write-ahead log, which can restart only between transactions.
@@ -74,7 +77,9 @@ class RecordTable:
             rows = list(map(convert_row, self.connection.execute(f"{_SELECT_ROWS} WHERE key = ?", (key,)).fetchall()))
             position = hash_name(key, state.salt)
             self._check_range(state, rows, KEY_SCOPE, position, position)
-        return rows[0] if rows else None
+            if rows or state.max_packed_version < 0:
+                return rows[0] if rows else None
+            return self._open_tombstones(state).find_row(key)
 
     def list_category(
         self, category: str, owner: str | None, before_order: int | None, limit: int, oldest_first: bool
@@ -90,34 +95,65 @@ class RecordTable:
         )
         with self._open_transaction() as state:
             cursor = self.connection.execute(query, [value for value in (category, owner, high) if value is not None])
-            rows, has_more = _take_rows(cursor, attrgetter("order"), lambda _: 1, limit)
+            with contextlib.closing(cursor):
+                rows, has_more = _take_rows(map(convert_row, cursor), attrgetter("order"), lambda _: 1, limit)
             low = rows[-1].order if has_more and not oldest_first else 0
             high = rows[-1].order if has_more and oldest_first else high
             self._check_range(state, rows, get_order_scope(category, owner, state.salt), low, high)
         return sorted(rows, key=attrgetter("order", "key"), reverse=not oldest_first)
 
     def list_changes(self, after_version: int, max_version: int, max_bytes: int) -> list[Row]:
-        """Return about `max_bytes` of the rows above `after_version`, by version, and all rows of the last version."""
+        """Return about `max_bytes` of the rows above `after_version`, by version, and all rows of the last version.
+
+        Their keys differ. A tombstone may be among them although a later version of its key exists.
+        """
         if after_version >= max_version:
             return []
         query = f"{_SELECT_ROWS} WHERE version > ? AND version <= ? ORDER BY version, key"
+        take_rows = partial(
+            _take_rows, get_position=attrgetter("version"), get_cost=Row.estimate_size, budget=max_bytes
+        )
         with self._open_transaction() as state:
-            cursor = self.connection.execute(query, (after_version, max_version))
-            rows, has_more = _take_rows(cursor, attrgetter("version"), Row.estimate_size, max_bytes)
+            with contextlib.closing(self.connection.execute(query, (after_version, max_version))) as cursor:
+                rows, has_more = take_rows(map(convert_row, cursor))
             high = rows[-1].version if has_more else max_version
             self._check_range(state, rows, VERSION_SCOPE, after_version + 1, high)
-        return sorted(rows, key=attrgetter("version"))
+            rows.sort(key=attrgetter("version"))
+            if after_version >= state.max_packed_version:
+                return rows
+            tombstones = self._open_tombstones(state).iterate_changes(after_version + 1, high)
+            return select_latest_rows(take_rows(heapq.merge(tombstones, rows, key=attrgetter("version")))[0])
 
     def iterate_rows(self) -> Iterator[Row]:
-        """Yield every row, including tombstones."""
+        """Yield the row of every key, including tombstones."""
         version = -1
-        while rows := self.list_changes(version, MAX_POSITION, _VERIFIED_BYTES_PER_BATCH):
-            yield from rows
+        while True:
+            with self._open_transaction() as state:
+                if not (rows := self.list_changes(version, MAX_POSITION, _VERIFIED_BYTES_PER_BATCH)):
+                    return
+                superseded_keys = self._select_superseded_keys(state, [row for row in rows if row.is_packable()])
+            yield from (row for row in rows if row.key not in superseded_keys)
             version = rows[-1].version
+
+    def select_unpacked_tombstones(self, rows: Sequence[Row]) -> list[Row]:
+        """Return those of `rows` that an earlier format has stored, and that `pack_tombstones` would shrink."""
+        tombstones = [row for row in rows if row.is_packable()]
+        with self._open_transaction():
+            stored = self._read_headers([row.key for row in tombstones])
+        return [row for row in tombstones if stored.get(row.key) == row.header]
+
+    def pack_tombstones(self, rows: Sequence[Row]) -> None:
+        """Move those of `rows` that are still unpacked into segments. No read changes its result."""
+        with self._open_transaction() as state:
+            tombstones = self.select_unpacked_tombstones(rows)
+            state = self._replace_rows(state, tombstones, [row.header for row in tombstones])
+        self._write_count = state.write_count
+        self._release_free_pages()
 
     def check_lookups(self, row: Row) -> None:
         """Raise unless each index, and each path of the digest tree, leads to `row`."""
-        self.get_row(row.key)
+        with self.detect_corruption():
+            _check_found(row.key, self.get_row(row.key))
         if (category := row.header.category) is not None:
             for owner in (None, row.owner):
                 self.list_category(category, owner, row.order + 1, 1, False)
@@ -133,15 +169,19 @@ class RecordTable:
             for row in self.iterate_rows():
                 if not row.is_intact():
                     raise CorruptionError(f"record {row.key!r} fails its checksum")
-                self.check_lookups(row)
+                # `iterate_rows` has looked up each tombstone.
+                if not row.is_packable():
+                    self.check_lookups(row)
 
     def write_rows(self, rows: Sequence[Row], covered_index: int = 0) -> None:
         """Store `rows`, whose keys differ, in one durable transaction. A row never replaces a later version.
 
         A corrupt row replaces only an earlier one. Equal rows are not written again, so the replay at a start
-        needs no disk space.
+        needs no disk space. A segment that a forced recovery has read from another database counts as its tombstones.
         """
+        rows = replace_pages(rows)
         with self._open_transaction() as state:
+            tombstones = self._open_tombstones(state)
             stored = self._read_headers([row.key for row in rows])
             equal_keys = self._select_equal_values(
                 [row for row in rows if row.key in stored and stored[row.key] == row.header]
@@ -153,7 +193,7 @@ class RecordTable:
                 elif row.key in stored and stored[row.key].version >= row.version + row.is_intact():
                     # Damage must not suppress a write.
                     self.get_row(stored.pop(row.key).key)
-                else:
+                elif row.key in stored or not _is_deleted_later(row, tombstones, state.max_packed_version):
                     added.append(row)
             state = self._replace_rows(
                 state,
@@ -211,6 +251,14 @@ class RecordTable:
         if not is_valid_range or digest_tree.sum_outside(self.connection, scope, low, high) != state.digest - inside:
             raise CorruptionError("the rows that a query returned differ from those that were written")
 
+    def _open_tombstones(self, state: TableState) -> PackedTombstones:
+        return PackedTombstones(self.connection, state.salt, partial(self._check_range, state))
+
+    def _select_superseded_keys(self, state: TableState, rows: list[Row]) -> set[str]:
+        stored, tombstones = self._read_headers([row.key for row in rows]), self._open_tombstones(state)
+        latest_rows = (self.get_row(row.key) if row.key in stored else tombstones.find_row(row.key) for row in rows)
+        return {row.key for row, latest in zip(rows, latest_rows, strict=True) if row != _check_found(row.key, latest)}
+
     def _read_headers(self, keys: list[str]) -> dict[str, RowHeader]:
         cursors = self._execute_with_values(_SELECT_HEADERS, [(key,) for key in keys])
         batches = (msgspec.json.decode(cursor.fetchone()[0], type=list[RowHeader]) for cursor in cursors)
@@ -222,9 +270,14 @@ class RecordTable:
         return {key for cursor in cursors for key in msgspec.json.decode(cursor.fetchone()[0], type=list[str])}
 
     def _replace_rows(self, state: TableState, added: list[Row], removed: list[RowHeader], **fields: int) -> TableState:
+        if tombstones := {row.key: row for row in added if row.is_packable()}:
+            pages = self._open_tombstones(state).plan_insertion(list(tombstones.values()))
+            added = [*pages.added, *(row for row in added if row.key not in tombstones)]
+            removed = [*removed, *(page.header for page in pages.removed)]
+            fields["max_packed_version"] = max(state.max_packed_version, *(row.version for row in tombstones.values()))
         # SQLite merges sparse pages after a DELETE, but not after an UPDATE that shrinks a row.
         self._execute_with_values(_DELETE_ROWS, [(header.key,) for header in removed])
-        self._execute_with_values(_INSERT_ROWS, list(map(_list_columns, added)))
+        self._execute_with_values(_INSERT_ROWS, list(map(list_columns, added)))
         differences = compute_differences([row.header for row in added], removed, state.salt)
         digest = state.digest + digest_tree.add_to_nodes(self.connection, differences)
         state = msgspec.structs.replace(state, write_count=state.write_count + 1, digest=digest, **fields)
@@ -252,19 +305,29 @@ class _ReportedError(CorruptionError):
     """`on_corruption` has received this error."""
 
 
-def _list_columns(row: Row) -> tuple[object, ...]:
-    return row.key, row.owner, row.order, row.version, row.checksum, row.header.category, row.compressed_value
+def _check_found(key: str, row: Row | None) -> Row:
+    """A key that has had a row always has one."""
+    if row is None:
+        raise CorruptionError(f"no index leads to record {key!r}")
+    return row
+
+
+def _is_deleted_later(row: Row, tombstones: PackedTombstones, max_packed_version: int) -> bool:
+    """Return whether a packed tombstone keeps `row` from being written. A segment also accepts a superseded one."""
+    if row.version > max_packed_version or row.is_packable():
+        return False
+    tombstone = tombstones.find_row(row.key)
+    return tombstone is not None and tombstone.version >= row.version + row.is_intact()
 
 
 def _take_rows(
-    cursor: sqlite3.Cursor, get_position: Callable[[Row], Any], get_cost: Callable[[Row], int], budget: int
+    source: Iterable[Row], get_position: Callable[[Row], Any], get_cost: Callable[[Row], int], budget: int
 ) -> tuple[list[Row], bool]:
     """Fetch rows until `budget` is spent and the position changes. Also return whether rows remain."""
     rows: list[Row] = []
-    with contextlib.closing(cursor):
-        for row in map(convert_row, cursor):
-            if budget <= 0 and rows and get_position(row) != get_position(rows[-1]):
-                return rows, True
-            rows.append(row)
-            budget -= get_cost(row)
+    for row in source:
+        if budget <= 0 and rows and get_position(row) != get_position(rows[-1]):
+            return rows, True
+        rows.append(row)
+        budget -= get_cost(row)
     return rows, False

@@ -10,15 +10,17 @@ import msgspec
 
 from qlease.storage.encoding import CorruptionError, encode_frame, iterate_frames
 from qlease.storage.records import digest_tree
-from qlease.storage.records.rows import Row, RowHeader, compute_differences
+from qlease.storage.records.rows import SEGMENTS, Row, RowHeader, compute_differences, get_page_position
 
-# Format 2 adds the digest tree.
+# Format 2 adds the digest tree. Format 3 adds local pages to the same tables, so its `user_version` is also 2.
+FORMAT_VERSION: Final = 3
 TABLE_VERSION: Final = 2
 ROW_COLUMNS: Final = "key, owner, sort_order, version, checksum, value"
 HEADER_COLUMNS: Final = "key, owner, sort_order, version, checksum, typeof(value) != 'null'"
 
 # `value` is last, so that reading the other columns loads no overflow page. It is NULL in a tombstone.
 # `category` is NULL in a tombstone and at order 0, which spares two writes to random index pages.
+# A local page has its content in `owner`, because `value` holds only what a peer can repair.
 _FORMAT_1_SCHEMA: Final = """
 PRAGMA auto_vacuum = INCREMENTAL;
 BEGIN;
@@ -35,7 +37,9 @@ PRAGMA user_version = 1;
 COMMIT;
 """
 # SQLite's `user_version` has no checksum. Every later format must therefore keep this header in `coverage.state`.
-_STATE_HEADER: Final = encode_frame(("qlease", TABLE_VERSION))
+_STATE_HEADER: Final = encode_frame(("qlease", FORMAT_VERSION))
+_FORMAT_2_STATE_HEADER: Final = encode_frame(("qlease", 2))
+_FIRST_SEGMENT_ROWID: Final = -1 << 62
 _HEADERS_PER_BATCH: Final = 20_000
 # Upper estimates; see journal/bugs/upgrade-on-full-disk.md.
 # With a longer write-ahead log, a checkpoint writes each index page once for more rows; see
@@ -64,7 +68,8 @@ _READ_ERROR_CODES: Final = frozenset(
 class TableState(msgspec.Struct, frozen=True, array_like=True):
     """What each transaction stores with a checksum. `digest` is the sum of the digest tree.
 
-    Every write of the log up to `covered_index` is in the table, and none after `max_version`.
+    Every write of the log up to `covered_index` is in the table, and none after `max_version`. No packed tombstone is
+    later than `max_packed_version`.
     """
 
     salt: bytes
@@ -72,6 +77,7 @@ class TableState(msgspec.Struct, frozen=True, array_like=True):
     max_version: int = 0
     write_count: int = 0
     digest: int = 0
+    max_packed_version: int = -1
 
 
 def is_corruption(error: Exception) -> bool:
@@ -106,14 +112,31 @@ def connect_reader(path: Path, *, has_writer: bool = True, **options: Any) -> sq
     return connection
 
 
-def convert_row(columns: object) -> Row:
+def convert_row(columns: tuple[object, ...]) -> Row:
+    """Return the row that has these `ROW_COLUMNS`."""
+    if isinstance(content := columns[1], bytes):
+        columns = (columns[0], "", *columns[2:5], content)
     return msgspec.convert(columns, Row, builtin_types=[bytes])
+
+
+def list_columns(row: Row) -> tuple[object, ...]:
+    """Return the `ROW_COLUMNS`, the category and the rowid of `row`.
+
+    A local page keeps its rowid, apart from the other rows, so that rewriting it leaves no half-empty SQLite page.
+    The first bucket has rowid 0. It must be inserted before the other rows, whose rowids then stay positive.
+    """
+    if not row.is_local:
+        return row.key, row.owner, row.order, row.version, row.checksum, row.compressed_value, row.header.category, None
+    position = get_page_position(row.key)
+    rowid = _FIRST_SEGMENT_ROWID + position if row.key.startswith(SEGMENTS.prefix) else -position
+    return row.key, row.compressed_value, row.order, row.version, row.checksum, None, None, rowid
 
 
 def read_state(connection: sqlite3.Connection) -> TableState:
     rows = connection.execute("SELECT state FROM coverage").fetchall()
     if len(rows) == 1 and isinstance(content := rows[0][0], bytes):
-        for payload, _ in iterate_frames(content, "the record database", TABLE_VERSION):
+        version = 2 if content.startswith(_FORMAT_2_STATE_HEADER) else FORMAT_VERSION
+        for payload, _ in iterate_frames(content, "the record database", version):
             return msgspec.msgpack.decode(payload, type=TableState)
     raise CorruptionError("its coverage fails its checksum")
 
@@ -144,7 +167,7 @@ def prepare_schema(connection: sqlite3.Connection, salt: bytes, is_read_only: bo
     if version != 1:
         read_state(connection)
         if version != TABLE_VERSION:
-            raise CorruptionError(f"its user_version is {version}, but its coverage has version {TABLE_VERSION}")
+            raise CorruptionError(f"its user_version is {version}, expected {TABLE_VERSION}")
     elif is_read_only:
         _migrate_format_1(connection, salt, "temp")
     else:
