@@ -236,7 +236,9 @@ def test_successor_keeps_its_executed_time_and_frame_while_it_waits(shard):
     lines = [(result.executed_at, result.finished_at, result.frame) for result in shard.list_results("a")]
     assert lines == [(30e-6, 900e-6, 0x83), (41e-6, 900e-6, 2)]
     pages = LedgerQueries(shard.state).iterate_result_pages("a")
-    job = build_sampling_job("a", shard.state.programs["a"].compiled, join_summaries(map(summarize_results, pages)))
+    job = build_sampling_job(
+        "a", shard.state.programs["a"].compiled, join_summaries(map(summarize_results, pages)), False
+    )
     assert np.frombuffer(job.executed_times_ns, np.int64).tolist() == [30_000, 41_500]
     assert (np.frombuffer(job.frame_numbers, np.int32).tolist(), job.frame_values) == ([0, 1], b"\x83\x02")
     assert (job.corrections, job.residuals) == (b"\x02", b"\x03")

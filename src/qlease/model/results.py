@@ -92,9 +92,9 @@ class SamplingJob(msgspec.Struct, frozen=True):
     after the gate: bit 0 is Z on the first qubit, bit 1 is X (CX) or Z (CZ) on the second. `fidelities` is float64.
     `corrections` (uint8) has what the devices reported, with the bits of `residuals`.
 
-    `frame` is `ProgramGraph.frame`. `frame_numbers` (int32, ascending) and `frame_values` (uint8) list the nonzero
-    values of `OperationResult.frame`. `executed_times_ns` (int64) has every operation's executed time, by number. If
-    data qubits relax, all times are those of `sampler.noise.schedule`.
+    `has_frame` is whether `ProgramGraph.frame` is set. `frame_numbers` (int32, ascending) and `frame_values` (uint8)
+    list the nonzero values of `OperationResult.frame`. `executed_times_ns` (int64) has every operation's executed
+    time, by number. If data qubits relax, all times are those of `sampler.noise.schedule`.
     """
 
     program_id: str
@@ -106,7 +106,7 @@ class SamplingJob(msgspec.Struct, frozen=True):
     operation_numbers: bytes
     residuals: bytes
     fidelities: bytes
-    frame: bytes = b""
+    has_frame: bool = False
     corrections: bytes = b""
     frame_numbers: bytes = b""
     frame_values: bytes = b""

@@ -2,9 +2,9 @@
 
 | Section | Reader | Content |
 |---|---|---|
-| `SOURCE_SECTION` | samplers, audit | The `CompiledProgram` with a graph that has only its `frame` |
+| `SOURCE_SECTION` | samplers, audit | The `CompiledProgram` without its graph. Only this section is stored |
 | `TABLE_SECTION` | ledger, samplers | A header, and the columns that the ledger reads, which it uses in place |
-| `FRAME_SECTION` | one worker | `graph.frame` |
+| `FRAME_SECTION` | one worker, samplers | `graph.frame` |
 | `FIRST_PART_SECTION + part` | that part's worker, samplers | `graph.parts[part]` |
 """
 
@@ -19,9 +19,10 @@ import zstandard
 from msgspec.structs import asdict, replace
 
 from qlease.model.circuit import Circuit, Condition
-from qlease.model.graph import add_predecessors
+from qlease.model.graph import ProgramGraph, add_predecessors
 from qlease.model.program import CompiledProgram
-from qlease.protocol.blobs import PackedBlob, expand_piece, pack_blob
+from qlease.protocol.blobs import Blob, PackedBlob, expand_piece, pack_blob
+from qlease.protocol.source_codec import decode_source_section, encode_source_section
 
 SOURCE_SECTION: Final = 0
 TABLE_SECTION: Final = 1
@@ -70,7 +71,7 @@ _field_decoder = msgspec.msgpack.Decoder(dict[str, msgspec.Raw])
 
 
 def encode_program(program: CompiledProgram) -> PackedBlob:
-    return _pack_program(program, program.circuit)
+    return _pack_program(program, encode_source_section(replace(program, graph=_reduce_graph(program.graph))))
 
 
 def migrate_program(encoded: bytes) -> PackedBlob:
@@ -81,12 +82,18 @@ def migrate_program(encoded: bytes) -> PackedBlob:
     circuit_fields = _field_decoder.decode(stored_circuit)
     circuit_fields.pop("noise_channels", None)
     program = _program_decoder.decode(msgspec.msgpack.encode(fields | {"circuit": circuit_fields}))
-    return _pack_program(program, stored_circuit)
+    # The source keeps the form of release 0.6.0, so that every release replays the entry to the same row.
+    graph = replace(_reduce_graph(program.graph), frame=program.graph.frame)
+    return _pack_program(program, msgspec.msgpack.encode(asdict(program) | {"circuit": stored_circuit, "graph": graph}))
+
+
+def has_frame(blob: Blob) -> bool:
+    return blob.section_sizes[FRAME_SECTION] > 0
 
 
 def decode_source(packed: PackedBlob) -> CompiledProgram:
     """Return the program in `SOURCE_SECTION`. `packed` needs only the pieces of that section."""
-    return _program_decoder.decode(packed.unpack_section(SOURCE_SECTION))
+    return decode_source_section(packed.unpack_section(SOURCE_SECTION))
 
 
 def decode_program(packed: PackedBlob) -> CompiledProgram:
@@ -97,7 +104,7 @@ def decode_program(packed: PackedBlob) -> CompiledProgram:
     sections = range(FIRST_PART_SECTION, len(packed.blob.section_sizes))
     parts = tuple(bytes(packed.unpack_section(section)) for section in sections)
     graph = decode_tables(packed.unpack_section(TABLE_SECTION)).graph
-    return replace(program, graph=replace(graph, parts=parts, frame=program.graph.frame))
+    return replace(program, graph=replace(graph, parts=parts, frame=bytes(packed.unpack_section(FRAME_SECTION))))
 
 
 def decode_summary(packed: PackedBlob) -> CompiledProgram:
@@ -134,11 +141,13 @@ def view_condition_bits(circuit: Circuit, index: int) -> memoryview:
     return conditions.view_clbits(index)
 
 
-def _pack_program(program: CompiledProgram, source_circuit: Circuit | msgspec.Raw) -> PackedBlob:
-    graph = replace(_clear_columns(program.graph), parts=(b"",) * len(program.graph.parts))
-    frame, circuit = program.graph.frame, program.circuit
-    source_graph = replace(graph, frame=frame, leading_delays=program.graph.leading_delays)
-    source = msgspec.msgpack.encode(asdict(program) | {"circuit": source_circuit, "graph": source_graph})
+def _reduce_graph(graph: ProgramGraph) -> ProgramGraph:
+    """Return what `SOURCE_SECTION` keeps of `graph`."""
+    return replace(_clear_columns(graph), parts=(b"",) * len(graph.parts), leading_delays=graph.leading_delays)
+
+
+def _pack_program(program: CompiledProgram, source: bytes) -> PackedBlob:
+    graph, circuit = _clear_columns(_reduce_graph(program.graph)), program.circuit
     points = circuit.points and _clear_columns(circuit.points)
     empty_circuit = Circuit(circuit.qubit_count, circuit.clbit_count, (), b"", b"", b"", b"", b"", b"", points=points)
     columns = _list_columns(replace(program, graph=replace(add_predecessors(program.graph), frame=b"")))
@@ -151,7 +160,7 @@ def _pack_program(program: CompiledProgram, source_circuit: Circuit | msgspec.Ra
     for _, _, column in columns:
         tables += bytes(-len(tables) % _COLUMN_ALIGNMENT)
         tables += column
-    return pack_blob(source, tables, frame, *program.graph.parts)
+    return pack_blob(source, tables, program.graph.frame, *program.graph.parts)
 
 
 def _list_columns(program: CompiledProgram) -> list[tuple[str, str, bytes]]:

@@ -8,7 +8,7 @@ from qlease.ledger.archive.pages import ResultPage, build_sampling_job, join_sum
 from qlease.model.errors import InvalidInputError, LimitExceededError
 from qlease.model.program import PARITIES_OUTPUT, STIM_OUTPUT, Counts
 from qlease.model.results import SamplingJob
-from qlease.protocol.program_codec import decode_program
+from qlease.protocol.program_codec import decode_program, has_frame
 from qlease.sampler.circuit.trace_bits import FidelityMean
 from qlease.sampler.noise.run_noise import NoiseModel
 from qlease.sampler.noise.timing import add_schedule
@@ -40,7 +40,8 @@ def decode_job(payload: bytes) -> SamplingJob:
         summaries.append(summarize_results(page))
         epoch_processors[page.epoch] = page.qubit_processors
     program, summary = decode_program(fetched.source), join_summaries(summaries)
-    return add_schedule(build_sampling_job(fetched.program_id, program, summary), program, summary, epoch_processors)
+    job = build_sampling_job(fetched.program_id, program, summary, has_frame(fetched.source.blob))
+    return add_schedule(job, program, summary, epoch_processors)
 
 
 def sample_outputs(job: SamplingJob) -> bytes:

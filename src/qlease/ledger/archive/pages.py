@@ -148,7 +148,9 @@ def join_summaries(summaries: Iterable[ResultSummary]) -> ResultSummary:
     return ResultSummary(*(np.concatenate(columns) for columns in zip(*summaries, strict=True)))
 
 
-def build_sampling_job(program_id: str, program: CompiledProgram, summary: ResultSummary) -> SamplingJob:
+def build_sampling_job(
+    program_id: str, program: CompiledProgram, summary: ResultSummary, has_frame: bool
+) -> SamplingJob:
     """Return the job of a program, in log time, given the summary of all its result pages."""
     order, remote_order = summary.numbers.argsort(), summary.remote_numbers.argsort()
     frames = summary.frames[order]
@@ -163,7 +165,7 @@ def build_sampling_job(program_id: str, program: CompiledProgram, summary: Resul
         operation_numbers=summary.remote_numbers[remote_order].astype(np.int32).tobytes(),
         residuals=summary.residuals[remote_order].astype(np.uint8).tobytes(),
         fidelities=summary.fidelities[remote_order].tobytes(),
-        frame=program.graph.frame,
+        has_frame=has_frame,
         corrections=summary.corrections[remote_order].astype(np.uint8).tobytes(),
         frame_numbers=frame_numbers.astype(np.int32).tobytes(),
         frame_values=frames[frame_numbers].astype(np.uint8).tobytes(),

@@ -24,7 +24,7 @@ UNKNOWN_DIGEST: Final = b""
 
 
 class StoredCircuit(msgspec.Struct):
-    """What formats 1 and 2 stored of a program. It also decodes the source section of a program's blob."""
+    """What the audit reads of a program, and what formats 1 and 2 stored of it."""
 
     circuit: Circuit
     parts: tuple[int, ...]

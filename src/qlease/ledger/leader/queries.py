@@ -19,6 +19,7 @@ from qlease.protocol.blobs import PackedBlob, take_batch
 from qlease.protocol.ledger_api import MemoryStatus, ProgramDemand, ProgramProgress, SamplingClaim
 from qlease.protocol.program_codec import SOURCE_SECTION
 from qlease.protocol.sampling_filter import classify_sampling
+from qlease.protocol.source_codec import decode_source_section
 
 
 class LedgerQueries:
@@ -192,7 +193,8 @@ class LedgerQueries:
         """Return a program's circuit. Like `load_status`, this takes too long for a running replica."""
         if (stored := _find_stored_blob(self.find_program(program_id, None), PROGRAM_BLOB)) is None:
             return self._archive.get_circuit(program_id)
-        return msgspec.msgpack.decode(self._load_section(stored), type=StoredCircuit)
+        program = decode_source_section(self._load_section(stored))
+        return StoredCircuit(program.circuit, program.parts)
 
     def load_status(self, program_id: str) -> ProgramStatus:
         """Return a program's status with its counts, even if they are an output."""

@@ -9,7 +9,7 @@ from qlease.model.frame import choose_tracking_part
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import MILLISECOND
 from qlease.protocol.pacing import MAX_REPORT_INTERVAL_NS, compute_renewal_interval_ns
-from qlease.protocol.program_codec import FIRST_PART_SECTION, FRAME_SECTION
+from qlease.protocol.program_codec import FIRST_PART_SECTION, FRAME_SECTION, has_frame
 from qlease.protocol.reports import Lease, PartPlan, RunPlan
 
 # A program with a deadline goes ahead of others by at least the first value, and by up to the second when it is late.
@@ -88,8 +88,7 @@ class PlanBuilder:
         start, processors = self._starting_points[run], record.placement.processors
         blob, processor_workers = program.packed.blob, self._state.layout.processor_workers
         parts = [part for part, processor in enumerate(processors) if processor_workers[processor] == worker]
-        has_frame = blob.section_sizes[FRAME_SECTION] > 0
-        is_tracker = has_frame and choose_tracking_part(run, len(processors)) in parts
+        is_tracker = has_frame(blob) and choose_tracking_part(run, len(processors)) in parts
         sections = [FIRST_PART_SECTION + part for part in parts] + [FRAME_SECTION] * is_tracker
         return RunPlan(
             run,
@@ -105,6 +104,6 @@ class PlanBuilder:
             {section: blob.section_sizes[section] for section in sections},
             first_execution=start.first_execution,
             committed=bytes(start.committed) if is_tracker else b"",
-            has_frame=has_frame,
+            has_frame=has_frame(blob),
             is_urgent=compiled.graph.is_urgent,
         )

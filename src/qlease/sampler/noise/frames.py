@@ -27,7 +27,7 @@ _NO_MASKS = (0,) * 5
 
 def list_frame_errors(job: SamplingJob) -> FrameErrors:
     """Return the Pauli errors that wrong frames have caused, which is none unless the devices have a defect."""
-    if not len(job.frame):
+    if not job.has_frame:
         return {}
     circuit, count = job.circuit, job.circuit.operation_count
     corrections = _collect_masks(job.operation_numbers, job.corrections, count, 2)
