@@ -54,6 +54,15 @@ def test_first_fit_is_slower_than_the_default_placement(tmp_path):
     assert sum(turnarounds_s[::2]) < sum(turnarounds_s[1::2])
 
 
+def test_repeat_until_success_matches_theory(tmp_path):
+    output = run_process([sys.executable, EXAMPLES / "repeat_until_success.py"], tmp_path)
+    rows = [line.split() for line in output.splitlines()[1:]]
+    assert len(rows) == 10
+    for _, _, measured, _, half_width, predicted in rows:
+        assert float(measured) == pytest.approx(float(predicted), abs=2 * float(half_width))
+    assert (tmp_path / "repeat_until_success.png").read_bytes().startswith(b"\x89PNG")
+
+
 def test_swapping_latency_matches_the_closed_form(tmp_path):
     output = run_process([sys.executable, EXAMPLES / "swapping_latency.py"], tmp_path)
     rows = [line.split() for line in output.splitlines()[1:]]

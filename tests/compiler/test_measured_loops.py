@@ -63,7 +63,11 @@ def create_statement(random, depth, is_in_loop):
         return f"if ({condition}) {body} else {other}", python
     if kind == "for":
         return f"for int i in [1:2] {body}", f"for _ in range(2):\n{python_body}"
-    # The first statement makes every `while` loop depend on measured bits.
+    # Each `while` loop starts with a measurement, because the Python form bounds every loop.
+    if random.random() < 0.5:
+        condition, python_condition = random.choice([("a", "a"), ("!a", "not a"), ("a != b", "a != b")])
+        python = f"a = measure()\nfor _ in repeat(lambda: {python_condition}):\n{python_body}"
+        return f"a = measure q[0]; while ({condition}) {body}", python
     return (
         f"while ({condition}) {{ bit e = measure q[0]; if (e) break; {body} }}",
         f"for _ in repeat(lambda: {python_condition}):\n if measure(): break\n{python_body}",

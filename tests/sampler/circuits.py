@@ -5,11 +5,13 @@ from random import Random
 from typing import NamedTuple
 
 import numpy as np
+import pytest
 from qiskit import ClassicalRegister, QuantumCircuit, QuantumRegister
 from qiskit.circuit.classical import expr
 from qiskit_aer import AerSimulator
 from qiskit_aer.noise import pauli_error
 
+from qlease.cli.main import main
 from qlease.model.circuit import PARAMETER_COUNTS, Circuit, Condition, Gate, tabulate_noise, view_int32
 from qlease.model.results import SamplingJob
 from qlease.model.testbed import TestbedSpec
@@ -35,6 +37,12 @@ def build_wide_source(ending=""):
     generator = Random(1)
     layer = "h q;" + "".join("cz q[{}], q[{}];".format(*generator.sample(range(60), 2)) for _ in range(120))
     return f"{QASM3}qubit[60] q; bit[60] c; {layer * 4} c = measure q; {ending}"
+
+
+def run_command(*arguments):
+    with pytest.raises(SystemExit) as exit_info:
+        main(list(map(str, arguments)))
+    return exit_info.value.code
 
 
 def count_rows(arrays):

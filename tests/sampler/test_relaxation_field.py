@@ -9,7 +9,6 @@ from qiskit import qasm3
 
 import qlease
 from qlease.analysis import rerun_record, run_sweep
-from qlease.cli.main import main
 from qlease.compiler.pipeline import compile_batch, compile_submission
 from qlease.model.program import CompiledProgram, Submission
 from qlease.model.testbed import Testbed
@@ -17,7 +16,7 @@ from qlease.model.testbed_file import write_testbed
 from qlease.sampler.backends import meter
 from qlease.sampler.planning.plan import APPROXIMATION_NOTE, DEFAULT_SHOTS
 from tests.compiler.reference import QASM3
-from tests.sampler.circuits import RELAXING_SPEC, build_wide_source
+from tests.sampler.circuits import RELAXING_SPEC, build_wide_source, run_command
 
 FIELD = 'relaxation="twirled"'
 # Bit d is 1 with probability 0.14, and with 0.57 after twirling.
@@ -32,12 +31,6 @@ def build_layered_source(qubit_count, layer_count):
     gates = f"cz q[i], q[(i + 1) % {qubit_count}]; cz q[i], q[(3 * i + 1) % {qubit_count}];"
     layer = f"h q; for int i in [0:{qubit_count - 1}] {{ {gates} }} s q; delay[20ms] q;"
     return f"{QASM3}qubit[{qubit_count}] q; bit[{qubit_count}] c; {layer * layer_count} h q; c = measure q;"
-
-
-def run_command(*arguments):
-    with pytest.raises(SystemExit) as exit_info:
-        main(list(map(str, arguments)))
-    return exit_info.value.code
 
 
 @pytest.fixture(scope="module", params=["virtual", pytest.param("cluster", marks=pytest.mark.cluster)])

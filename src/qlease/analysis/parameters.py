@@ -17,7 +17,7 @@ from qlease.model.testbed_file import parse_testbed
 LINK_RATE = "link_rate"
 # `processor_count` is a testbed key too, so the submission's field goes by its command-line name.
 _SUBMISSION_FIELDS = {"processors": "processor_count"} | {
-    key: key for key in ("executions", "optimize", "relaxation", "deadline_s")
+    key: key for key in ("executions", "optimize", "relaxation", "max_iterations", "deadline_s")
 }
 PARAMETER_NAMES = (*TestbedSpec.__struct_fields__, *Settings.__struct_fields__, *_SUBMISSION_FIELDS, LINK_RATE)
 

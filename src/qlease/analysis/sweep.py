@@ -82,11 +82,12 @@ def run_sweep(
     _check_function_names(functions, points[0])
     base = choose_testbed(subject.testbed if testbed is None and isinstance(subject, Workload) else testbed)
     jobs = _list_jobs(subject, options)
-    if not functions and "shots" not in options:
-        jobs = _apply_default_shots(jobs, base.spec)
     fixed = {key: normalize_value(value) for key, value in (fixed_values or {}).items()}
     # Keys depend on each other, as `link_rate` does on `success_probability`, so all are applied together.
     configurations = [build_configuration(base.spec, settings or base.settings, fixed | point) for point in points]
+    if not functions and "shots" not in options:
+        bounds = (configuration.submission_fields.get("max_iterations") or 0 for configuration in configurations)
+        jobs = _apply_default_shots(jobs, base.spec, max(bounds))
     trials = [
         Trial(
             configuration.testbed,
@@ -165,12 +166,17 @@ def _list_jobs(subject: "CircuitInput | Workload", options: SubmissionOptions) -
     return [replace(job, submission=build_submission(job.submission, **options)) for job in subject.jobs]
 
 
-def _apply_default_shots(jobs: list[WorkloadJob], spec: TestbedSpec) -> list[WorkloadJob]:
-    """Return `jobs` as timing-only jobs, except those whose fidelity depends on the gates that their shots skip."""
+def _apply_default_shots(jobs: list[WorkloadJob], spec: TestbedSpec, max_iterations: int) -> list[WorkloadJob]:
+    """Return `jobs` as timing-only jobs, except those whose fidelity depends on the gates that their shots skip.
+
+    Unless `max_iterations` is 0, it replaces that field of the jobs.
+    """
     replace, shots_by_source = msgspec.structs.replace, dict[str, int | None]()
     for job in jobs:
         if (source := job.submission.source) not in shots_by_source:
-            circuit = parse_source(source, job.submission.bindings, spec)
+            circuit = parse_source(
+                source, job.submission.bindings, spec, max_iterations or job.submission.max_iterations
+            )
             can_skip = (view_int32(circuit.condition_indices) >= 0) & (view_int32(circuit.second_qubits) >= 0)
             shots_by_source[source] = None if can_skip.any() else 0
     return [

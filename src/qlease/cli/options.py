@@ -41,6 +41,9 @@ RelaxationOption = Annotated[
     Relaxation,
     typer.Option("--relaxation", help="twirled allows approximate counts if exact T1 decay is too costly to sample."),
 ]
+MaxIterationsOption = Annotated[
+    int | None, typer.Option("--max-iterations", min=1, metavar="N", help="Bound of each loop on measured bits.")
+]
 OptimizeOption = Annotated[
     bool | None,
     typer.Option(

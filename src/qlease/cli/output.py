@@ -44,7 +44,7 @@ def print_status(status: "ProgramStatus | BatchStatus", as_json: bool) -> None:
 
 
 def print_batch(status: "BatchStatus") -> None:
-    from qlease.client.handles import join_sampling_notes
+    from qlease.client.handles import count_exhausted_shots, join_sampling_notes
 
     first, programs = status.programs[0], status.programs
     rows = [
@@ -56,6 +56,7 @@ def print_batch(status: "BatchStatus") -> None:
     ]
     if status.state == "completed":
         rows.append(("Turnaround", f"{max(item.finished_at or 0 for item in programs) - first.submitted_at:.3f} s"))
+    rows += _list_exhaustion_rows(count_exhausted_shots(programs))
     print_table([*rows, ("Note", note)] if (note := join_sampling_notes(programs)) else rows)
     _print_point_counts(status.counts or [], 0)
 
@@ -95,6 +96,7 @@ def print_program(status: "ProgramStatus") -> None:
         rows.append(("Turnaround", f"{status.operations_finished_at - status.submitted_at:.3f} s"))
         if status.finished_at is not None and status.counts:
             rows.append(("Sampling", f"{status.finished_at - status.operations_finished_at:.3f} s"))
+    rows += _list_exhaustion_rows(status.exhausted_shot_count)
     if status.sampling_note:
         rows.append(("Note", status.sampling_note))
     print_table(rows)
@@ -102,6 +104,10 @@ def print_program(status: "ProgramStatus") -> None:
         _print_counts(status.counts, status.executions)
     if status.points:
         _print_point_counts(status.point_counts or [], status.points.first)
+
+
+def _list_exhaustion_rows(shot_count: int | None) -> list[tuple[str, str]]:
+    return [] if shot_count is None else [("Exhausted", f"{shot_count:,} shots reached max_iterations")]
 
 
 def _get_stage(status: "ProgramStatus") -> str:

@@ -35,6 +35,7 @@ def run_program(
     executions: options.ExecutionsOption = None,
     ideal: options.IdealOption = False,
     relaxation: options.RelaxationOption = "exact",
+    max_iterations: options.MaxIterationsOption = None,
     optimize: options.OptimizeOption = None,
     seed: options.SeedOption = None,
     deadline: options.DeadlineOption = None,
@@ -63,6 +64,7 @@ def run_program(
         executions=executions,
         ideal=ideal,
         relaxation=relaxation,
+        max_iterations=max_iterations,
         optimize=optimize,
         seed=seed,
         deadline_s=deadline,
@@ -122,6 +124,7 @@ def submit_program(
     executions: options.ExecutionsOption = None,
     ideal: options.IdealOption = False,
     relaxation: options.RelaxationOption = "exact",
+    max_iterations: options.MaxIterationsOption = None,
     optimize: options.OptimizeOption = None,
     seed: options.SeedOption = None,
     deadline: options.DeadlineOption = None,
@@ -146,6 +149,7 @@ def submit_program(
         executions=executions,
         ideal=ideal,
         relaxation=relaxation,
+        max_iterations=max_iterations,
         optimize=optimize,
         seed=seed,
         deadline_s=deadline,
@@ -171,6 +175,7 @@ def estimate_program(
     executions: options.ExecutionsOption = None,
     ideal: options.IdealOption = False,
     relaxation: options.RelaxationOption = "exact",
+    max_iterations: options.MaxIterationsOption = None,
     optimize: options.OptimizeOption = None,
     as_json: options.JsonOption = False,
 ) -> None:
@@ -186,6 +191,7 @@ def estimate_program(
         executions=executions,
         ideal=ideal,
         relaxation=relaxation,
+        max_iterations=max_iterations,
         optimize=optimize,
     )
     with interrupt_on_termination(), open_cluster(url, testbed, submission) as client:

@@ -50,6 +50,7 @@ def sweep_parameters(
     shots: options.ShotsOption = None,
     ideal: options.IdealOption = False,
     relaxation: Annotated[Relaxation | None, typer.Option(help="twirled allows approximate counts [exact].")] = None,
+    max_iterations: options.MaxIterationsOption = None,
     seeds: Annotated[int, typer.Option(min=1, max=100_000, metavar="N", help="Trials per point.")] = 5,
     seed: Annotated[int, typer.Option(min=0, max=2**62, metavar="N", help="Seed of each point's first trial.")] = 1,
     engine: Annotated[
@@ -103,6 +104,7 @@ def sweep_parameters(
         "shots": shots,
         "ideal": ideal or None,
         "relaxation": relaxation,
+        "max_iterations": max_iterations,
         "executions": executions,
     }
     print_testbed(base, engine)

@@ -218,6 +218,12 @@ def join_sampling_notes(programs: Iterable[ProgramStatus]) -> str | None:
     return "; ".join(dict.fromkeys(program.sampling_note for program in programs if program.sampling_note)) or None
 
 
+def count_exhausted_shots(programs: Iterable[ProgramStatus]) -> int | None:
+    """Return the total `exhausted_shot_count` of the distinct `programs`, or None if none has one."""
+    counts = {item.id: item.exhausted_shot_count for item in programs if item.exhausted_shot_count is not None}
+    return sum(counts.values()) if counts else None
+
+
 def check_completion(status: ProgramStatus | BatchStatus) -> None:
     """Raise `ProgramFailedError` for the program, or the batch's first one, that did not complete."""
     for program in status.programs if isinstance(status, BatchStatus) else []:

@@ -181,6 +181,7 @@ class ProgramStatus(msgspec.Struct, frozen=True, kw_only=True):
     `outputs` has the size of each stored output by name. Large counts are one, which a gateway puts in their field.
     `estimated_fidelity` is the probability that an execution has no pair error, judged by the acknowledged operations.
     Once shots are sampled, it omits the remote gates that they skipped.
+    `exhausted_shot_count` counts the sampled shots of all points in which `max_iterations` stopped a loop.
     The `source_` counts are those of the circuit as written, if it was rewritten.
     """
 
@@ -215,6 +216,7 @@ class ProgramStatus(msgspec.Struct, frozen=True, kw_only=True):
     point_counts: list[dict[str, int]] | None = None
     outputs: dict[str, int] | None = None
     testbed_version: int = 1
+    exhausted_shot_count: int | None = None
 
     @property
     def point_executions(self) -> int:

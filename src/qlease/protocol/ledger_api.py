@@ -272,6 +272,7 @@ class CommitCounts(LedgerRequest, frozen=True):
     reduction: tuple[int, str] | None = None
     submitted_us: int | None = None
     fidelity: float | None = None
+    exhausted_shot_count: int | None = None
 
 
 class GetShardStatus(LedgerRequest, frozen=True):

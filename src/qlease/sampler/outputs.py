@@ -9,6 +9,7 @@ from qlease.model.errors import InvalidInputError, LimitExceededError
 from qlease.model.program import PARITIES_OUTPUT, STIM_OUTPUT, Counts
 from qlease.model.results import SamplingJob
 from qlease.protocol.program_codec import decode_program, has_frame
+from qlease.sampler.circuit.exhaustion import ExhaustionCounter
 from qlease.sampler.circuit.trace_bits import FidelityMean
 from qlease.sampler.noise.run_noise import NoiseModel
 from qlease.sampler.noise.timing import add_schedule
@@ -61,12 +62,13 @@ def sample_outputs(job: SamplingJob) -> bytes:
 def _sample_job(job: SamplingJob) -> bytes:
     counts: Counts | None
     shots, note, outputs, fidelity = job.shots, job.note, None, FidelityMean()
+    exhaustion = ExhaustionCounter()
     if job.circuit.points is not None:
-        counts = sample_points(job, fidelity)
+        counts = sample_points(job, fidelity, exhaustion)
     elif compute_parity_bytes(job.circuit, job.shots):
         counts, outputs = _sample_stim_outputs(msgspec.structs.replace(job, limit_s=None))
     else:
-        counts = sample_counts(job, fidelity=fidelity)
+        counts = sample_counts(job, fidelity=fidelity, exhaustion=exhaustion)
         if (shots := sum(counts.values())) < job.shots:
             note = (
                 f"shots reduced to {shots:,}: errors entangled the state more than in the trial run, and sampling "
@@ -76,7 +78,11 @@ def _sample_job(job: SamplingJob) -> bytes:
     if can_be_twirled and APPROXIMATION_NOTE not in (note or "") and NoiseModel(job).is_twirled:
         note = join_notes(note, APPROXIMATION_NOTE)
     return encode_outputs(
-        counts, outputs, (shots, note) if note and note != job.note else None, fidelity.compute_mean()
+        counts,
+        outputs,
+        (shots, note) if note and note != job.note else None,
+        fidelity.compute_mean(),
+        exhaustion.shot_count,
     )
 
 

@@ -33,7 +33,7 @@ def profile_mirror_circuit(circuit: MirrorCircuit, parts: Sequence[int], is_pinn
 def profile_submission(submission: Submission, testbed: Testbed) -> ProgramProfile:
     """Return the profile of any submission as written. Without a `partition`, it uses the compiler's automatic one."""
     validate_submission(submission)
-    circuit = parse_source(submission.source, submission.bindings, testbed.spec)
+    circuit = parse_source(submission.source, submission.bindings, testbed.spec, submission.max_iterations)
     execution_count = (submission.executions or 1) * (circuit.points.count if circuit.points else 1)
     if submission.executions is None and not submission.ideal and submission.shots != 0:
         execution_count = compile_submission(submission, testbed).executions

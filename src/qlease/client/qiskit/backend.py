@@ -41,6 +41,7 @@ _SUBMISSION_OPTIONS = (
     "executions",
     "ideal",
     "relaxation",
+    "max_iterations",
     "optimize",
     "deadline_s",
 )
@@ -134,6 +135,7 @@ class QleaseBackend(BackendV2):  # type: ignore[misc]
             executions=None,
             ideal=False,
             relaxation="exact",
+            max_iterations=None,
             optimize=None,
             deadline_s=None,
             admission_timeout_s=600.0,

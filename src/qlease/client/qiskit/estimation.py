@@ -15,7 +15,7 @@ from qiskit.primitives import DataBin, PubResult
 from qiskit.primitives.containers.estimator_pub import EstimatorPub
 from qiskit.quantum_info import PauliList
 
-from qlease.client.handles import join_sampling_notes
+from qlease.client.handles import count_exhausted_shots, join_sampling_notes
 from qlease.client.qiskit.backend import CircuitSweep, SweepCounts
 from qlease.client.qiskit.observables import expand_projectors
 from qlease.client.qiskit.result import tabulate_digits
@@ -100,7 +100,7 @@ class Estimation:
 
     def build_result(self) -> PubResult:
         pub, (values, _, errors) = self._pub, self._compute_estimates()
-        programs = (program for sweeps in self._rounds for sweep in sweeps for program in sweep.programs)
+        programs = [program for sweeps in self._rounds for sweep in sweeps for program in sweep.programs]
         return PubResult(
             DataBin(evs=values.reshape(pub.shape), stds=errors.reshape(pub.shape), shape=pub.shape),
             metadata={
@@ -109,6 +109,7 @@ class Estimation:
                 "executions": min(map(count_point_executions, zip(*self._rounds, strict=True)), default=0),
                 "rounds": len(self._rounds),
                 "sampling_note": join_sampling_notes(programs),
+                "exhausted_shot_count": count_exhausted_shots(programs),
                 "circuit_metadata": pub.circuit.metadata,
             },
         )

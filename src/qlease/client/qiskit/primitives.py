@@ -21,7 +21,7 @@ from qiskit.primitives.containers.estimator_pub import EstimatorPub
 from qiskit.primitives.containers.sampler_pub import SamplerPub
 from qiskit.providers import JobStatus
 
-from qlease.client.handles import join_sampling_notes
+from qlease.client.handles import count_exhausted_shots, join_sampling_notes
 from qlease.client.qiskit.backend import RUN_OPTIONS, CircuitSweep, QleaseBackend, SweepCounts
 from qlease.client.qiskit.estimation import Estimation
 from qlease.client.qiskit.observables import coerce_estimator_pub
@@ -176,6 +176,7 @@ def _build_sampler_result(
     if len(rounds) > 1:
         points = zip(*(item.counts for item in rounds), strict=True)
         point_counts = [sum(map(Counter, counts), Counter[str]()) for counts in points]
+    programs = [program for item in rounds for program in item.programs]
     return SamplerPubResult(
         DataBin(**_build_bit_arrays(pub, point_counts, generator), shape=pub.shape),
         metadata={
@@ -183,7 +184,8 @@ def _build_sampler_result(
             "executions": count_point_executions(rounds),
             "rounds": len(rounds),
             "circuit_metadata": pub.circuit.metadata,
-            "sampling_note": join_sampling_notes(program for item in rounds for program in item.programs),
+            "sampling_note": join_sampling_notes(programs),
+            "exhausted_shot_count": count_exhausted_shots(programs),
         },
     )
 

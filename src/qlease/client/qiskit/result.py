@@ -62,5 +62,9 @@ class ResultFormat:
             header=dict(self._header),
             seed=seed,
             program_id=status.id,
-            metadata={"executions": status.point_executions, "sampling_note": status.sampling_note},
+            metadata={
+                "executions": status.point_executions,
+                "sampling_note": status.sampling_note,
+                "exhausted_shot_count": status.exhausted_shot_count,
+            },
         )

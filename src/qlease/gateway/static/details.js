@@ -65,6 +65,7 @@ function listProgramFacts(program) {
     ["Pairs", `${describeShare(program.consumed_pair_count, program.heralded_pair_count)} consumed`],
     ["Rollbacks", formatCount(program.rollback_count)],
     ["Fidelity", program.estimated_fidelity.toPrecision(4)],
+    ["Exhausted shots", program.exhausted_shot_count && formatCount(program.exhausted_shot_count)],
     ["Physical time", program.physical_time_s && formatMilliseconds(program.physical_time_s)],
     ["Turnaround", committedAt && formatMilliseconds(committedAt - program.submitted_at)],
   ];

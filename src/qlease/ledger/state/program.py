@@ -215,6 +215,7 @@ class Program:
             estimated_fidelity=float(f"{self._compute_fidelity():.9g}"),
             shots=shots,
             sampling_note=sampling_note,
+            exhausted_shot_count=record.exhausted_shot_count,
             source_operation_count=program.demand.source_operation_count,
             source_remote_operation_count=program.demand.source_remote_operation_count,
             physical_time_s=self._compute_physical_time_s(),

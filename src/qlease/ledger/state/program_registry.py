@@ -126,6 +126,7 @@ class ProgramRegistry:
     def store_outputs(self, program: Program, command: ledger_api.CommitCounts) -> None:
         program.record.counts, program.record.reduction = command.counts, command.reduction
         program.record.fidelity = command.fidelity
+        program.record.exhausted_shot_count = command.exhausted_shot_count
         stored = {blob: self._blobs.finish_upload(command.program_id, blob) for blob in {*command.outputs.values()}}
         program.record.blobs |= {name: stored[blob] for name, blob in command.outputs.items()}
 

@@ -153,6 +153,7 @@ class LiveProgramRecord(msgspec.Struct):
     # As in `CommitCounts`.
     reduction: tuple[int, str] | None = None
     fidelity: float | None = None
+    exhausted_shot_count: int | None = None
     testbed_version: int = 1
 
 

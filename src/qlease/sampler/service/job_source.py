@@ -40,6 +40,7 @@ class SamplingOutputs(msgspec.Struct):
     blobs: dict[str, PackedBlob]
     reduction: tuple[int, str] | None
     fidelity: float | None = None
+    exhausted_shot_count: int | None = None
 
 
 async def fetch_job(client: ShardCaller, replicas: Sequence[str], claim: SamplingClaim) -> bytes:
@@ -70,13 +71,14 @@ def encode_outputs(
     outputs: dict[str, bytes] | None = None,
     reduction: tuple[int, str] | None = None,
     fidelity: float | None = None,
+    exhausted_shot_count: int | None = None,
 ) -> bytes:
     """Return the input of `commit_outputs`. A gateway serves each of `outputs` under its name."""
     blobs = {name: pack_blob(content) for name, content in (outputs or {}).items()}
     if len(encoded_counts := msgspec.json.encode(counts)) <= MAX_INLINE_COUNTS_BYTES:
-        return msgspec.msgpack.encode(SamplingOutputs(counts, blobs, reduction, fidelity))
+        return msgspec.msgpack.encode(SamplingOutputs(counts, blobs, reduction, fidelity, exhausted_shot_count))
     blobs["point_counts" if isinstance(counts, list) else "counts"] = pack_blob(encoded_counts)
-    return msgspec.msgpack.encode(SamplingOutputs(None, blobs, reduction, fidelity))
+    return msgspec.msgpack.encode(SamplingOutputs(None, blobs, reduction, fidelity, exhausted_shot_count))
 
 
 async def commit_outputs(client: ShardCaller, replicas: Sequence[str], claim: SamplingClaim, encoded: bytes) -> None:
@@ -86,6 +88,12 @@ async def commit_outputs(client: ShardCaller, replicas: Sequence[str], claim: Sa
         await upload_output(client, replicas, claim.program_id, claim.user, packed)
     blobs = {name: packed.blob for name, packed in outputs.blobs.items()}
     request = CommitCounts(
-        claim.program_id, outputs.counts, blobs, outputs.reduction, claim.submitted_us, outputs.fidelity
+        claim.program_id,
+        outputs.counts,
+        blobs,
+        outputs.reduction,
+        claim.submitted_us,
+        outputs.fidelity,
+        outputs.exhausted_shot_count,
     )
     await client.call(replicas, request, NoneType)
