@@ -75,6 +75,9 @@ a window of wrong 404s. `--assume-new` asks the only party that knows. The witne
 | 6 of 800 seeds | After a restore or a forced recovery, followers acknowledged detached entries while one disk had everything before them. Losing that disk lost all. They now refuse those until they have the first log |
 | A seed, after that fix | A transfer waited for the repair of a corrupt row that no peer had. Detached entries had hidden this: the group served with one copy. Transfers now pass the row on, and both sides request it |
 | 14 of 1,500 seeds, after that | A repeated `force-recovery` took a leader that was still sending its first log for none, and restarted the transfer. And one reordered chunk cost a transfer a resend timeout, so it could be slower than the load |
+| 1 of 5,000 seeds | A damaged disk showed that index 137 was committed, and only its quarantined frames showed the term. A deposed leader's longer log passed as complete. The bound on the term now includes every stored entry up to the commit index |
+| 1 of 5,000 seeds | The restored copy of a group that had never had a leader was still blank |
+| 11 of 5,000 seeds | Mistakes of the test: it did not count a member that had never joined as an empty disk, took a salvaged disk for an empty one, and expected a lost row to stay lost after a restore |
 | A scripted test | A forced recovery took a blank replica's first entry for the survivor's log, and then dropped it |
 | A test on real processes | An erased replica did not campaign, and so never delivered its vote. The simulation now marks groups as a deployment does |
 

@@ -322,6 +322,6 @@ class Group:
             for command, count in self.acknowledged.items():
                 assert commands[count - 1 : count] == [command], f"{process.name} lost an acknowledged command"
             expected = {key: value for key, value in dict(map(get_record_write, commands)).items() if value}
-            expected = {key: value for key, value in expected.items() if value not in self.lost_record_values}
             rows = process.storage.records.scan("item/", None, None, RECORD_KEY_COUNT)
-            assert {key: value for key, _, value in rows} == expected
+            lost = {key: value for key, value in expected.items() if value in self.lost_record_values}
+            assert lost | {key: value for key, _, value in rows} == expected

@@ -17,7 +17,9 @@ import msgspec
 
 from qlease.model.errors import ConflictError
 from qlease.storage.memory_storage import MemoryDisk
-from tests.raft.disks import back_up_disks, corrupt_database, interrupt_start, restore_disk, survey_disk
+from qlease.storage.replica_storage import load_superblock
+from qlease.storage.superblock import Status
+from tests.raft.disks import back_up_disks, corrupt_database, interrupt_start, restore_disk
 from tests.raft.harness import get_record_write
 from tests.raft.random_faults import VoterRecordRun
 
@@ -75,6 +77,12 @@ class RecoveryRun(VoterRecordRun):
             if operation != self.back_up:
                 self.converge()
             operation()
+
+    def may_damage(self, name):
+        """A member that has never joined the group has an empty disk, like one that lost it."""
+        disks = self.group.disks
+        self.damaged |= {peer for peer, disk in disks.items() if load_superblock(disk).status == Status.EMPTY}
+        return super().may_damage(name)
 
     def start_member(self, name):
         disk = self.group.disks[name]
@@ -234,7 +242,7 @@ class RecoveryRun(VoterRecordRun):
         self.counts["rows lost with their survivor's copy"] += sum(bool(values.get(key)) for key in lost_keys)
         group.command_indices |= dict.fromkeys(leader.machine.commands, leader.replica.applied_index)
         abandoned_names = [
-            name for name in (*absent_names, *left_names) if not survey_disk(group.disks[name]).copy.is_empty
+            name for name in (*absent_names, *left_names) if load_superblock(group.disks[name]).status != Status.EMPTY
         ]
         group.unchecked_disks = [group.disks[name] for name in abandoned_names]
         self.is_loaded = True

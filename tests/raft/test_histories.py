@@ -12,7 +12,7 @@ from qlease.raft.messages import Append
 from qlease.raft.recovery import find_restore_problem
 from qlease.storage.memory_storage import MemoryDisk
 from qlease.storage.superblock import SUPERBLOCK_FILES, Status
-from tests.raft.disks import IS_OLDEST_ROW, back_up_disks, corrupt_database, restore_disk
+from tests.raft.disks import IS_OLDEST_ROW, back_up_disks, change_superblock, corrupt_database, restore_disk
 from tests.raft.harness import SMALL_LIMITS, Group
 from tests.raft.recovery_faults import RecoveryRun, list_named_commands
 
@@ -284,3 +284,20 @@ def test_forced_recovery_replicates_a_survivor_whose_record_is_corrupt():
     group.commit()
     group.wait_until(lambda: all(group[name].replica.is_voter for name in group.names))
     assert all(list(group[name].storage.records.corrupt_versions) == [key] for name in group.names)
+
+
+def test_deposed_leaders_longer_log_is_refused_if_only_a_damaged_file_shows_the_term_of_a_commit():
+    assert RecoveryRun(2455).run().acknowledged
+
+
+def test_restored_copies_of_a_group_without_a_history_join_no_other():
+    group = Group(3).start()
+    command = group.commit()
+    group.wait_for_convergence()
+    group.crash()
+    abandoned_disk, backup = group.disks["a"], MemoryDisk()
+    change_superblock(backup, status=Status.MEMBER)
+    restore_group(group, backup)
+    group.unchecked_disks = [abandoned_disk]
+    group.start("a", disk=abandoned_disk).start("b", "c").run_for(3000)
+    assert command not in group["b"].machine.commands + group["c"].machine.commands

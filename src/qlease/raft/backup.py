@@ -5,7 +5,7 @@ from typing import Any
 
 from qlease.protocol.copies import DiskCopy, is_majority, proves_complete
 from qlease.storage.startup import DiskSurvey
-from qlease.storage.superblock import NO_HISTORY, Status, Superblock
+from qlease.storage.superblock import LEGACY_HISTORY, NO_HISTORY, Status, Superblock
 
 
 def copy_complete_replica(
@@ -45,6 +45,8 @@ def list_restored_fields(superblock: Superblock, member_id: int, history_id: int
     With a `history_id`, every member gets the copy. Without, the copy waits until it has seen the other members.
     """
     fields: dict[str, Any] = {"member_id": member_id, "parent_history_id": NO_HISTORY, "restored_member_ids": ()}
+    # Without a parent, the copy of a group that never had a leader would be blank, and join any history.
+    parent_history_id = superblock.history_id or LEGACY_HISTORY
     if history_id is None:
-        return fields | {"status": Status.RESTORED}
-    return fields | {"status": Status.MEMBER, "history_id": history_id, "parent_history_id": superblock.history_id}
+        return fields | {"status": Status.RESTORED, "history_id": parent_history_id}
+    return fields | {"status": Status.MEMBER, "history_id": history_id, "parent_history_id": parent_history_id}

@@ -82,7 +82,10 @@ def survey_files(files: FileSystem, superblock: Superblock, covered_index: int, 
     runs = quarantined.runs + log.fragments + _read_detached_files(files, survey)
     survey.fragments = [run for run in runs if run.end > log.end]
     commit_index = max([log.known_commit_index, *(run.commit_index for run in quarantined.runs)])
-    survey.committed = merge_commits(survey.committed, (0, commit_index))
+    commit_index = max(commit_index, survey.committed[1])
+    # An entry at a committed index is committed itself, or a commit of a later term has replaced it.
+    terms = [entry.term for run in runs for entry in run.entries[: max(commit_index - run.previous[1], 0)]]
+    survey.committed = merge_commits(survey.committed, (max(terms, default=0), commit_index))
     survey.lost_end = max([superblock.lost_end, *(run.end for run in survey.fragments)])
     return survey
 
