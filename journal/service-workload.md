@@ -27,3 +27,16 @@ The sample's own span gave 374,000 to 399,000/s for the arrivals, so that term n
 
 ## CPU time that the report missed
 Pools start and end children while they run. One that lived between two samples was not counted, and any other lost up to its last second. The report now adds each fork server's times for its exited children.
+
+## Whether the generator keeps up
+Against a stub gateway on loopback that completes each program after 0.1 s and serves a 441 kB summary. Three processes on three cores of a busy machine, 16 s, single runs.
+
+| `--scale` | Programs/s | Busy, each | p99 send delay | Reported as the limit |
+|---|---|---|---|---|
+| 0.5, first version | 500 | 42% | 150 ms | Yes |
+| 0.35 | 350 | 42% | 18 ms | No |
+| 0.5 | 500 | 55% | 29 ms | No |
+| 1 | 1,000 | 96% | 930 ms | Yes |
+
+The first version yielded to the event loop twice for each arrival, so a late process started one job per two iterations, although its timers were punctual. Late jobs now start together for up to 5 ms.
+Full scale needs about 3.3 cores of work, so six to nine processes with a core each. Each took about 185 MiB. No run had that many cores, several hosts, or a cluster on `xlarge`.

@@ -24,6 +24,7 @@ _USER_CREATION_CONCURRENCY = 32
 _MAX_KEY_CHANGE_COUNT = 8
 _CANCELLATION_TIMEOUT_S = 10.0
 _REFUSED_STEP_DELAY_S = 1.0
+_MAX_CATCH_UP_S = 0.005
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -154,14 +155,20 @@ class LoadDriver:
 
     async def run_chains(self, chains: Iterable[Sequence[JobOutcome]]) -> None:
         """Start each chain at its first job's time. Each later job arrives when the one before it has ended."""
+        resumed_s = -math.inf
         try:
             for index, chain in enumerate(chains):
-                await asyncio.sleep(chain[0].job.at_s - self._get_elapsed_s())
+                if (delay_s := chain[0].job.at_s - self._get_elapsed_s()) > 0:
+                    await asyncio.sleep(delay_s)
                 if index and self._options.stop_arrivals.is_set():
                     break
                 _start_task(self._chain_tasks, self._run_chain(chain))
-                # The task starts before `chains` builds the next circuit.
-                await asyncio.sleep(0)
+                # A job on time starts before `chains` builds the next. Late ones share an event loop iteration.
+                if delay_s > 0 or self._get_elapsed_s() - resumed_s > _MAX_CATCH_UP_S:
+                    await asyncio.sleep(0)
+                    resumed_s = self._get_elapsed_s()
+            # Each chain's task has now begun its submission.
+            await asyncio.sleep(0)
             await _wait_for_tasks(self._submission_tasks)
             await _wait_for_tasks(self._chain_tasks, self._options.drain_timeout_s)
             await cancel_tasks(list(self._chain_tasks))
