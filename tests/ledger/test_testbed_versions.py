@@ -102,7 +102,7 @@ def read_program(cluster, job):
     return cluster.get_status(job), cluster.read_results(job), cluster.read_pairs(job)
 
 
-def test_each_program_keeps_the_values_of_its_own_version(cluster):
+def test_each_program_keeps_the_values_of_its_own_version(cluster, tmp_path):
     first_job = run_program(cluster)
     expected_program = read_program(cluster, first_job)
     commit_version(cluster, 2, initial_fidelity=0.9)
@@ -112,10 +112,14 @@ def test_each_program_keeps_the_values_of_its_own_version(cluster):
     cluster.crash_node(leader := cluster.find_leader(cluster.groups[1]))
     cluster.start_node(leader)
     assert read_program(cluster, first_job) == expected_program
-    for job, fidelity, lifetime_s in zip(jobs, (0.99, 0.9, 0.8), (0.04, 0.04, 0.09), strict=True):
-        _, results, pairs = read_program(cluster, job)
+    cluster.simulator.run_for(4 * SECOND)
+    for job, version, fidelity, lifetime_s in zip(jobs, (1, 2, 3), (0.99, 0.9, 0.8), (0.04, 0.04, 0.09), strict=True):
+        status, results, pairs = read_program(cluster, job)
+        assert status.testbed_version == version
         assert fidelity - 0.01 < max(result.fidelity for result in results if result.pairs) < fidelity
         assert {round(pair.expires_at - pair.heralded_at, 5) for pair in pairs} == {lifetime_s}
+    report = audit_cluster(write_data_directory(cluster, tmp_path).path)
+    assert report.is_clean and report.counts["programs"] == 3
 
 
 def test_shard_consumes_no_pair_after_the_lifetime_of_the_programs_version(cluster):

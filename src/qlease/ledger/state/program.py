@@ -221,6 +221,7 @@ class Program:
             physical_time_s=self._compute_physical_time_s(),
             counts=None,
             outputs=outputs or None,
+            testbed_version=record.testbed_version,
             points=None if points is None else PointRange(points.first, points.count, points.total or points.count),
         )
         return status.with_counts(record.counts) if include_counts and record.counts is not None else status
