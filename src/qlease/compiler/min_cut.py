@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from qlease.compiler import hop_cost
+from qlease.compiler.bipartitions import is_enumerable, list_bipartitions
 from qlease.model.circuit import Circuit, view_int32
 from qlease.model.testbed import Testbed
 
@@ -37,8 +38,11 @@ def partition_qubits(circuit: Circuit, capacities: list[int], testbed: Testbed) 
     if edges.compute_cut(parts) >= len(capacities) and len(capacities) < qubit_count:
         level = bisect.bisect_left(range(qubit_count), qubit_count, key=lambda size: np.minimum(capacities, size).sum())
         max_sizes = np.minimum(capacities, level)
-        candidate = _run_mtkahypar(qubit_count, edges, max_sizes)
-        _repair_sizes(candidate, edges, max_sizes)
+        if is_enumerable(qubit_count, capacities):
+            candidate = _find_best_bipartition(qubit_count, edges, max_sizes)
+        else:
+            candidate = _run_mtkahypar(qubit_count, edges, max_sizes)
+            _repair_sizes(candidate, edges, max_sizes)
         parts = min(parts, candidate, key=edges.compute_cut)
         if 2 < len(capacities) <= hop_cost.MAX_PART_COUNT and qubit_count <= hop_cost.MAX_QUBIT_COUNT:
             weights = np.zeros((qubit_count, qubit_count))
@@ -62,6 +66,12 @@ def _split_consecutively(qubit_count: int, capacities: list[int]) -> Integers:
         sizes[part] = min(sizes[part], qubit_count // (part + 1))
         qubit_count -= sizes[part]
     return np.repeat(np.arange(len(sizes)), sizes)
+
+
+def _find_best_bipartition(qubit_count: int, edges: _Interactions, max_sizes: Integers) -> Integers:
+    parts = list_bipartitions(qubit_count, *max_sizes.tolist())
+    cuts = np.einsum("e,ep->p", edges.weights, parts[edges.firsts] ^ parts[edges.seconds])
+    return np.array(parts[:, cuts.argmin()], dtype=np.int64)
 
 
 @functools.cache

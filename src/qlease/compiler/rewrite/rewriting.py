@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 import rustworkx
 
+from qlease.compiler.bipartitions import is_enumerable, list_bipartitions
 from qlease.compiler.partition import Partition
 from qlease.compiler.rewrite.blocks import Block, build_blocks
 from qlease.compiler.rewrite.emitter import emit_plan
@@ -15,7 +16,7 @@ from qlease.compiler.rewrite.greedy import plan_greedily
 from qlease.compiler.rewrite.hypergraph import plan_statically
 from qlease.compiler.rewrite.output import Output
 from qlease.compiler.rewrite.plan import RewritePlan
-from qlease.compiler.rewrite.search import MAX_PART_COUNT, Problem, search_plan
+from qlease.compiler.rewrite.search import MAX_PART_COUNT, Problem, rank_partitions, search_plan
 from qlease.compiler.rewrite.swaps import remove_swaps
 from qlease.model.circuit import Circuit, view_int32
 from qlease.model.testbed import Testbed
@@ -32,6 +33,13 @@ _MAX_WORK_PER_BLOCK = 3
 _WIRE_COUNT_SCALE = 64
 # Mt-KaHyPar takes 40 to 200 us for each block.
 _MAX_HYPERGRAPH_BLOCK_COUNT = 5000
+# Up to this many operations, a search from the best of all partitions replaces Mt-KaHyPar and the reversed search.
+# It needs fewer pairs on average, in a quarter of the time (journal/small-programs.md).
+_MAX_SMALL_OPERATION_COUNT = 128
+_STATIC_START_COUNT = 8
+_MOVING_START_COUNT = 16
+_MIN_SMALL_WIDTH = 16
+_SMALL_WIDTH_PER_PAIR = 2
 
 
 class Rewriting(NamedTuple):
@@ -65,7 +73,9 @@ def rewrite_circuit(circuit: Circuit, partition: Partition, is_given: bool, test
     best: Output | None = None
     best_key = (written_counts.total(), 0)
     written_pair_count = _estimate_link_pairs(written_counts, partition, testbed)
-    for plan in sorted(_list_plans(blocks, partition, is_given, max_sizes), key=lambda plan: plan.pair_count):
+    is_small = circuit.operation_count <= _MAX_SMALL_OPERATION_COUNT and is_enumerable(circuit.qubit_count, max_sizes)
+    plans = (_list_small_plans if is_small else _list_plans)(blocks, partition, is_given, max_sizes)
+    for plan in sorted(plans, key=lambda plan: plan.pair_count):
         if best is not None and plan.pair_count > best_key[0]:
             break
         output = emit_plan(blocks, tails, wiring, plan, data_qubits)
@@ -101,6 +111,25 @@ def _list_plans(blocks: list[Block], partition: Partition, is_given: bool, max_s
             search_plan(Problem(blocks, wire_count, True), starts, max_sizes, width // _REVERSE_WIDTH_DIVISOR)[1]
         )
     return [*plans, search_plan(Problem(blocks, wire_count), starts, max_sizes, width)[0]]
+
+
+def _list_small_plans(
+    blocks: list[Block], partition: Partition, is_given: bool, max_sizes: list[int]
+) -> list[RewritePlan]:
+    """Return greedy plans for `partition` and, unless `is_given`, for the best static one, and the plan of a search."""
+    plans, starts = [plan_greedily(blocks, partition.parts)], [list(partition.parts)]
+    if not plans[0].pair_count:
+        return plans
+    problem = Problem(blocks, len(partition.parts))
+    if not is_given:
+        partitions = list_bipartitions(problem.wire_count, *max_sizes)
+        static_starts = rank_partitions(problem, partitions, is_static=True)[:_STATIC_START_COUNT].tolist()
+        starts += rank_partitions(problem, partitions, is_static=False)[:_MOVING_START_COUNT].tolist()
+        starts += [parts for parts in static_starts if parts not in starts]
+        if static_starts[0] != starts[0]:
+            plans.append(plan_greedily(blocks, static_starts[0]))
+    width = min(_MIN_SMALL_WIDTH + _SMALL_WIDTH_PER_PAIR * min(plan.pair_count for plan in plans), _MAX_WIDTH)
+    return [*plans, search_plan(problem, starts, max_sizes, width)[0]]
 
 
 def _find_limits(partition: Partition, is_given: bool, testbed: Testbed) -> tuple[list[int], list[int]]:

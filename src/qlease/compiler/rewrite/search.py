@@ -13,6 +13,7 @@ from operator import itemgetter
 from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from qlease.compiler.rewrite.blocks import MAX_BLOCK_WIDTH, Block
 from qlease.compiler.rewrite.plan import AS_WRITTEN, RewritePlan
@@ -24,6 +25,7 @@ MAX_PART_COUNT = 64
 _WINDOW_BLOCK_COUNT = 256
 _BLOCK_PAIRS = 0.5
 _RUN_DECAY = 0.6
+_DECAYS = (_RUN_DECAY ** np.arange(64)).astype(np.float32)
 # One copy serves a whole run, so a block's weight also falls with the length of its longest run.
 _RUN_LENGTH_EXPONENT = -0.7
 # A block this many runs ahead may still profit from a present copy, because the wire can move to it.
@@ -78,8 +80,23 @@ class Problem:
         _, run_indices, run_lengths = np.unique(
             self.runs * wire_count + self.wires, return_inverse=True, return_counts=True
         )
-        lengths = run_lengths[run_indices].reshape(self.wires.shape).astype(np.float32)
-        self.weights = _BLOCK_PAIRS * lengths.max(axis=0) ** _RUN_LENGTH_EXPONENT
+        lengths = run_lengths[run_indices].reshape(self.wires.shape).max(axis=0).astype(np.float32)
+        self.weights = _BLOCK_PAIRS * lengths**_RUN_LENGTH_EXPONENT
+        self.static_weights = 1 / lengths
+
+
+def rank_partitions(problem: Problem, partitions: NDArray[np.uint8], is_static: bool) -> NDArray[np.uint8]:
+    """Return the columns of `partitions[wire, partition]` as rows, by ascending estimate of their pairs.
+
+    The estimate is that of the search before its first block. If `is_static`, it assumes that no wire moves.
+    """
+    first, second, third = partitions[problem.wires]
+    if is_static:
+        weights = problem.static_weights
+    else:
+        weights = problem.weights * _DECAYS.take(problem.runs.max(axis=0), mode="clip")
+    scores = np.einsum("b,bp->p", weights, ((first != second) | (first != third)).astype(np.float32))
+    return np.asarray(partitions.T[scores.argsort(kind="stable")])
 
 
 def search_plan(
@@ -98,7 +115,6 @@ class _Search:
         self._runs = np.zeros(count, dtype=np.int64)
         self._block_counts = [0] * count
         self._partner_getters: list[Callable[[Any], tuple[int, ...]] | None] = [None] * count
-        self._decays = (_RUN_DECAY ** np.arange(64)).astype(np.float32)
 
     def run(self, starts: Sequence[Sequence[int]]) -> tuple[RewritePlan, list[int]]:
         beam: list[_State] = []
@@ -231,7 +247,7 @@ class _Search:
         problem, window = self._problem, slice(row, row + _WINDOW_BLOCK_COUNT)
         wires = problem.wires[:, window]
         distances = problem.runs[:, window] - self._runs[wires]
-        weights = problem.weights[window] * self._decays.take(distances.max(axis=0), mode="clip")
+        weights = problem.weights[window] * _DECAYS.take(distances.max(axis=0), mode="clip")
         masks = np.frombuffer(b"".join(states), dtype=self._typecode).reshape(len(beam), -1).T.copy()
         first, second, third = masks.take(wires + self._wire_count * (distances <= _COPY_RUN_COUNT), axis=0)
         # A matrix product would start BLAS threads, and its rounding would depend on the processor.
