@@ -10,6 +10,7 @@ from qlease.analysis.virtual import VirtualCluster
 from qlease.model.circuit import Gate, Points
 from qlease.model.testbed import Testbed
 from qlease.sampler.backends import ensemble
+from qlease.sampler.backends.branching import BranchingSampler
 from qlease.sampler.circuit.noisy_circuit import NoisyCircuit
 from qlease.sampler.points import iterate_point_jobs
 from qlease.sampler.sampling import sample_counts, sample_points
@@ -63,7 +64,18 @@ def test_ensemble_matches_single_points(monkeypatch, seed, has_qubit_noise):
     assert ensemble.is_ensemble_suitable(NoisyCircuit(job))
     for counts, point_job in zip(sample_points(job), iterate_point_jobs(job), strict=True):
         assert sum(counts.values()) == job.shots
-        assert_same_distribution(counts, sample_counts(point_job))
+        assert_same_distribution(counts, sample_counts(point_job, "state vector"))
+
+
+@pytest.mark.parametrize("has_qubit_noise", [False, True])
+@pytest.mark.parametrize("seed", range(4))
+def test_short_noisy_circuit_is_sampled_as_an_ensemble(monkeypatch, seed, has_qubit_noise):
+    job = next(iterate_point_jobs(build_sweep_job(seed, has_qubit_noise)))
+    components = NoisyCircuit(job).components
+    job = replace(job, methods=tuple("state vector" for component in components if not component.is_clifford))
+    expected = sample_counts(job, "state vector")
+    monkeypatch.setattr(BranchingSampler, "sample", lambda *_: pytest.fail("the shots were sampled by branching"))
+    assert_same_distribution(sample_counts(job), expected)
 
 
 def test_rewritten_sweep_has_the_counts_of_the_sweep_as_written():

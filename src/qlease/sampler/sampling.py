@@ -10,7 +10,12 @@ import numpy as np
 
 from qlease.model.errors import LimitExceededError
 from qlease.model.results import SamplingJob
-from qlease.sampler.backends.ensemble import EnsembleSampler, is_ensemble_suitable
+from qlease.sampler.backends.ensemble import (
+    EnsembleSampler,
+    SinglePointSampler,
+    is_ensemble_suitable,
+    is_faster_than_branching,
+)
 from qlease.sampler.backends.fallback import FallbackSampler, estimate_retained_bytes, list_methods
 from qlease.sampler.backends.meter import MAX_CPU_TIME_S, MAX_STATE_BYTES, WorkMeter
 from qlease.sampler.backends.methods import ComponentSampler, Method
@@ -82,7 +87,9 @@ def iterate_batches(
     limit_s = job.limit_s if circuit.mean_error_count and not TRIAL_LIMITS_S.keys().isdisjoint(methods) else None
     retained_bytes = itertools.accumulate(map(estimate_retained_bytes, methods, circuit.components))
     samplers = [
-        _create_sampler([method] if method else list_methods(planned, part), part, meter, size <= MAX_STATE_BYTES)
+        SinglePointSampler(part)
+        if method is None and planned == "state vector" and is_faster_than_branching(part)
+        else _create_sampler([method] if method else list_methods(planned, part), part, meter, size <= MAX_STATE_BYTES)
         for planned, part, size in zip(methods, circuit.components, retained_bytes, strict=True)
     ]
     order = np.arange(job.shots) if limit_s is None else generator.permutation(job.shots)

@@ -2,7 +2,10 @@
 
 A history is a point and a pattern of errors. All histories are the last axis of one array, so a gate costs a few NumPy
 calls for all of them. That serves narrow circuits without conditions, resets or mid-circuit measurements.
+A short, noisy circuit without parameters is a sweep of one point.
 """
+
+import itertools
 
 import numpy as np
 
@@ -17,16 +20,35 @@ _MAX_QUBIT_COUNT = 10
 _MAX_NOISY_QUBIT_COUNT = 7
 # The amplitudes of the histories that are simulated together; they fit the L2 cache.
 _CHUNK_AMPLITUDE_COUNT = 1 << 16
+# A single point is faster with fused gates beyond this many rows, or rows times amplitudes (journal/small-programs.md).
+_MAX_SINGLE_POINT_ROW_COUNT = 160
+_MAX_SINGLE_POINT_UPDATE_COUNT = 1 << 15
 
 
 def is_ensemble_suitable(circuit: NoisyCircuit) -> bool:
     return all(
-        operations.qubit_count <= (_MAX_NOISY_QUBIT_COUNT if len(component.error_rows) else _MAX_QUBIT_COUNT)
-        and component.error_kinds.max(initial=0) <= BIT_FLIP
-        and not (operations.is_conditional | (operations.is_collapse & ~operations.is_terminal_measurement)).any()
+        _is_supported(component)
+        and component.operations.qubit_count
+        <= (_MAX_NOISY_QUBIT_COUNT if len(component.error_rows) else _MAX_QUBIT_COUNT)
         for component in circuit.components
-        for operations in [component.operations]
     )
+
+
+def is_faster_than_branching(component: Component) -> bool:
+    """Return whether `SinglePointSampler` applies to `component`, and takes less time than fused gates."""
+    row_count = len(component.operations)
+    return (
+        len(component.error_rows) > 0
+        and row_count <= _MAX_SINGLE_POINT_ROW_COUNT
+        and row_count << component.operations.qubit_count <= _MAX_SINGLE_POINT_UPDATE_COUNT
+        and _is_supported(component)
+    )
+
+
+def _is_supported(component: Component) -> bool:
+    operations = component.operations
+    is_control = operations.is_conditional | (operations.is_collapse & ~operations.is_terminal_measurement)
+    return bool(component.error_kinds.max(initial=0) <= BIT_FLIP and not is_control.any())
 
 
 def estimate_point_s(circuit: NoisyCircuit, shots: int) -> float:
@@ -42,14 +64,30 @@ def estimate_point_s(circuit: NoisyCircuit, shots: int) -> float:
     )
 
 
-class EnsembleSampler:
-    """Samples one component of `circuit`, which has points."""
+class SinglePointSampler:
+    """Implements `ComponentSampler` for a component that is the same in every shot."""
 
-    def __init__(self, circuit: Circuit, component: Component) -> None:
-        points, operations = circuit.points, component.operations
+    def __init__(self, component: Component) -> None:
+        self._ensemble = EnsembleSampler(None, component)
+
+    def sample(self, errors: Errors, executions: Integers, clbits: Bits, generator: np.random.Generator) -> None:
+        self._ensemble.sample(np.zeros_like(executions), errors, generator.random(len(executions)), clbits)
+
+
+class EnsembleSampler:
+    """Samples one component of `circuit`, with the angles of its points. Without `circuit`, no angle varies."""
+
+    def __init__(self, circuit: Circuit | None, component: Component) -> None:
+        self._component, self._operations = component, component.operations
+        self._matrices = compute_matrices(component.operations.angles).astype(np.complex64)
+        # By row whose angles vary: its gate and the range of its parameters.
+        self._swept_rows: dict[int, tuple[int, slice]] = {}
+        if circuit is not None:
+            self._load_points(circuit)
+
+    def _load_points(self, circuit: Circuit) -> None:
+        points, operations = circuit.points, self._operations
         assert points is not None
-        self._component, self._operations = component, operations
-        self._matrices = compute_matrices(operations.angles).astype(np.complex64)
         self._angles = np.frombuffer(points.angles, dtype=np.float64).reshape(points.count, -1)
         self._parameters = np.frombuffer(circuit.parameters, dtype=np.float64)
         self._columns = np.full(len(self._parameters), -1)
@@ -58,7 +96,6 @@ class EnsembleSampler:
         starts = np.cumsum(counts) - counts
         is_swept = np.zeros(circuit.operation_count + 1, dtype=bool)
         is_swept[np.repeat(np.arange(len(counts)), counts)[self._columns >= 0]] = True
-        # By row whose angles vary: its gate and the range of its parameters.
         self._swept_rows = {
             row: (circuit.gates[index], slice(starts[index], starts[index] + counts[index]))
             for row, index in enumerate(operations.source_indices.tolist())
@@ -103,28 +140,37 @@ class EnsembleSampler:
         component, operations = self._component, self._operations
         state = np.zeros((2,) * operations.qubit_count + (len(points),), dtype=np.complex64)
         state[(0,) * operations.qubit_count] = 1
+        # By qubit, a view of the state whose first axis is that qubit's value.
+        qubit_views = [np.moveaxis(state, qubit, 0) for qubit in range(operations.qubit_count)]
         keys, counts = np.unique(errors.indices.astype(np.intp) * len(points) + errors.shots, return_counts=True)
         indices, histories = np.divmod(keys[counts & 1 == 1], len(points))
         indices, starts = np.unique(indices, return_index=True)
-        pending = list(zip(indices.tolist(), np.split(histories, starts[1:]), strict=False))[::-1]
+        spans = itertools.starmap(slice, itertools.pairwise([*starts.tolist(), len(histories)]))
+        pending = list(
+            zip(component.error_rows[indices].tolist(), component.error_kinds[indices].tolist(), spans, strict=True)
+        )[::-1]
         distinct_points, point_indices = np.unique(points, return_inverse=True)
-        columns = (operations.gates.tolist(), operations.first_qubits.tolist(), operations.second_qubits.tolist())
-        for row, (gate, first, second) in enumerate(zip(*columns, strict=True)):
-            if gate == Gate.CX:
-                halves = np.moveaxis(state, (first, second), (0, 1))[1]
-                halves[...] = halves[::-1].copy()
-            elif gate == Gate.CZ:
-                np.moveaxis(state, (first, second), (0, 1))[1, 1] *= -1
-            elif gate != Gate.MEASURE and operations.angles[:, row].any():
-                matrix = self._matrices[row]
-                if row in self._swept_rows:
-                    matrix = self._bind_matrices(row, distinct_points).take(point_indices, axis=2)
-                zero, one = np.moveaxis(state, first, 0)
-                zero[...], one[...] = matrix[0, 0] * zero + matrix[0, 1] * one, matrix[1, 0] * zero + matrix[1, 1] * one
-            while pending and component.error_rows[pending[-1][0]] == row:
-                index, erring = pending.pop()
-                kind = component.error_kinds[index]
-                halves = np.moveaxis(state, second if kind in (SECOND_X, SECOND_Z) else first, 0)
+        columns = (operations.gates, operations.first_qubits, operations.second_qubits, operations.angles.any(axis=0))
+        rows = zip(*(column.tolist() for column in columns), strict=True)
+        for row, (gate, first, second, has_angles) in enumerate(rows):
+            if second >= 0:
+                halves = qubit_views[first][1].swapaxes(0, second - (second > first))
+                if gate == Gate.CX:
+                    halves[...] = halves[::-1].copy()
+                else:
+                    halves[1] *= -1
+            elif has_angles and row in self._swept_rows:
+                _apply_matrix(self._bind_matrices(row, distinct_points).take(point_indices, axis=2), qubit_views[first])
+            elif has_angles:
+                matrix, halves = self._matrices[row], qubit_views[first]
+                if matrix[0, 1]:
+                    _apply_matrix(matrix, halves)
+                else:
+                    # The other element of a diagonal U matrix is 1 or -1, so this differs by a global phase.
+                    halves[1] *= matrix[1, 1] * matrix[0, 0]
+            while pending and pending[-1][0] == row:
+                _, kind, span = pending.pop()
+                halves, erring = qubit_views[second if kind in (SECOND_X, SECOND_Z) else first], histories[span]
                 if kind in (FIRST_Z, SECOND_Z):
                     halves[1][..., erring] *= -1
                 elif gate != Gate.MEASURE:
@@ -138,3 +184,8 @@ class EnsembleSampler:
         parameters = np.where(columns >= 0, self._angles[points[:, None], columns], self._parameters[span])
         angles = compute_angles(np.full(len(points), gate, dtype=np.uint8), parameters.ravel())
         return np.ascontiguousarray(compute_matrices(angles).transpose(1, 2, 0), dtype=np.complex64)
+
+
+def _apply_matrix(matrix: Amplitudes, halves: Amplitudes) -> None:
+    zero, one = halves
+    zero[...], one[...] = matrix[0, 0] * zero + matrix[0, 1] * one, matrix[1, 0] * zero + matrix[1, 1] * one
