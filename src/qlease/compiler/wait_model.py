@@ -5,6 +5,7 @@ estimates the largest one over all statistics. A measured bit depends on the wai
 cause, so the correlation of those errors bounds it whatever the gates are.
 """
 
+import functools
 import math
 from collections.abc import Sequence
 
@@ -18,13 +19,20 @@ def estimate_shot_correlation(demand: Demand, testbed: Testbed) -> float:
     """Return a value from 0 to 1. It assumes the worst devices that the scheduler may choose."""
     if not demand.edges or not testbed.links:
         return 0.0
-    hop_count, links = estimate_max_hop_count(demand, testbed), testbed.links
+    hop_count, links = estimate_max_hop_count(demand, testbed), _list_distinct_links(testbed)
     if hop_count == 1 and (processors := demand.pinned_processors):
-        links = [links[testbed.neighbors[processors[first]][processors[second]]] for first, second, _ in demand.edges]
+        indices = [testbed.neighbors[processors[first]][processors[second]] for first, second, _ in demand.edges]
+        links = tuple(testbed.links[index] for index in indices)
     # Given an exponential wait, the errors have a Poisson distribution. If their mean is m, the squared maximal
     # correlation of the two is m / (1 + m), and independent waits together have the largest of their values.
     error_count = _sum_error_rates(demand, testbed) * _estimate_wait_dispersion_ns(links, hop_count, testbed)
     return min(error_count / (1 + error_count) + _estimate_storage_correlation(links, hop_count, testbed), 1.0)
+
+
+@functools.lru_cache(maxsize=8)
+def _list_distinct_links(testbed: Testbed) -> tuple[LinkSpec, ...]:
+    """Return one link for each set of parameters, so that the time per program does not grow with the testbed."""
+    return tuple({link._replace(ends=(0, 0)): link for link in testbed.links}.values())
 
 
 def _sum_error_rates(demand: Demand, testbed: Testbed) -> float:
