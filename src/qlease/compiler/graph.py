@@ -71,7 +71,18 @@ class _StepTimes(NamedTuple):
     relay_ns: int
 
 
-def build_graph(
+class Dependencies(NamedTuple):
+    """A circuit's `demand`, and what `build_graph` encodes if the circuit runs."""
+
+    demand: Demand
+    circuit: Circuit
+    edges: _Edges
+    classical_edges: _Edges
+    operations: _Operations
+    remaining_ns: Column
+
+
+def analyze_dependencies(
     circuit: Circuit,
     parts: Sequence[int],
     executions: int,
@@ -80,8 +91,8 @@ def build_graph(
     *,
     pinned_processors: tuple[int, ...] | None = None,
     deadline_s: float | None = None,
-) -> tuple[ProgramGraph, Demand]:
-    """Return the graph and the demand of `circuit`. `parts[qubit]` must number the parts from 0 without gaps."""
+) -> Dependencies:
+    """Return the dependencies of `circuit`. `parts[qubit]` must number the parts from 0 without gaps."""
     count = circuit.operation_count
     qubit_parts = np.asarray(parts, dtype=np.int64)
     part_count = int(qubit_parts.max(initial=0)) + 1
@@ -105,27 +116,6 @@ def build_graph(
     frame = compile_frame(circuit, parts, is_remote, corrections, (times.pair_ns, times.relay_ns))
     operations = _Operations(first_parts, second_parts, kinds, _list_delays_ns(circuit, testbed), frame)
     remaining_ns, path, correction_ns = _find_critical_path(edges, operations, times)
-    by_rank = np.argsort(-remaining_ns, kind="stable")
-    ranks = np.empty(count, dtype=np.int64)
-    ranks[by_rank] = np.arange(count)
-
-    is_leading_delay = gates == Gate.DELAY
-    is_leading_delay[edges.targets[edges.targets < count]] = False
-    leading_delays = np.flatnonzero(is_leading_delay)
-    graph = ProgramGraph(
-        successor_starts=bytes(_pack_starts(edges.sources, count)),
-        successor_steps=bytes(pack_column(edges.targets - edges.sources)),
-        successor_parts=bytes(pack_column(edges.parts)),
-        rank_path_ns=remaining_ns[by_rank].tobytes(),
-        rank_remote_counts=bytes(pack_column(np.concatenate(([0], np.cumsum(is_remote[by_rank]))))),
-        parts=tuple(
-            _encode_part(part, edges, classical, operations, ranks, remaining_ns) for part in range(part_count)
-        ),
-        frame=frame.graph,
-        leading_delays=np.column_stack((leading_delays, operations.delays_ns[leading_delays])).tobytes(),
-        rank_operations=b"" if deadline_s is None else bytes(pack_column(by_rank)),
-        is_urgent=not frame.graph or bool((frame.roles & (Role.APPLIES_FRAME | Role.CORRECTS_AT_ONCE)).any()),
-    )
     length, overlap = _measure_path(path, correction_ns, operations, times), None
     signal_edges = _count_signals(classical, operations, part_count)
     if signal_edges and (executions > 1 or circuit.points) and not (is_cyclic := _mark_cycles(circuit, edges)).all():
@@ -153,7 +143,34 @@ def build_graph(
         phase_factor=phase_factor,
         **length._asdict(),
     )
-    return graph, repeat_demand(demand, executions)
+    return Dependencies(repeat_demand(demand, executions), circuit, edges, classical, operations, remaining_ns)
+
+
+def build_graph(dependencies: Dependencies) -> ProgramGraph:
+    demand, circuit, edges, classical, operations, remaining_ns = dependencies
+    count, part_count, frame = circuit.operation_count, len(demand.qubit_counts), operations.frame
+    is_remote = operations.first_parts != operations.second_parts
+    by_rank = np.argsort(-remaining_ns, kind="stable")
+    ranks = np.empty(count, dtype=np.int64)
+    ranks[by_rank] = np.arange(count)
+
+    is_leading_delay = np.frombuffer(circuit.gates, dtype=np.uint8) == Gate.DELAY
+    is_leading_delay[edges.targets[edges.targets < count]] = False
+    leading_delays = np.flatnonzero(is_leading_delay)
+    return ProgramGraph(
+        successor_starts=bytes(_pack_starts(edges.sources, count)),
+        successor_steps=bytes(pack_column(edges.targets - edges.sources)),
+        successor_parts=bytes(pack_column(edges.parts)),
+        rank_path_ns=remaining_ns[by_rank].tobytes(),
+        rank_remote_counts=bytes(pack_column(np.concatenate(([0], np.cumsum(is_remote[by_rank]))))),
+        parts=tuple(
+            _encode_part(part, edges, classical, operations, ranks, remaining_ns) for part in range(part_count)
+        ),
+        frame=frame.graph,
+        leading_delays=np.column_stack((leading_delays, operations.delays_ns[leading_delays])).tobytes(),
+        rank_operations=b"" if demand.deadline_s is None else bytes(pack_column(by_rank)),
+        is_urgent=not frame.graph or bool((frame.roles & (Role.APPLIES_FRAME | Role.CORRECTS_AT_ONCE)).any()),
+    )
 
 
 def repeat_demand(demand: Demand, count: int) -> Demand:

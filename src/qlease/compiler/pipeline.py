@@ -2,13 +2,14 @@
 
 import functools
 import gc
+from collections.abc import Callable
 
 import msgspec
 
 from qlease.compiler import limits
 from qlease.compiler.batch import divide_program
 from qlease.compiler.executions import is_noise_load_dependent, plan_executions
-from qlease.compiler.graph import build_graph
+from qlease.compiler.graph import Dependencies, analyze_dependencies, build_graph
 from qlease.compiler.limits import check_limit
 from qlease.compiler.partition import Partition, choose_partition
 from qlease.compiler.payload import CompileRequest, CompileResponse
@@ -69,58 +70,66 @@ def _compile_point(submission: Submission, testbed: Testbed, corrections: Correc
     executions = submission.executions or 1
     check_limit(circuit.operation_count * executions, MAX_TOTAL_OPERATIONS, f"operations over {executions} executions")
     partition = choose_partition(circuit, submission, testbed)
-    build = functools.partial(
-        build_graph,
+    analyze = functools.partial(
+        analyze_dependencies,
         executions=executions,
         testbed=testbed,
         corrections=corrections,
         pinned_processors=partition.pinned_processors,
         deadline_s=submission.deadline_s,
     )
-    graph, demand = build(circuit, partition.parts)
-    written = CompiledProgram(
-        circuit,
-        partition.parts,
-        graph,
-        demand,
-        executions,
-        0,
-        submission.ideal,
-        submission.seed,
-        name=submission.name,
-        is_twirling_allowed=submission.relaxation == "twirled",
-    )
+    written = analyze(circuit, partition.parts)
+
+    def compile_as_written() -> CompiledProgram:
+        return _add_sampling_plan(_build_program(written, partition.parts, submission), submission, testbed)
+
     rewriting = rewrite_submission(circuit, partition, submission, testbed)
     if not rewriting:
-        return _add_sampling_plan(written, submission, testbed)
-    graph, demand = build(rewriting.circuit, rewriting.parts)
+        return compile_as_written()
+    rewritten = _build_program(analyze(rewriting.circuit, rewriting.parts), rewriting.parts, submission)
     rewritten = msgspec.structs.replace(
-        written,
-        circuit=rewriting.circuit,
-        parts=rewriting.parts,
-        graph=graph,
+        rewritten,
         demand=msgspec.structs.replace(
-            demand,
+            rewritten.demand,
             source_operation_count=written.demand.operation_count,
             source_remote_operation_count=written.demand.remote_operation_count,
         ),
         source_operations=rewriting.source_operations,
         source_demand=written.demand,
     )
-    return _choose_sampled_program(rewritten, written, submission, testbed)
+    return _choose_sampled_program(rewritten, compile_as_written, submission, testbed)
+
+
+def _build_program(dependencies: Dependencies, parts: tuple[int, ...], submission: Submission) -> CompiledProgram:
+    """Return the program without its sampling plan."""
+    return CompiledProgram(
+        dependencies.circuit,
+        parts,
+        build_graph(dependencies),
+        dependencies.demand,
+        submission.executions or 1,
+        0,
+        submission.ideal,
+        submission.seed,
+        name=submission.name,
+        is_twirling_allowed=submission.relaxation == "twirled",
+    )
 
 
 def _choose_sampled_program(
-    rewritten: CompiledProgram, written: CompiledProgram, submission: Submission, testbed: Testbed
+    rewritten: CompiledProgram,
+    compile_as_written: Callable[[], CompiledProgram],
+    submission: Submission,
+    testbed: Testbed,
 ) -> CompiledProgram:
     """Return `rewritten` with its sampling plan, unless its order of operations loses most of the shots."""
     try:
         rewritten = _add_sampling_plan(rewritten, submission, testbed)
     except ProgramRefusedError:
-        return _add_sampling_plan(written, submission, testbed)
+        return compile_as_written()
     if submission.shots is not None or rewritten.shots * _MAX_SHOT_LOSS_FACTOR >= DEFAULT_SHOTS:
         return rewritten
-    written = _add_sampling_plan(written, submission, testbed)
+    written = compile_as_written()
     return written if written.shots > rewritten.shots * _MAX_SHOT_LOSS_FACTOR else rewritten
 
 
