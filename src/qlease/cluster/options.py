@@ -122,14 +122,15 @@ def build_local_config(options: ClusterOptions, core_count: int) -> ClusterConfi
     # The other roles need half of the cores, but no more than 12.
     worker_core_count = max(core_count // 2, core_count - 12)
     worker_count = options.worker_count or max(1, min(worker_core_count, math.ceil(spec.processor_count / 4)))
+    settings = options.resolve_settings(build_default_settings(spec))
     layout = Layout(
         spec,
-        *assign_workers(spec, worker_count),
+        *assign_workers(spec, worker_count, settings),
         coordinator_count=options.coordinator_count or (3 if options.is_embedded else 5),
         shard_count=options.shard_count or max(1, min(core_count // 6, len(spec.links) // 36)),
         gateway_count=options.gateway_count or 1,
         relay_count=options.relay_count or 1,
-        settings=options.resolve_settings(build_default_settings(spec)),
+        settings=settings,
         # A supervisor restarts a worker sooner than a spare could adopt it.
         spare_count=options.resolve_spare_count(int(options.restart is False)),
     )
@@ -156,7 +157,7 @@ def update_local_config(stored: ClusterConfig, options: ClusterOptions) -> Clust
     _check_unchanged("coordinator count", layout.coordinator_count, options.coordinator_count)
     _check_unchanged("shard count", layout.shard_count, options.shard_count)
     if options.worker_count is not None:
-        processor_workers, link_workers = assign_workers(layout.testbed, options.worker_count)
+        processor_workers, link_workers = assign_workers(layout.testbed, options.worker_count, layout.settings)
         _check_unchanged("worker count", layout.worker_count, 1 + max(processor_workers + link_workers))
     settings = options.resolve_settings(layout.settings)
     for key, value in msgspec.structs.asdict(settings).items():
@@ -177,9 +178,11 @@ def update_local_config(stored: ClusterConfig, options: ClusterOptions) -> Clust
     )
 
 
-def assign_workers(spec: TestbedSpec, worker_count: int | str) -> tuple[tuple[int, ...], tuple[int, ...]]:
+def assign_workers(
+    spec: TestbedSpec, worker_count: int | str, settings: Settings | None = None
+) -> tuple[tuple[int, ...], tuple[int, ...]]:
     """Return each processor's and each link's worker for a count or for `per-device`."""
-    return assign_devices(Testbed(spec), worker_count if isinstance(worker_count, int) else None)
+    return assign_devices(Testbed(spec), worker_count if isinstance(worker_count, int) else None, settings)
 
 
 def _is_in_range(count: object, maximum: float) -> bool:

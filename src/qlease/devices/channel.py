@@ -8,7 +8,7 @@ from typing import Any
 
 from qlease.devices.events import EventQueue
 from qlease.devices.latency import RoundTripEstimator
-from qlease.devices.messages import Frame, Herald, LinkMessage
+from qlease.devices.messages import Frame, Herald, LinkMessage, SchedulePart
 from qlease.devices.pacing import Pacing
 from qlease.devices.timeline import Timeline
 from qlease.model.time_units import CLOCK_DRIFT_DIVISOR, MILLISECOND
@@ -22,6 +22,8 @@ LATENCY_SAMPLE_INTERVAL_NS = 20 * MILLISECOND
 
 # A herald's run, key, hop, sequence, link, `birth_ns` and `herald_number`.
 RECEIVED_HERALD = Struct("7q")
+
+_DATED_TYPES = (Herald, SchedulePart)
 
 Handlers = dict[type[LinkMessage], Callable[[Any], None]]
 
@@ -155,10 +157,10 @@ class Channel:
         self._received_sequence = frame.sequence
         handlers = self._handlers
         for message in frame.messages:
-            if isinstance(message, Herald):
+            if isinstance(message, _DATED_TYPES):
                 age_ns = frame.sent_ns - message.birth_ns
                 message.birth_ns = frame.echo_ns - age_ns - abs(age_ns) // CLOCK_DRIFT_DIVISOR
-                if message.herald_number:
+                if isinstance(message, Herald) and message.herald_number:
                     self.received_heralds[frame.incarnation, message.run % self._shard_count] += RECEIVED_HERALD.pack(
                         message.run,
                         message.key,

@@ -5,7 +5,7 @@ from functools import partial
 
 from qlease.devices.frame_tracker import FrameTracker
 from qlease.devices.host import DeviceHost
-from qlease.devices.messages import Bits, FrameValue, MeasuredNotice, RelayMessage, Signal
+from qlease.devices.messages import Bits, FrameValue, MeasuredNotice, MessageRows, RelayMessage, Signal
 from qlease.devices.processor import Processor
 
 
@@ -21,6 +21,7 @@ class FeedForward:
     def handle_messages(self, messages: Sequence[RelayMessage]) -> None:
         teleporters, trackers, runs = self._teleporters, self.trackers, self._host.runs
         for message in messages:
+            assert not isinstance(message, MessageRows)
             if message.run not in runs:
                 self._host.defer(message.run, partial(self.handle_messages, [message]))
             elif type(message) is Bits:

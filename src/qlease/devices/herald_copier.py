@@ -36,7 +36,10 @@ class HeraldCopier:
     def add_herald(
         self, session: ShardSession, shard: int, origin: tuple[int, int], number: int, row: bytes, birth_us: int
     ) -> None:
-        """`origin` is the worker and the incarnation that assigned `number`."""
+        """`origin` is the worker and the incarnation that assigned `number`.
+
+        `row` may be followed by those of the next numbers. `birth_us` is then the last birth.
+        """
         if not self.pending:
             self.oldest_ns = self._timeline.now_ns
         if 1000 * birth_us < self.oldest_ns:
@@ -46,7 +49,7 @@ class HeraldCopier:
         elif birth_us > copy.last_birth_us:
             copy.last_birth_us = birth_us
         copy.rows += row
-        self.pending[shard, origin[1], number + 1] = copy
+        self.pending[shard, origin[1], copy.next_number] = copy
 
     def encode_pending_copies(self) -> bytes:
         """Return the payload of the present turn, and keep its copies for `resend_copies`."""

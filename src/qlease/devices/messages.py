@@ -234,11 +234,26 @@ class Eviction(LinkMessage, tag=24):
     sequence: int
 
 
+class RunReady(LinkMessage, tag=25):
+    """To the controller of `engine=kernel`: this executor has started `run`."""
+
+    run: int
+
+
+class SchedulePart(LinkMessage, tag=26):
+    """To an executor: its `STEP` and `LOCAL_ROW` records. Network time `time_ns` is `birth_ns` as in a `Herald`."""
+
+    birth_ns: int
+    steps: bytes
+    locals: bytes
+
+
 _SlotMessage = Request | Cancel | Credit | Herald | Offer | OfferReceipt | SlotDemand | SlotReturn
 _RecallMessage = SlotRecall | RecallReceipt | CreditRevocation
 _CutoffMessage = CutoffQuery | CutoffNotice
 _RouteMessage = Probe | Booking | Joined | Abort | AbortRequest | Claim
 _PoolMessage = PairDemand | RoundRequest | Assignment | Withdrawal | Eviction
+_KernelMessage = RunReady | SchedulePart
 
 
 class Frame(msgspec.Struct, array_like=True, gc=False):
@@ -256,7 +271,7 @@ class Frame(msgspec.Struct, array_like=True, gc=False):
     network_time_ns: int
     acknowledged_sequence: int
     sequence: int
-    messages: list[_SlotMessage | _RecallMessage | _CutoffMessage | _RouteMessage | _PoolMessage]
+    messages: list[_SlotMessage | _RecallMessage | _CutoffMessage | _RouteMessage | _PoolMessage | _KernelMessage]
     stall_ns: int = 0
     lookahead_ns: int = 0
     min_lead_ns: int = 0
@@ -311,7 +326,14 @@ class FrameValue(msgspec.Struct, array_like=True, gc=False, tag=3):
     time_ns: int
 
 
-RelayMessage = Bits | Signal | MeasuredNotice | FrameValue
+class MessageRows(msgspec.Struct, array_like=True, gc=False, tag=4):
+    """Between executors of `engine=kernel`: `MESSAGE` records, the earliest of which has `time_ns`."""
+
+    time_ns: int
+    rows: bytes
+
+
+RelayMessage = Bits | Signal | MeasuredNotice | FrameValue | MessageRows
 
 
 class RelayBatch(msgspec.Struct, array_like=True, gc=False):

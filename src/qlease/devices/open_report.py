@@ -16,7 +16,7 @@ from qlease.protocol.reports import NUMBER_BITS, Report
 # A shard joins a report in one step, and a worker can compute local operations faster than that.
 MAX_REPORTED_LOCAL_OPERATIONS: Final = 16_384
 
-_ROW_TYPE: Final = np.dtype([(name, "<" + code) for name, code in ROW_FIELDS.items()])
+ROW_TYPE: Final = np.dtype([(name, "<" + code) for name, code in ROW_FIELDS.items()])
 
 pack_row: Final = ROW.pack
 
@@ -49,11 +49,11 @@ class OpenReport(Report):
 
     def add_herald(self, number: int, row: bytes) -> None:
         self.herald_rows += row
-        ranges = self.herald_ranges
-        ranges.append((ranges.pop()[0] if ranges and ranges[-1][1] == number else number, number + 1))
+        ranges, stop = self.herald_ranges, number + len(row) // ROW.size
+        ranges.append((ranges.pop()[0] if ranges and ranges[-1][1] == number else number, stop))
 
     def find_first_birth_us(self) -> int:
-        return int(np.frombuffer(self.herald_rows, _ROW_TYPE)["time_us"].min()) if self.herald_rows else 1 << 63
+        return int(np.frombuffer(self.herald_rows, ROW_TYPE)["time_us"].min()) if self.herald_rows else 1 << 63
 
     def split_local_operations(self) -> "list[OpenReport]":
         """Return this report, and further reports with the local operations that exceed its limit."""
@@ -78,11 +78,11 @@ class OpenReport(Report):
         """Move the rows to log time, and return the payload. `offset_us` may be too low by up to `max_lag_us`."""
         packed, offset_us = pack_report(self, max_lag_us), self.offset_us
         if self.herald_rows:
-            heralds = np.frombuffer(self.herald_rows, _ROW_TYPE)
+            heralds = np.frombuffer(self.herald_rows, ROW_TYPE)
             heralds["time_us"] += offset_us
             heralds["age_us"] = max_lag_us
         if self.end_rows:
-            ends = np.frombuffer(self.end_rows, _ROW_TYPE)
+            ends = np.frombuffer(self.end_rows, ROW_TYPE)
             ends["time_us"] += offset_us
             ends["ready_us"] += offset_us
             ends["measured_ns"] += 1000 * offset_us

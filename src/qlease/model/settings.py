@@ -24,6 +24,10 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """
 
     # Devices
+    # `kernel` computes all declared times on one worker, in compiled code, and needs several times less CPU time. It is
+    # off because it has only the default policies and one controller, and has not run on separate hosts. Turn it on to
+    # evaluate it. See journal/data-plane.md.
+    engine: Literal["messages", "kernel"] = "messages"
     # `reserve-after-herald` fills pools of pairs in advance, which can speed up a dependent chain on
     # slow, idle links. It is off because each operation takes a second coordinator trip and holds its slots meanwhile;
     # turn it on when a pair takes three round trips or more to generate. See journal/reservation.md.
@@ -110,6 +114,9 @@ def convert_reported_settings(values: dict[str, Any], location: str) -> Settings
 
 def check_consistency(settings: Settings) -> None:
     """Raise `InvalidInputError` if fields that are each in range keep programs from finishing together."""
+    for key in ("policy", "claim_protocol", "swapping", "calendar_slack") if settings.engine == "kernel" else ():
+        if (value := getattr(settings, key)) != getattr(Settings(), key):
+            raise InvalidInputError(f"settings: {key} is {value}, which needs engine=messages")
     tick_ms = settings.worker_tick_us / 1000
     if _MIN_TICKS_PER_TIMEOUT * tick_ms > settings.worker_timeout_ms:
         raise InvalidInputError(

@@ -8,6 +8,7 @@ from collections import Counter
 from random import Random
 from typing import Final
 
+from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed
 
 # The additional CPU time of a link's end whose other end is in another worker, as a fraction of that end's own.
@@ -21,9 +22,17 @@ LINK_PASS_COUNT: Final = 3
 RELAY_GROUP_SIZE: Final = 8
 
 
-def assign_devices(testbed: Testbed, worker_count: int | None) -> tuple[tuple[int, ...], tuple[int, ...]]:
-    """Return `processor_workers` and `link_workers`. A `worker_count` of None gives each device its own worker."""
+def assign_devices(
+    testbed: Testbed, worker_count: int | None, settings: Settings | None = None
+) -> tuple[tuple[int, ...], tuple[int, ...]]:
+    """Return `processor_workers` and `link_workers`. A `worker_count` of None gives each device its own worker.
+
+    With `engine=kernel`, the last worker is the controller. It hosts every link, and no processor unless it is alone.
+    """
     processor_count = len(testbed.processors)
+    if settings is not None and settings.engine == "kernel" and worker_count != 1:
+        processor_workers, _ = assign_devices(testbed, worker_count and worker_count - 1)
+        return processor_workers, (1 + max(processor_workers),) * len(testbed.links)
     if worker_count is None:
         return tuple(range(processor_count)), tuple(range(processor_count, processor_count + len(testbed.links)))
     workers = (

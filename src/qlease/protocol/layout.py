@@ -33,6 +33,11 @@ class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def worker_count(self) -> int:
         return 1 + max(self.processor_workers + self.link_workers)
 
+    @property
+    def controller(self) -> int | None:
+        """The worker that schedules every run and hosts every link, with `engine=kernel`."""
+        return self.worker_count - 1 if self.settings.engine == "kernel" else None
+
     def list_workers(self) -> list[str]:
         return [get_worker_name(index) for index in range(self.worker_count)]
 

@@ -15,8 +15,8 @@ from qlease.catalog.controllers.failover import CatalogNode
 from qlease.catalog.service import CatalogService
 from qlease.catalog.status import ClusterStatus
 from qlease.compiler.pipeline import compile_submission
+from qlease.devices.engines import create_worker
 from qlease.devices.relay import Relay
-from qlease.devices.worker import Worker
 from qlease.ledger.service import LedgerService
 from qlease.model.errors import NotFoundError
 from qlease.model.program import CompiledProgram, ProgramStatus, Submission, derive_program_id
@@ -50,7 +50,7 @@ class NodeTypes(NamedTuple):
 
     ledger: Callable[..., Node] = LedgerService
     catalog: Callable[..., CatalogService] = CatalogService
-    worker: Callable[..., Node] = Worker
+    worker: Callable[..., Node] = create_worker
     relay: Callable[..., Node] = Relay
 
 
@@ -89,7 +89,7 @@ class TracedRecord(NamedTuple):
 
 def build_layout(testbed: TestbedSpec, worker_count: int | None = 1, **fields: Any) -> Layout:
     """Return a layout with the other `Layout` fields in `fields`. A `worker_count` of None is one per device."""
-    return Layout(testbed, *assign_devices(Testbed(testbed), worker_count), **fields)
+    return Layout(testbed, *assign_devices(Testbed(testbed), worker_count, fields.get("settings")), **fields)
 
 
 class SimulatedCluster:

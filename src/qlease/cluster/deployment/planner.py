@@ -68,11 +68,13 @@ def plan_deployment(
     """Return the configuration of a deployment, without credentials. Sizes in `options` override the planner's."""
     spec, core_counts = options.testbed or TestbedSpec(), {host.name: host.core_count for host in hosts}
     _, demand, layout, groups = _choose_candidate(hosts, options, spec, max(target_goodput, 1))
+    if layout.controller is not None:
+        raise InvalidInputError("settings: engine is kernel, which runs only on one machine")
     idle_core_count = _count_idle_cores(_assign_hosts(layout, hosts, groups, demand), core_counts)
     max_count = (layout.worker_count + idle_core_count) * WORKERS_PER_SPARE // (WORKERS_PER_SPARE + 1)
     factor = _choose_worker_factor(demand, target_goodput)
     worker_count = max(min(int(factor * layout.worker_count), max_count), layout.worker_count)
-    processor_workers, link_workers = assign_workers(spec, options.worker_count or worker_count)
+    processor_workers, link_workers = assign_workers(spec, options.worker_count or worker_count, layout.settings)
     layout = msgspec.structs.replace(layout, processor_workers=processor_workers, link_workers=link_workers)
     spare_count = options.resolve_spare_count(_count_spares(_assign_hosts(layout, hosts, groups, demand), core_counts))
     layout = msgspec.structs.replace(layout, spare_count=spare_count)

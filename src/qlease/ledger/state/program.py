@@ -258,7 +258,7 @@ class Program:
         hops = set(chain.from_iterable(map(pairwise, set(chain.from_iterable(placement.routes)))))
         workers = {layout.processor_workers[processor] for processor in chain(placement.processors, *hops)}
         workers.update(layout.link_workers[link] for hop in hops for link in self._testbed.list_route_links(hop))
-        return sorted(workers)
+        return sorted(workers if layout.controller is None else workers | {layout.controller})
 
 
 def _convert_to_seconds(time_us: int | None) -> float | None:

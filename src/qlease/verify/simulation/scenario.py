@@ -8,8 +8,9 @@ from typing import Final
 import msgspec
 
 from qlease.model.settings import Settings
-from qlease.model.testbed import TestbedSpec, build_grid_links
+from qlease.model.testbed import Testbed, TestbedSpec, build_grid_links
 from qlease.model.time_units import MICROSECOND, MILLISECOND, SECOND
+from qlease.protocol.assignment import assign_devices
 from qlease.protocol.layout import Layout
 from qlease.storage.replica_storage import DEFAULT_LIMITS, Limits
 from qlease.verify.audit.evidence import AuditReport, Violation
@@ -57,7 +58,9 @@ class SeedResult(msgspec.Struct):
     fingerprint: str
 
 
-def run_seed(seed: int, node_types: NodeTypes | None = None, is_pooling: bool = False) -> SeedResult:
+def run_seed(
+    seed: int, node_types: NodeTypes | None = None, is_pooling: bool = False, has_kernel: bool = False
+) -> SeedResult:
     """Run the scenario of `seed`. An exception of a node is reported as a violation."""
     random = Random(seed)
     layout = _draw_layout(random)
@@ -67,7 +70,9 @@ def run_seed(seed: int, node_types: NodeTypes | None = None, is_pooling: bool = 
         is_pooling = is_pooling or random.random() < 0.15
     elif FIRST_CLAIM_PROTOCOL_SEED <= seed < FIRST_SLOW_NETWORK_SEED:
         layout = _select_claim_protocol(layout, seed)
-    if is_pooling:
+    if has_kernel:
+        layout = _select_kernel(layout)
+    elif is_pooling:
         layout = _select_pooling(layout)
     latency_ns = random.choice(SLOW_LATENCIES_US if has_slow_network else (20, 100, 400)) * MICROSECOND
     cluster = SimulatedCluster(
@@ -172,6 +177,17 @@ def _select_pooling(layout: Layout) -> Layout:
         layout,
         testbed=msgspec.structs.replace(layout.testbed, coordinator_round_trip_ms=(1, 10)),
         settings=msgspec.structs.replace(layout.settings, policy="reserve-after-herald"),
+    )
+
+
+def _select_kernel(layout: Layout) -> Layout:
+    """Return `layout` with `engine=kernel`, and with the policies that this engine has."""
+    settings = msgspec.structs.replace(
+        layout.settings, engine="kernel", swapping="parallel", claim_protocol=Settings().claim_protocol
+    )
+    processor_workers, link_workers = assign_devices(Testbed(layout.testbed), layout.worker_count, settings)
+    return msgspec.structs.replace(
+        layout, processor_workers=processor_workers, link_workers=link_workers, settings=settings
     )
 
 

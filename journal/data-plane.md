@@ -1,0 +1,68 @@
+# The data plane as a kernel
+
+## The problem
+
+With `engine=messages`, Python objects negotiate every hop: 3.9 messages for a one-hop operation and 36 for a pinned one. Workers take 133 and 2,330 us of CPU time for
+them, and the profile is flat ([roofline](roofline.md)). Real latency also enters the physics, through booking leads, clock margins, offers and throttles, each with its own constants.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| Today's protocol as events in a compiled kernel | No new semantics | Keeps every message at a boundary, and a layout of small hosts is mostly boundary. Keeps offers, witnesses and the clock bounds between all pairs of workers |
+| Each worker owns a region; a crossing route borrows link periods | No central process | Most pinned routes cross. A fixed calendar made 5,150/s in a prototype, where one scheduler made 7,490 |
+| **One controller computes all declared times; executors measure, exchange bits and check** | One clock relation per executor. Physics is the same on any hosts | One process per region does about 5 us per operation. Routes between regions are still open |
+
+I built the third. The others are not built yet, so this is a choice on reasoning and on the prototype's numbers.
+
+## Design
+
+- **A schedule is a prediction.** Measurement bits are random and never change a time, so the controller needs no answer from an executor. It runs a lookahead ahead, including the waits for the
+  Pauli frame. An executor checks that each message really arrived by the declared time of the operation that waits for it, and each correction before the expiry. If not, the run is rolled
+  back. The ledger commits no successor of an unreported operation, so a wrong prediction is never a result.
+- **Rejected: waiting for confirmations.** A confirmation takes four real crossings. In a kernel that runs in time order, that delay lands in declared time whatever the lookahead is.
+- **Rejected: executors that block on a late input.** Every dependent step then needs a real trip shorter than the declared one, which is 5 ms for some processors.
+- **A late controller pauses the whole testbed.** Kernel time stands still, so no wait and no storage time includes a host's stall. That replaces the pause logs of the other engine.
+- **A run starts when all of its executors have its plan.** It costs one crossing, and no step or bit can arrive before its run.
+- **Steps leave when their attempt succeeds.** An aborted attempt costs the executors and the relays nothing.
+- **A booking claims its slots along the route**, so hold-and-wait is impossible on any testbed, with no preemption. It starts two propagation times after the decision: one for the
+  state to reach an end, and one for the orders. The decision itself is atomic along the route, which real controllers would need a lock for.
+
+## What each step gained
+
+The scheduler alone, 200 compiled programs of seed 1 that restart when they end, 2.5 s of declared time, one run each, on a machine with a load of about 50 on 32 cores.
+CPU times on it vary by 30%. The rates are deterministic.
+
+| Step | `adjacent`, us per operation | `pinned` | Compile time |
+|---|---|---|---|
+| A named tuple of 21 arrays, with dispatchers | did not finish | | over 31 s: each literal argument compiled its callee again |
+| `register_jitable` | 7.9 | 74 | 23 s |
+| The arrays behind one pointer (`array_table.py`) | 5.6 | 58 | 11 s |
+| One queue per pair of parts waits for a resource, not each attempt | | 35 | |
+
+| Booking | `pinned`: operations/s; pairs/s; slowest program's operations/s | `mixed` |
+|---|---|---|
+| **2 per link, and 1 more that is overdue** | 9,334; 38,969; 6 | 65,862; 78,314; 74 |
+| Without the overdue one | 10,295; 39,697; **0** | 66,037; 78,525; 74 |
+| 3 per link | 10,264; 40,095; **0** | 64,631; 77,583; 88 |
+| 1 per link | 5,388; 24,740; 9 | 70,354; 79,686; 37 |
+| A lead of one propagation time | 10,841; 45,640; 6 | 65,063; 78,312; 88 |
+
+`adjacent` makes 83,498/s of a bound of 89,910. These closed loops favor short routes (4.2 hops per operation, where the workload has 6), so compare pairs, not operations. Three
+per link gains nothing because the slot claims then block, and those have no rule for an overdue booking. The shorter lead gains 17%, but would let a decision use state that cannot have reached it.
+
+## Wrong guesses
+
+- I expected the fault simulation to find many mistakes. The first 300 seeds found none, because the ledger's checks and the audit are unchanged. Two of 60 mixes with slow paths rolled back without a fault:
+  the lead had been copied from the other engine, which subtracts a pair's lifetime that a frame value does not have.
+- The compiled and uncompiled ledgers differed at first. A field named `item` is a method of NumPy's records.
+- Numba could not type a call inside an assignment expression.
+
+## Open
+
+- Sequential swaps, `greedy`, the other claim protocols and pools.
+- Regions. The plan: a program's home controller walks its whole graph, and orders foreign links by message. A late answer takes effect at its declared time, and only frees slots later.
+- An executor that lacks CPU time causes rollbacks. It should pause the controller instead.
+- A lease that lapses rolls a run back, where the other engine waits.
+- Rows take 56 bytes each on the controller, and a large plan is loaded in one step.
+- Reports, herald copies and the ledger still have one row per pair, and now cost more than the devices.

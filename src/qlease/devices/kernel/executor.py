@@ -1,0 +1,104 @@
+"""An executor's kernel. It joins steps with messages, and leaves every verdict on real time to its caller."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from qlease.devices.kernel import execution
+from qlease.devices.kernel import tables as records
+from qlease.devices.kernel.loading import RunFrame
+from qlease.devices.kernel.memory import KernelMemory
+from qlease.devices.kernel.tables import Records
+from qlease.model.testbed import Testbed
+from qlease.protocol.reports import NUMBER_BITS, RunPlan
+
+NO_STEPS = np.zeros(0, records.STEP)
+NO_MESSAGES = np.zeros(0, records.MESSAGE)
+
+
+class Executor:
+    """Takes and returns `STEP` and `MESSAGE` records of started runs, which are identified by their numbers."""
+
+    def __init__(self, testbed: Testbed, processor_workers: Sequence[int], seed: int) -> None:
+        self._memory = KernelMemory(testbed, processor_workers, seed)
+        self._processor_count = len(processor_workers)
+        self._indices: dict[int, int] = {}
+        self._sort_runs()
+
+    def start_run(self, plan: RunPlan, tracking_worker: int | None, is_tracker: bool, now_ns: int) -> Records:
+        """Return the values of the frame that already follow from committed bits, as messages."""
+        memory = self._memory
+        self._indices[plan.run] = run = memory.create_run(
+            number=plan.run, operation_count=plan.operation_count, tracking_worker=tracking_worker or 0
+        )
+        self._sort_runs()
+        if not is_tracker:
+            return NO_MESSAGES
+        frame = RunFrame(plan)
+        nodes, edges = frame.build_tables(np.array([*plan.placement.processors, -1])[frame.output_parts])
+        first_node, first_edge = (
+            memory.store_segment(run, "frame_nodes", nodes),
+            memory.store_segment(run, "edges", edges),
+        )
+        record = memory.tables.runs[run]
+        record.first_frame_node, record.first_frame_edge, record.frame_node_count = first_node, first_edge, len(nodes)
+        numbers, sources, by_products = frame.list_committed_sources()
+        if not len(numbers):
+            return NO_MESSAGES
+        replayed = np.zeros(len(numbers), records.MESSAGE)
+        replayed["run"], replayed["kind"], replayed["count"] = plan.run, records.SOURCE_MESSAGE, 1
+        replayed["number"], replayed["target"], replayed["value"] = numbers, sources, by_products
+        _, messages = self.process_inputs(NO_STEPS, replayed, now_ns)
+        is_committed = np.frombuffer(plan.committed + b"\0", np.uint8) > 0
+        indices = messages["number"] - plan.first_execution * plan.operation_count
+        return messages.compress(~is_committed.take(indices, mode="clip"))
+
+    def stop_run(self, number: int) -> None:
+        run = self._indices.pop(number)
+        execution.clear_run(self._memory.tables, run)
+        self._memory.free_run(run)
+        self._sort_runs()
+
+    def mark_started(self, rows: Records) -> Records:
+        """Return a mask of the rows whose run has started here."""
+        is_started: Records = self._sorted_numbers[self._sorted_numbers.searchsorted(rows["run"])] == rows["run"]
+        return is_started
+
+    def process_inputs(self, steps: Records, messages: Records, now_ns: int) -> tuple[Records, Records]:
+        """Return the steps that are now complete, and the messages to send. This sets the `bits` of `steps`."""
+        memory, numbers = self._memory, steps["run"].copy()
+        memory.counters.now_ns = now_ns
+        for rows in (steps, messages):
+            rows["run"] = self._sorted_indices[self._sorted_numbers.searchsorted(rows["run"])]
+        self._check_indices(steps, messages)
+        count = execution.process_inputs(memory.tables, steps, messages)
+        while count <= len(steps) + len(messages):
+            memory.provide_headroom()
+            count += execution.process_inputs(memory.tables, steps[count:], messages[max(count - len(steps), 0) :])
+        steps["run"], outputs = numbers, (memory.take_output("steps"), memory.take_output("messages"))
+        for rows in outputs:
+            rows["run"] = memory.tables.runs["number"][rows["run"]]
+        return outputs
+
+    def list_open_steps(self) -> Records:
+        """Return the steps that wait for a message."""
+        tables = self._memory.tables
+        steps = tables.open_steps.compress(tables.open_steps["run"] > 0)
+        steps["run"] = tables.runs["number"][steps["run"]]
+        return steps
+
+    def _sort_runs(self) -> None:
+        items = np.array([*sorted(self._indices.items()), (np.iinfo(np.int64).max, 0)])
+        self._sorted_numbers, self._sorted_indices = items[:, 0].copy(), items[:, 1].copy()
+
+    def _check_indices(self, steps: Records, messages: Records) -> None:
+        """Raise `ValueError` unless every field that the compiled code uses as an index is in range."""
+        is_source = messages["kind"] == records.SOURCE_MESSAGE
+        node_counts = self._memory.tables.runs["frame_node_count"][messages["run"]]
+        limits: list[tuple[Records, Records | int]] = [
+            (steps[name], self._processor_count) for name in ("processor", "first_end", "last_end")
+        ]
+        limits += [(messages["target"], np.where(is_source, node_counts - 1, self._processor_count))]
+        limits += [(messages["number"], 1 << NUMBER_BITS)]
+        if any(((values < 0) | (values >= limit)).any() for values, limit in limits):
+            raise ValueError("a step or a message names a processor, an operation or a frame node that does not exist")

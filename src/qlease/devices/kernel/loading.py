@@ -1,0 +1,139 @@
+"""Converts a run's plan to the records of a kernel."""
+
+from itertools import chain
+
+import msgspec
+import numpy as np
+
+from qlease.devices.kernel import tables as records
+from qlease.devices.kernel.tables import Records
+from qlease.model.frame import FrameGraph
+from qlease.model.part_graph import MEASUREMENT, REMOTE, Role, decode_part_graph
+from qlease.model.testbed import Testbed
+from qlease.protocol.reports import RunPlan
+
+_frame_decoder = msgspec.msgpack.Decoder(FrameGraph)
+# The byte of a committed operation in `RunPlan.committed` is this plus its by-product.
+_COMMITTED = 4
+
+
+def _view_int32(column: memoryview) -> Records:
+    return np.frombuffer(column, np.int32)
+
+
+class RunFrame:
+    """The frame of a plan that has one. `output_parts` has the two parts of each output, or -1 for a repeated one."""
+
+    def __init__(self, plan: RunPlan) -> None:
+        self._plan = plan
+        self._graph = graph = _frame_decoder.decode(plan.frame)
+        self.sources = _view_int32(graph.source_nodes)
+        self.output_operations = _view_int32(graph.output_operations)
+        first_parts, second_parts = _view_int32(graph.output_first_parts), _view_int32(graph.output_second_parts)
+        self.output_parts = np.stack((first_parts, np.where(second_parts == first_parts, -1, second_parts)))
+
+    def build_tables(self, targets: Records) -> tuple[Records, Records]:
+        """Return the nodes and the edges. `targets` has the shape of `output_parts`."""
+        graph, starts = self._graph, _view_int32(self._graph.edge_starts)
+        nodes, edges = np.zeros(len(starts) - 1, records.FRAME_NODE), np.zeros(starts[-1], records.EDGE)
+        nodes["first_edge"], nodes["edge_count"] = starts[:-1], np.diff(starts)
+        nodes["input_count"], nodes["operation"] = _view_int32(graph.input_counts), -1
+        outputs = nodes[len(nodes) - len(self.output_operations) :]
+        outputs["operation"], (outputs["first_target"], outputs["second_target"]) = self.output_operations, targets
+        edges["target"], edges["weight"] = _view_int32(graph.edge_targets), np.frombuffer(graph.edge_weights, np.uint8)
+        return nodes, edges
+
+    def list_committed_sources(self) -> tuple[Records, Records, Records]:
+        """Return the numbers, the source nodes and the by-products of the committed operations that enter the frame."""
+        plan, committed = self._plan, np.frombuffer(self._plan.committed, np.uint8)
+        (indices,) = committed.nonzero()
+        indices = indices[self.sources[indices % plan.operation_count] > 0]
+        numbers = plan.first_execution * plan.operation_count + indices
+        return numbers, self.sources[indices % plan.operation_count], committed[indices] ^ _COMMITTED
+
+
+class RunGraph:
+    """The rows of all parts of a plan, one part after another, with their `edges`, `routes` and `stops`."""
+
+    def __init__(self, testbed: Testbed, plan: RunPlan) -> None:
+        self._plan = plan
+        self._graphs = graphs = [decode_part_graph(part.graph) for part in plan.parts]
+        self.defers_corrections = all(graph.defers_corrections for graph in graphs)
+        self._row_counts = np.array([len(graph.roles) for graph in graphs])
+        self._first_rows = self._row_counts.cumsum() - self._row_counts
+        self.rows = rows = np.zeros(self._row_counts.sum(), records.ROW)
+        parts = np.array([part.part for part in plan.parts]).repeat(self._row_counts)
+        operations, kinds = self._join_columns("operations"), self._join_columns("kinds")
+        rows["operation"], rows["kind"], rows["rank"] = operations, kinds, self._join_columns("ranks")
+        rows["roles"] = roles = self._join_columns("roles", np.uint8)
+        rows["path_ns"] = self._join_columns("remaining_path_ns", np.int64)
+        rows["input_count"] = self._join_columns("predecessor_counts") + (roles & Role.APPLIES_FRAME > 0)
+        rows["processor"] = np.array(plan.placement.processors)[parts]
+        # Ascending, and followed by a key that no row has.
+        self._row_keys = np.append(parts * plan.operation_count + operations, np.iinfo(np.int64).max)
+        specs = [testbed.processors[processor] for processor in plan.placement.processors]
+        durations_ns = np.array([(spec.gate_duration_ns, spec.measurement_duration_ns) for spec in specs])
+        rows["duration_ns"] = durations_ns[parts, (kinds == MEASUREMENT).view(np.uint8)]
+        rows["duration_ns"][self._join_row_columns("delay_rows")] = self._join_columns("delay_durations_ns", np.int64)
+        self.edges = self._build_edges()
+        self.routes, self.stops = _build_routes(testbed, plan)
+        route_counts = np.array([0, *map(len, plan.placement.routes)])
+        edge_indices = np.maximum((kinds - REMOTE) // 2 + 1, 0)
+        rows["first_route"] = (route_counts.cumsum() - route_counts)[edge_indices]
+        rows["route_count"] = route_counts[edge_indices]
+
+    def find_rows(self, parts: Records, operations: Records) -> Records:
+        """Return the row of each operation in its part, or -1 if it has none."""
+        keys = parts.astype(np.int64) * self._plan.operation_count + operations
+        rows = self._row_keys.searchsorted(keys)
+        return np.where(self._row_keys[rows] == keys, rows, -1)
+
+    def list_arrivals(self) -> Records:
+        """Return the execution and the row of each edge from a committed operation."""
+        parts = self._plan.parts
+        numbers = np.fromiter(chain.from_iterable(part.arrivals for part in parts), np.int64)
+        executions, operations = np.divmod(numbers, self._plan.operation_count)
+        rows = self.find_rows(np.repeat([part.part for part in parts], [len(p.arrivals) for p in parts]), operations)
+        arrivals: Records = np.stack((executions, rows), axis=1)[rows >= 0]
+        return arrivals
+
+    def _join_columns(self, name: str, dtype: type = np.int32) -> Records:
+        return np.frombuffer(b"".join([getattr(graph, name) for graph in self._graphs]), dtype)
+
+    def _join_row_columns(self, name: str) -> Records:
+        """Join columns that list rows of their own part."""
+        lengths = [len(getattr(graph, name)) // 4 for graph in self._graphs]
+        rows: Records = self._join_columns(name) + self._first_rows.repeat(lengths)
+        return rows
+
+    def _build_edges(self) -> Records:
+        """Return the edges within parts and the signals between them, by source row, and index them in `rows`."""
+        rows, counts = self.rows, np.concatenate([np.diff(_view_int32(g.successor_starts)) for g in self._graphs])
+        sources = np.arange(len(rows)).repeat(counts)
+        first_rows, row_counts = (
+            column.repeat(self._row_counts)[sources] for column in (self._first_rows, self._row_counts)
+        )
+        steps, targets = np.divmod(sources - first_rows + self._join_columns("successor_steps"), row_counts)
+        edges = np.zeros(len(sources), records.EDGE)
+        edges["step"], edges["target"] = steps, first_rows + targets
+        if len(signal_rows := self._join_row_columns("signal_rows")):
+            signals = np.zeros(len(signal_rows), records.EDGE)
+            numbers = rows["operation"][signal_rows] + self._join_columns("signal_steps")
+            signals["step"], operations = np.divmod(numbers, self._plan.operation_count)
+            signals["target"], signals["is_signal"] = self.find_rows(self._join_columns("signal_parts"), operations), 1
+            has_target = signals["target"] >= 0
+            sources = np.append(sources, signal_rows[has_target])
+            edges = np.append(edges, signals[has_target]).astype(records.EDGE)[sources.argsort(kind="stable")]
+            counts = np.bincount(sources, minlength=len(rows))
+        rows["first_edge"], rows["edge_count"] = counts.cumsum() - counts, counts
+        return edges
+
+
+def _build_routes(testbed: Testbed, plan: RunPlan) -> tuple[Records, Records]:
+    paths = list(chain.from_iterable(plan.placement.routes))
+    stop_counts = np.array([len(path) for path in paths], np.int64)
+    routes, stops = np.zeros(len(paths), records.ROUTE), np.zeros(stop_counts.sum(), records.STOP)
+    routes["first_stop"], routes["hop_count"] = stop_counts.cumsum() - stop_counts, stop_counts - 1
+    stops["processor"] = list(chain.from_iterable(paths))
+    stops["link"] = [link for path in paths for link in (*testbed.list_route_links(path), -1)]
+    return routes, stops

@@ -1,0 +1,162 @@
+"""Allocates a kernel's arrays, and grows them when it stops for lack of space."""
+
+import math
+from collections.abc import Sequence
+from typing import Any, Final
+
+import numpy as np
+
+from qlease.devices.kernel import tables as records
+from qlease.devices.kernel.joins import copy_joins
+from qlease.devices.kernel.space import compute_headroom
+from qlease.devices.kernel.tables import NEVER_NS, Records, Tables
+from qlease.model.ranges import add_range
+from qlease.model.testbed import Testbed
+from qlease.model.timing import compute_max_age_ns
+
+_RANDOM_BATCH_LENGTH: Final = 8192
+# By output, the counter of its length.
+_OUTPUTS: Final = {name: f"{name[:-1]}_count" for name in ("heralds", "steps", "locals", "slots", "messages")}
+# By pool: the field that links its free records, and the counter with the first of them.
+_POOLS: Final = {
+    "nodes": ("sibling", "free_node"),
+    "attempts": ("next_free", "free_attempt"),
+    "open_steps": ("key", "free_step"),
+}
+_SEGMENTED: Final = ("runs", "rows", "edges", "frame_nodes", "routes", "stops")
+
+
+def view_bytes(array: Records) -> Records:
+    """NumPy copies records field by field, and opaque items many times faster."""
+    return array.view(f"V{array.itemsize}")
+
+
+def copy_records(array: Records) -> Records:
+    return view_bytes(array).copy().view(array.dtype)
+
+
+class KernelMemory:
+    """An array of `tables` is replaced when it grows. `counters` is its one record of `COUNTERS`."""
+
+    def __init__(self, testbed: Testbed, processor_workers: Sequence[int], seed: int) -> None:
+        self._random = np.random.default_rng(seed)
+        self._max_port_count = max(map(len, testbed.neighbors))
+        self.tables = tables = Tables()
+        tables.processors, tables.links = _build_processors(testbed, processor_workers), _build_links(testbed)
+        tables.ports = np.array([link for neighbors in testbed.neighbors for link in neighbors.values()], np.int64)
+        tables.randoms = np.zeros(0)
+        self.counters = self.tables.counters[0]
+        self.counters.max_age_ns = min(compute_max_age_ns(testbed), NEVER_NS >> 2)
+        # By array, as `ranges` describes: the unused indices. By run: the segments to free with it.
+        self._free_ranges = {name: [1, NEVER_NS] for name in _SEGMENTED}
+        self._segments: dict[int, list[tuple[str, int, int]]] = {}
+        self.allow_hop_count(1)
+
+    def allow_hop_count(self, hop_count: int) -> None:
+        if hop_count >= self.tables.hops.shape[1]:
+            self._resize("hops", len(self.tables.hops), hop_count + 1)
+            self.counters.headroom = compute_headroom(hop_count, self._max_port_count)
+
+    def create_run(self, **fields: int) -> int:
+        """Return the index of a new record of `runs`."""
+        run = self._allocate("runs", 1)
+        self._segments[run] = [("runs", run, run + 1)]
+        values = dict.fromkeys(records.RUN.names or (), 0) | {"version": self.tables.runs[run].version} | fields
+        self.tables.runs[run] = tuple(values.values())
+        return run
+
+    def store_segment(self, run: int, name: str, content: Records) -> int:
+        """Copy `content` to the array `name` until `free_run`, and return its offset."""
+        if not len(content):
+            return 0
+        start = self._allocate(name, len(content))
+        self._segments[run].append((name, start, start + len(content)))
+        view_bytes(getattr(self.tables, name))[start : start + len(content)] = view_bytes(content)
+        return start
+
+    def free_run(self, run: int) -> None:
+        self.tables.runs[run].number = -1
+        for name, start, stop in self._segments.pop(run):
+            add_range(self._free_ranges[name], start, stop)
+
+    def take_output(self, name: str) -> Records:
+        """Return the rows of the output `name` since the last call."""
+        counter = _OUTPUTS[name]
+        rows = getattr(self.tables, name)[: self.counters[counter]]
+        taken = copy_records(rows)
+        rows.view(np.uint8).fill(0)
+        self.counters[counter] = 0
+        return taken
+
+    def provide_headroom(self) -> None:
+        """Make `has_headroom` true."""
+        counters, headroom = self.counters, int(self.counters.headroom)
+        for name, counter in _OUTPUTS.items():
+            if counters[counter] + headroom > len(getattr(self.tables, name)):
+                self._resize(name, 2 * (counters[counter] + headroom))
+        for name, (_, counter) in _POOLS.items():
+            if counters[f"{counter}_count"] < (headroom if name == "nodes" else 1):
+                self._grow_pool(name, headroom)
+        if 2 * (counters.join_count + headroom) > len(self.tables.joins):
+            joins = np.zeros(4 << int(counters.join_count + headroom).bit_length() - 1, records.JOIN)
+            copy_joins(self.tables.joins, joins)
+            self.tables.joins = joins
+        if counters.random_index + headroom > len(self.tables.randoms):
+            # The unused numbers stay first, so no result depends on when the arrays grew.
+            unused, drawn = (
+                self.tables.randoms[counters.random_index :],
+                self._random.random(_RANDOM_BATCH_LENGTH + headroom),
+            )
+            self.tables.randoms, counters.random_index = np.concatenate((unused, drawn)), 0
+
+    def _allocate(self, name: str, length: int) -> int:
+        """Return the first free range that is long enough."""
+        ranges = self._free_ranges[name]
+        index = next(index for index in range(0, len(ranges), 2) if ranges[index + 1] - ranges[index] >= length)
+        start = ranges[index]
+        ranges[index] += length
+        if ranges[index] == ranges[index + 1]:
+            del ranges[index : index + 2]
+        if start + length > len(getattr(self.tables, name)):
+            self._resize(name, 2 * (start + length))
+        return start
+
+    def _grow_pool(self, name: str, min_count: int) -> None:
+        field, counter = _POOLS[name]
+        start = len(getattr(self.tables, name))
+        stop = 2 * start + min_count
+        self._resize(name, stop)
+        if name == "attempts":
+            self._resize("hops", stop, self.tables.hops.shape[1])
+        getattr(self.tables, name)[field][start:] = np.append(np.arange(start + 1, stop), self.counters[counter])
+        self.counters[counter] = start
+        self.counters[f"{counter}_count"] += stop - start
+
+    def _resize(self, name: str, *shape: int) -> None:
+        old = getattr(self.tables, name)
+        new: Any = np.zeros(shape, old.dtype)
+        view_bytes(new)[tuple(map(slice, old.shape))] = view_bytes(old)
+        setattr(self.tables, name, new)
+
+
+def _build_processors(testbed: Testbed, workers: Sequence[int]) -> Records:
+    table, specs = np.zeros(len(testbed.processors), records.PROCESSOR), testbed.processors
+    table["worker"] = workers
+    table["slot_count"] = table["free_count"] = [spec.communication_qubits for spec in specs]
+    table["measurement_ns"] = [spec.gate_duration_ns + spec.measurement_duration_ns for spec in specs]
+    table["delay_ns"] = [spec.one_way_delay_ns for spec in specs]
+    table["swap_probability"] = [spec.swap_success_probability for spec in specs]
+    table["port_count"] = [len(neighbors) for neighbors in testbed.neighbors]
+    table["first_port"] = table["port_count"].cumsum() - table["port_count"]
+    return table
+
+
+def _build_links(testbed: Testbed) -> Records:
+    table, specs = np.zeros(len(testbed.links), records.LINK), testbed.links
+    table["first_end"], table["second_end"] = ([spec.ends[side] for spec in specs] for side in (0, 1))
+    table["delay_ns"] = [spec.delay_ns for spec in specs]
+    table["period_ns"] = [spec.attempt_period_ns for spec in specs]
+    table["loss_probability"] = [spec.memory_loss_probability for spec in specs]
+    probabilities = [spec.success_probability for spec in specs]
+    table["log_failure"] = [math.log1p(-value) if value < 1 else -math.inf for value in probabilities]
+    return table

@@ -1,0 +1,182 @@
+"""The records of a kernel. Index 0 of `nodes`, `attempts` and `runs` is unused, and stands for none.
+
+Times are declared times. The controller's tables have *kernel time*, which stands still while its host is late. Rows
+that leave it have network time, which is `Counters.pause_ns` later.
+"""
+
+from typing import Any, Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from qlease.devices.kernel.array_table import ArrayTable
+
+Records = NDArray[Any]
+Record = Any
+
+NEVER_NS: Final = 1 << 62
+# The most edges that one task follows, which bounds the space that it needs.
+EDGES_PER_TASK: Final = 8
+
+
+def _define_record(int64: str = "", int32: str = "", float64: str = "") -> np.dtype[Any]:
+    groups = ((int64, "<i8"), (float64, "<f8"), (int32, "<i4"))
+    fields = [(name, code) for names, code in groups for name in names.split()]
+    assert not any(hasattr(np.record, name) for name, _ in fields), "uncompiled code would read a method instead"
+    return np.dtype((np.record, np.dtype(fields, align=True)))
+
+
+# The kinds of node. `owner` is a run for those below `FIRST_ATTEMPT_KIND`, and then an attempt up to `CREDIT`.
+START_ROW: Final = 0
+FINISH_ROW: Final = 1
+FOLLOW_EDGES: Final = 2
+FOLLOW_FRAME_EDGES: Final = 3
+FRAME_OUTPUT: Final = 4
+BOOK_ROUTE: Final = 5
+FIRST_ATTEMPT_KIND: Final = 6
+BEGIN_ATTEMPT: Final = 6
+ORDER_PAIR: Final = 7
+REQUEST: Final = 8
+CUTOFF: Final = 9
+ABORT: Final = 10
+CREDIT: Final = 11
+BIRTH: Final = 12
+HERALD: Final = 13
+RELEASE_SLOTS: Final = 14
+WAKE_WAITERS: Final = 15
+
+# An event, a task, or an entry of a queue. It is obsolete once its owner has another `version`.
+NODE: Final = _define_record("key child sibling kind owner version argument execution value")
+# The inputs that one operation or frame node has had so far.
+JOIN: Final = _define_record("key time_ns signal_ns", "missing_count value argument")
+COUNTERS: Final = _define_record(
+    "now_ns horizon_ns pause_ns max_age_ns max_slack_ns overdue_ns headroom is_tracing events tasks free_node "
+    "free_node_count free_attempt free_attempt_count free_step free_step_count join_count random_index fault_count "
+    "herald_count step_count local_count slot_count message_count"
+)
+
+# One operation of one part. `kind` is as in `PartGraph`. An edge leads `step` executions ahead, and `is_signal` if it
+# crosses a coordinator. The edges of a frame have a `weight` instead.
+ROW: Final = _define_record(
+    "duration_ns path_ns",
+    "operation rank kind roles processor input_count first_edge edge_count first_route route_count frame_source",
+)
+EDGE: Final = _define_record(int32="target step weight is_signal")
+# An output has an `operation`. Its targets are rows on the controller and processors on an executor, or else -1.
+FRAME_NODE: Final = _define_record(int32="first_edge edge_count input_count operation first_target second_target")
+# The first route between two parts has the queue of their attempts.
+ROUTE: Final = _define_record("first_stop hop_count waiters")
+# A processor of a route, and the link to the next.
+STOP: Final = _define_record(int32="processor link")
+# The `first_` fields are the offsets of the run's segments in the arrays that all runs share.
+RUN: Final = _define_record(
+    "number version operation_count executions execution_path_ns rank_limit allowance_ns defers_corrections "
+    "tracking_worker first_row first_edge first_route first_stop first_frame_node first_frame_edge frame_node_count "
+    "row_count route_count unleased open_paths attempt_count join_count busy_until_ns is_faulted"
+)
+
+# `claimed_count` slots are promised to bookings, and `free_count` are neither lent to a link nor full.
+PROCESSOR: Final = _define_record(
+    "worker slot_count free_count claimed_count measurement_ns delay_ns first_port port_count waiters",
+    float64="swap_probability",
+)
+# The scheduler has ordered `demand_count` pairs and lent `lent_count` slots of each end, until it has their heralds.
+# `booked_count` of those pairs belong to bookings. The generator has received `credit_count` of the slots.
+LINK: Final = _define_record(
+    "first_end second_end delay_ns period_ns demand_count lent_count booked_count booked_deadline_ns latest_priority "
+    "credit_count is_generating version start_ns birth_ns herald_count booked_requests one_hop_requests waiters",
+    float64="log_failure loss_probability",
+)
+# One try of a remote operation. `version` changes with each try, and `operation_version` with each operation.
+ATTEMPT: Final = _define_record(
+    "run version operation_version next_free key execution first_row second_row first_ready_ns second_ready_ns "
+    "first_signal_count second_signal_count deadline_ns priority hop_count heralded_count oldest_ns oldest_pause_ns "
+    "outcome"
+)
+# An attempt's state at one processor of its route, and on the link to the next.
+HOP: Final = _define_record("offset_ns start_ns birth_ns processor link state sequence is_released")
+PLANNED: Final = 0
+ORDERED: Final = 1
+BORN: Final = 2
+HERALDED: Final = 3
+
+# What the controller computes. The fields of a herald are those of a report's row.
+HERALD_ROW: Final = _define_record("run key time_ns requested_ns", "kind value position link sequence")
+LOCAL_ROW: Final = _define_record("run finished_ns", "number worker")
+SLOT_ROW: Final = _define_record("processor start_ns end_ns")
+# One processor's share of an operation that sends or needs a message. It must have `input_count` messages, those that
+# it waits for by `ready_ns`. `first_end` and `last_end` are processors. An executor fills `bits`,
+# `frame_value`, `birth_ns` (a lower bound for `oldest_ns` on its own clock) and `age_ns` (an upper bound at `due_ns`).
+STEP: Final = _define_record(
+    "run key ready_ns finished_ns due_ns oldest_ns storage_ns swap_bits_ns birth_ns age_ns",
+    "kind roles worker processor first_end last_end position hop_count frame_source input_count "
+    "previous_sequence next_sequence bits frame_value",
+)
+LOCAL_STEP: Final = 0
+END_STEP: Final = 1
+SWAP_STEP: Final = 2
+SIGNAL_STEP: Final = 3
+# Beside the roles of a `PartGraph`: the successors wait for the correction; an input arrived after `ready_ns`.
+AWAITS_CORRECTION: Final = 1 << 8
+IS_LATE: Final = 1 << 9
+
+# What executors send each other. `target` is a processor, or a frame's source node, which takes `count` messages.
+MESSAGE: Final = _define_record("run time_ns", "kind worker number target value count")
+CORRECTION_MESSAGE: Final = 0
+SIGNAL_MESSAGE: Final = 1
+FRAME_MESSAGE: Final = 2
+SOURCE_MESSAGE: Final = 3
+
+
+_ITEM_TYPES: Final[dict[str, np.dtype[Any]]] = {
+    "counters": COUNTERS,
+    "nodes": NODE,
+    "joins": JOIN,
+    "runs": RUN,
+    "rows": ROW,
+    "edges": EDGE,
+    "frame_nodes": FRAME_NODE,
+    "routes": ROUTE,
+    "stops": STOP,
+    "processors": PROCESSOR,
+    "links": LINK,
+    "ports": np.dtype(np.int64),
+    "attempts": ATTEMPT,
+    "randoms": np.dtype(np.float64),
+    "open_steps": STEP,
+    "heralds": HERALD_ROW,
+    "steps": STEP,
+    "locals": LOCAL_ROW,
+    "slots": SLOT_ROW,
+    "messages": MESSAGE,
+}
+
+
+class Tables(ArrayTable, layout={name: (dtype, 1) for name, dtype in _ITEM_TYPES.items()} | {"hops": (HOP, 2)}):
+    """Everything that a kernel reads and writes. An executor leaves the controller's arrays empty, and the reverse.
+
+    `hops` has a row for each attempt. `ports` lists each processor's links. `randoms` is uniform in [0, 1).
+    `open_steps` has the steps that wait for messages. The last five arrays are outputs.
+    """
+
+    counters: Records
+    nodes: Records
+    joins: Records
+    runs: Records
+    rows: Records
+    edges: Records
+    frame_nodes: Records
+    routes: Records
+    stops: Records
+    processors: Records
+    links: Records
+    ports: Records
+    attempts: Records
+    hops: Records
+    randoms: Records
+    open_steps: Records
+    heralds: Records
+    steps: Records
+    locals: Records
+    slots: Records
+    messages: Records

@@ -1,0 +1,8 @@
+"""Connects the `kernel` to clocks, leases, channels and reports.
+
+worker      the node, which is a controller, an executor, or both
+control     runs the scheduler ahead of the clock, reports its heralds and sends its schedule
+processing  feeds the executor, and checks what it completes against the real clock
+reporting   converts completed steps to the rows of a report
+tracing     writes the records that the audit reads
+"""

@@ -1,0 +1,140 @@
+"""An executor's processors in real time. Every pair's age and every message's deadline is checked here."""
+
+from functools import partial
+from typing import Final
+
+import numpy as np
+
+from qlease.devices.execution import FRAME_TIMEOUT_NS
+from qlease.devices.host import DeviceHost, Run
+from qlease.devices.kernel import tables
+from qlease.devices.kernel.executor import Executor
+from qlease.devices.kernel.tables import Records
+from qlease.devices.messages import MessageRows, SchedulePart
+from qlease.devices.region import reporting, tracing
+from qlease.devices.region.grouping import group_rows, select_rows
+from qlease.model.time_units import CLOCK_DRIFT_DIVISOR, MILLISECOND
+from qlease.model.timing import compute_max_age_ns, compute_usable_lifetime_ns
+from qlease.protocol.ledger_api import LATENCY_BUCKETS_MS
+from qlease.protocol.reports import RunPlan
+
+_LATENCY_BUCKETS_NS: Final = np.array(LATENCY_BUCKETS_MS) * MILLISECOND
+
+
+class StepProcessor:
+    """Collects the inputs of a turn, and processes them together."""
+
+    def __init__(self, host: DeviceHost, worker: int) -> None:
+        self._host = host
+        self._events = host.events
+        self._worker = worker
+        self._executor = Executor(host.testbed, host.layout.processor_workers, host.random.getrandbits(64))
+        self._lifetime_ns = min(compute_usable_lifetime_ns(host.testbed), tables.NEVER_NS >> 2)
+        self._max_age_ns = min(compute_max_age_ns(host.testbed), self._lifetime_ns)
+        self._steps, self._locals, self._messages = bytearray(), bytearray(), bytearray()
+        self._urgent_runs: set[int] = set()
+
+    def start_run(self, run: Run, plan: RunPlan) -> None:
+        if run.is_urgent:
+            self._urgent_runs.add(run.number)
+        is_tracker = run.tracking_worker == self._worker
+        self._send_messages(self._executor.start_run(plan, run.tracking_worker, is_tracker, self._events.real_ns))
+
+    def stop_run(self, run: int) -> None:
+        self._urgent_runs.discard(run)
+        self._executor.stop_run(run)
+
+    def add_schedule(self, part: SchedulePart) -> None:
+        steps = np.frombuffer(bytearray(part.steps), tables.STEP)
+        ages_ns = part.time_ns - steps["oldest_ns"]
+        steps["birth_ns"] = (
+            part.birth_ns
+            - ages_ns
+            - abs(ages_ns) // CLOCK_DRIFT_DIVISOR * (self._worker != self._host.layout.controller)
+        )
+        self._steps += steps.view(np.uint8).data
+        self._locals += part.locals
+
+    def add_messages(self, rows: bytes) -> None:
+        self._messages += rows
+
+    def advance(self) -> None:
+        if self._locals:
+            local_rows, self._locals = np.frombuffer(self._locals, tables.LOCAL_ROW), bytearray()
+            reporting.report_local_rows(self._host, select_rows(local_rows, self._executor.mark_started(local_rows)))
+        if self._steps or self._messages:
+            steps, messages = np.frombuffer(self._steps, tables.STEP), np.frombuffer(self._messages, tables.MESSAGE)
+            self._steps, self._messages = bytearray(), bytearray()
+            self._process_inputs(steps, messages)
+
+    def check_timeouts(self) -> None:
+        """Fault the runs of the steps whose messages are lost."""
+        steps, testbed = self._executor.list_open_steps(), self._host.testbed
+        limit_ns = self._events.real_ns - self._lifetime_ns - testbed.scale_host_duration(FRAME_TIMEOUT_NS)
+        self._fault_late_runs(steps, self._mark_expired(steps) | (steps["finished_ns"] < limit_ns))
+
+    def _process_inputs(self, steps: Records, messages: Records) -> None:
+        host, executor = self._host, self._executor
+        self._fault_late_runs(steps, self._mark_expired(steps))
+        steps = select_rows(steps, executor.mark_started(steps))
+        if not (is_started := executor.mark_started(messages)).all():
+            # The frame that a tracker has rebuilt can arrive before this worker's lease.
+            early = select_rows(messages, ~is_started)
+            for run, rows in group_rows(early, early["run"]):
+                host.defer(run, partial(self.add_messages, rows.tobytes()))
+            messages = select_rows(messages, is_started)
+        completed, outgoing = executor.process_inputs(steps, messages, self._events.real_ns)
+        if host.is_tracing:
+            tracing.trace_measurements(host, steps, self._compute_use_ns)
+        self._send_messages(outgoing)
+        if len(completed):
+            self._finish_steps(completed)
+
+    def _finish_steps(self, steps: Records) -> None:
+        """Check the steps against a clock reading that follows their computation, and report those that are in time."""
+        host, events = self._host, self._events
+        events.read_clock()
+        is_end, delays_ns = steps["kind"] == tables.END_STEP, np.maximum(events.real_ns - steps["due_ns"], 0)
+        steps["due_ns"] += delays_ns
+        clock_ages_ns = self._compute_use_ns(steps["due_ns"], steps["birth_ns"]) - events.offset_ns - steps["birth_ns"]
+        ages_ns = np.maximum(clock_ages_ns, steps["due_ns"] - steps["oldest_ns"])
+        steps["age_ns"] = ages_ns + ages_ns // CLOCK_DRIFT_DIVISOR
+        is_late = (steps["roles"] & tables.IS_LATE > 0) | (steps["roles"] & tables.AWAITS_CORRECTION > 0) & (
+            delays_ns > 0
+        )
+        if self._fault_late_runs(steps, is_late | is_end & (steps["age_ns"] > self._lifetime_ns)):
+            is_kept = self._executor.mark_started(steps)
+            steps, is_end, delays_ns = select_rows(steps, is_kept), is_end[is_kept], delays_ns[is_kept]
+        delays_ns = delays_ns[is_end]
+        host.on_time_count += len(delays_ns)
+        host.added_latency_sum_ns += int(delays_ns.sum())
+        for bucket, count in enumerate(np.bincount(_LATENCY_BUCKETS_NS.searchsorted(delays_ns)).tolist()):
+            host.added_latency_counts[bucket] += count
+        reporting.report_steps(host, steps)
+        if host.is_tracing:
+            tracing.trace_corrections(host, select_rows(steps, is_end), self._compute_use_ns)
+
+    def _compute_use_ns(self, declared_ns: Records, births_ns: Records) -> Records:
+        """A use that is computed in time takes place at its declared time, or at the bound on the expiry before it."""
+        expiries_ns = births_ns + self._max_age_ns + self._events.offset_ns
+        uses_ns: Records = np.maximum(np.minimum(declared_ns, expiries_ns), self._events.real_ns)
+        return uses_ns
+
+    def _mark_expired(self, steps: Records) -> Records:
+        is_expired: Records = (steps["hop_count"] > 0) & (
+            self._host.timeline.now_ns - steps["birth_ns"] > self._max_age_ns
+        )
+        return is_expired
+
+    def _fault_late_runs(self, steps: Records, is_late: Records) -> bool:
+        """Return whether any step is late."""
+        numbers = sorted(set(steps["run"][is_late].tolist()) & self._host.runs.keys())
+        for number in numbers:
+            self._host.record_late_correction()
+            self._host.fault_run(self._host.runs[number])
+        return bool(numbers)
+
+    def _send_messages(self, messages: Records) -> None:
+        is_urgent = bool(self._urgent_runs) and not self._urgent_runs.isdisjoint(messages["run"].tolist())
+        for worker, rows in group_rows(messages, messages["worker"]):
+            self._host.relay.send_message(worker, MessageRows(int(rows["time_ns"].min()), rows.tobytes()), is_urgent)

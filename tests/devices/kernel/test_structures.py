@@ -1,0 +1,63 @@
+"""The kernel's queues and hash table behave like Python's, and its inputs are checked."""
+
+from random import Random
+
+import numpy as np
+import pytest
+
+from qlease.devices.kernel import heap, joins, tables
+from qlease.devices.kernel.executor import NO_STEPS, Executor
+from qlease.devices.kernel.memory import KernelMemory
+from qlease.model.errors import InvalidInputError
+from qlease.model.settings import Settings, check_consistency
+from qlease.model.testbed import Testbed, TestbedSpec
+
+TESTBED = Testbed(TestbedSpec(2, ((0, 1),)))
+
+
+def test_heap_returns_its_keys_in_order_while_its_pool_grows():
+    memory, random, root, keys = KernelMemory(TESTBED, [0, 0], 0), Random(1), 0, []
+    for _ in range(3000):
+        memory.provide_headroom()
+        if keys and random.random() < 0.4:
+            assert memory.tables.nodes[root].key == min(keys)
+            keys.remove(min(keys))
+            root = heap.delete_root(memory.tables, root)
+        else:
+            keys.append(random.randrange(500))
+            node = heap.create_node(memory.tables, keys[-1], tables.CREDIT, 0, 0)
+            root = heap.merge_heaps(memory.tables.nodes, root, node)
+    assert memory.counters.free_node_count == len(memory.tables.nodes) - 1 - len(keys)
+
+
+def test_joins_keep_their_values_through_removals_and_growth():
+    memory, random, expected = KernelMemory(TESTBED, [0, 0], 0), Random(1), {}
+    runs = [memory.create_run(number=number) for number in range(3)]
+    for count in range(1, 6000):
+        memory.provide_headroom()
+        key = (random.choice(runs), random.randrange(3), random.randrange(200))
+        index = joins.find_join(memory.tables, *key, count)
+        assert memory.tables.joins[index].missing_count == expected.setdefault(key, count)
+        if random.random() < 0.4:
+            joins.remove_join(memory.tables, index)
+            del expected[key]
+        if count % 1500 == 0:
+            joins.remove_run_joins(memory.tables, runs[0])
+            expected = {key: value for key, value in expected.items() if key[0] != runs[0]}
+    assert memory.counters.join_count == np.count_nonzero(memory.tables.joins["key"]) == len(expected)
+
+
+@pytest.mark.parametrize(
+    "fields", [{"target": 2}, {"target": -1}, {"number": 1 << 24}, {"kind": tables.SOURCE_MESSAGE}]
+)
+def test_message_with_an_index_out_of_range_is_refused(fields):
+    messages = np.zeros(1, tables.MESSAGE)
+    for name, value in fields.items():
+        messages[name] = value
+    with pytest.raises(ValueError, match="does not exist"):
+        Executor(TESTBED, [0, 0], 0).process_inputs(NO_STEPS, messages, 0)
+
+
+def test_policy_that_the_kernel_lacks_is_refused():
+    with pytest.raises(InvalidInputError, match="swapping is sequential, which needs engine=messages"):
+        check_consistency(Settings(engine="kernel", swapping="sequential"))
