@@ -81,23 +81,32 @@ def _initialize_mtkahypar() -> Any:
     return mtkahypar.initialize(1, False)
 
 
-def create_mtkahypar_context(part_count: int, objective: str) -> tuple[Any, Any]:
-    """Return the library and a context for `part_count` balanced parts, with this `Objective`."""
+def prepare_mtkahypar(part_count: int, objective: str, max_sizes: tuple[int, ...] | None) -> tuple[Any, Any]:
+    """Return the seeded library and a shared context with this `Objective`. Without `max_sizes`, parts are balanced."""
     import mtkahypar
 
     library = _initialize_mtkahypar()
     mtkahypar.set_seed(1)
+    return library, _create_context(part_count, objective, max_sizes)
+
+
+@functools.lru_cache(maxsize=256)
+def _create_context(part_count: int, objective: str, max_sizes: tuple[int, ...] | None) -> Any:
+    """Loading a preset takes 2 ms, which is as long as partitioning a small graph."""
+    import mtkahypar
+
     # The results of the faster presets depend on earlier calls in the process, whatever the seed.
-    context = library.context_from_preset(mtkahypar.PresetType.DETERMINISTIC)
+    context = _initialize_mtkahypar().context_from_preset(mtkahypar.PresetType.DETERMINISTIC)
     context.set_partitioning_parameters(part_count, 0.0, getattr(mtkahypar.Objective, objective))
     context.logging = False
-    return library, context
+    if max_sizes is not None:
+        context.set_individual_target_block_weights(list(max_sizes))
+    return context
 
 
 def _run_mtkahypar(qubit_count: int, edges: _Interactions, max_sizes: Integers) -> Integers:
-    library, context = create_mtkahypar_context(len(max_sizes), "CUT")
-    if max_sizes.min() < max_sizes.max():
-        context.set_individual_target_block_weights(max_sizes.tolist())
+    unequal_sizes = tuple(max_sizes.tolist()) if max_sizes.min() < max_sizes.max() else None
+    library, context = prepare_mtkahypar(len(max_sizes), "CUT", unequal_sizes)
     pairs = list(zip(edges.firsts.tolist(), edges.seconds.tolist(), strict=True))
     graph = library.create_graph(context, qubit_count, len(pairs), pairs, [1] * qubit_count, edges.weights.tolist())
     return np.array(graph.partition(context).get_partition(), dtype=np.int64)

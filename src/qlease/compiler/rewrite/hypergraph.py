@@ -8,7 +8,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from qlease.compiler.min_cut import create_mtkahypar_context
+from qlease.compiler.min_cut import prepare_mtkahypar
 from qlease.compiler.rewrite.blocks import Block
 from qlease.compiler.rewrite.plan import AS_WRITTEN, RewritePlan
 
@@ -24,8 +24,7 @@ def plan_statically(
         for pin in blocks[index].pins:
             for run in {pin.entry_run, pin.exit_run}:
                 runs.setdefault((pin.wire, run), [pin.wire]).append(vertex)
-    library, context = create_mtkahypar_context(len(max_sizes), "KM1")
-    context.set_individual_target_block_weights(max_sizes)
+    library, context = prepare_mtkahypar(len(max_sizes), "KM1", tuple(max_sizes))
     weights = [1] * wire_count + [0] * len(indices)
     hypergraph = library.create_hypergraph(
         context, len(weights), len(runs), list(runs.values()), weights, [1] * len(runs)
