@@ -78,11 +78,11 @@ def test_counts_are_absent_if_no_method_fits(monkeypatch):
 
 
 def test_a_batch_completes_without_counts_if_no_method_fits_one_program(monkeypatch):
-    def sample_points(job, fidelity):
+    def sample_points(job, *accumulators):
         with monkeypatch.context() as patch:
             if job.circuit.points.first:
                 patch.setattr(meter, "MAX_CPU_TIME_S", -1)
-            return sampling.sample_points(job, fidelity)
+            return sampling.sample_points(job, *accumulators)
 
     monkeypatch.setattr("qlease.sampler.outputs.sample_points", sample_points)
     source = (
