@@ -10,6 +10,7 @@ from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.layout import get_coordinator
 from qlease.protocol.node import Kind
 from qlease.protocol.relay_choice import list_candidates
+from qlease.protocol.report_codec import ROW, RowKind, decode_report
 from qlease.verify.audit.pair_checks import ISOLATION_CAUSE
 from qlease.verify.simulation.audit import SimulatedAuditor
 from qlease.verify.simulation.simulator import START_UNIX_NS, NetworkFaults
@@ -269,3 +270,24 @@ def test_heralds_of_an_isolated_worker_are_listed_within_the_limit():
     isolate_worker(cluster, WORKER)
     cluster.simulator.run_for(1500 * MILLISECOND)
     assert_first_epoch_is_listed(cluster, job)
+
+
+def test_leader_lists_the_heralds_of_reports_that_follow_a_lost_one():
+    cluster, _, job = start_program()
+    sequences, delivered_ids = [], set()
+
+    def drop_one_report(sender, _, payload):
+        if payload[0] == Kind.REPORT and sender == WORKER:
+            report = decode_report(payload)
+            sequences.append(report.sequence)
+            if report.sequence == sequences[0]:
+                return None
+            rows = [row for row in ROW.iter_unpack(report.rows) if row[2] <= RowKind.LOST_HERALD]
+            delivered_ids.update(f"{job.id}-0-0-{row[1] >> 16}-{row[1] & 0xFFFF}-0-{row[6]}" for row in rows)
+        return None if payload[0] in (Kind.HERALD_QUERY, Kind.HERALD_DETOUR, Kind.HERALD_COPIES) else payload
+
+    cluster.simulator.interceptor = drop_one_report
+    cluster.simulator.run_for(200 * MILLISECOND)
+    expected_ids = set(delivered_ids)
+    cluster.simulator.run_for(800 * MILLISECOND)
+    assert expected_ids and expected_ids <= {pair.id for pair in cluster.read_pairs(job) if pair.state != "live"}

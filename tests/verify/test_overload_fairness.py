@@ -19,12 +19,7 @@ from tests.expected_failures import expect_failure
 PHASE_S = 8
 
 
-QUEUED_LIGHT_USERS = expect_failure("light users wait for the running limit", "<= MAX_SLOWDOWN")
-
-
-# Slow hosts lower the running limit, as the second value does.
-@pytest.mark.parametrize("running_limit", [Settings().max_running_programs, pytest.param(9, marks=QUEUED_LIGHT_USERS)])
-def test_burst_slows_light_users_at_most_twofold(running_limit):
+def measure_slowdown(running_limit):
     spec = TestbedSpec(processor_count=16, links=build_grid_links(4, 4))
     phases = (Phase("before", 0.5, NORMAL_LOAD, 0.0), Phase("burst", 0.5, BURST_LOAD, FLOOD_SHARE))
     workload = generate_load("overload", ExperimentOptions(testbed=spec), 2 * PHASE_S, phases=phases)
@@ -49,4 +44,15 @@ def test_burst_slows_light_users_at_most_twofold(running_limit):
         )
         for group in (before, light)
     )
-    assert slowed / normal <= MAX_SLOWDOWN
+    return slowed / normal
+
+
+def test_burst_slows_light_users_at_most_twofold():
+    assert measure_slowdown(Settings().max_running_programs) <= MAX_SLOWDOWN
+
+
+@expect_failure("light users wait for the running limit", "<= MAX_SLOWDOWN")
+def test_burst_slows_light_users_at_most_twofold_at_any_low_running_limit():
+    """Slow hosts lower the limit. The slowdown at one value varies from 1.9 to 3.7 with any change of timing."""
+    for running_limit in range(6, 13):
+        assert measure_slowdown(running_limit) <= MAX_SLOWDOWN

@@ -24,7 +24,8 @@ from qlease.protocol.herald_copies import (
 from qlease.protocol.layout import get_worker_name
 from qlease.protocol.node import Environment, Kind, encode_payload
 from qlease.protocol.relay_choice import list_candidates, list_neighbors
-from qlease.protocol.reports import LeaderTerm
+from qlease.protocol.report_codec import decode_report
+from qlease.protocol.reports import LeaderTerm, SeenHistory
 
 QUERY_INTERVAL_NS: Final = 50 * MILLISECOND
 # A herald is fetched this long before the sweep that revokes its run, which allows for several queries and a batch.
@@ -104,6 +105,16 @@ class HeraldRecovery:
                 if holder != forwarder:
                     self._environment.send(forwarder, encode_detour(holder, payload))
         return bool(numbers_by_holder)
+
+    def store_early_report(self, payload: bytes) -> None:
+        """Keep the heralds of a report that cannot be logged, because an earlier one is missing."""
+        report, start = decode_report(payload), 0
+        rows = np.frombuffer(report.rows, REPORT_ROW)
+        header = (report.worker, report.incarnation, self._shard, SeenHistory(self._term), 0)
+        for first_number, stop_number in report.herald_ranges:
+            heralds, start = rows[start : start + stop_number - first_number], start + stop_number - first_number
+            times_us = int(heralds["age_us"].max()), int(heralds["time_us"].max())
+            self._store.add_copies([HeraldCopy(*header, *times_us, first_number, heralds.tobytes())])
 
     def handle_response(self, payload: bytes) -> None:
         self._propose_copies(decode_copies(payload))

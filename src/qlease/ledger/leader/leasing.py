@@ -159,12 +159,16 @@ class LeaseService:
                 contact.unchecked_reports.append(payload)
             return
         last_sequence = contact.proposed_sequences.get(header.incarnation, record.sequences[header.incarnation])
-        is_next = header.sequence == max(last_sequence, header.acknowledged_sequence) + 1
-        if is_next and self.batcher.queue.byte_count < MAX_BACKLOG_BYTES:
+        next_sequence = max(last_sequence, header.acknowledged_sequence) + 1
+        if header.sequence < next_sequence or self.batcher.queue.byte_count >= MAX_BACKLOG_BYTES:
+            return
+        if not contact.is_offset_possible(header):
+            payload = limit_report_times(payload, self._replica.read_log_time() // 1000)
+        if header.sequence == next_sequence:
             contact.proposed_sequences[header.incarnation] = header.sequence
-            if not contact.is_offset_possible(header):
-                payload = limit_report_times(payload, self._replica.read_log_time() // 1000)
             self.batcher.queue.push_report(header.worker, payload)
+        else:
+            self.recovery.store_early_report(payload)
 
     def handle_heartbeat(self, worker: int, payload: bytes) -> None:
         heartbeat = _heartbeat_decoder.decode(memoryview(payload)[1:])
