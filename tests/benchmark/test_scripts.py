@@ -24,6 +24,7 @@ SIMULATED_SCRIPTS = {
         "frames per operation",
     ),
     "simulated_load": ("adjacent --grid 2 4 --running 4 --warmup 0.5 --duration 2.5 --load 0.3", "goodput"),
+    "small_programs": ("--count 1", "| Bell |"),
     "stored_bytes": ("small --count 3 --deletions 10", "bytes_per_program"),
     "worker_steps": ("many-routes", "longest steps"),
 }

@@ -3,8 +3,6 @@
 from collections import Counter
 from statistics import median
 
-import pytest
-
 from qlease.experiments.loaded_cluster import generate_load
 from qlease.experiments.overload import BURST_LOAD, FLOOD_SHARE, MAX_SLOWDOWN, NORMAL_LOAD
 from qlease.experiments.results import ExperimentOptions
