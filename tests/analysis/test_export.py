@@ -10,7 +10,8 @@ import qlease
 from qlease import analysis
 from qlease.cli.main import main
 from qlease.client.records.record import RECORD_VERSION, build_record
-from qlease.client.records.tables import PAIR_SCHEMA, RESULT_SCHEMA, write_table
+from qlease.client.records.tables import write_table
+from qlease.model.table_schemas import PAIR_SCHEMA, RESULT_SCHEMA
 
 
 def test_schemas_have_every_field():

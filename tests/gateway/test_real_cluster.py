@@ -8,10 +8,13 @@ from contextlib import ExitStack
 
 import httpx
 import msgspec
+import pyarrow as pa
 import pytest
 
+from qlease.client.records.tables import build_table
 from qlease.cluster.launcher import start_cluster
 from qlease.cluster.options import ClusterOptions
+from qlease.model.table_schemas import RESULT_SCHEMA
 from qlease.model.testbed import BUILT_IN_TESTBEDS
 from tests.gateway.harness import assert_error, wait_until
 
@@ -99,3 +102,23 @@ def test_any_reserved_pair_id_has_a_final_state(cluster, connect):
     unreported = client.get(f"{path}/pairs/{revocation['id_prefix']}0-1-999-0-0").json()
     assert (unreported["state"], unreported["finalized_at"]) == ("discarded", None)
     assert_error(client.get(f"{path}/pairs/{program_id}-999-0-1-0-0-0"), 404, "not_found")
+
+
+def test_arrow_stream_has_the_rows_of_the_ndjson_stream(cluster, connect):
+    admin = connect(cluster.admin_token)[0]
+    path = admin.post("/v1/programs", json=build_submission(5)).headers["Location"] + "/results"
+
+    def read_table(**query):
+        response = admin.get(path, params={"format": "arrow", **query})
+        assert response.headers["Content-Type"] == "application/vnd.apache.arrow.stream"
+        return pa.ipc.open_stream(response.content).read_all()
+
+    followed = read_table(follow=True)
+    expected = build_table(map(json.loads, admin.get(path).iter_lines()), RESULT_SCHEMA)
+    assert len(expected) == 8 and followed == read_table() == expected
+    for start in (3, 8, 20):
+        assert read_table(start=start, columns="route,name") == expected.select(["route", "name"]).slice(start)
+    assert_error(admin.get(f"{path}?format=arrow&columns=name,size"), 400, "invalid_input", "unknown name 'size'")
+    assert_error(admin.get(f"{path}?columns=name"), 400, "invalid_input", "format=arrow")
+    assert_error(admin.get(f"{path}?format=csv"), 400, "invalid_input", "format")
+    assert_error(admin.get(f"/v1/programs/{'0' * 24}/results?format=arrow"), 404, "not_found")

@@ -42,9 +42,21 @@ from qlease.storage.encoding import Entry
 from qlease.storage.records.database import RECORDS_FILE
 from qlease.verify.audit.replica_reader import decode_program, export_replica
 from qlease.verify.simulated_cluster import SimulatedCluster
+from tests.ledger.arrow_harness import assert_arrow_matches_lines
+
+VERSION_DIRECTORIES = ["format_v1", "format_v2", "format_v3", "format_v4"]
+FAULT_DIRECTORIES = [
+    "format_v1_faults/leases",
+    "format_v1_faults/pools",
+    "format_v1_faults/pool_snapshot",
+    "format_v2_faults/leases",
+    "format_v2_faults/pools",
+    "format_v3_faults/leases",
+    "format_v3_faults/pools",
+]
 
 
-@pytest.fixture(params=["format_v1", "format_v2", "format_v3", "format_v4"])
+@pytest.fixture(params=VERSION_DIRECTORIES)
 def directory(request, tmp_path):
     return shutil.copytree(Path(__file__).parent / request.param, tmp_path / "data")
 
@@ -124,19 +136,7 @@ def compute_digest(program):
     return hashlib.sha256(msgspec.json.encode(results + pairs)).hexdigest()
 
 
-@pytest.mark.parametrize(
-    "directory",
-    [
-        "format_v1_faults/leases",
-        "format_v1_faults/pools",
-        "format_v1_faults/pool_snapshot",
-        "format_v2_faults/leases",
-        "format_v2_faults/pools",
-        "format_v3_faults/leases",
-        "format_v3_faults/pools",
-    ],
-    indirect=True,
-)
+@pytest.mark.parametrize("directory", FAULT_DIRECTORIES, indirect=True)
 def test_replay_of_an_earlier_version_gives_the_same_lines_in_the_same_order(directory, layout):
     programs = export_replica(directory / "ledger-0-c0", layout, False, bytes).programs
     digests = {program_id: compute_digest(decode_program(encoded)) for program_id, encoded in programs.items()}
@@ -148,6 +148,15 @@ def test_replayed_local_result_has_the_executed_time_that_a_snapshot_would_give(
     programs = export_replica(directory / "ledger-0-c0", layout, False, bytes).programs
     results = [result for encoded in programs.values() for result in decode_program(encoded).results]
     assert {result.executed_at == result.finished_at for result in results if not result.pairs} == {True}
+
+
+@pytest.mark.parametrize("directory", VERSION_DIRECTORIES + FAULT_DIRECTORIES, indirect=True)
+def test_pages_of_an_earlier_version_give_the_same_table_as_arrow_and_as_lines(directory, layout):
+    program_ids = export_replica(directory / "ledger-0-c0", layout, False, bytes).programs
+    with contextlib.closing(load_replica(directory / "ledger-0-c0", partial(LedgerState, layout, 0))) as replica:
+        queries = LedgerQueries(replica.state_machine)
+        tables = [assert_arrow_matches_lines(list(queries.iterate_result_pages(key))) for key in program_ids]
+    assert any(table["pairs"].null_count < len(table) for table in tables)
 
 
 def test_later_version_is_refused(directory, layout):

@@ -19,9 +19,12 @@ from qlease.client.submissions import Bindings, SubmissionOptions
 from qlease.model.batch import BatchStatus
 from qlease.model.errors import ConflictError, NotFoundError, QleaseError
 from qlease.model.program import FINAL_STATES, PARITIES_OUTPUT, STIM_OUTPUT, ProgramStatus, Submission
+from qlease.model.results import resolve_result_columns
 from qlease.model.testbed import TestbedSpec
 
 if TYPE_CHECKING:
+    import pandas as pd
+    import pyarrow as pa
     import stim
 
     from qlease.client.records.record import BatchRecord, ProgramRecord
@@ -110,6 +113,17 @@ class ProgramHandle(Handle[ProgramStatus]):
     @abstractmethod
     def fetch_record(self, *, wait: bool = True) -> "ProgramRecord":
         """Return the results, pairs and counts as tables. Without `wait`, return what is acknowledged now."""
+
+    def fetch_results(self, columns: Sequence[str] | None = None, *, wait: bool = True) -> "pd.DataFrame":
+        """Return `columns` of `fetch_record().results`, by default all, without the rest of the record."""
+        from qlease.client.records.tables import convert_to_frame
+
+        names = resolve_result_columns(columns)
+        return convert_to_frame(self._read_result_table(self.wait() if wait else self.get_status(), names))
+
+    def _read_result_table(self, status: ProgramStatus, columns: Sequence[str]) -> "pa.Table":
+        """Return `columns` of the results that `status` counts."""
+        return self.fetch_record(wait=False).result_table.select(columns).slice(0, status.acknowledged_operation_count)
 
     def fetch_detection_events(self, *, bit_packed: bool = False) -> DetectionEvents:
         """Wait, and return the detectors and observables of a Stim circuit, packed as Stim does if `bit_packed`."""

@@ -1,8 +1,8 @@
 """A submitted program: its status, results and pairs."""
 
 import time
-from collections.abc import Iterator, Mapping
-from itertools import islice
+from collections.abc import Generator, Iterator, Mapping, Sequence
+from contextlib import closing
 from typing import TYPE_CHECKING, Any, TypeVar
 from urllib.parse import quote
 
@@ -17,6 +17,8 @@ from qlease.model.program import FINAL_STATES, ProgramStatus, Submission
 from qlease.model.results import OperationResult, PairRecord, Revocation, UnreportedPair
 
 if TYPE_CHECKING:
+    import pyarrow as pa
+
     from qlease.client.records.record import ProgramRecord
 
 T = TypeVar("T")
@@ -26,7 +28,7 @@ _RESUME_DELAY_S = 0.05
 
 
 class _StreamInterruptedError(UnavailableError):
-    """An NDJSON response ended before it was complete."""
+    """A streamed response ended before it was complete."""
 
 
 class Job(ProgramHandle):
@@ -95,11 +97,32 @@ class Job(ProgramHandle):
         query = {"testbed_version": status.testbed_version}
         configuration = self._connection.call("GET", "/v1/configuration", Configuration, query=query)
         # The pairs are read after the status, so they include those of every result that it counts.
-        results = islice(self.stream_results(follow=False), status.acknowledged_operation_count)
+        results = self._read_result_table(status, OperationResult.__struct_fields__)
         record = build_record(
             status, configuration.testbed, results, self.list_pairs(), self._read_stim_outputs(status)
         )
         return record.with_provenance("cluster", configuration, self.submission)
+
+    def _read_result_table(self, status: ProgramStatus, columns: Sequence[str]) -> "pa.Table":
+        from qlease.client.records.result_stream import ResultTableBuilder
+
+        builder, interruption_count = ResultTableBuilder(self.id, columns), 0
+        while (start := builder.row_count) < status.acknowledged_operation_count:
+            query = {"start": start, "format": "arrow", "columns": ",".join(builder.requested_columns)}
+            content = bytearray()
+            try:
+                for chunk in self._read_chunks("results", query):
+                    content += chunk
+            except _StreamInterruptedError:
+                builder.add_stream(content, is_truncated=True)
+                interruption_count = interruption_count + 1 if builder.row_count == start else 0
+                if interruption_count > _MAX_INTERRUPTION_COUNT:
+                    raise
+                time.sleep(_RESUME_DELAY_S)
+            else:
+                builder.add_stream(content, is_truncated=False)
+                break
+        return builder.build_table(status.acknowledged_operation_count)
 
     def _read_output(self, name: str) -> bytes:
         return self._connection.send("GET", f"{self._path}/outputs/{name}").content
@@ -121,19 +144,23 @@ class Job(ProgramHandle):
         return status.state in FINAL_STATES or status.acknowledged_operation_count == status.operation_count
 
     def _read_lines(self, resource: str, line_type: type[T], query: Mapping[str, Any]) -> Iterator[T]:
-        decoder = msgspec.json.Decoder(line_type)
-        response = self._connection.send("GET", f"{self._path}/{resource}", query=query, is_stream=True)
-        partial_line = b""
+        decoder, partial_line = msgspec.json.Decoder(line_type), b""
         try:
-            for chunk in response.iter_bytes():
-                lines, _, partial_line = (partial_line + chunk).rpartition(b"\n")
-                yield from decoder.decode_lines(lines)
+            with closing(self._read_chunks(resource, query)) as chunks:
+                for chunk in chunks:
+                    lines, _, partial_line = (partial_line + chunk).rpartition(b"\n")
+                    yield from decoder.decode_lines(lines)
             yield from decoder.decode_lines(partial_line)
+        except msgspec.DecodeError as error:
+            raise QleaseError(f"unexpected line from {self._path}/{resource}: {error}") from error
+
+    def _read_chunks(self, resource: str, query: Mapping[str, Any]) -> Generator[bytes, None, None]:
+        response = self._connection.send("GET", f"{self._path}/{resource}", query=query, is_stream=True)
+        try:
+            yield from response.iter_bytes()
         except httpx.TransportError as error:
             self._connection.skip_gateway(str(response.url))
             raise _StreamInterruptedError(f"the {resource} of program {self.id} were interrupted: {error}") from error
-        except msgspec.DecodeError as error:
-            raise QleaseError(f"unexpected line from {response.url}: {error}") from error
         finally:
             response.close()
 

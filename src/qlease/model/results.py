@@ -1,10 +1,12 @@
 """The public result and pair lines, and the sampler's input."""
 
+from collections.abc import Sequence
 from typing import Literal
 
 import msgspec
 
 from qlease.model.circuit import Circuit
+from qlease.model.errors import InvalidInputError
 from qlease.model.testbed import ProcessorSpec
 
 
@@ -43,6 +45,22 @@ class OperationResult(msgspec.Struct, frozen=True, omit_defaults=True, gc=False)
     executed_at: float | None = None
     frame: int = 0
     source_operation: int | None = None
+
+
+def resolve_result_columns(columns: Sequence[str] | None) -> tuple[str, ...]:
+    """Return `columns`, which must be distinct fields of `OperationResult`, or every field for None."""
+    known_names = OperationResult.__struct_fields__
+    if columns is None:
+        return known_names
+    if isinstance(columns, str) or not len(columns):
+        raise InvalidInputError(f"columns must be a list of one or more column names, not {columns!r}")
+    names = tuple(columns)
+    for index, name in enumerate(names):
+        if name not in known_names:
+            raise InvalidInputError(f"columns has the unknown name {name!r:.64}; choose from {', '.join(known_names)}")
+        if name in names[:index]:
+            raise InvalidInputError(f"columns has {name!r} more than once")
+    return names
 
 
 class PairRecord(msgspec.Struct, frozen=True, gc=False):

@@ -23,10 +23,9 @@ from qlease.client.records.record_layout import (
     list_saved_outputs,
 )
 from qlease.client.records.tables import (
-    PAIR_SCHEMA,
-    RESULT_SCHEMA,
     TABLE_FORMATS,
     build_table,
+    convert_to_frame,
     encode_table,
     flatten_lists,
 )
@@ -35,6 +34,7 @@ from qlease.model.batch import BatchStatus, build_batch_status
 from qlease.model.errors import InvalidInputError
 from qlease.model.program import ProgramStatus, Submission
 from qlease.model.results import OperationResult, PairRecord
+from qlease.model.table_schemas import PAIR_SCHEMA, RESULT_SCHEMA
 from qlease.model.testbed import TestbedSpec
 
 if TYPE_CHECKING:
@@ -157,7 +157,7 @@ class ProgramRecord(_SavedRecord):
 
     @functools.cached_property
     def results(self) -> "pd.DataFrame":
-        return self.result_table.to_pandas()
+        return convert_to_frame(self.result_table)
 
     @functools.cached_property
     def pairs(self) -> "pd.DataFrame":
@@ -237,12 +237,13 @@ class BatchRecord(_SavedRecord):
 def build_record(
     status: ProgramStatus,
     testbed: TestbedSpec,
-    results: Iterable[OperationResult],
+    results: Iterable[OperationResult] | pa.Table,
     pairs: Iterable[PairRecord],
     stim_outputs: Mapping[str, bytes] | None = None,
 ) -> ProgramRecord:
     """Return the record of a program. `results` is consumed before `pairs`."""
-    result_table, pair_table = build_table(results, RESULT_SCHEMA), build_table(pairs, PAIR_SCHEMA)
+    result_table = results if isinstance(results, pa.Table) else build_table(results, RESULT_SCHEMA)
+    pair_table = build_table(pairs, PAIR_SCHEMA)
     return ProgramRecord(status, testbed, result_table, pair_table, stim_outputs=stim_outputs or {})
 
 

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from functools import partial
 from itertools import islice
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import msgspec
 import numpy as np
@@ -19,52 +20,14 @@ from numpy.typing import NDArray
 from qlease.client.records.output_directory import replace_file
 from qlease.model.errors import InvalidInputError
 
+if TYPE_CHECKING:
+    import pandas as pd
+
 TABLE_FORMATS = ("parquet", "csv", "json")
 
 _BATCH_ROW_COUNT = 65_536
-_INDICES = pa.list_(pa.int32())
 # A spreadsheet evaluates a cell that starts with one of these characters, also after whitespace.
 _FORMULA_PATTERN = r"^(\s*[=+\-@]|[\t\r])"
-
-RESULT_SCHEMA = pa.schema(
-    {
-        "sequence": pa.int64(),
-        "execution": pa.int64(),
-        "operation": pa.int64(),
-        "name": pa.string(),
-        "qubits": _INDICES,
-        "clbits": _INDICES,
-        "processors": _INDICES,
-        "finished_at": pa.float64(),
-        "epoch": pa.int64(),
-        "condition_clbits": _INDICES,
-        "pairs": pa.list_(pa.string()),
-        "route": _INDICES,
-        "pair_age_ms": pa.float64(),
-        "storage_ms": pa.float64(),
-        "fidelity": pa.float64(),
-        "measured_bits": _INDICES,
-        "corrections": _INDICES,
-        "ready_at": pa.float64(),
-        "measured_at": pa.float64(),
-        "executed_at": pa.float64(),
-        "frame": pa.int32(),
-        "source_operation": pa.int64(),
-    }
-)
-PAIR_SCHEMA = pa.schema(
-    {
-        "id": pa.string(),
-        "link": _INDICES,
-        "heralded_at": pa.float64(),
-        "expires_at": pa.float64(),
-        "state": pa.string(),
-        "reason": pa.string(),
-        "finalized_at": pa.float64(),
-        "execution": pa.int64(),
-        "operation": pa.int64(),
-    }
-)
 
 
 def build_table(lines: Iterable[msgspec.Struct], schema: pa.Schema) -> pa.Table:
@@ -82,6 +45,44 @@ def flatten_lists(column: pa.ChunkedArray) -> tuple[NDArray[np.int64], NDArray[n
     """Return the row index and the value of every element of a list column."""
     lengths = pc.list_value_length(column).fill_null(0).to_numpy()
     return np.repeat(np.arange(len(column)), lengths), pc.list_flatten(column).to_numpy().astype(np.int64)
+
+
+def convert_to_frame(table: pa.Table) -> "pd.DataFrame":
+    """Return what `table.to_pandas()` does. Rows with equal short lists share one read-only array."""
+    import pandas as pd
+
+    shared = {name: _share_short_lists(table[name]) for name in table.column_names}
+    others = table.select([name for name, column in shared.items() if column is None]).to_pandas()
+    return pd.DataFrame(
+        {
+            name: others[name] if column is None else pd.Series(column, dtype=object, copy=False)
+            for name, column in shared.items()
+        },
+        copy=False,
+    )
+
+
+def _share_short_lists(column: pa.ChunkedArray) -> NDArray[np.object_] | None:
+    """Return the cells of a column whose lists have up to two indices each, and None for any other column."""
+    if column.type != pa.list_(pa.int32()) or not len(column):
+        return None
+    lists = column.chunk(0) if column.num_chunks == 1 else column.combine_chunks()
+    offsets, values = lists.offsets.to_numpy(), lists.values.to_numpy(zero_copy_only=False)
+    lengths = np.diff(offsets)
+    if lengths.max() > 2 or values.min(initial=0) < 0:
+        return None
+    # A key has 1 + each element in 32 bits, and 0 for a missing element.
+    padded = np.append(values, np.zeros(2, np.int32)).astype(np.uint64) + 1
+    keys = padded[offsets[:-1]] * (lengths > 0) << 32 | padded[1:][offsets[:-1]] * (lengths > 1)
+    keys[lists.is_null().to_numpy(zero_copy_only=False)] = 1
+    encoded = pa.array(keys).dictionary_encode()
+    codes, rows = encoded.indices.to_numpy(), np.empty(len(encoded.dictionary), np.int64)
+    rows[codes] = np.arange(len(codes))
+    cells: NDArray[np.object_] = lists.take(rows).to_numpy(zero_copy_only=False)
+    for cell in cells:
+        if cell is not None:
+            cell.flags.writeable = False
+    return np.asarray(cells.take(codes))
 
 
 def get_table_format(path: str | os.PathLike[str]) -> str:

@@ -1,10 +1,12 @@
-"""Handlers that stream a program's results and pairs as NDJSON, and its stored outputs."""
+"""Handlers that stream a program's results as NDJSON or Arrow, its pairs as NDJSON, and its stored outputs."""
 
 import asyncio
+import importlib
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import AsyncGenerator, Callable, Iterator
+from contextlib import aclosing
 from functools import partial
-from typing import Annotated, TypeVar
+from typing import Annotated, Literal, TypeVar
 
 import msgspec
 from aiohttp import web
@@ -23,19 +25,26 @@ from qlease.ledger.archive.pages import (
     split_results,
 )
 from qlease.ledger.archive.pair_lookup import list_revocations
-from qlease.model.errors import NotFoundError, UnavailableError
+from qlease.model.errors import InvalidInputError, NotFoundError, UnavailableError
+from qlease.model.results import resolve_result_columns
 from qlease.protocol.ledger_api import ReadPairs, ReadResults
 
 # The least time between the reads of a stream that has caught up. Without it every commit would cost a read per stream.
 FOLLOW_INTERVAL_S = 0.05
+# Encoding this many rows as Arrow takes less time than formatting one page as NDJSON.
+MAX_BATCH_ROW_COUNT = 4 * PAGE_ROW_COUNT
 
 Start = Annotated[int, Meta(ge=0, lt=2**62)]
 PageType = TypeVar("PageType", ResultPage, PairPage)
+# Each page, with the sequence that was requested.
+ResultPages = AsyncGenerator[tuple[ResultPage, int], None]
 
 
 class ResultsQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     start: Start = 0
     follow: bool = False
+    format: Literal["ndjson", "arrow"] = "ndjson"
+    columns: str | None = None
 
 
 class PairsQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -46,7 +55,13 @@ class PairsQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 async def stream_results(call: Call) -> web.StreamResponse:
     query = decode_query(call.request.query, ResultsQuery)
     read_pages = _follow_results if query.follow else _read_acknowledged_results
-    return await _send_lines(call, read_pages(call, query.start))
+    if query.format == "ndjson":
+        if query.columns is not None:
+            raise InvalidInputError("columns requires format=arrow")
+        return await _send_lines(call, _encode_lines(read_pages(call, query.start)))
+    columns = resolve_result_columns(None if query.columns is None else query.columns.split(","))
+    response = web.StreamResponse(headers={"Content-Type": "application/vnd.apache.arrow.stream"})
+    return await send_chunks(call, _encode_batches(read_pages(call, query.start), columns), response)
 
 
 async def stream_pairs(call: Call) -> web.StreamResponse:
@@ -64,28 +79,30 @@ async def stream_output(call: Call) -> web.StreamResponse:
     return await send_chunks(call, read_output(call, status.id, name), response)
 
 
-async def _read_acknowledged_results(call: Call, start: int) -> Chunks:
+async def _read_acknowledged_results(call: Call, start: int) -> ResultPages:
     """Yield at least the results that were acknowledged when the request arrived."""
     page = await _fetch_results(call, start)
     end = 0 if page.is_last else (await fetch_program(call)).acknowledged_operation_count
-    while True:
-        for chunk in _split_results(page, start):
-            yield chunk
-        if page.is_last or (start := page.next_start) >= end:
-            return
-        page = await _fetch_results(call, start, is_continuation=True)
+    while not page.is_last and page.next_start < end:
+        # The shard reads the next page while this one is encoded and sent.
+        next_page = asyncio.create_task(_fetch_results(call, page.next_start, is_continuation=True))
+        try:
+            yield page, start
+            start, page = page.next_start, await next_page
+        finally:
+            # If the read has failed already, this marks its exception as handled.
+            next_page.cancel()
+    yield page, start
 
 
-async def _follow_results(call: Call, start: int) -> Chunks:
+async def _follow_results(call: Call, start: int) -> ResultPages:
     """Yield results until the last one, and outlast a shard that has no leader for up to `follow_timeout_s`."""
     page = await _fetch_results(call, start)
-    for chunk in _split_results(page, start):
-        yield chunk
+    yield page, start
     while not page.is_last:
         start, requested_at = page.next_start, time.monotonic()
         page = await _wait_for_results(call, start)
-        for chunk in _split_results(page, start):
-            yield chunk
+        yield page, start
         if not page.is_last and page.next_start - start < PAGE_ROW_COUNT // 2:
             await asyncio.sleep(requested_at + FOLLOW_INTERVAL_S - time.monotonic())
 
@@ -125,9 +142,33 @@ def _build_revocation_chunk(last_page: PairPage) -> Chunk:
     return Chunk(lines, lambda: lines)
 
 
+async def _encode_lines(pages: ResultPages) -> Chunks:
+    async with aclosing(pages):
+        async for page, start in pages:
+            for chunk in _split_results(page, start):
+                yield chunk
+
+
 def _split_results(page: ResultPage, start: int) -> Iterator[Chunk]:
     for part in split_results(page, start):
         yield _build_chunk(part, format_results)
+
+
+async def _encode_batches(pages: ResultPages, columns: tuple[str, ...]) -> Chunks:
+    """Yield an Arrow IPC stream. Its schema waits for the first page, so that a failed read gets an error response."""
+    # Loading pyarrow takes too long for the event loop, and memory that a gateway may never need.
+    await asyncio.to_thread(importlib.import_module, "qlease.gateway.routes.arrow_results")
+    from qlease.gateway.routes.arrow_results import END_OF_STREAM, encode_batch, encode_schema
+
+    schema, is_first_page = encode_schema(columns), True
+    async with aclosing(pages):
+        async for page, start in pages:
+            if is_first_page:
+                yield Chunk(schema, lambda: schema)
+                is_first_page = False
+            for part in split_results(page, start, MAX_BATCH_ROW_COUNT):
+                yield Chunk(msgspec.msgpack.encode((columns, part)), partial(encode_batch, part, columns))
+    yield Chunk(END_OF_STREAM, lambda: END_OF_STREAM)
 
 
 def _build_chunk(page: PageType, format_page: Callable[[PageType], bytes]) -> Chunk:

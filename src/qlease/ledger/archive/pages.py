@@ -1,6 +1,7 @@
 """Self-contained runs of results and pairs, as they are stored and sent, and their public NDJSON form."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from functools import partial
 from itertools import islice, pairwise, repeat
 from typing import Any, Literal, NamedTuple
 
@@ -9,7 +10,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from qlease.ledger.archive.condition_bits import ConditionBits, count_condition_bits, unpack_condition_bits
-from qlease.ledger.tables import Mask, Table, compute_by_products, pack_columns, pack_empty_table, unpack_columns
+from qlease.ledger.tables import (
+    Mask,
+    Table,
+    compute_by_products,
+    expand_ranges,
+    pack_columns,
+    pack_empty_table,
+    unpack_columns,
+)
 from qlease.model.circuit import GATE_NAMES
 from qlease.model.fidelity import compute_stored_fidelity, convert_to_werner
 from qlease.model.program import CompiledProgram
@@ -72,6 +81,22 @@ class ResultPage(Page, kw_only=True):
     declared_times: bytes = b""
     end_times: bytes = b""
     swap_times: bytes = b""
+
+
+# The public fields that are computed from `results`, and for remote operations from `remotes` and `hops`.
+NUMERIC_COLUMNS: dict[str, Callable[[ResultPage, Table], NDArray[Any]]] = {
+    "execution": lambda page, results: results[0] // page.operation_count,
+    "operation": lambda page, results: results[0] % page.operation_count,
+    "finished_at": lambda _, results: results[1] / 1e6,
+    "executed_at": lambda _, results: _compute_executed_times(results) // 1000 / 1e6,
+}
+REMOTE_NUMERIC_COLUMNS: dict[str, Callable[[ResultPage, Table, Table], NDArray[np.float64]]] = {
+    "pair_age_ms": lambda _, remotes, __: remotes[2] / 1e3,
+    "storage_ms": lambda _, remotes, __: remotes[3] / 1e6,
+    "fidelity": lambda page, remotes, hops: compute_fidelities(remotes, hops, page.links, page.coherence_ns),
+    "ready_at": lambda _, remotes, __: remotes[5] / 1e6,
+    "measured_at": lambda _, remotes, __: remotes[6] / 1e6,
+}
 
 
 class EpochLease(msgspec.Struct, array_like=True):
@@ -195,13 +220,13 @@ def _build_results(
         OperationResult,
         *_list_common_columns(page, results, ~is_remote),
         *[repeat(None)] * _REMOTE_FIELD_COUNT,
-        *_list_last_columns(results[:, ~is_remote]),
+        *_list_last_columns(page, results[:, ~is_remote]),
     )
     remote_results = map(
         OperationResult,
         *_list_common_columns(page, results, is_remote),
         *_list_remote_columns(page, results[:, is_remote], remotes, hops),
-        *_list_last_columns(results[:, is_remote]),
+        *_list_last_columns(page, results[:, is_remote]),
     )
     return map(next, map((local_results, remote_results).__getitem__, is_remote.tolist()))
 
@@ -225,22 +250,27 @@ def iterate_pairs(page: PairPage) -> Iterator[PairRecord]:
 
 
 def format_results(page: ResultPage) -> bytes:
-    """Return the lines from `start` to `next_start`. The page's other rows are only unpacked."""
+    """Return the lines from `start` to `next_start`."""
+    tables = unpack_requested_rows(page)
+    return _encoder.encode_lines(list(_build_results(msgspec.structs.replace(page, first=page.start), *tables)))
+
+
+def unpack_requested_rows(page: ResultPage) -> tuple[Table, Table, Table, Mask]:
+    """Return the results, remotes and hops from `start` to `next_start`, and which of those results are remote."""
     results, remotes, hops, is_remote = _unpack_tables(page)
     rows = slice(page.start - page.first, page.next_start - page.first)
     remote_rows = slice(*(np.count_nonzero(is_remote[:end]) for end in (rows.start, rows.stop)))
     hop_rows = slice(*(remotes[0, :end].sum() for end in (remote_rows.start, remote_rows.stop)))
-    tables = (results[:, rows], remotes[:, remote_rows], hops[:, hop_rows], is_remote[rows])
-    return _encoder.encode_lines(list(_build_results(msgspec.structs.replace(page, first=page.start), *tables)))
+    return results[:, rows], remotes[:, remote_rows], hops[:, hop_rows], is_remote[rows]
 
 
-def split_results(page: ResultPage, start: int) -> Iterator[ResultPage]:
+def split_results(page: ResultPage, start: int, row_limit: int = PAGE_ROW_COUNT) -> Iterator[ResultPage]:
     """Yield consecutive slices of the lines from `start`, each of which takes bounded time and memory to format.
 
     A page may hold a whole lease window more than `PAGE_ROW_COUNT`, and one line may list 100,000 classical bits.
     """
     row_count = page.next_start - start
-    max_row_count = PAGE_ROW_COUNT if row_count <= PAGE_ROW_COUNT else PAGE_ROW_COUNT // 2
+    max_row_count = row_limit if row_count <= row_limit else row_limit // 2
     bit_counts = {index: count_condition_bits(bits) for index, bits in page.condition_clbits.items()}
     slice_numbers = np.arange(max(row_count, 0)) // max_row_count
     if row_count * max(bit_counts.values(), default=0) > _MAX_SLICE_CONDITION_BITS:
@@ -292,7 +322,8 @@ def _find_remote_results(page: ResultPage, results: Table) -> Mask:
 
 def _list_common_columns(page: ResultPage, results: Table, is_selected: Mask) -> list[Iterable[Any]]:
     """Return the fields of the selected `OperationResult`s, up to `condition_clbits`."""
-    numbers, finish_times_us, gates, firsts, seconds, clbits, conditions = results[:7, is_selected]
+    selected = results[:, is_selected]
+    gates, firsts, seconds, clbits, conditions = selected[2:7]
     # A line's tuples are built once for each distinct value in the page.
     qubit_count, processors = len(page.qubit_processors), page.qubit_processors
     codes = (firsts + qubit_count * (seconds + 1)).tolist()
@@ -305,12 +336,12 @@ def _list_common_columns(page: ResultPage, results: Table, is_selected: Mask) ->
     }
     return [
         (page.first + np.flatnonzero(is_selected)).tolist(),
-        *(column.tolist() for column in np.divmod(numbers, page.operation_count)),
+        *(NUMERIC_COLUMNS[name](page, selected).tolist() for name in ("execution", "operation")),
         map(GATE_NAMES.__getitem__, gates.tolist()),
         map(qubits.__getitem__, codes),
         map(written_bits.__getitem__, clbits.tolist()),
         map(hosts.__getitem__, codes),
-        (finish_times_us / 1e6).tolist(),
+        NUMERIC_COLUMNS["finished_at"](page, selected).tolist(),
         repeat(page.epoch),
         map(read_bits.get, conditions.tolist()) if read_bits else repeat(None),
     ]
@@ -321,37 +352,55 @@ def _decode_qubits(code: int, qubit_count: int) -> tuple[int, ...]:
     return (first, second - 1) if second else (first,)
 
 
-def _list_last_columns(results: Table) -> list[Iterable[Any]]:
+def _list_last_columns(page: ResultPage, results: Table) -> list[Iterable[Any]]:
     """Return the fields from `executed_at` on."""
-    return [(_compute_executed_times(results) // 1000 / 1e6).tolist(), results[8].tolist(), *results[9:].tolist()]
+    return [NUMERIC_COLUMNS["executed_at"](page, results).tolist(), results[8].tolist(), *results[9:].tolist()]
 
 
 def _list_remote_columns(page: ResultPage, results: Table, remotes: Table, hops: Table) -> list[Iterable[Any]]:
     """Return the fields from `pairs` to `measured_at`, given the remote rows of the page's `results`."""
-    hop_counts, attempts, ages_us, storage_ns, corrections, ready_us, measured_us = remotes
-    hop_rows, keys = zip(*hops.tolist(), strict=True), results[0] << ATTEMPT_BITS | attempts
-    pair_ids, routes, measured_bits = [], [], []
-    for key, qubit, hop_count in zip(keys.tolist(), results[3].tolist(), hop_counts.tolist(), strict=True):
-        route, pairs, bits = [page.qubit_processors[qubit]], [], list[int]()
-        for hop in range(hop_count):
-            link, sequence, hop_bits = next(hop_rows)
-            route.append(page.links[link][0] + page.links[link][1] - route[-1])
-            pairs.append(format_pair_id(page.program_id, page.epoch, page.operation_count, key, hop, sequence))
-            bits += _BIT_PAIRS[hop_bits]
-        pair_ids.append(tuple(pairs))
-        routes.append(tuple(route))
-        measured_bits.append(tuple(bits))
+    hop_counts, hop_indices = remotes[0], compute_hop_indices(remotes)
+    format_id = partial(format_pair_id, page.program_id, page.epoch, page.operation_count)
+    keys = (results[0] << ATTEMPT_BITS | remotes[1]).repeat(hop_counts)
+    pair_ids = tuple(map(format_id, keys.tolist(), hop_indices.tolist(), hops[1].tolist()))
+    numeric = {name: compute(page, remotes, hops).tolist() for name, compute in REMOTE_NUMERIC_COLUMNS.items()}
     return [
-        pair_ids,
-        routes,
-        (ages_us / 1e3).tolist(),
-        (storage_ns / 1e6).tolist(),
-        compute_fidelities(remotes, hops, page.links, page.coherence_ns).tolist(),
-        measured_bits,
-        map(_BIT_PAIRS.__getitem__, corrections.tolist()),
-        (ready_us / 1e6).tolist(),
-        (measured_us / 1e6).tolist(),
+        _split_values(pair_ids, hop_counts),
+        _split_values(tuple(compute_routes(page, results[3], remotes, hops).tolist()), hop_counts + 1),
+        *(numeric[name] for name in ("pair_age_ms", "storage_ms", "fidelity")),
+        _split_values(tuple(split_bit_pairs(hops[2]).tolist()), 2 * hop_counts),
+        map(_BIT_PAIRS.__getitem__, remotes[4].tolist()),
+        *(numeric[name] for name in ("ready_at", "measured_at")),
     ]
+
+
+def _split_values(values: tuple[Any, ...], lengths: Table) -> list[tuple[Any, ...]]:
+    return [values[start:end] for start, end in pairwise([0, *lengths.cumsum().tolist()])]
+
+
+def compute_hop_indices(remotes: Table) -> Table:
+    """Return the index of each hop in its route."""
+    return expand_ranges(np.zeros_like(remotes[0]), remotes[0])
+
+
+def compute_routes(page: ResultPage, first_qubits: Table, remotes: Table, hops: Table) -> Table:
+    """Return the processors of every remote operation's route, concatenated."""
+    end_sums = np.zeros(max(page.links, default=0) + 1, np.int64)
+    end_sums[list(page.links)] = [first + second for first, second, _ in page.links.values()]
+    hop_starts = _find_hop_starts(remotes)
+    route_starts = hop_starts + np.arange(len(hop_starts))
+    routes = np.empty(len(hop_starts) + hops.shape[1], np.int64)
+    routes[route_starts] = np.array(page.qubit_processors, np.int64)[first_qubits]
+    for hop in range(remotes[0].max(initial=0)):
+        has_hop = remotes[0] > hop
+        indices = route_starts[has_hop] + hop
+        routes[indices + 1] = end_sums[hops[0, hop_starts[has_hop] + hop]] - routes[indices]
+    return routes
+
+
+def split_bit_pairs(values: Table) -> Table:
+    """Return bits 0 and 1 of every value, concatenated."""
+    return np.array(_BIT_PAIRS, np.int64).take(values, axis=0).ravel()
 
 
 def _find_hop_starts(remotes: Table) -> Table:
