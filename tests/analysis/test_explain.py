@@ -11,9 +11,7 @@ from qlease.client.records.record import build_record
 from qlease.model.program import Submission
 from qlease.model.settings import Settings
 from qlease.model.testbed import BUILT_IN_TESTBEDS
-from qlease.model.time_units import SECOND
-from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
-from tests.analysis.circuits import HEADER, TESTBED, WAITING, build_chain
+from tests.analysis.circuits import HEADER, TESTBED, WAITING, build_chain, run_chain_with_rollback
 from tests.analysis.conftest import GROVER
 from tests.verify.harness import build_line_testbed
 
@@ -129,13 +127,7 @@ def test_delay_is_a_local_operation(first):
 
 
 def test_worker_outage_is_a_rollback():
-    cluster = SimulatedCluster(build_layout(TESTBED, coordinator_count=3, settings=WAITING), seed=1)
-    job = cluster.submit(Submission(build_chain(200), partition=(0, 1), pinned=True))
-    cluster.run_until(2 * SECOND)
-    cluster.crash_node("worker-0")
-    cluster.run_until(3 * SECOND)
-    cluster.start_node("worker-0")
-    assert cluster.run_until_done()
+    cluster, job = run_chain_with_rollback()
     explanation = explain_program(build_record(job.status, TESTBED, cluster.read_results(job), cluster.read_pairs(job)))
     assert explanation.rollback_count >= 1
     assert explanation.phases_s["rollback"] >= 1

@@ -11,10 +11,9 @@ from qlease.analysis.virtual import VirtualJob
 from qlease.ledger.archive.pages import PAGE_ROW_COUNT, ResultPage
 from qlease.model.program import Submission
 from qlease.model.settings import Settings
-from qlease.model.time_units import SECOND
 from qlease.protocol.ledger_api import ReadResults
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
-from tests.analysis.circuits import HEADER, TESTBED, WAITING, build_chain
+from tests.analysis.circuits import HEADER, run_chain_with_rollback
 from tests.ledger.arrow_harness import assert_arrow_matches_lines, assert_frame_matches_table
 from tests.verify.harness import build_line_testbed
 
@@ -32,7 +31,9 @@ def read_pages(cluster, job):
 
 
 def run_program(source, settings=None, **fields):
-    layout = build_layout(build_line_testbed(4, pair_lifetime_ms=100), coordinator_count=1, settings=settings or Settings())
+    layout = build_layout(
+        build_line_testbed(4, pair_lifetime_ms=100), coordinator_count=1, settings=settings or Settings()
+    )
     cluster = SimulatedCluster(layout, seed=1)
     job = cluster.submit(Submission(source, seed=1, shots=0, **fields))
     assert cluster.run_until_done() and job.status.state == "completed"
@@ -67,13 +68,7 @@ def test_local_program_of_several_pages_matches():
 
 
 def test_program_with_a_rollback_matches():
-    cluster = SimulatedCluster(build_layout(TESTBED, coordinator_count=3, settings=WAITING), seed=1)
-    job = cluster.submit(Submission(build_chain(200), partition=(0, 1), pinned=True))
-    cluster.run_until(2 * SECOND)
-    cluster.crash_node("worker-0")
-    cluster.run_until(3 * SECOND)
-    cluster.start_node("worker-0")
-    assert cluster.run_until_done()
+    cluster, job = run_chain_with_rollback()
     assert len(assert_arrow_matches_lines(read_pages(cluster, job))["epoch"].unique()) > 1
 
 
