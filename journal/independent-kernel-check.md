@@ -59,3 +59,5 @@ This is from reading the changes. I planted no defect.
 | A forced recovery skips a group with a leader | Yes, if the command does the same |
 | `lost_record_values` | No. Excusing a row that the test destroyed on the survivor is right. But each replica may now have or lack that row, so replicas that differ in it pass, and the set is never cleared |
 | `RecoveryRun.may_damage` counts members that never joined | No. It injects fewer faults: none on another disk while such members make up the tolerated minority |
+
+The last two have since been changed: every replica must lack exactly the lost rows, and the faults are as before, with a forced recovery if a majority is then empty.

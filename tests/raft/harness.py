@@ -323,5 +323,5 @@ class Group:
                 assert commands[count - 1 : count] == [command], f"{process.name} lost an acknowledged command"
             expected = {key: value for key, value in dict(map(get_record_write, commands)).items() if value}
             rows = process.storage.records.scan("item/", None, None, RECORD_KEY_COUNT)
-            lost = {key: value for key, value in expected.items() if value in self.lost_record_values}
-            assert lost | {key: value for key, _, value in rows} == expected
+            expected = {key: value for key, value in expected.items() if value not in self.lost_record_values}
+            assert {key: value for key, _, value in rows} == expected

@@ -78,12 +78,6 @@ class RecoveryRun(VoterRecordRun):
                 self.converge()
             operation()
 
-    def may_damage(self, name):
-        """A member that has never joined the group has an empty disk, like one that lost it."""
-        disks = self.group.disks
-        self.damaged |= {peer for peer, disk in disks.items() if load_superblock(disk).status == Status.EMPTY}
-        return super().may_damage(name)
-
     def start_member(self, name):
         disk = self.group.disks[name]
         if self.random.random() < 0.1 and self.may_damage(name):
@@ -93,7 +87,7 @@ class RecoveryRun(VoterRecordRun):
         super().start_member(name)
 
     def converge(self):
-        """Repair every disk, without any operator."""
+        """Repair every disk, without any operator unless a majority is empty."""
         group = self.group
         self.heal_faults(None)
         for name in group.names:
@@ -103,8 +97,18 @@ class RecoveryRun(VoterRecordRun):
                 group.start(name)
         rates = group.loss_probability, group.delay_probability
         group.loss_probability = group.delay_probability = 0
-        group.wait_until(lambda: group.find_leader() and all(map(self.is_repaired, group.processes.values())))
+        is_repaired = group.run_until(
+            lambda: group.find_leader() and all(map(self.is_repaired, group.processes.values())), 30_000
+        )
         group.loss_probability, group.delay_probability = rates
+        if not is_repaired:
+            # A member that has never joined has an empty disk too. With those, a majority can be empty.
+            empty_names = [name for name, disk in group.disks.items() if load_superblock(disk).status == Status.EMPTY]
+            assert 2 * len(empty_names) > len(group.names), "the group does not repair itself"
+            self.counts["empty majorities"] += 1
+            self.reboot_group()
+            self.damage_disks([])
+            self.force_recovery(group.names, {name: disk.clone() for name, disk in group.disks.items()})
         self.damaged.clear()
 
     def reboot_group(self):
@@ -123,7 +127,8 @@ class RecoveryRun(VoterRecordRun):
             disk, commands = backup
             for command, count in group.acknowledged.items():
                 assert commands[count - 1 : count] == [command], "a backup lost an acknowledged command"
-            self.backups.append((disk, dict(group.acknowledged), self.list_acknowledged_digests()))
+            history = dict(group.acknowledged), self.list_acknowledged_digests(), set(group.lost_record_values)
+            self.backups.append((disk, *history))
         self.restart_member(None)
 
     def list_acknowledged_digests(self):
@@ -137,7 +142,8 @@ class RecoveryRun(VoterRecordRun):
             return
         self.counts["restores"] += 1
         self.reboot_group()
-        backup, acknowledged, digests = random.choice(self.backups)
+        backup, acknowledged, digests, lost_values = random.choice(self.backups)
+        group.lost_record_values = set(lost_values)
         self.begin_history(dict(acknowledged), dict(digests))
         names = random.sample(group.names, random.choice([1, 1, 2, len(group.names)]))
         history_id = random.getrandbits(62) if len(names) == len(group.names) else None
@@ -238,7 +244,9 @@ class RecoveryRun(VoterRecordRun):
         # A row that the damage destroyed on the survivor stays lost until a command writes its key again.
         values = dict(map(get_record_write, leader.machine.commands))
         lost_keys = [key for key in self.destroyed_keys[leader.name] if leader.storage.records.get(key) is None]
-        group.lost_record_values.update(map(values.get, lost_keys))
+        earlier_keys = [key for key, value in values.items() if value in group.lost_record_values]
+        lost_keys += [key for key in earlier_keys if leader.storage.records.get(key) is None]
+        group.lost_record_values = set(map(values.get, lost_keys)) | group.lost_record_values - set(values.values())
         self.counts["rows lost with their survivor's copy"] += sum(bool(values.get(key)) for key in lost_keys)
         group.command_indices |= dict.fromkeys(leader.machine.commands, leader.replica.applied_index)
         abandoned_names = [
