@@ -51,6 +51,21 @@ CPU times on it vary by 30%. The rates are deterministic.
 `adjacent` makes 83,498/s of a bound of 89,910. These closed loops favor short routes (4.2 hops per operation, where the workload has 6), so compare pairs, not operations. Three
 per link gains nothing because the slot claims then block, and those have no rule for an overdue booking. The shorter lead gains 17%, but would let a decision use state that cannot have reached it.
 
+## On a real cluster
+
+`qlease bench WORKLOAD --seed 7 --burst 200 --duration 18 --warm-up 8 --no-drain`, with 200 running and 20 queued programs and rates of 70, 48 and 8. 32 cores, 5 coordinators, 5 shards,
+fsync on, `time_scale` 1. The first kernel with 5 workers alternated with 0.6.0 and its 20. CPU time leaves out the load generator; 0.6.0's tool misses short-lived pool processes.
+
+| Workload | 0.6.0: operations/s | us per operation | Kernel: operations/s | us per operation | Kernel's rollbacks |
+|---|---|---|---|---|---|
+| `adjacent` | 73,610; 74,172; 70,078 | 280; 261; 289 | 73,164; 72,892; **0** | 120; 126 | 167; 598; 4,715 |
+| `mixed` | 50,599; 49,276; 30,303 | 517; 526; 662 | 53,102; 40,622; 54,178 | 152; 224; 168 | 0; 2,366; 88 |
+| `pinned` | 6,570; 6,571; 4,946 | 3,371; 3,370; 3,843 | 7,128; 7,197; 7,085 | 565; 724; 682 | 0 |
+
+The third run of 0.6.0 waited 462 vCPU-seconds for its host. The kernel's collapse had no late correction, so the shards had revoked the runs. From reading, I suspected two stalls that
+a mass rollback causes and that cause the next: the controller loaded 200 plans in one turn, and each stopped run scanned the whole table of joins. Loading now takes 2 ms of a turn, and one pass
+removes the joins of many runs. I did not reproduce the collapse before that change. After it, a controller that was stopped for 0.8 s at 70,000/s recovered with 479 rollbacks of 200 programs.
+
 ## Wrong guesses
 
 - I expected the fault simulation to find many mistakes. The first 300 seeds found none, because the ledger's checks and the audit are unchanged. Two of 60 mixes with slow paths rolled back without a fault:
@@ -60,6 +75,7 @@ per link gains nothing because the slot claims then block, and those have no rul
 
 ## Open
 
+- The findings of the [independent check](independent-kernel-check.md): long routes starve on few slots, three decisions read a link's queue up to one link delay early, and lossy workers do not move.
 - Sequential swaps, `greedy`, the other claim protocols and pools.
 - Regions. The plan: a program's home controller walks its whole graph, and orders foreign links by message. A late answer takes effect at its declared time, and only frees slots later.
 - An executor that lacks CPU time causes rollbacks. It should pause the controller instead.

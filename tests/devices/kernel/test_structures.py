@@ -42,8 +42,9 @@ def test_joins_keep_their_values_through_removals_and_growth():
             joins.remove_join(memory.tables, index)
             del expected[key]
         if count % 1500 == 0:
-            joins.remove_run_joins(memory.tables, runs[0])
+            memory.free_run(runs[0])
             expected = {key: value for key, value in expected.items() if key[0] != runs[0]}
+            runs[0] = memory.create_run(number=count)
     assert memory.counters.join_count == np.count_nonzero(memory.tables.joins["key"]) == len(expected)
 
 

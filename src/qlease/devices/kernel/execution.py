@@ -11,7 +11,7 @@ from qlease.devices.kernel.dataflow import APPLIES_FRAME
 from qlease.devices.kernel.frames import add_frame_source, follow_frame_edges
 from qlease.devices.kernel.heap import free_node, is_obsolete, pop_task
 from qlease.devices.kernel.jit import jit, jit_entry_point
-from qlease.devices.kernel.joins import OPERATION_SPACE, ROW_SPACE, find_join, remove_join, remove_run_joins
+from qlease.devices.kernel.joins import OPERATION_SPACE, ROW_SPACE, find_join, remove_join
 from qlease.devices.kernel.links import draw_uniform
 from qlease.devices.kernel.space import has_headroom
 from qlease.devices.kernel.tables import Record, Records, Tables
@@ -49,7 +49,6 @@ def process_inputs(tables: Tables, steps: Records, messages: Records) -> int:
 def clear_run(tables: Tables, run: int) -> None:
     tables.runs[run].version += 1
     if tables.runs[run].join_count:
-        remove_run_joins(tables, run)
         for index in range(len(tables.open_steps)):
             if tables.open_steps[index].run == run:
                 _free_step(tables, index)

@@ -62,14 +62,12 @@ def remove_join(tables: Tables, index: int) -> None:
     joins[index].key = 0
 
 
-@jit
-def remove_run_joins(tables: Tables, run: int) -> None:
-    index = 0
-    while tables.runs[run].join_count:
-        if tables.joins[index].key >> _RUN_SHIFT == run:
+@jit_entry_point
+def remove_stopped_joins(tables: Tables) -> None:
+    """Remove the entries of all runs without a number, in one pass."""
+    for index in range(len(tables.joins)):
+        while tables.joins[index].key and tables.runs[tables.joins[index].key >> _RUN_SHIFT].number < 0:
             remove_join(tables, index)
-        else:
-            index = index + 1 & len(tables.joins) - 1
 
 
 @jit_entry_point

@@ -7,7 +7,7 @@ from typing import Any, Final
 import numpy as np
 
 from qlease.devices.kernel import tables as records
-from qlease.devices.kernel.joins import copy_joins
+from qlease.devices.kernel.joins import copy_joins, remove_stopped_joins
 from qlease.devices.kernel.space import compute_headroom
 from qlease.devices.kernel.tables import NEVER_NS, Records, Tables
 from qlease.model.ranges import add_range
@@ -15,6 +15,7 @@ from qlease.model.testbed import Testbed
 from qlease.model.timing import compute_max_age_ns
 
 _RANDOM_BATCH_LENGTH: Final = 8192
+_MAX_SCANNED_ENTRIES_PER_JOIN: Final = 16
 # By output, the counter of its length.
 _OUTPUTS: Final = {name: f"{name[:-1]}_count" for name in ("heralds", "steps", "locals", "slots", "messages")}
 # By pool: the field that links its free records, and the counter with the first of them.
@@ -50,6 +51,8 @@ class KernelMemory:
         # By array, as `ranges` describes: the unused indices. By run: the segments to free with it.
         self._free_ranges = {name: [1, NEVER_NS] for name in _SEGMENTED}
         self._segments: dict[int, list[tuple[str, int, int]]] = {}
+        self._stopped_segments: list[tuple[str, int, int]] = []
+        self._stopped_join_count = 0
         self.allow_hop_count(1)
 
     def allow_hop_count(self, hop_count: int) -> None:
@@ -75,8 +78,15 @@ class KernelMemory:
         return start
 
     def free_run(self, run: int) -> None:
-        self.tables.runs[run].number = -1
-        for name, start, stop in self._segments.pop(run):
+        """A run with joins keeps its record until enough of those have gathered to pay for a pass over the table."""
+        runs, (record_segment, *segments) = self.tables.runs, self._segments.pop(run)
+        runs[run].number = -1
+        (self._stopped_segments if runs[run].join_count else segments).append(record_segment)
+        self._stopped_join_count += int(runs[run].join_count)
+        if self._stopped_join_count * _MAX_SCANNED_ENTRIES_PER_JOIN >= len(self.tables.joins):
+            remove_stopped_joins(self.tables)
+            segments, self._stopped_segments, self._stopped_join_count = segments + self._stopped_segments, [], 0
+        for name, start, stop in segments:
             add_range(self._free_ranges[name], start, stop)
 
     def take_output(self, name: str) -> Records:

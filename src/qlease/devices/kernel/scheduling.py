@@ -5,7 +5,6 @@ from qlease.devices.kernel import tables as kinds
 from qlease.devices.kernel.frames import add_frame_source, follow_frame_edges
 from qlease.devices.kernel.heap import delete_obsolete_roots, free_node, is_obsolete, pop_task, remove_root
 from qlease.devices.kernel.jit import jit, jit_entry_point
-from qlease.devices.kernel.joins import remove_run_joins
 from qlease.devices.kernel.space import has_headroom
 from qlease.devices.kernel.tables import NEVER_NS, Records, Tables
 
@@ -107,5 +106,4 @@ def clear_run(tables: Tables, run: int) -> bool:
         index += 1
     dataflow.clear_run_queues(tables, run)
     booking.clear_booking_queues(tables, run)
-    remove_run_joins(tables, run)
     return True

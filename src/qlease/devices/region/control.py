@@ -13,11 +13,13 @@ from qlease.devices.messages import SchedulePart
 from qlease.devices.open_report import ROW_TYPE
 from qlease.devices.region import tracing
 from qlease.devices.region.grouping import group_rows, select_rows
+from qlease.model.time_units import MILLISECOND
 from qlease.protocol.report_codec import RowKind
 from qlease.protocol.reports import AbortReport, RunPlan
 
 # About 2 ms of work, after which a turn's messages leave.
 MAX_EVENTS_PER_TURN: Final = 16_384
+MAX_LOADING_NS: Final = 2 * MILLISECOND
 
 
 class Controller:
@@ -34,6 +36,8 @@ class Controller:
         # By run: its executors, and until it starts, its plan and the executors that are not ready.
         self._executors: dict[int, set[int]] = {}
         self._waiting: dict[int, tuple[RunPlan, set[int]]] = {}
+        # In their order, the waiting runs that are ready.
+        self._startable: dict[int, None] = {}
 
     @property
     def lead_ns(self) -> int:
@@ -48,11 +52,11 @@ class Controller:
     def record_ready(self, run: int, worker: int) -> None:
         if run in self._waiting:
             self._waiting[run][1].discard(worker)
-            self._start_if_ready(self._host.runs[run])
+            self._queue_if_ready(self._host.runs[run])
 
     def resume_runs(self) -> None:
         for number in list(self._waiting):
-            self._start_if_ready(self._host.runs[number])
+            self._queue_if_ready(self._host.runs[number])
 
     def apply_lease(self, run: Run) -> None:
         if run.number not in self._waiting:
@@ -60,6 +64,7 @@ class Controller:
 
     def stop_run(self, run: int) -> None:
         del self._executors[run]
+        self._startable.pop(run, None)
         if self._waiting.pop(run, None) is None:
             self.scheduler.stop_run(run)
 
@@ -70,10 +75,12 @@ class Controller:
                 self._host.fault_run(self._host.runs[number])
 
     def get_next_due_ns(self) -> int:
-        return self.scheduler.next_event_ns - self._events.lookahead_ns - self._events.offset_ns
+        due_ns = self.scheduler.next_event_ns - self._events.lookahead_ns - self._events.offset_ns
+        return min(due_ns, self._host.timeline.now_ns - self._events.lookahead_ns // 4) if self._startable else due_ns
 
     def advance(self) -> None:
         host, events = self._host, self._events
+        self._start_runs()
         if self.scheduler.next_event_ns > events.horizon_ns:
             return
         for session in host.sessions.values():
@@ -97,11 +104,20 @@ class Controller:
         """A rollback may show a path that is slower than measured."""
         return self._events.lookahead_ns if run.epoch else self.lead_ns
 
-    def _start_if_ready(self, run: Run) -> None:
-        plan, missing_workers = self._waiting[run.number]
+    def _queue_if_ready(self, run: Run) -> None:
+        _, missing_workers = self._waiting[run.number]
         if not missing_workers and self._is_leased(run.session.expires_ns):
-            del self._waiting[run.number]
+            self._startable[run.number] = None
+
+    def _start_runs(self) -> None:
+        """Load plans for a part of a turn. Many at once would delay the reports until all runs are rolled back."""
+        host, end_ns = self._host, self._host.timeline.now_ns + MAX_LOADING_NS
+        while self._startable and host.timeline.now_ns < end_ns:
+            run = host.runs[next(iter(self._startable))]
+            del self._startable[run.number]
+            plan, _ = self._waiting.pop(run.number)
             self.scheduler.start_run(plan, run.lease, self._events.real_ns + self._compute_lead_ns(run))
+            self._events.read_clock()
 
     def _report_heralds(self, records: Records) -> None:
         host, offset_ns = self._host, self._events.offset_ns

@@ -10,7 +10,7 @@ import numpy as np
 from qlease.devices.channel import Channel, Handlers
 from qlease.devices.events import NEVER_NS
 from qlease.devices.host import Run
-from qlease.devices.kernel import execution, scheduling
+from qlease.devices.kernel import execution, joins, scheduling
 from qlease.devices.kernel.executor import NO_MESSAGES, NO_STEPS
 from qlease.devices.kernel.memory import KernelMemory
 from qlease.devices.messages import LinkMessage, MessageRows, RelayMessage, RunReady, SchedulePart
@@ -39,6 +39,7 @@ def compile_kernels() -> None:
     scheduling.clear_run(memory.tables, 0)
     execution.process_inputs(memory.tables, NO_STEPS, NO_MESSAGES)
     execution.clear_run(memory.tables, 0)
+    joins.remove_stopped_joins(memory.tables)
 
 
 class KernelWorker(WorkerShell):
