@@ -5,6 +5,7 @@ import pytest
 from qlease.cluster.config import AddressBook, list_node_names, read_config
 from qlease.cluster.deployment.capacity import assess_capacity
 from qlease.cluster.deployment.cost_model import MAX_UTILIZATION, Cost, compute_max_goodput
+from qlease.cluster.deployment.disk_forecast import forecast_disk
 from qlease.cluster.deployment.files import replace_host, write_deployment
 from qlease.cluster.deployment.inventory import Host, load_inventory
 from qlease.cluster.deployment.planner import plan_deployment
@@ -129,6 +130,14 @@ def test_disks_last_until_the_first_host_reaches_the_minimum(load_text):
     assert (disk.host, disk.bytes_per_hour) == ("b", 8_100_000_000)
     assert disk.duration_s == round(3600 * 100 * 2**30 / disk.bytes_per_hour)
     assert "the 100.5 GiB free on b last about 13 hours" in disk.describe()
+
+
+@pytest.mark.parametrize("goodput", [0.01, 0.7, 33.333, 49_999.6])
+def test_figures_of_a_disk_forecast_follow_from_each_other(goodput):
+    config = build_plan(hosts := build_hosts(3, 32))
+    disk = forecast_disk(config, {host.name: (1 << 44) + (512 << 20) for host in hosts}, goodput)
+    assert disk.bytes_per_hour == 45 * 3600 * disk.goodput > 0
+    assert disk.duration_s == round(3600 * (1 << 44) / disk.bytes_per_hour)
 
 
 @pytest.mark.parametrize(("line", "expected"), [("", "set disk_gib"), ("disk_gib = 1000", "last about 5 days")])

@@ -35,15 +35,16 @@ class DiskForecast(msgspec.Struct, frozen=True):
 
 
 def forecast_disk(config: ClusterConfig, free_bytes_by_host: Mapping[str, int], goodput: float) -> DiskForecast:
-    """`goodput` must be positive. The ledger replicas of one host share its disk."""
+    """The ledger replicas of one host share its disk. Each figure is computed from the rounded one before it."""
+    goodput = max(round(goodput), 1)
     counts = Counter(address.host for name, address in config.addresses.items() if get_role(name) == "ledger")
     forecasts = []
     for host, replica_count in counts.most_common():
-        bytes_per_s = BYTES_PER_REMOTE_OPERATION * goodput * replica_count / config.layout.shard_count
+        bytes_per_hour = round(3600 * BYTES_PER_REMOTE_OPERATION * goodput * replica_count / config.layout.shard_count)
         duration_s = None
         if (free_bytes := free_bytes_by_host.get(host)) is not None:
-            duration_s = round(max(compute_usable_bytes(free_bytes, config.layout.settings), 0) / bytes_per_s)
-        forecasts.append(DiskForecast(host, round(goodput), round(3600 * bytes_per_s), free_bytes, duration_s))
+            duration_s = round(3600 * max(compute_usable_bytes(free_bytes, config.layout.settings), 0) / bytes_per_hour)
+        forecasts.append(DiskForecast(host, goodput, bytes_per_hour, free_bytes, duration_s))
     return min(forecasts, key=lambda forecast: (forecast.duration_s is None, forecast.duration_s or 0))
 
 
