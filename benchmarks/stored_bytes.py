@@ -26,7 +26,7 @@ from qlease.storage.records.table import RecordTable
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.workloads.generation import RECIPES, WorkloadOptions, generate_workload
 
-# Long enough for a shard to archive its finished programs and write their rows.
+# Long enough for a shard to close its finished programs and write their rows.
 SETTLING_NS = 5 * SECOND
 PROGRAMS_PER_TRANSACTION = 20
 # The other entries of a loaded shard between two deletions.

@@ -68,4 +68,4 @@ not outnumber the cores. Three alternating runs then gave 3,249, 4,091 and 3,887
 too slowly to keep the workers on time. The default layout was unchanged in the same runs (10 s windows): 63,428, 67,048 and
 66,792/s before, and 63,933, 65,854 and 66,926/s after.
 
-In the 30-minute run the catalog grew from 84 MiB to a plateau of 138-150 MiB; archive.md has the cause and the fix.
+In the 30-minute run the catalog grew from 84 MiB to a plateau of 138-150 MiB; record-store-scale.md has the cause and the fix.

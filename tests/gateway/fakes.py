@@ -11,7 +11,7 @@ from qlease.catalog.status import ClusterStatus, LinkSummary, ProcessorSummary, 
 from qlease.compiler.payload import FORECAST_PREFIX, CompileRequest, encode_compile_request
 from qlease.compiler.pipeline import compile_payload
 from qlease.compiler.submission import decode_submission
-from qlease.ledger.archive.pages import PAGE_ROW_COUNT
+from qlease.ledger.stored.pages import PAGE_ROW_COUNT
 from qlease.model.errors import ConflictError, NotFoundError, UnavailableError
 from qlease.model.program import FINAL_STATES, Placement, PointRange, ProgramStatus
 from qlease.model.testbed import BUILT_IN_TESTBEDS

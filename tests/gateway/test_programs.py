@@ -3,7 +3,7 @@ import json
 import httpx
 import pytest
 
-from qlease.ledger.archive.pages import PAGE_ROW_COUNT
+from qlease.ledger.stored.pages import PAGE_ROW_COUNT
 from qlease.model.errors import UnavailableError
 from qlease.protocol.ledger_api import GetProgram, ReadPairs, ReadResults
 from tests.gateway.harness import PROGRAM_ID, PROGRAM_PATH, assert_error, format_request, wait_until

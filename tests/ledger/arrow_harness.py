@@ -6,7 +6,7 @@ import pandas as pd
 from qlease.client.records.result_stream import ResultTableBuilder
 from qlease.client.records.tables import build_table, convert_to_frame
 from qlease.gateway.routes.arrow_results import END_OF_STREAM, encode_batch, encode_schema
-from qlease.ledger.archive.pages import format_results, split_results
+from qlease.ledger.stored.pages import format_results, split_results
 from qlease.model.results import OperationResult
 from qlease.model.table_schemas import RESULT_SCHEMA
 

@@ -49,7 +49,7 @@ def shard():
     return Shard()
 
 
-@pytest.mark.parametrize("wait_s", [1, 5], ids=["in memory", "archived"])
+@pytest.mark.parametrize("wait_s", [1, 5], ids=["in memory", "closed"])
 def test_deleted_program_is_never_created_again(shard, wait_s):
     shard.create_program()
     shard.cluster.simulator.run_for(wait_s * SECOND)
@@ -70,7 +70,7 @@ def test_abandoned_id_is_never_created(shard):
         shard.create_program()
 
 
-@pytest.mark.parametrize("wait_s", [0, 5], ids=["in memory", "archived"])
+@pytest.mark.parametrize("wait_s", [0, 5], ids=["in memory", "closed"])
 def test_abandoning_leaves_an_existing_program_unchanged(shard, wait_s):
     shard.create_program()
     shard.cluster.simulator.run_for(wait_s * SECOND)
@@ -101,7 +101,7 @@ def test_refused_program_is_created_only_by_a_request_that_has_seen_the_last_ref
     assert shard.call(api.RefuseProgram("0a", b"digest")).id == "0a"
 
 
-@pytest.mark.parametrize("wait_s", [1, 5], ids=["in memory", "archived"])
+@pytest.mark.parametrize("wait_s", [1, 5], ids=["in memory", "closed"])
 def test_revoked_credentials_change_nothing(shard, wait_s):
     shard.call(api.RevokeCredentials("user", 5))
     shard.call(api.RevokeCredentials("user", 2))

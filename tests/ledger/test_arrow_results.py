@@ -8,7 +8,7 @@ import pyarrow.compute as pc
 import pytest
 
 from qlease.analysis.virtual import VirtualJob
-from qlease.ledger.archive.pages import PAGE_ROW_COUNT, ResultPage
+from qlease.ledger.stored.pages import PAGE_ROW_COUNT, ResultPage
 from qlease.model.program import Submission
 from qlease.model.settings import Settings
 from qlease.protocol.ledger_api import ReadResults

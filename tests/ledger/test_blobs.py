@@ -7,9 +7,9 @@ import msgspec
 import pytest
 
 from qlease.compiler.pipeline import compile_submission
-from qlease.ledger.archive import blob_store
 from qlease.ledger.blob_client import iterate_batches
 from qlease.ledger.state import commands
+from qlease.ledger.stored import blob_store
 from qlease.model.errors import LimitExceededError, NotFoundError, UnavailableError
 from qlease.model.program import ProgramStatus, Submission
 from qlease.model.time_units import SECOND

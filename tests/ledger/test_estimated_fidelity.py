@@ -2,7 +2,7 @@ import pytest
 
 from qlease.model.program import Submission
 from qlease.model.time_units import SECOND
-from tests.ledger.test_archive import get_service
+from tests.ledger.test_closed_programs import get_service
 from tests.verify.harness import create_cluster, wait_for_results
 
 

@@ -7,19 +7,19 @@ import numpy as np
 import pytest
 
 from qlease.compiler.pipeline import compile_submission
-from qlease.ledger.archive.pages import (
-    build_sampling_job,
-    iterate_pairs,
-    iterate_results,
-    join_summaries,
-    summarize_results,
-)
 from qlease.ledger.leader.queries import LedgerQueries
 from qlease.ledger.leader.resumption import StartingPoint
 from qlease.ledger.state import commands
 from qlease.ledger.state.attempts import AttemptTable
 from qlease.ledger.state.machine import LedgerState
 from qlease.ledger.state.records import JoinRecord
+from qlease.ledger.stored.pages import (
+    build_sampling_job,
+    iterate_pairs,
+    iterate_results,
+    join_summaries,
+    summarize_results,
+)
 from qlease.model.program import Placement, Submission
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import MILLISECOND
@@ -65,7 +65,7 @@ class Shard:
         source = f'OPENQASM 2.0; include "qelib1.inc"; qreg q[2]; {gates}'
         submission = Submission(source, partition=(0, 1), shots=0, executions=executions)
         program = encode_program(compile_submission(submission, Testbed(LAYOUT.testbed)))
-        create = commands.Create(api.CreateProgram(program_id, "user", b"", program), self.state.record.archived_count)
+        create = commands.Create(api.CreateProgram(program_id, "user", b"", program), self.state.record.closed_count)
         place = api.PlaceProgram(program_id, 1, Placement((0, 2), (((0, 1, 2),),)))
         self.apply_entry(commands.encode_command(create), commands.encode_command(place))
         return self.state.programs[program_id].record.run

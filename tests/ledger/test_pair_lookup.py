@@ -2,8 +2,8 @@
 
 import pytest
 
-from qlease.ledger.archive.pages import PairPage, iterate_pairs
-from qlease.ledger.archive.pair_lookup import describe_unlisted_pair, find_pair, list_revocations
+from qlease.ledger.stored.pages import PairPage, iterate_pairs
+from qlease.ledger.stored.pair_lookup import describe_unlisted_pair, find_pair, list_revocations
 from qlease.model.errors import NotFoundError
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol import ledger_api as api

@@ -29,7 +29,7 @@ def call_shard(cluster, request, response_type=NoneType):
     return cluster.call(cluster.groups[1], request, response_type)
 
 
-def archive_programs(cluster, count):
+def close_programs(cluster, count):
     jobs = [submit_mirror_program(cluster) for _ in range(count)]
     assert cluster.run_until_done()
     cluster.simulator.run_for(5 * SECOND)
@@ -95,25 +95,25 @@ def get_state(cluster):
     return cluster.simulator.get_node(cluster.find_leader(cluster.groups[1])).state
 
 
-def test_archived_programs_are_served_and_new_ones_overwrite_nothing(cluster):
-    jobs = archive_programs(cluster, 3)
+def test_closed_programs_are_served_and_new_ones_overwrite_nothing(cluster):
+    jobs = close_programs(cluster, 3)
     expected_programs = [read_program(cluster, job) for job in jobs]
     expected_statuses, expected_counters = list_statuses(cluster), get_state(cluster).count_events()
-    digest, rows = get_state(cluster).archive.find_program(jobs[0].id).digest, read_rows(cluster)
+    digest, rows = get_state(cluster).program_store.find_program(jobs[0].id).digest, read_rows(cluster)
     salvage_shard(cluster, rows)
     assert list_statuses(cluster) == expected_statuses
     assert get_state(cluster).count_events() == expected_counters
     assert resubmit_program(cluster, jobs[0], digest) == expected_programs[0][0]
     with pytest.raises(ConflictError, match="another body"):
         resubmit_program(cluster, jobs[0], b"other")
-    (job,) = archive_programs(cluster, 1)
+    (job,) = close_programs(cluster, 1)
     assert list(cluster.get_status(job).counts) == [job.expected]
     assert [read_program(cluster, job) for job in jobs] == expected_programs
     assert set(rows) < set(read_rows(cluster))
 
 
 def test_deletion_and_retention_leave_only_tombstones(cluster):
-    jobs = archive_programs(cluster, 3)
+    jobs = close_programs(cluster, 3)
     call_shard(cluster, api.DeleteProgram(jobs[0].id, None))
     cluster.simulator.run_for(2 * SECOND)
     salvage_shard(cluster, read_rows(cluster))
@@ -128,7 +128,7 @@ def test_deletion_and_retention_leave_only_tombstones(cluster):
 @pytest.mark.parametrize("restarts_catalog", [False, True])
 @pytest.mark.parametrize("wait_s", [0, 3])
 def test_unfinished_program_fails_with_a_reason_and_leaves_no_rows(cluster, restarts_catalog, wait_s):
-    archive_programs(cluster, 1)
+    close_programs(cluster, 1)
     expected_keys = list_keys(cluster)
     job = submit_mirror_program(cluster, (0,) * 30 + (1,), 500, executions=400)
     assert cluster.simulator.wait_until(lambda: job.status, 5 * SECOND)
@@ -149,13 +149,13 @@ def test_unfinished_program_fails_with_a_reason_and_leaves_no_rows(cluster, rest
     export = export_simulated_replica(cluster.disks["ledger-0-c0"], cluster.layout, 0)
     assert len(export.programs) == 1 and job.id not in {*export.programs, *export.deleted_ids}
     assert not cluster.simulator.get_node(cluster.find_leader(cluster.groups[0])).state.programs
-    (new_job,) = archive_programs(cluster, 1)
+    (new_job,) = close_programs(cluster, 1)
     assert list(cluster.get_status(new_job).counts) == [new_job.expected]
 
 
 @pytest.mark.parametrize("damage_rows", [corrupt_rows, remove_rows])
 def test_damaged_rows_affect_only_their_own_programs(cluster, damage_rows):
-    intact, no_program, no_counts, no_page, deleted = jobs = archive_programs(cluster, 5)
+    intact, no_program, no_counts, no_page, deleted = jobs = close_programs(cluster, 5)
     expected_program, expected_pairs = read_program(cluster, intact), cluster.read_pairs(no_page)
     call_shard(cluster, api.DeleteProgram(deleted.id, None))
     cluster.simulator.run_for(2 * SECOND)
@@ -187,7 +187,7 @@ def test_damaged_rows_affect_only_their_own_programs(cluster, damage_rows):
 
 
 def test_equal_rows_give_equal_bytes_and_another_shard_is_refused(cluster):
-    jobs = archive_programs(cluster, 4)
+    jobs = close_programs(cluster, 4)
     rows = remove_rows(corrupt_rows(read_rows(cluster), f"counts/{jobs[0].id}"), f"program/{jobs[1].id}")
     states = {rebuild_snapshot_state(cluster.layout, 0, create_table(ordered)) for ordered in (rows, rows[::-1])}
     assert len(states) == 1

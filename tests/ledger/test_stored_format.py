@@ -3,7 +3,7 @@
 Never regenerate or edit a `format_v*/` directory: it represents the data that users already have. If a change fails
 these tests, make the code read the old format. A new format version gets its own directory, and the others stay.
 
-Each replica has a snapshot and a log tail. The ledger holds an archived program, a running program in its snapshot
+Each replica has a snapshot and a log tail. The ledger holds a closed program, a running program in its snapshot
 and another that its log tail creates. `programs.jsonl` has what a client read from them just before the power loss.
 Versions 2 to 4 are those of the ledger, so they have no catalog replica.
 
@@ -23,9 +23,9 @@ import msgspec
 import pytest
 
 from qlease.catalog.state.machine import CatalogState
-from qlease.ledger.archive.pages import PairPage, ResultPage, format_pairs, format_results
 from qlease.ledger.leader.queries import LedgerQueries
 from qlease.ledger.state.machine import LedgerState
+from qlease.ledger.stored.pages import PairPage, ResultPage, format_pairs, format_results
 from qlease.model.errors import QleaseError
 from qlease.model.program import ProgramStatus
 from qlease.model.settings import Settings

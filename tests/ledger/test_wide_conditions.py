@@ -6,8 +6,8 @@ import msgspec
 import pytest
 
 from qlease.gateway.routes.stream_routes import _split_results
-from qlease.ledger.archive.condition_bits import count_condition_bits, pack_condition_bits, unpack_condition_bits
-from qlease.ledger.archive.pages import ResultPage, format_results
+from qlease.ledger.stored.condition_bits import count_condition_bits, pack_condition_bits, unpack_condition_bits
+from qlease.ledger.stored.pages import ResultPage, format_results
 from qlease.model.program import Submission
 from qlease.protocol.ledger_api import ReadResults
 from tests.verify.harness import create_cluster

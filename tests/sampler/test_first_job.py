@@ -5,5 +5,5 @@ import sys
 
 
 def test_the_target_of_the_pool_imports_what_decodes_a_job():
-    script = "import sys, qlease.sampler.outputs; sys.exit('qlease.ledger.archive.pages' not in sys.modules)"
+    script = "import sys, qlease.sampler.outputs; sys.exit('qlease.ledger.stored.pages' not in sys.modules)"
     assert subprocess.run([sys.executable, "-c", script], timeout=120).returncode == 0

@@ -23,7 +23,7 @@ from tests.verify.harness import build_line_testbed, submit_mirror_program, writ
 
 @pytest.fixture(scope="module")
 def cluster():
-    """The first program is archived, and a snapshot has replaced its log entries."""
+    """The first program is closed, and a snapshot has replaced its log entries."""
     layout = build_layout(build_line_testbed(4), 2, coordinator_count=3, settings=Settings())
     cluster = SimulatedCluster(layout, storage_limits=SMALL_LIMITS)
     for executions in (1, 8):

@@ -339,7 +339,7 @@ class WorkerShell(ABC):
         self._stop_devices(run)
 
     def _report_stopped_runs(self) -> None:
-        """The report lets the shard archive the program, so it waits for the run's last heralds."""
+        """The report lets the shard close the program, so it waits for the run's last heralds."""
         for number in list(self._stopped_run_sessions):
             if not self._may_herald(number):
                 self._stopped_run_sessions.pop(number).report.stopped_runs.append(number)

@@ -6,5 +6,5 @@ A shard's `service` answers requests, and `state.machine` applies the log. A wor
     state.intake    accepts it once, by its sequence number
     state.attempts  matches its rows with those of the attempt's other participants
     state.frontier  commits the complete operations whose predecessors are committed
-    state.history   appends their results and pairs to pages, which end in the `archive`
+    state.history   appends their results and pairs to pages, which end in `stored`
 """

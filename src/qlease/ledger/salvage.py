@@ -1,6 +1,6 @@
 """Rebuilds a shard's state from its record table, for a forced recovery in which no replica has an intact snapshot.
 
-The table holds every archived program. The programs that were still in memory are lost; `state.losses` describes how
+The table holds every closed program. The programs that were still in memory are lost; `state.losses` describes how
 the shard and the catalog then fail them. The shard adopts its layout like a new one, and gets the later testbed
 versions from the catalog. See journal/shard-salvage.md.
 """
@@ -15,12 +15,12 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from qlease.ledger.archive.blob_store import Garbage
-from qlease.ledger.archive.pages import PairPage
-from qlease.ledger.archive.programs import DELETED_TOMBSTONE, LOST_TOMBSTONE, ArchivedProgram
 from qlease.ledger.state.losses import build_lost_program
 from qlease.ledger.state.records import RowWrite, ShardRecord
 from qlease.ledger.state.snapshot_codec import join_snapshot, split_snapshot
+from qlease.ledger.stored.blob_store import Garbage
+from qlease.ledger.stored.pages import PairPage
+from qlease.ledger.stored.programs import DELETED_TOMBSTONE, LOST_TOMBSTONE, ClosedProgram
 from qlease.ledger.tables import unpack_columns
 from qlease.model.program import ProgramStatus
 from qlease.protocol.layout import Layout
@@ -40,7 +40,7 @@ CREATE TABLE owners (prefix TEXT PRIMARY KEY) WITHOUT ROWID;
 
 
 def rebuild_snapshot_state(layout: Layout, shard: int, records: RecordTable) -> bytes:
-    """Return a state for `LedgerState.restore_snapshot` that serves the archived programs of `records`.
+    """Return a state for `LedgerState.restore_snapshot` that serves the closed programs of `records`.
 
     Equal rows give equal bytes, and `records` is only read. The caller must respect the following:
 
@@ -49,7 +49,7 @@ def rebuild_snapshot_state(layout: Layout, shard: int, records: RecordTable) -> 
     - No entry of the old log is applied to the state, and every replica that gets it has the same rows.
     - The workers start again, because run numbers are reused.
     - The shard's first entries replace the rows whose values are corrupt, and delete the pages and blobs that no
-      archived program owns. To preserve those, keep a copy of the table.
+      closed program owns. To preserve those, keep a copy of the table.
 
     Rows may be missing, and values corrupt. A damaged index or digest tree raises `CorruptionError`; copy the intact
     rows to a new table first. Memory grows with the damaged and the unfinished programs only.
@@ -69,7 +69,7 @@ def get_last_time_ns(state: bytes) -> int:
 
 
 class _StateBuilder:
-    """`index` lists the pages and blob pieces, and the key prefixes that an archived program owns."""
+    """`index` lists the pages and blob pieces, and the key prefixes that a closed program owns."""
 
     def __init__(self, layout: Layout, shard: int, records: RecordTable, index: sqlite3.Connection) -> None:
         self._layout = layout
@@ -140,7 +140,7 @@ class _StateBuilder:
         counts_row = self._records.get_row(f"counts/{program_id}")
         has_counts = counts_row is not None and counts_row.compressed_value is not None and counts_row.is_intact()
         if row.is_intact():
-            program = msgspec.msgpack.decode(row.decompress_value() or b"", type=ArchivedProgram)
+            program = msgspec.msgpack.decode(row.decompress_value() or b"", type=ClosedProgram)
             self._add_owner(program)
             if not has_counts and program.status.state == "completed" and program.status.shots:
                 program.status = replace(program.status, state="failed", error=LOST_COUNTS_ERROR)
@@ -150,13 +150,13 @@ class _StateBuilder:
             self._writes[row.key] = RowWrite(row.key, msgspec.msgpack.encode(program), row.owner, row.order)
             self._write_row(f"counts/{program_id}", msgspec.msgpack.encode(None))
         record = self._record
-        record.archived_count += 1
+        record.closed_count += 1
         record.run_count += len(program.runs)
         record.last_submitted_us = max(record.last_submitted_us, row.order)
         record.time_us = max(record.time_us, row.order, round(1e6 * (program.status.finished_at or 0.0)))
         self._counters.update(_count_events(program.status))
 
-    def _add_owner(self, program: ArchivedProgram) -> None:
+    def _add_owner(self, program: ClosedProgram) -> None:
         prefixes = [f"results/{program.status.id}", f"pairs/{program.status.id}"]
         for stored in program.blobs.values():
             self._reserve_blob_number(stored.number)
@@ -186,7 +186,7 @@ def _count_expired_pairs(row: Row) -> int:
 
 
 def _count_events(status: ProgramStatus) -> dict[str, int]:
-    """Like `Program.count_events`. The archive lacks the reservations that committed nothing."""
+    """Like `Program.count_events`. The record store lacks the reservations that committed nothing."""
     counters = {
         "operations": status.acknowledged_operation_count,
         "remote_operations": status.acknowledged_remote_operation_count,

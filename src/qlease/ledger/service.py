@@ -8,7 +8,6 @@ Uploads and reads wait in per-user queues, and long polls until their condition 
 from collections.abc import Callable, Hashable
 from functools import partial
 
-from qlease.ledger.archive.programs import ArchivedProgram
 from qlease.ledger.finality import compute_failover_ns, compute_timeouts
 from qlease.ledger.leader.bulk_queues import ReadQueue, WriteQueue
 from qlease.ledger.leader.commit_latency import CommitLatency
@@ -21,6 +20,7 @@ from qlease.ledger.state import commands
 from qlease.ledger.state.commands import encode_command
 from qlease.ledger.state.machine import LedgerState
 from qlease.ledger.state.program import Program
+from qlease.ledger.stored.programs import ClosedProgram
 from qlease.model.errors import (
     ConflictError,
     InvalidInputError,
@@ -263,7 +263,7 @@ class LedgerService(ReplicatedService):
             case api.RecordLosses():
                 self._after_barrier(reply, lambda: self._record_losses(request, reply))
             case api.HasTombstone(program_id, user):
-                self._read_in_turn(reply, user, lambda: self.state.archive.is_deleted(program_id))
+                self._read_in_turn(reply, user, lambda: self.state.program_store.is_deleted(program_id))
             case api.GetDemand(program_id):
                 # A demand never changes, so it needs no read barrier.
                 reply.send(queries.get_demand(program_id, self.replica.read_log_time()))
@@ -355,7 +355,7 @@ class LedgerService(ReplicatedService):
         try:
             self.queries.find_program(request.program_id, None, request.digest)
         except NotFoundError:
-            command = commands.Create(request, self.state.record.archived_count, self.state.layout.shard_count)
+            command = commands.Create(request, self.state.record.closed_count, self.state.layout.shard_count)
             self._commit_then_answer(command, reply, get_status)
         except QleaseError as error:
             reply.fail(error)
@@ -363,20 +363,20 @@ class LedgerService(ReplicatedService):
             self.read(reply, get_status)
 
     def _abandon_program(self, request: api.AbandonProgram, reply: Reply) -> None:
-        archive, program_id = self.state.archive, request.program_id
-        if archive.is_deleted(program_id) or archive.find_program(program_id) is not None:
+        program_store, program_id = self.state.program_store, request.program_id
+        if program_store.is_deleted(program_id) or program_store.find_program(program_id) is not None:
             reply.send(None)
         else:
-            command = commands.Abandon(program_id, self.state.record.archived_count, request.caller)
+            command = commands.Abandon(program_id, self.state.record.closed_count, request.caller)
             self.commit(encode_command(command), reply)
 
     def _record_losses(self, request: api.RecordLosses, reply: Reply) -> None:
-        archive = self.state.archive
+        program_store = self.state.program_store
         programs = [
             program
             for program in request.programs
-            if archive.is_lost(program.program_id)
-            or not (archive.is_deleted(program.program_id) or archive.find_program(program.program_id))
+            if program_store.is_lost(program.program_id)
+            or not (program_store.is_deleted(program.program_id) or program_store.find_program(program.program_id))
         ]
         self.commit(encode_command(api.RecordLosses(programs)), reply)
 
@@ -388,7 +388,7 @@ class LedgerService(ReplicatedService):
         def confirm_eviction(result: object) -> None:
             if isinstance(result, QleaseError):
                 reply.fail(result)
-            elif self.state.archive.find_program(request.program_id) is None:
+            elif self.state.program_store.find_program(request.program_id) is None:
                 reply.send(None)
             else:
                 self.redirect(reply)
@@ -407,7 +407,9 @@ class LedgerService(ReplicatedService):
         if retention_s is not None:
             before_us = max(self.replica.compute_time_before(round(retention_s * SECOND)) // 1000, 0)
             try:
-                expired = self.state.archive.list_programs(None, before_us, RETENTION_BATCH_SIZE, oldest_first=True)
+                expired = self.state.program_store.list_programs(
+                    None, before_us, RETENTION_BATCH_SIZE, oldest_first=True
+                )
             except UnavailableError:
                 return
             for program in expired:
@@ -481,7 +483,7 @@ def _check_batch(batch: PackedBlob | bytes) -> int:
     return cost
 
 
-def _build_deletion(program: ArchivedProgram, caller: api.Caller | None = None) -> commands.Delete:
+def _build_deletion(program: ClosedProgram, caller: api.Caller | None = None) -> commands.Delete:
     return commands.Delete(program.status.id, program.result_starts, program.pair_starts, program.blobs, caller)
 
 

@@ -109,7 +109,7 @@ class WriteBlob(LedgerRequest, frozen=True):
 class ReadBlob(LedgerRequest, frozen=True):
     """-> PackedBlob, one batch of a program's blob. That never changes, so it needs no barrier.
 
-    Only a program that is not archived has more than the first section.
+    Only a program that is not closed has more than the first section.
     """
 
     program_id: str
@@ -375,7 +375,7 @@ class ShardStatus(msgspec.Struct, frozen=True):
     `pairs_heralded`, `pairs_consumed`, `pairs_expired`, `pairs_discarded`, `programs_completed`, `programs_failed`,
     `programs_cancelled`, `deadlines_met`, `deadlines_missed`. `workers` covers the workers that its programs use.
     `commit_latency_ns` is a moving average of `last_commit_latency_ns`, the duration of the last read barrier.
-    `finished_ids` are the programs that have finished and are not archived yet, which takes at least 2 s.
+    `finished_ids` are the programs that have finished and are not closed yet, which takes at least 2 s.
     """
 
     leader: str

@@ -4,7 +4,7 @@ import contextlib
 
 import msgspec
 
-from qlease.ledger.archive.pages import ResultPage, build_sampling_job, join_summaries, summarize_results
+from qlease.ledger.stored.pages import ResultPage, build_sampling_job, join_summaries, summarize_results
 from qlease.model.errors import InvalidInputError, LimitExceededError
 from qlease.model.program import PARITIES_OUTPUT, STIM_OUTPUT, Counts
 from qlease.model.results import SamplingJob

@@ -346,7 +346,7 @@ async def _close_replaced_connections(addresses: AddressBook, network: PeerNetwo
 
 
 async def _release_memory_periodically() -> None:
-    """Keep a replica's resident size from staying at its highest value; see journal/archive.md."""
+    """Keep a replica's resident size from staying at its highest value; see journal/record-store-scale.md."""
     while True:
         await asyncio.sleep(MEMORY_RELEASE_INTERVAL_S)
         release_free_memory()

@@ -12,8 +12,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from qlease.ledger.archive.condition_bits import unpack_condition_bits
-from qlease.ledger.archive.pages import (
+from qlease.ledger.stored.condition_bits import unpack_condition_bits
+from qlease.ledger.stored.pages import (
     NUMERIC_COLUMNS,
     REMOTE_NUMERIC_COLUMNS,
     ResultPage,

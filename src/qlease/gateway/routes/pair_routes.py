@@ -4,8 +4,8 @@ from aiohttp import web
 
 from qlease.gateway.context import Call, Route
 from qlease.gateway.middleware.responses import build_json_response
-from qlease.ledger.archive.pages import PairPage
-from qlease.ledger.archive.pair_lookup import describe_unlisted_pair, find_pair
+from qlease.ledger.stored.pages import PairPage
+from qlease.ledger.stored.pair_lookup import describe_unlisted_pair, find_pair
 from qlease.protocol.ledger_api import ReadPairs
 
 

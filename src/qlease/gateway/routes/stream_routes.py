@@ -16,7 +16,7 @@ from qlease.gateway.context import WAIT_SLICE_MS, Call, Route
 from qlease.gateway.middleware.bodies import decode_query
 from qlease.gateway.routes.downloads import Chunk, Chunks, read_output, send_chunks
 from qlease.gateway.routes.program_routes import fetch_program
-from qlease.ledger.archive.pages import (
+from qlease.ledger.stored.pages import (
     PAGE_ROW_COUNT,
     PairPage,
     ResultPage,
@@ -24,7 +24,7 @@ from qlease.ledger.archive.pages import (
     format_results,
     split_results,
 )
-from qlease.ledger.archive.pair_lookup import list_revocations
+from qlease.ledger.stored.pair_lookup import list_revocations
 from qlease.model.errors import InvalidInputError, NotFoundError, UnavailableError
 from qlease.model.results import resolve_result_columns
 from qlease.protocol.ledger_api import ReadPairs, ReadResults

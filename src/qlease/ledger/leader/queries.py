@@ -1,18 +1,18 @@
-"""Reads of a shard's programs, whether they are in memory or archived."""
+"""Reads of a shard's programs, whether they are in memory or closed."""
 
 from collections import Counter
 from collections.abc import Iterator
 
 import msgspec
 
-from qlease.ledger.archive.blob_store import PROGRAM_BLOB, UNSTORED_NUMBER, StoredBlob, is_migrated
-from qlease.ledger.archive.pages import EpochLease, PairPage, ResultPage, repair_executed_times
-from qlease.ledger.archive.programs import UNKNOWN_DIGEST, ArchivedProgram, StoredCircuit
 from qlease.ledger.leader.sampling_claims import compute_sampling_time_s
 from qlease.ledger.memory import PROCESS_MEMORY, estimate_program_bytes
 from qlease.ledger.state.losses import build_awaiting_error
 from qlease.ledger.state.machine import LedgerState
 from qlease.ledger.state.program import Program
+from qlease.ledger.stored.blob_store import PROGRAM_BLOB, UNSTORED_NUMBER, StoredBlob, is_migrated
+from qlease.ledger.stored.pages import EpochLease, PairPage, ResultPage, repair_executed_times
+from qlease.ledger.stored.programs import UNKNOWN_DIGEST, ClosedProgram, StoredCircuit
 from qlease.model.errors import ConflictError, NotFoundError
 from qlease.model.program import Counts, ProgramStatus
 from qlease.protocol.blobs import PackedBlob, take_batch
@@ -27,10 +27,10 @@ class LedgerQueries:
 
     def __init__(self, state: LedgerState) -> None:
         self._state = state
-        self._archive = state.archive
+        self._program_store = state.program_store
 
-    def find_program(self, program_id: str, user: str | None, digest: bytes | None = None) -> Program | ArchivedProgram:
-        program = self._state.programs.get(program_id) or self._archive.find_program(program_id)
+    def find_program(self, program_id: str, user: str | None, digest: bytes | None = None) -> Program | ClosedProgram:
+        program = self._state.programs.get(program_id) or self._program_store.find_program(program_id)
         if program is not None:
             owner = program.record.user if isinstance(program, Program) else program.status.user
             if user in (None, owner):
@@ -40,8 +40,8 @@ class LedgerQueries:
                 return program
         elif self._state.record.is_awaiting_losses:
             raise build_awaiting_error()
-        elif self._archive.is_deleted(program_id):
-            is_lost = self._archive.is_lost(program_id)
+        elif self._program_store.is_deleted(program_id):
+            is_lost = self._program_store.is_lost(program_id)
             cause = "lost in a forced recovery" if is_lost else "deleted"
             if digest is not None:
                 raise ConflictError(
@@ -59,7 +59,7 @@ class LedgerQueries:
 
     def get_status(self, program_id: str, user: str | None, digest: bytes | None = None) -> ProgramStatus:
         program = self.find_program(program_id, user, digest)
-        status = program.build_status() if isinstance(program, Program) else self._archive.get_status(program)
+        status = program.build_status() if isinstance(program, Program) else self._program_store.get_status(program)
         return _extrapolate_fidelity(status)
 
     def get_demand(self, program_id: str, log_time_ns: int) -> ProgramDemand:
@@ -110,7 +110,7 @@ class LedgerQueries:
             unfinished = [program for program in live if program.record.finished_us is None]
             return [_extrapolate_fidelity(program.build_status(include_counts=False)) for program in unfinished[:limit]]
         statuses = {
-            program.status.id: program.status for program in self._archive.list_programs(user, before_us, limit)
+            program.status.id: program.status for program in self._program_store.list_programs(user, before_us, limit)
         }
         statuses |= {program.record.program_id: program.build_status(include_counts=False) for program in live[:limit]}
         newest = sorted(statuses.values(), key=lambda status: -status.submitted_at)[:limit]
@@ -118,7 +118,7 @@ class LedgerQueries:
 
     def is_result_stored(self, program_id: str, sequence: int) -> bool:
         """Return whether a stored page, which never changes, holds the result `sequence`."""
-        program = self._state.programs.get(program_id) or self._archive.find_program(program_id)
+        program = self._state.programs.get(program_id) or self._program_store.find_program(program_id)
         return program is not None and sequence < _get_result_starts(program)[-1]
 
     def read_results(self, program_id: str, user: str | None, start: int) -> ResultPage:
@@ -126,7 +126,7 @@ class LedgerQueries:
         program = self.find_program(program_id, user)
         starts = _get_result_starts(program)
         if start < starts[-1]:
-            page = self._archive.get_page("results", ResultPage, program_id, starts, start)
+            page = self._program_store.get_page("results", ResultPage, program_id, starts, start)
         elif isinstance(program, Program):
             page = program.history.build_result_page(start)
         else:
@@ -140,7 +140,7 @@ class LedgerQueries:
         program = self.find_program(program_id, user)
         starts = program.record.history.pair_starts if isinstance(program, Program) else program.pair_starts
         if start < starts[-1]:
-            page = self._archive.get_page("pairs", PairPage, program_id, starts, start)
+            page = self._program_store.get_page("pairs", PairPage, program_id, starts, start)
             if page.next_start < starts[-1] or isinstance(program, Program):
                 return page
         elif isinstance(program, Program):
@@ -160,7 +160,7 @@ class LedgerQueries:
     def read_blob(self, program_id: str, user: str | None, name: str, first_index: int) -> PackedBlob:
         """Return a batch of the first section of the program's own blob, or of one of its outputs.
 
-        Until the program is archived, a `first_index` beyond that section reads the others.
+        Until the program is closed, a `first_index` beyond that section reads the others.
         """
         program = self.find_program(program_id, user)
         if isinstance(program, Program) and name == PROGRAM_BLOB:
@@ -192,7 +192,7 @@ class LedgerQueries:
     def load_circuit(self, program_id: str) -> StoredCircuit:
         """Return a program's circuit. Like `load_status`, this takes too long for a running replica."""
         if (stored := _find_stored_blob(self.find_program(program_id, None), PROGRAM_BLOB)) is None:
-            return self._archive.get_circuit(program_id)
+            return self._program_store.get_circuit(program_id)
         program = decode_source_section(self._load_section(stored))
         return StoredCircuit(program.circuit, program.parts)
 
@@ -209,12 +209,12 @@ class LedgerQueries:
         return PackedBlob(stored.blob, pieces).unpack_section()
 
 
-def _find_stored_blob(program: Program | ArchivedProgram, name: str) -> StoredBlob | None:
+def _find_stored_blob(program: Program | ClosedProgram, name: str) -> StoredBlob | None:
     stored = (program.record if isinstance(program, Program) else program).blobs.get(name)
     return None if stored is None or stored.number == UNSTORED_NUMBER else stored
 
 
-def _list_leases(program: Program | ArchivedProgram) -> list[EpochLease]:
+def _list_leases(program: Program | ClosedProgram) -> list[EpochLease]:
     if isinstance(program, Program):
         count, rank_limit = program.progress.operation_count, program.record.rank_limit
         runs = [(run, run.finalized_us) for run in program.record.runs.values()]
@@ -225,7 +225,7 @@ def _list_leases(program: Program | ArchivedProgram) -> list[EpochLease]:
     return [EpochLease(run.epoch, count, -(-(run.rank_limit or rank_limit) // count), time_us) for run, time_us in runs]
 
 
-def _get_result_starts(program: Program | ArchivedProgram) -> list[int]:
+def _get_result_starts(program: Program | ClosedProgram) -> list[int]:
     return program.record.history.result_starts if isinstance(program, Program) else program.result_starts
 
 

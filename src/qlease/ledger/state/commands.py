@@ -2,33 +2,33 @@
 
 import msgspec
 
-from qlease.ledger.archive.blob_store import StoredBlob
+from qlease.ledger.stored.blob_store import StoredBlob
 from qlease.protocol import ledger_api
 from qlease.protocol.layout_history import AddTestbed, AdoptLayout
 from qlease.protocol.node import Kind, encode_payload
 
 
 class Create(msgspec.Struct, tag=True):
-    """`archived_count` is the shard's when the leader found no such program in the archive.
+    """`closed_count` is the shard's when the leader found no such program in the record store.
 
     `time_stride` is the number of shards, whose submission times it keeps distinct. Up to format 4 it was 1.
     """
 
     request: ledger_api.CreateProgram
-    archived_count: int
+    closed_count: int = msgspec.field(name="archived_count")
     time_stride: int = 1
 
 
 class Abandon(msgspec.Struct, tag=True):
-    """Give `program_id` a tombstone unless its program exists. `archived_count` is as in `Create`."""
+    """Give `program_id` a tombstone unless its program exists. `closed_count` is as in `Create`."""
 
     program_id: str
-    archived_count: int
+    closed_count: int = msgspec.field(name="archived_count")
     caller: ledger_api.Caller | None = None
 
 
 class Delete(msgspec.Struct, tag=True):
-    """Delete an archived program whose pages begin at these rows, and its `blobs`."""
+    """Delete a closed program whose pages begin at these rows, and its `blobs`."""
 
     program_id: str
     result_starts: list[int]

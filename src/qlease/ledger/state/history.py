@@ -4,11 +4,11 @@ from struct import Struct
 
 import numpy as np
 
-from qlease.ledger.archive.condition_bits import pack_condition_bits
-from qlease.ledger.archive.pages import PAGE_ROW_COUNT, PairPage, ResultPage, compute_fidelities
-from qlease.ledger.archive.programs import Archive
 from qlease.ledger.state.progress import FINISH_TIME_SHIFT
 from qlease.ledger.state.records import FORMAT_VERSION, LiveProgramRecord
+from qlease.ledger.stored.condition_bits import pack_condition_bits
+from qlease.ledger.stored.pages import PAGE_ROW_COUNT, PairPage, ResultPage, compute_fidelities
+from qlease.ledger.stored.programs import ProgramStore
 from qlease.ledger.tables import (
     DECLARED_TIMES_ROW,
     END_TIMES_ROW,
@@ -35,12 +35,14 @@ _CONSUMED = int(Outcome.CONSUMED)
 class History:
     """A view of `record.history`. Its result tail always belongs to the present epoch."""
 
-    def __init__(self, record: LiveProgramRecord, program: CompiledProgram, testbed: Testbed, archive: Archive) -> None:
+    def __init__(
+        self, record: LiveProgramRecord, program: CompiledProgram, testbed: Testbed, program_store: ProgramStore
+    ) -> None:
         self._record = record
         self._program = program
         self._tail = record.history
         self._testbed = testbed
-        self._archive = archive
+        self._program_store = program_store
 
     def compute_log_fidelity(self) -> float:
         """Return the logarithm of the product of all remote operations' fidelities."""
@@ -120,7 +122,7 @@ class History:
             tail.remotes, tail.hops = bytearray(remotes[:remote_bytes]), bytearray(hops[:hop_bytes])
             results, remotes, hops = results[len(tail.results) :], remotes[remote_bytes:], hops[hop_bytes:]
             page = self.build_result_page(tail.result_starts[-1])
-            self._archive.put_page("results", page)
+            self._program_store.put_page("results", page)
             tail.result_starts.append(page.next_start)
             tail.declared_times = tail.declared_times[DECLARED_TIMES_ROW.size * (page.next_start - page.first) :]
             tail.end_times = tail.end_times[END_TIMES_ROW.size * remote_bytes // REMOTE_ROW.size :]
@@ -133,7 +135,7 @@ class History:
         tail = self._tail
         while size := self._limit_page_bytes(self.count_confirmed_bytes(), PAIR_ROW.size):
             page = self._build_pair_page(tail.pair_starts[-1], tail.pairs[:size], b"")
-            self._archive.put_page("pairs", page)
+            self._program_store.put_page("pairs", page)
             tail.pair_starts.append(page.next_start)
             tail.pairs = tail.pairs[size:]
 

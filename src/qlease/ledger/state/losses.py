@@ -1,13 +1,13 @@
 """What a shard does about the programs that it lost when its state was rebuilt from its records.
 
 Such a shard `is_awaiting_losses`: it creates no program and denies the existence of none. The catalog then lists the
-programs that it had admitted to the shard, and each one that is not in the archive is stored as failed. So its user
+programs that it had admitted to the shard, and each one that the record store lacks is stored as failed. So its user
 reads a reason, and a retry of its submission cannot run it again under the same pair IDs.
 """
 
 from typing import Final
 
-from qlease.ledger.archive.programs import UNKNOWN_DIGEST, ArchivedProgram
+from qlease.ledger.stored.programs import UNKNOWN_DIGEST, ClosedProgram
 from qlease.model.errors import UnavailableError
 from qlease.model.program import ProgramStatus
 from qlease.protocol.ledger_api import LostProgram
@@ -21,7 +21,7 @@ def build_awaiting_error() -> UnavailableError:
     )
 
 
-def build_lost_program(lost: LostProgram, submitted_us: int, finished_us: int) -> ArchivedProgram:
+def build_lost_program(lost: LostProgram, submitted_us: int, finished_us: int) -> ClosedProgram:
     status = ProgramStatus(
         id=lost.program_id,
         user=lost.user,
@@ -47,4 +47,4 @@ def build_lost_program(lost: LostProgram, submitted_us: int, finished_us: int) -
         sampling_note=None,
         counts=None,
     )
-    return ArchivedProgram(status, UNKNOWN_DIGEST, [0], [0], [])
+    return ClosedProgram(status, UNKNOWN_DIGEST, [0], [0], [])

@@ -1,4 +1,4 @@
-"""The state machine of a ledger shard. It reads no clock and never reads the archive.
+"""The state machine of a ledger shard. It reads no clock and never reads the record store.
 
 All replicated state is in one `ShardRecord` and a `LayoutHistory`. This module decodes commands, writes snapshots and
 deltas, and delegates the rest to views of that record, which `_load_record` rebuilds: `ProgramRegistry` holds the
@@ -10,8 +10,6 @@ from collections import deque
 
 import msgspec
 
-from qlease.ledger.archive.blob_store import BlobStore
-from qlease.ledger.archive.programs import Archive
 from qlease.ledger.state import access, commands
 from qlease.ledger.state.deltas import DeltaWriter, StateMirror
 from qlease.ledger.state.intake import ReportIntake
@@ -22,6 +20,8 @@ from qlease.ledger.state.program_registry import ProgramRegistry
 from qlease.ledger.state.records import SNAPSHOT_VERSION, ShardRecord
 from qlease.ledger.state.runs import RunController
 from qlease.ledger.state.snapshot_codec import join_snapshot, split_snapshot
+from qlease.ledger.stored.blob_store import BlobStore
+from qlease.ledger.stored.programs import ProgramStore
 from qlease.migrations.ledger import format1, format2
 from qlease.model.errors import QleaseError, UnavailableError
 from qlease.protocol import ledger_api
@@ -52,7 +52,7 @@ class LedgerState:
 
     def __init__(self, layout: Layout, shard: int, records: RecordStore) -> None:
         self.layouts = ShardLayouts(LayoutHistory(), layout)
-        self.archive = Archive(records)
+        self.program_store = ProgramStore(records)
         self._records = records
         self._shard = shard
         self.changed_workers: set[int] = set()
@@ -185,7 +185,7 @@ class LedgerState:
         record = self.record
         record.time_us = time_ns // 1000
         if record.is_awaiting_losses and not record.recovered_us:
-            self.archive.put_rows(record.pending_writes)
+            self.program_store.put_rows(record.pending_writes)
             record.pending_writes, record.recovered_us = [], record.time_us
 
     def _load_record(self, record: ShardRecord, blobs: BlobStore) -> None:
@@ -196,7 +196,7 @@ class LedgerState:
         self._joiner: ReportJoiner = ReportJoiner(record.joining, self.layouts)
         self.live_runs = self._joiner.live_runs
         self._intake = self.intake_type(record, self._joiner, self.layout.settings.is_pooling, self.new_reservations)
-        self._registry: ProgramRegistry = ProgramRegistry(record, self.layouts, blobs, self.archive, self._joiner)
+        self._registry: ProgramRegistry = ProgramRegistry(record, self.layouts, blobs, self.program_store, self._joiner)
         self._runs: RunController = RunController(
             record,
             self.layouts,

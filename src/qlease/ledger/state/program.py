@@ -3,14 +3,14 @@
 import math
 from itertools import chain, pairwise
 
-from qlease.ledger.archive.blob_store import PROGRAM_BLOB, BlobStore, is_migrated
-from qlease.ledger.archive.programs import Archive
 from qlease.ledger.memory import estimate_program_bytes
 from qlease.ledger.state.attempts import AttemptTable
 from qlease.ledger.state.history import History
 from qlease.ledger.state.pooling import PoolLedger
 from qlease.ledger.state.progress import Progress
 from qlease.ledger.state.records import LiveProgramRecord, OpenPair, RunRecord
+from qlease.ledger.stored.blob_store import PROGRAM_BLOB, BlobStore, is_migrated
+from qlease.ledger.stored.programs import ProgramStore
 from qlease.model.program import Placement, PointRange, ProgramState, ProgramStatus
 from qlease.model.testbed import Testbed
 from qlease.protocol.layout import Layout
@@ -31,7 +31,7 @@ class Program:
         blobs: BlobStore,
         layout: Layout,
         testbed: Testbed,
-        archive: Archive,
+        program_store: ProgramStore,
         attempts: AttemptTable,
     ) -> None:
         self.record = record
@@ -43,7 +43,7 @@ class Program:
         self._attempts = attempts
         self.progress = Progress(record.progress, compiled)
         self.pool = PoolLedger(record.pool, attempts, testbed, layout) if layout.settings.is_pooling else None
-        self.history = History(record, compiled, testbed, archive)
+        self.history = History(record, compiled, testbed, program_store)
         self.workers = self._list_workers()
 
     @property

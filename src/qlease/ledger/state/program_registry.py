@@ -1,15 +1,15 @@
-"""The programs that a shard holds in memory, from their upload until they are archived or deleted."""
+"""The programs that a shard holds in memory, from their upload until they are closed or deleted."""
 
 from collections.abc import Iterable
 from operator import attrgetter
 
-from qlease.ledger.archive.blob_store import PROGRAM_BLOB, BlobStore, StoredBlob
-from qlease.ledger.archive.programs import Archive, ArchivedProgram
 from qlease.ledger.state import access, commands, losses
 from qlease.ledger.state.joining import ReportJoiner
 from qlease.ledger.state.layouts import ShardLayouts
 from qlease.ledger.state.program import Program
 from qlease.ledger.state.records import HistoryRecord, LiveProgramRecord, ProgressRecord, ShardRecord
+from qlease.ledger.stored.blob_store import PROGRAM_BLOB, BlobStore, StoredBlob
+from qlease.ledger.stored.programs import ClosedProgram, ProgramStore
 from qlease.migrations.ledger import format2
 from qlease.model.errors import QleaseError, UnavailableError
 from qlease.model.time_units import SECOND
@@ -19,7 +19,7 @@ from qlease.protocol.program_codec import SOURCE_SECTION
 # A finished program stays in memory for late heralds, and much longer if a worker may still hold some.
 LINGER_NS = 2 * SECOND
 OPEN_WORKER_LINGER_NS = 120 * SECOND
-REMEMBERED_ARCHIVE_COUNT = 1024
+REMEMBERED_CLOSED_COUNT = 1024
 
 
 class ProgramRegistry:
@@ -30,7 +30,7 @@ class ProgramRegistry:
         record: ShardRecord,
         layouts: ShardLayouts,
         blobs: BlobStore,
-        archive: Archive,
+        program_store: ProgramStore,
         joiner: ReportJoiner,
     ) -> None:
         self._record = record
@@ -38,7 +38,7 @@ class ProgramRegistry:
         # The shard count and `time_scale` are equal in all versions.
         self._layout, self._testbed = layouts.get_view(1)
         self._blobs = blobs
-        self._archive = archive
+        self._program_store = program_store
         self._joiner = joiner
         self._linger_us = self._testbed.scale(LINGER_NS) // 1000
         self.programs = {key: self._build_program(program) for key, program in record.programs.items()}
@@ -56,7 +56,7 @@ class ProgramRegistry:
         error = access.find_caller_error(record, request.caller)
         if error := error or access.find_refusal_error(record, request.program_id, request.seen_refusal_us):
             return error
-        if error := self._find_archival_error(request.program_id, command.archived_count):
+        if error := self._find_closing_error(request.program_id, command.closed_count):
             return error
         if request.testbed_version > self._layouts.history.last_version:
             return UnavailableError(f"the shard has not received version {request.testbed_version} of the testbed yet")
@@ -86,14 +86,14 @@ class ProgramRegistry:
     def abandon_program(self, command: commands.Abandon) -> QleaseError | None:
         if command.program_id in self.programs:
             return None
-        if error := self._find_archival_error(command.program_id, command.archived_count):
+        if error := self._find_closing_error(command.program_id, command.closed_count):
             return error
-        self._archive.delete(command.program_id)
-        self._record_archival(command.program_id)
+        self._program_store.delete(command.program_id)
+        self._record_closing(command.program_id)
         return None
 
     def record_losses(self, command: ledger_api.RecordLosses) -> None:
-        """Archive each program of `command` as failed. The leader has left out those that the archive knows."""
+        """Close each program of `command` as failed. The leader has left out those that the record store knows."""
         record = self._record
         if not record.is_awaiting_losses:
             return
@@ -101,8 +101,8 @@ class ProgramRegistry:
             time_us = min(lost.admitted_us, record.time_us)
             submitted_us = self._allocate_submission_time(lost.program_id, time_us, self._layout.shard_count)
             program = losses.build_lost_program(lost, submitted_us, max(record.time_us, submitted_us))
-            self._archive.put_lost_program(program, submitted_us)
-            self._record_archival(lost.program_id)
+            self._program_store.put_lost_program(program, submitted_us)
+            self._record_closing(lost.program_id)
             record.counters["programs_failed"] = record.counters.get("programs_failed", 0) + 1
         record.is_awaiting_losses = False
         record.revision += 1
@@ -130,18 +130,18 @@ class ProgramRegistry:
         stored = {blob: self._blobs.finish_upload(command.program_id, blob) for blob in {*command.outputs.values()}}
         program.record.blobs |= {name: stored[blob] for name, blob in command.outputs.items()}
 
-    def archive_if_closed(self, program: Program, now_us: int) -> None:
-        """Archive `program` if it is finished, no herald of it can still arrive, and its final states are dated."""
+    def store_if_closed(self, program: Program, now_us: int) -> None:
+        """Close `program` if it is finished, no herald of it can still arrive, and its final states are dated."""
         record = program.record
         if record.finished_us is None or now_us - record.finished_us <= self._linger_us:
             return
         has_open_worker = any(run.open_workers for run in record.runs.values())
         is_closed = not has_open_worker or now_us > self._compute_herald_deadline_us(record.finished_us)
         if is_closed and not program.has_unconfirmed_states:
-            self._archive_program(program)
+            self._store_closed_program(program)
 
     def evict_program(self, program: Program) -> None:
-        """Delete a finished program without archiving it."""
+        """Delete a finished program without closing it."""
         self._remove_program(program)
         record, history = program.record, program.record.history
         self.delete_records(
@@ -149,7 +149,7 @@ class ProgramRegistry:
         )
 
     def delete_records(self, command: commands.Delete) -> None:
-        self._archive.delete(command.program_id)
+        self._program_store.delete(command.program_id)
         self._blobs.delete_records(f"results/{command.program_id}", command.result_starts[:-1])
         self._blobs.delete_records(f"pairs/{command.program_id}", command.pair_starts[:-1])
         for stored in command.blobs.values():
@@ -170,17 +170,17 @@ class ProgramRegistry:
         scale_duration = self._testbed.scale_host_duration if self._record.has_herald_numbers else self._testbed.scale
         return max(finished_us, self._record.resumed_us) + scale_duration(OPEN_WORKER_LINGER_NS) // 1000
 
-    def _find_archival_error(self, program_id: str, seen_archived_count: int) -> QleaseError | None:
+    def _find_closing_error(self, program_id: str, seen_closed_count: int) -> QleaseError | None:
         if self._record.is_awaiting_losses:
             return losses.build_awaiting_error()
-        count = self._record.archived_count - seen_archived_count
-        if count and (count > REMEMBERED_ARCHIVE_COUNT or program_id in self._record.recently_archived[-count:]):
-            return UnavailableError(f"program {program_id} may have been archived since the request arrived")
+        count = self._record.closed_count - seen_closed_count
+        if count and (count > REMEMBERED_CLOSED_COUNT or program_id in self._record.recently_closed[-count:]):
+            return UnavailableError(f"program {program_id} may have been closed since the request arrived")
         return None
 
     def _build_program(self, record: LiveProgramRecord) -> Program:
         layout, testbed = self._layouts.get_view(record.testbed_version)
-        return Program(record, self._blobs, layout, testbed, self._archive, self._joiner.attempts)
+        return Program(record, self._blobs, layout, testbed, self._program_store, self._joiner.attempts)
 
     def _store_program(self, request: ledger_api.CreateProgram) -> StoredBlob | None:
         """Return the program's blob, or None if some of its batches are missing."""
@@ -188,18 +188,18 @@ class ProgramRegistry:
         if isinstance(batch, bytes):
             stored = format2.migrate_program(program_id, batch, self._blobs)
             source = self._blobs.get_pieces(program_id, stored.blob).unpack_section(SOURCE_SECTION)
-            self._archive.put_circuit(program_id, bytes(source))
+            self._program_store.put_circuit(program_id, bytes(source))
             return stored
         if self.write_blob(ledger_api.WriteBlob(program_id, request.user, batch, True)) < batch.blob.piece_count:
             return None
         return self._blobs.finish_upload(program_id, batch.blob)
 
-    def _archive_program(self, program: Program) -> None:
+    def _store_closed_program(self, program: Program) -> None:
         record = program.record
         program.history.store_pairs()
         history = record.history
         status = program.build_status(include_counts=False)
-        archived = ArchivedProgram(
+        closed = ClosedProgram(
             status,
             record.digest,
             history.result_starts,
@@ -207,7 +207,7 @@ class ProgramRegistry:
             list(record.runs.values()),
             blobs=record.blobs,
         )
-        self._archive.put_program(archived, record.counts, record.submitted_us)
+        self._program_store.put_program(closed, record.counts, record.submitted_us)
         self._remove_program(program)
 
     def _remove_program(self, program: Program) -> None:
@@ -217,12 +217,12 @@ class ProgramRegistry:
         self._blobs.release_program(program_id, program.packed.blob)
         for run in program.record.runs:
             del self._joiner.runs[run]
-        self._record_archival(program_id)
+        self._record_closing(program_id)
 
-    def _record_archival(self, program_id: str) -> None:
+    def _record_closing(self, program_id: str) -> None:
         record = self._record
-        record.archived_count += 1
-        record.recently_archived = [*record.recently_archived[1 - REMEMBERED_ARCHIVE_COUNT :], program_id]
+        record.closed_count += 1
+        record.recently_closed = [*record.recently_closed[1 - REMEMBERED_CLOSED_COUNT :], program_id]
 
 
 def _add_events(counters: dict[str, int], programs: Iterable[Program]) -> dict[str, int]:

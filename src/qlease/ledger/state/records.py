@@ -2,13 +2,13 @@
 
 import msgspec
 
-from qlease.ledger.archive.blob_store import BlobRecord, StoredBlob
+from qlease.ledger.stored.blob_store import BlobRecord, StoredBlob
 from qlease.model.program import Counts, Placement, ProgramState
 from qlease.protocol.ordering import ChangeOrder
 from qlease.protocol.pooling import Reservation
 from qlease.protocol.reports import HeraldReport, Outcome, ReadyReport
 
-# Of pages and archived programs.
+# Of pages and closed programs.
 FORMAT_VERSION = 3
 SNAPSHOT_VERSION = 6
 
@@ -180,7 +180,7 @@ class RowWrite(msgspec.Struct, array_like=True):
 
 
 class ShardRecord(msgspec.Struct):
-    """`counters` covers the programs that have left memory, and `recently_archived` lists the last of them.
+    """`counters` covers the programs that have left memory, and `recently_closed` lists the last of them.
 
     `report_timeout_us` is that of the last `StartTerm`. `finalized_us` is the time of the last entry that left a
     final state unconfirmed. `refusals` has the time of each recently refused program ID, oldest first.
@@ -198,8 +198,8 @@ class ShardRecord(msgspec.Struct):
     counters: dict[str, int] = {}
     run_count: int = 0
     revision: int = 0
-    archived_count: int = 0
-    recently_archived: list[str] = []
+    closed_count: int = msgspec.field(default=0, name="archived_count")
+    recently_closed: list[str] = msgspec.field(default_factory=list, name="recently_archived")
     retention_s: float | None = None
     changes: ChangeOrder = msgspec.field(default_factory=ChangeOrder)
     time_us: int = 0

@@ -251,5 +251,5 @@ class RunController:
                 elif program.extend_lease(self._compute_window(program, user_run_counts)):
                     self._extended_runs.add(run)
             program.history.store_full_pages(is_final=is_format4 and not program.is_executing)
-            self._registry.archive_if_closed(program, now_us)
+            self._registry.store_if_closed(program, now_us)
         self._start_deferred_runs()

@@ -31,7 +31,7 @@ class _Snapshot(msgspec.Struct):
     """A shard's `programs` are a map by program ID, and the catalog's are a list."""
 
     programs: dict[str, msgspec.Raw] | list[msgspec.Raw]
-    recently_archived: list[str] = []
+    recently_closed: list[str] = []
 
 
 class ReplicaContent:
@@ -65,7 +65,7 @@ class ReplicaContent:
         self.role = "catalog"
         if isinstance(snapshot.programs, dict):
             self.role = "ledger"
-            self.program_ids.update(snapshot.programs, snapshot.recently_archived)
+            self.program_ids.update(snapshot.programs, snapshot.recently_closed)
 
 
 def read_replica_content(directory: Path) -> ReplicaContent:

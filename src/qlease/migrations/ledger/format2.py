@@ -9,11 +9,11 @@ from typing import Final
 import msgspec
 import numpy as np
 
-from qlease.ledger.archive.blob_store import PROGRAM_BLOB, UNSTORED_NUMBER, BlobStore, StoredBlob
 from qlease.ledger.state.attempts import OPEN_ROW
 from qlease.ledger.state.commit_table import encode_commits
 from qlease.ledger.state.progress import COMMITTED_FLAG, FINISH_TIME_SHIFT
 from qlease.ledger.state.records import HistoryRecord, ShardRecord
+from qlease.ledger.stored.blob_store import PROGRAM_BLOB, UNSTORED_NUMBER, BlobStore, StoredBlob
 from qlease.ledger.tables import REMOTE_ROW, REPORT_ROW, RESULT_ROW, Rows, Table, read_columns
 from qlease.model.circuit import view_int32
 from qlease.model.program import CompiledProgram

@@ -3,7 +3,7 @@
 import msgspec
 import numpy as np
 
-from qlease.ledger.archive.pages import ResultSummary
+from qlease.ledger.stored.pages import ResultSummary
 from qlease.model.program import CompiledProgram
 from qlease.model.results import SamplingJob
 from qlease.sampler.noise.placements import add_placements

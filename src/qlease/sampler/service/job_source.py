@@ -8,8 +8,8 @@ from types import NoneType
 
 import msgspec
 
-from qlease.ledger.archive.blob_store import PROGRAM_BLOB
 from qlease.ledger.blob_client import ShardCaller, iterate_batches, upload_output
+from qlease.ledger.stored.blob_store import PROGRAM_BLOB
 from qlease.model.errors import NotFoundError
 from qlease.model.program import Counts
 from qlease.protocol.blobs import PackedBlob, pack_blob
@@ -61,7 +61,7 @@ async def fetch_job(client: ShardCaller, replicas: Sequence[str], claim: Samplin
     while last.declared_times and len(pieces) < claim.source.blob.piece_count:
         request = msgspec.structs.replace(request, first_index=len(pieces))
         if not (batch := await client.call(replicas, request, PackedBlob)).pieces:
-            raise NotFoundError(f"program {claim.program_id} was archived while its sampler read it")
+            raise NotFoundError(f"program {claim.program_id} was closed while its sampler read it")
         pieces += batch.pieces
     return msgspec.msgpack.encode(FetchedJob(claim.program_id, PackedBlob(claim.source.blob, pieces), pages))
 

@@ -8,10 +8,10 @@ from typing import Final, NamedTuple
 
 import msgspec
 
-from qlease.ledger.archive.pages import PairPage, ResultPage, iterate_pairs, iterate_results
-from qlease.ledger.archive.programs import DELETED_TOMBSTONE, UNKNOWN_DIGEST, ArchivedProgram, StoredCircuit
 from qlease.ledger.leader.queries import LedgerQueries
 from qlease.ledger.state.machine import LedgerState
+from qlease.ledger.stored.pages import PairPage, ResultPage, iterate_pairs, iterate_results
+from qlease.ledger.stored.programs import DELETED_TOMBSTONE, UNKNOWN_DIGEST, ClosedProgram, StoredCircuit
 from qlease.model.program import ProgramStatus
 from qlease.model.testbed import Testbed
 from qlease.protocol.layout import Layout, get_node_index
@@ -91,7 +91,7 @@ def _export_programs(replica: LoadedReplica[LedgerState], store_program: Callabl
     statuses = [
         status
         for status in LedgerQueries(state).list_statuses(None, _ALL_PROGRAMS, None)
-        if (archived := state.archive.find_program(status.id)) is None or archived.digest != UNKNOWN_DIGEST
+        if (closed := state.program_store.find_program(status.id)) is None or closed.digest != UNKNOWN_DIGEST
     ]
     # Tombstones are not in the index, which a prefix without its separator bypasses.
     tombstones = replica.records.scan("deleted", None, None, _ALL_PROGRAMS)
@@ -109,9 +109,9 @@ def _export_programs(replica: LoadedReplica[LedgerState], store_program: Callabl
 def _encode_program(state: LedgerState, program_id: str) -> bytes:
     queries = LedgerQueries(state)
     program = queries.find_program(program_id, None)
-    runs = program.runs if isinstance(program, ArchivedProgram) else program.record.runs.values()
+    runs = program.runs if isinstance(program, ClosedProgram) else program.record.runs.values()
     readable_pair_count = list(_iterate_pair_pages(queries, program_id))[-1].next_start
-    if not isinstance(program, ArchivedProgram):
+    if not isinstance(program, ClosedProgram):
         program.confirm_commit(state.record.time_us, state.record.time_us, not state.record.has_herald_numbers)
     return msgspec.msgpack.encode(
         _ProgramPages(

@@ -2,8 +2,8 @@
 
 from typing import Final
 
-from qlease.ledger.archive.pages import PairPage, ResultPage, format_pairs, format_results
 from qlease.ledger.blob_client import iterate_batches, upload_program
+from qlease.ledger.stored.pages import PairPage, ResultPage, format_pairs, format_results
 from qlease.model.errors import OverloadedError, ProgramRefusedError, UnavailableError
 from qlease.model.program import FINAL_STATES, CompiledProgram, ProgramStatus
 from qlease.model.results import OperationResult, PairRecord

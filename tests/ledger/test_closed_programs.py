@@ -3,7 +3,7 @@ from types import NoneType
 import msgspec
 import pytest
 
-from qlease.ledger.archive.pages import ResultPage, format_results
+from qlease.ledger.stored.pages import ResultPage, format_results
 from qlease.model.errors import ConflictError, NotFoundError
 from qlease.model.program import ProgramStatus
 from qlease.model.time_units import SECOND
@@ -29,7 +29,7 @@ def list_record_keys(cluster):
     return [key for key, _, _ in get_service(cluster).storage.records.scan("", None, None, 100)]
 
 
-def test_a_program_reads_the_same_in_memory_and_archived(cluster):
+def test_a_program_reads_the_same_in_memory_and_closed(cluster):
     job = submit_mirror_program(cluster, (0,) * 30 + (1,), 5000)
     assert cluster.run_until_done()
     in_memory = (cluster.get_status(job), cluster.read_results(job), cluster.read_pairs(job))
@@ -75,7 +75,7 @@ def test_programs_are_kept_until_a_retention_period_ends(cluster):
     assert [status.id for status in call_shard(cluster, api.ListPrograms(None, 10), list[ProgramStatus])] == [newer.id]
 
 
-def test_a_repeated_creation_returns_the_archived_program(cluster):
+def test_a_repeated_creation_returns_the_closed_program(cluster):
     job = submit_mirror_program(cluster)
     cluster.run_until(10 * SECOND)
     digest = get_service(cluster).queries.find_program(job.id, None).digest

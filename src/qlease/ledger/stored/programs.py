@@ -5,9 +5,9 @@ from typing import Final, Literal, TypeVar
 
 import msgspec
 
-from qlease.ledger.archive.blob_store import StoredBlob, is_migrated
-from qlease.ledger.archive.pages import Page
 from qlease.ledger.state.records import FORMAT_VERSION, RowWrite, RunRecord
+from qlease.ledger.stored.blob_store import StoredBlob, is_migrated
+from qlease.ledger.stored.pages import Page
 from qlease.model.circuit import Circuit
 from qlease.model.errors import NotFoundError
 from qlease.model.program import Counts, ProgramStatus
@@ -30,8 +30,11 @@ class StoredCircuit(msgspec.Struct):
     parts: tuple[int, ...]
 
 
-class ArchivedProgram(msgspec.Struct):
-    """`status` lacks the counts. The `*_starts` lists give each page's first row, then the number of rows."""
+class ClosedProgram(msgspec.Struct):
+    """A finished program that has left memory. `status` lacks the counts.
+
+    The `*_starts` lists give each page's first row, then the number of rows.
+    """
 
     status: ProgramStatus
     digest: bytes
@@ -42,7 +45,7 @@ class ArchivedProgram(msgspec.Struct):
     blobs: dict[str, StoredBlob] = {}
 
 
-class Archive:
+class ProgramStore:
     """The `put_*` and `delete` methods are for the state machine, and the others for everything else."""
 
     def __init__(self, records: RecordStore) -> None:
@@ -54,12 +57,12 @@ class Archive:
     def put_page(self, kind: PageKind, page: Page) -> None:
         self._records.put(f"{kind}/{page.program_id}/{page.first}", msgspec.msgpack.encode(page))
 
-    def put_program(self, program: ArchivedProgram, counts: Counts | None, submitted_us: int) -> None:
+    def put_program(self, program: ClosedProgram, counts: Counts | None, submitted_us: int) -> None:
         status = program.status
         self._records.put(f"counts/{status.id}", msgspec.msgpack.encode(counts))
         self._records.put(f"program/{status.id}", msgspec.msgpack.encode(program), status.user, submitted_us)
 
-    def put_lost_program(self, program: ArchivedProgram, submitted_us: int) -> None:
+    def put_lost_program(self, program: ClosedProgram, submitted_us: int) -> None:
         self._records.delete(f"deleted/{program.status.id}")
         self.put_program(program, None, submitted_us)
 
@@ -86,20 +89,20 @@ class Archive:
         """Return whether the program's tombstone is from a forced recovery, which also lost the name of its user."""
         return self._records.get(f"deleted/{program_id}") == LOST_TOMBSTONE
 
-    def find_program(self, program_id: str) -> ArchivedProgram | None:
+    def find_program(self, program_id: str) -> ClosedProgram | None:
         data = self._records.get(f"program/{program_id}")
         return None if data is None else _decode_program(data)
 
     def list_programs(
         self, user: str | None, before_us: int | None, limit: int, oldest_first: bool = False
-    ) -> list[ArchivedProgram]:
+    ) -> list[ClosedProgram]:
         rows = self._records.scan("program/", user, before_us, limit, oldest_first=oldest_first)
         return [_decode_program(data) for _, _, data in rows]
 
     def get_circuit(self, program_id: str) -> StoredCircuit:
         return msgspec.msgpack.decode(self._get(f"circuit/{program_id}"), type=StoredCircuit)
 
-    def get_status(self, program: ArchivedProgram) -> ProgramStatus:
+    def get_status(self, program: ClosedProgram) -> ProgramStatus:
         return program.status.with_counts(msgspec.msgpack.decode(self._get(f"counts/{program.status.id}")))
 
     def get_page(
@@ -118,8 +121,8 @@ class Archive:
         return data
 
 
-def _decode_program(data: bytes) -> ArchivedProgram:
-    program = msgspec.msgpack.decode(data, type=ArchivedProgram)
+def _decode_program(data: bytes) -> ClosedProgram:
+    program = msgspec.msgpack.decode(data, type=ClosedProgram)
     if is_migrated(program.blobs):
         # Releases 0.4.0 and 0.5.0 stored one only on the replicas that replayed the program.
         program.status = msgspec.structs.replace(program.status, physical_time_s=None)

@@ -5,7 +5,7 @@ from typing import Final, NamedTuple
 
 import msgspec
 
-from qlease.ledger.archive.pages import PairPage, iterate_pairs
+from qlease.ledger.stored.pages import PairPage, iterate_pairs
 from qlease.ledger.tables import pack_columns, unpack_columns
 from qlease.model.errors import NotFoundError
 from qlease.model.results import PairRecord, Revocation, UnreportedPair

@@ -1,4 +1,4 @@
-# The archive with 100,000 programs
+# The record store with 100,000 programs
 
 ## Problem
 
@@ -8,7 +8,7 @@ operations) through the API on one shard; `docs/operations.md` has the set-up an
 average was 33 to 78 throughout. Reads met their target at once: about 10 ms, which is the read barrier's log batch. Four
 other things did not behave as assumed.
 
-## Restart time followed the log, not the archive
+## Restart time followed the log, not the record store
 
 With only 9,000 programs stored, reopening the cluster took 19.8 s, and later 14.7 s. Snapshots came every 32 MiB of log,
 and raw reports replay at 1 to 3 MB/s.

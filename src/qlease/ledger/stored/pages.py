@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from qlease.ledger.archive.condition_bits import ConditionBits, count_condition_bits, unpack_condition_bits
+from qlease.ledger.stored.condition_bits import ConditionBits, count_condition_bits, unpack_condition_bits
 from qlease.ledger.tables import (
     Mask,
     Table,
