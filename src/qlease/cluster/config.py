@@ -1,34 +1,30 @@
-"""The cluster file: the layout, every node's address and the pool sizes. It contains no secret."""
+"""The cluster file, with the first layout, the seed addresses and the pool sizes, and the cached map beside it.
+
+Neither contains a secret.
+"""
 
 import contextlib
+import fcntl
+import os
 from collections.abc import Callable
 from pathlib import Path
 from typing import Final
 
 import msgspec
+from msgspec.structs import replace
 
-from qlease.cluster.directory import write_file_atomically
+from qlease.cluster.directory import ClusterDirectory, write_file_atomically
 from qlease.migrations.cluster.cluster_file import migrate_version_1
 from qlease.model.errors import DOWNGRADE_HINT, InvalidInputError
-from qlease.protocol.layout import Layout
+from qlease.protocol.cluster_map import Address as Address
+from qlease.protocol.cluster_map import ClusterMap, decode_map, encode_map, merge_addresses
+from qlease.protocol.layout import Layout, get_role
+from qlease.storage.checked_records import encode_checked_record, read_checked_record
+from qlease.storage.file_system import DiskFileSystem
 
 # Version 3 has the fields of version 2. It makes releases 0.4.0 and 0.5.0 refuse data that they cannot read.
 CLUSTER_FILE_VERSION: Final = 3
 LOOPBACK_HOST: Final = "127.0.0.1"
-
-
-class Address(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
-    """`port` carries node traffic. Only gateways have an `http_port`. `epoch` counts moves by `replace-host`."""
-
-    host: str
-    port: int
-    http_port: int | None = None
-    epoch: int = 0
-
-    @property
-    def listen_host(self) -> str:
-        """A loopback host listens on its own address, and any other on every IPv4 interface."""
-        return self.host if self.host.startswith("127.") else "0.0.0.0"
 
 
 class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True):
@@ -36,6 +32,7 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True):
 
     The pool sizes are per gateway and per sampler node. `initial_running_limit` is the number of running programs that
     a plan expects its hosts to sustain; None is any number. The module `layout_seal` describes that field.
+    `cached_map` is not in the file. If there is one, `layout` is that of the map, and `addresses` include the map's.
     """
 
     version: int = CLUSTER_FILE_VERSION
@@ -48,15 +45,32 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True):
     addresses: dict[str, Address]
     initial_running_limit: int | None = None
     layout_seal: bytes | None = None
+    cached_map: ClusterMap | None = None
+
+    @property
+    def cluster_map(self) -> ClusterMap:
+        """The map with this configuration's layout and addresses."""
+        cluster_map = self.cached_map or ClusterMap(0, self.layout)
+        return replace(cluster_map, layout=self.layout, addresses={} if self.is_local else self.addresses)
+
+    def with_map(self, cluster_map: ClusterMap) -> "ClusterConfig":
+        """The layout's `origin` stays that of this file, so that the checks of the file see an edit."""
+        layout = replace(cluster_map.layout, origin=self.layout.origin or self.layout)
+        addresses = merge_addresses(self.addresses, cluster_map.addresses)
+        return replace(self, layout=layout, addresses=addresses, cached_map=cluster_map)
 
     def list_urls(self) -> list[str]:
         scheme = "https" if self.use_tls else "http"
-        gateways = (self.addresses[name] for name in self.layout.list_gateways())
+        gateways = filter(None, map(self.addresses.get, self.layout.list_gateways()))
         return [f"{scheme}://{address.host}:{address.http_port}" for address in gateways]
 
     def group_nodes_by_host(self) -> dict[str, list[str]]:
+        """A spare runs even if the map lacks it, because a host that `add-host` has added gets the map through it."""
+        names = self.cluster_map.list_node_names()
+        if self.cached_map is None:
+            names += [name for name in self.addresses if get_role(name) == "spare" and name not in names]
         nodes: dict[str, list[str]] = {}
-        for name in list_node_names(self.layout):
+        for name in filter(self.addresses.__contains__, names):
             nodes.setdefault(self.addresses[name].host, []).append(name)
         return nodes
 
@@ -81,12 +95,11 @@ def list_replicas(layout: Layout) -> list[str]:
 
 
 def list_node_names(layout: Layout) -> list[str]:
-    """Return every node in start order: the roles that are slowest to start come first."""
-    coordinator_nodes = layout.list_gateways() + list_replicas(layout) + layout.list_samplers() + layout.list_relays()
-    return coordinator_nodes + layout.list_workers() + layout.list_spares()
+    return layout.list_node_names()
 
 
 def read_config(path: Path) -> ClusterConfig:
+    """Return the cluster file `path`, with the map that is cached in its directory."""
     try:
         text = path.read_text(encoding="utf-8-sig")
         version = msgspec.json.decode(text, type=_VersionHeader).version
@@ -104,15 +117,35 @@ def read_config(path: Path) -> ClusterConfig:
         raise InvalidInputError(f"{path} is not a valid cluster file: {error}{hint}") from None
     if missing_names := [name for name in list_node_names(config.layout) if name not in config.addresses]:
         raise InvalidInputError(f"{path} has no address for {missing_names[0]}")
-    return config
+    cluster_map = read_cached_map(ClusterDirectory(path.parent))
+    return config if cluster_map is None else config.with_map(cluster_map)
 
 
 def write_config(config: ClusterConfig, path: Path) -> None:
-    write_file_atomically(path, msgspec.json.encode(config) + b"\n")
+    fields = msgspec.structs.asdict(replace(config, layout=config.layout.origin or config.layout))
+    del fields["cached_map"]
+    write_file_atomically(path, msgspec.json.encode(fields) + b"\n")
+
+
+def read_cached_map(directory: ClusterDirectory) -> ClusterMap | None:
+    """Return None if the cache is missing or corrupt. The catalog then sends the map again."""
+    content = read_checked_record(DiskFileSystem(directory.path), directory.map_file.name, msgspec.Raw)
+    return None if content is None else decode_map(bytes(content))
+
+
+def store_cached_map(directory: ClusterDirectory, cluster_map: ClusterMap, replaces_later: bool = False) -> None:
+    """The nodes of a host share the cache, and keep a later version unless `replaces_later`."""
+    descriptor = os.open(directory.path, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        if replaces_later or (cached := read_cached_map(directory)) is None or cached.version < cluster_map.version:
+            write_file_atomically(directory.map_file, encode_checked_record(msgspec.Raw(encode_map(cluster_map))))
+    finally:
+        os.close(descriptor)
 
 
 class AddressBook:
-    """Resolves node names. It rereads a changed cluster file, so a node can move while its peers keep running.
+    """Resolves node names. It rereads a changed cluster file or map, so a node can move while its peers keep running.
 
     `learned_epochs` come from peers. The address of a node that has an earlier epoch in the file is unknown.
     """
@@ -128,8 +161,15 @@ class AddressBook:
         with contextlib.suppress(OSError, InvalidInputError):
             identity = self._read_file_identity()
             if identity != self._file_identity:
-                self.config = msgspec.structs.replace(self.config, addresses=read_config(self._path).addresses)
+                stored, known_map = read_config(self._path), self.config.cached_map
+                self.config = replace(self.config, addresses=stored.addresses)
+                if maps := [item for item in (known_map, stored.cached_map) if item is not None]:
+                    self.adopt_map(max(maps, key=lambda item: item.version))
                 self._file_identity = identity
+
+    def adopt_map(self, cluster_map: ClusterMap) -> None:
+        if cluster_map.version >= self.config.cluster_map.version:
+            self.config = self.config.with_map(cluster_map)
 
     def resolve_address(self, node_name: str) -> tuple[str, int] | None:
         self.reload_addresses()
@@ -149,8 +189,6 @@ class AddressBook:
 
         return get_epoch
 
-    def _read_file_identity(self) -> tuple[int, int, int] | None:
-        if not self._path.exists():
-            return None
-        status = self._path.stat()
-        return status.st_ino, status.st_mtime_ns, status.st_size
+    def _read_file_identity(self) -> list[tuple[int, int, int]]:
+        statuses = (path.stat() for path in (self._path, ClusterDirectory(self._path.parent).map_file) if path.exists())
+        return [(status.st_ino, status.st_mtime_ns, status.st_size) for status in statuses]

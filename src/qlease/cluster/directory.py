@@ -23,6 +23,7 @@ class ClusterDirectory:
     def __init__(self, path: str | os.PathLike[str]) -> None:
         self.path = Path(path).absolute()
         self.cluster_file = self.path / "cluster.json"
+        self.map_file = self.path / "cluster-map"
         self.admin_token_file = self.path / "admin.token"
         self.credentials = self.path / "credentials"
         self.secret_file = self.credentials / "cluster.secret"

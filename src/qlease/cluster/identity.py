@@ -44,7 +44,7 @@ def get_cluster_id(config: ClusterConfig) -> str:
 
 def compute_layout_digest(config: ClusterConfig) -> str:
     """Return a digest of the numbering of coordinators, shards, devices and workers. Its input is a stored format."""
-    layout = config.layout
+    layout = config.layout.origin or config.layout
     links = [link.ends for link in Testbed(layout.testbed).links]
     fields = (layout.coordinator_count, layout.shard_count, layout.processor_workers, layout.link_workers, links)
     return hashlib.sha256(msgspec.json.encode(fields)).hexdigest()[:16]
@@ -169,8 +169,8 @@ class IdentityChecker:
         if content.first_admin_token_hash not in (None, self._config.admin_token_hash):
             return f"another cluster or plan (its first admin token is not that of {self._directory.cluster_file})"
         for program_id in sorted(content.program_ids):
-            if name not in (replicas := layout.list_ledger_replicas(layout.get_shard(program_id))):
-                return f"group {get_group_name(replicas[0])}, not {get_group_name(name)} (it has program {program_id})"
+            if get_group_name(name) not in (groups := [f"ledger-{shard}" for shard in layout.list_owners(program_id)]):
+                return f"group {groups[-1]}, not {get_group_name(name)} (it has program {program_id})"
         return None if content.role in (None, get_role(name)) else f"a {content.role} group, not {get_group_name(name)}"
 
     def _build_identity(self, name: str) -> Owner:

@@ -1,11 +1,14 @@
 """The logical shape of a cluster: which nodes exist and which devices each worker hosts."""
 
+import hashlib
+from itertools import pairwise
 from typing import Final
 
 import msgspec
 
 from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec
+from qlease.protocol.versions import MIN_PROTOCOL_VERSION
 
 # The roles whose nodes can run workers.
 DEVICE_ROLES: Final = ("worker", "spare")
@@ -16,6 +19,9 @@ class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     `processor_workers` and `link_workers` give each device's worker index. The `*_count` fields of gateways, relays
     and samplers are per coordinator. A spare has no devices until it adopts a dead worker.
+
+    The cluster map changes a layout, and keeps that of the cluster file as `origin`. `generation` counts the changes of
+    shards and devices. A worker takes leases only of its own generation, whose run numbers begin at `first_run`.
     """
 
     testbed: TestbedSpec
@@ -28,6 +34,12 @@ class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     sampler_count: int = 1
     settings: Settings = Settings()
     spare_count: int = 0
+    protocol_version: int = MIN_PROTOCOL_VERSION
+    testbed_version: int = 1
+    former_shard_counts: tuple[int, ...] = ()
+    generation: int = 0
+    first_run: int = 0
+    origin: "Layout | None" = None
 
     @property
     def worker_count(self) -> int:
@@ -69,9 +81,28 @@ class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def list_samplers(self) -> list[str]:
         return self._list_per_coordinator("sampler", self.sampler_count)
 
+    def list_node_names(self) -> list[str]:
+        """Return every node in start order: the roles that are slowest to start come first."""
+        shards = (name for shard in range(self.shard_count) for name in self.list_ledger_replicas(shard))
+        services = [*self.list_gateways(), *self.list_catalog_replicas(), *shards, *self.list_samplers()]
+        return services + self.list_relays() + self.list_workers() + self.list_spares()
+
     def get_shard(self, program_id: str) -> int:
-        """Return the shard that stores the program with this hexadecimal ID."""
-        return int(program_id, 16) % self.shard_count
+        """Return the shard that creates the program with this hexadecimal ID, unless a former owner has it."""
+        return self.list_owners(program_id)[-1]
+
+    def list_owners(self, program_id: str) -> list[int]:
+        """Return the shards that have owned `program_id`, in ascending order, which is also that of time.
+
+        Each addition of shards hashes the ID to one slot per shard, and moves it only if that is an added shard's.
+        """
+        counts = (*self.former_shard_counts, self.shard_count)
+        owners = [int(program_id, 16) % counts[0]]
+        for former_count, count in pairwise(counts):
+            digest = hashlib.blake2b(f"{count}/{program_id}".encode(), digest_size=8).digest()
+            if (slot := int.from_bytes(digest) % count) >= former_count:
+                owners.append(slot)
+        return owners
 
     def _list_per_coordinator(self, role: str, count: int) -> list[str]:
         coordinators = range(self.coordinator_count)

@@ -115,7 +115,6 @@ class LayoutHistory(msgspec.Struct):
             testbed=stored.testbed,
             processor_workers=stored.processor_workers,
             link_workers=stored.link_workers,
-            coordinator_count=fixed.coordinator_count,
             shard_count=fixed.shard_count,
             settings=replace(local.settings, **settings),
         )
@@ -135,6 +134,7 @@ class LayoutGuard:
 
 
 def fix_layout(layout: Layout) -> FixedLayout:
+    layout = layout.origin or layout
     return FixedLayout(
         TestbedVersion(1, layout.testbed, layout.processor_workers, layout.link_workers),
         layout.coordinator_count,

@@ -18,6 +18,7 @@ from qlease.model.time_units import MILLISECOND
 from qlease.protocol.layout import Layout, get_role
 from qlease.protocol.node import Environment, Kind, Node, encode_payload
 from qlease.protocol.ownership import Owner, OwnerTable, get_owner, merge_owners
+from qlease.runtime.map_follower import MapFollower
 
 Inner = TypeVar("Inner", bound=Node)
 
@@ -26,7 +27,7 @@ LOOKUP_INTERVAL_NS: Final = 400 * MILLISECOND
 _LOOKUPS_PER_REPLICA: Final = 16
 # A node that keeps sending by an old table gets the new one this often.
 _CORRECTION_INTERVAL_NS: Final = 100 * MILLISECOND
-_CONTROL_KINDS: Final = frozenset((Kind.OWNERSHIP, Kind.ENVELOPE))
+_CONTROL_KINDS: Final = frozenset((Kind.OWNERSHIP, Kind.ENVELOPE, Kind.MAP))
 
 
 class Envelope(msgspec.Struct, array_like=True, gc=False):
@@ -55,11 +56,11 @@ class Router:
         self.read_clock = environment.read_clock
         self.read_wall_clock = environment.read_wall_clock
         self.owners: dict[str, Owner] = {}
+        self.maps = MapFollower(environment, layout)
         self._transmit = environment.send
         self._receivers: dict[str, Callable[[str, bytes], None]] = {}
         self._moved: dict[str, Owner] = {}
         self._corrected_ns: dict[str, int] = {}
-        self._catalog = layout.list_catalog_replicas()
         self._lookup_interval_ns = round(LOOKUP_INTERVAL_NS * max(layout.testbed.time_scale, 1.0))
         self._lookup_due_ns = self.read_clock() + self._lookup_interval_ns
         self._lookup_count = zlib.crc32(self.name.encode())
@@ -94,6 +95,8 @@ class Router:
                 self.merge_owners({source: Owner(sender, epoch)})
             is_current = get_owner(self._moved, source) == Owner(sender, epoch)
             self._deliver_payload(sender, source, is_current, envelope.destination, envelope.payload)
+        elif payload[0] == Kind.MAP:
+            self.maps.handle_message(sender, payload)
         else:
             self.handle_table(sender, _table_decoder.decode(memoryview(payload)[1:]))
 
@@ -124,9 +127,8 @@ class Router:
             self._lookup_due_ns = now_ns + self._lookup_interval_ns
             if self._unheard - self._senders:
                 self._lookup_count += 1 if self._unanswered_replica is None else _LOOKUPS_PER_REPLICA
-                self._unanswered_replica = self._catalog[
-                    self._lookup_count // _LOOKUPS_PER_REPLICA % len(self._catalog)
-                ]
+                catalog = self.maps.current.layout.list_catalog_replicas()
+                self._unanswered_replica = catalog[self._lookup_count // _LOOKUPS_PER_REPLICA % len(catalog)]
                 self.send_table(self._unanswered_replica, is_request=True)
             self._unheard = {name for name in self._destinations - self._senders if get_role(name) == "worker"}
             self._destinations, self._senders = set(), set()

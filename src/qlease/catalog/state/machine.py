@@ -11,6 +11,7 @@ from qlease.model.errors import QleaseError
 from qlease.model.program import Demand, Placement
 from qlease.model.time_units import MICROSECOND
 from qlease.protocol.catalog_api import ChangeRequest, Credentials, Retention, SetDrained, SetRetentionPeriod, User
+from qlease.protocol.cluster_map import CommitMap
 from qlease.protocol.layout_history import AddTestbed, AdoptLayout, LayoutHistory
 from qlease.protocol.ledger_api import PlaceProgram
 from qlease.protocol.ordering import ChangeOrder
@@ -96,6 +97,7 @@ class _SharedSnapshot(_CatalogSnapshotHeader, kw_only=True):
     credential_version: int = 0
     worker_owners: dict[str, Owner] = {}
     layouts: LayoutHistory = msgspec.field(default_factory=LayoutHistory)
+    stored_map: CommitMap = CommitMap(0, b"")
 
 
 class _Snapshot(_SharedSnapshot, kw_only=True):
@@ -126,11 +128,12 @@ _command_decoder: msgspec.msgpack.Decoder[object] = msgspec.msgpack.Decoder(
     | MoveWorker
     | AdoptLayout
     | AddTestbed
+    | CommitMap
     | format2.AnyCommand
 )
 
 
-def encode_command(command: Command | ChangeRequest | MoveWorker | AdoptLayout | AddTestbed) -> bytes:
+def encode_command(command: Command | ChangeRequest | MoveWorker | AdoptLayout | AddTestbed | CommitMap) -> bytes:
     return msgspec.msgpack.encode(ApplyChange(command) if isinstance(command, ChangeRequest) else command)
 
 
@@ -147,6 +150,7 @@ class CatalogState:
         self.programs: dict[str, CatalogEntry] = {}
         self.worker_owners: dict[str, Owner] = {}
         self.layouts = LayoutHistory()
+        self.stored_map = CommitMap(0, b"")
         self._credentials: Credentials | None = None
         self._credential_version = self._time_us = 0
 
@@ -198,6 +202,7 @@ class CatalogState:
             credential_version=self._credential_version,
             worker_owners=self.worker_owners,
             layouts=self.layouts,
+            stored_map=self.stored_map,
             administration=administration,
             change_log=self.change_log,
             replay=self.replay,
@@ -216,6 +221,7 @@ class CatalogState:
         )
         self.programs = {record.program_id: record for record in snapshot.programs}
         self.worker_owners, self.layouts = snapshot.worker_owners, snapshot.layouts
+        self.stored_map = snapshot.stored_map
         self._credential_version = snapshot.credential_version
         self._credentials = None
 
@@ -231,6 +237,8 @@ class CatalogState:
                 self.worker_owners = merge_owners(self.worker_owners, {worker: owner})
             case AdoptLayout() | AddTestbed():
                 return self.layouts.apply_command(command)
+            case CommitMap(version) if version > self.stored_map.version:
+                self.stored_map = command
             case BootstrapAdmin(token_hash, format_version) if ADMIN_NAME not in self.users:
                 state.create_user(User(ADMIN_NAME, "admin"), token_hash)
                 self.replay = self.replay if format_version <= 2 else None

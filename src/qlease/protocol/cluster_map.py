@@ -1,0 +1,122 @@
+"""The cluster map: the present layout and addresses, as the catalog commits them and every node caches them.
+
+Version 0 is the cluster file. A change takes three versions: one starts the new nodes, one switches the layout, and one
+stops the old nodes. See journal/cluster-map.md.
+"""
+
+from collections.abc import Mapping
+from typing import Any, Literal
+
+import msgspec
+
+from qlease.model.settings import Settings
+from qlease.protocol.layout import Layout, get_coordinator
+
+
+class Address(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+    """`port` carries node traffic. Only gateways have an `http_port`. `epoch` counts moves to another host."""
+
+    host: str
+    port: int
+    http_port: int | None = None
+    epoch: int = 0
+
+    @property
+    def listen_host(self) -> str:
+        """A loopback host listens on its own address, and any other on every IPv4 interface."""
+        return self.host if self.host.startswith("127.") else "0.0.0.0"
+
+
+class MapChange(msgspec.Struct, frozen=True):
+    """`other_layout` is the next layout while `starting`, and the previous one while `switching`."""
+
+    description: str
+    phase: Literal["starting", "switching"]
+    other_layout: Layout
+
+
+class ClusterMap(msgspec.Struct, frozen=True):
+    """`addresses` is empty on one machine, whose supervisor chooses the ports. A removed node keeps its address.
+
+    `hosts` has the failure domain of each host that `add-host` has added: a coordinator, or None.
+    An added shard rejects callers whose credentials are older than `credential_version`.
+    """
+
+    version: int
+    layout: Layout
+    addresses: dict[str, Address] = {}
+    hosts: dict[str, int | None] = {}
+    change: MapChange | None = None
+    credential_version: int = 0
+
+    @property
+    def target_layout(self) -> Layout:
+        """The layout after the change in progress."""
+        return self.change.other_layout if self.change and self.change.phase == "starting" else self.layout
+
+    def list_layouts(self) -> list[Layout]:
+        return [self.layout] if self.change is None else [self.layout, self.change.other_layout]
+
+    def list_node_names(self) -> list[str]:
+        """Return the nodes that must run."""
+        return list(dict.fromkeys(name for layout in self.list_layouts() for name in layout.list_node_names()))
+
+    def list_hosts(self) -> dict[str, int | None]:
+        """Return the failure domain of each host that has a node."""
+        hosts: dict[str, int | None] = {}
+        for name in filter(self.addresses.__contains__, self.list_node_names()):
+            if hosts.get(host := self.addresses[name].host) is None:
+                hosts[host] = self.hosts.get(host) if (coordinator := get_coordinator(name)) is None else coordinator
+        return hosts
+
+
+class MapProbe(msgspec.Struct, frozen=True, tag=True):
+    """The catalog asks for a node's `MapStatus`. `encoded_map` is sent to a node that lacks `version`."""
+
+    version: int
+    encoded_map: bytes | None = None
+
+
+class MapStatus(msgspec.Struct, frozen=True, tag=True):
+    """A node runs with map `version`. With `is_committed`, it leads a shard whose log has that map's values too.
+
+    `encoded_map` is sent to a catalog that has an earlier version, as after a forced recovery.
+    """
+
+    version: int
+    max_protocol_version: int
+    is_committed: bool = False
+    encoded_map: bytes | None = None
+
+
+class CommitMap(msgspec.Struct, frozen=True, tag=True):
+    """A command of the catalog. It has no effect unless `version` exceeds that of the stored map."""
+
+    version: int
+    encoded_map: bytes
+
+
+def merge_addresses(preferred: Mapping[str, Address], others: Mapping[str, Address]) -> dict[str, Address]:
+    """Return each node's address of the highest epoch."""
+    later = {name: item for name, item in others.items() if name not in preferred or item.epoch > preferred[name].epoch}
+    return {**preferred, **later}
+
+
+def encode_map(cluster_map: ClusterMap) -> bytes:
+    return msgspec.json.encode(cluster_map)
+
+
+def decode_map(data: bytes) -> ClusterMap:
+    """Ignore the fields of a later release. They have their defaults until its protocol version is active."""
+    document = msgspec.json.decode(data)
+    _remove_unknown_fields(document["layout"])
+    _remove_unknown_fields((document["change"] or {}).get("other_layout"))
+    return msgspec.convert(document, ClusterMap)
+
+
+def _remove_unknown_fields(layout: dict[str, Any] | None) -> None:
+    if layout is not None:
+        for values, struct_type in ((layout, Layout), (layout["settings"], Settings)):
+            for key in values.keys() - set(struct_type.__struct_fields__):
+                del values[key]
+        _remove_unknown_fields(layout["origin"])
