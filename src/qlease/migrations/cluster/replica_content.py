@@ -31,7 +31,7 @@ class _Snapshot(msgspec.Struct):
     """A shard's `programs` are a map by program ID, and the catalog's are a list."""
 
     programs: dict[str, msgspec.Raw] | list[msgspec.Raw]
-    recently_closed: list[str] = []
+    recently_closed: list[str] = msgspec.field(default_factory=list, name="recently_archived")
 
 
 class ReplicaContent:
