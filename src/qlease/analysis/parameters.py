@@ -1,6 +1,6 @@
 """The parameters that a sweep can vary: testbed keys, settings, submission fields and `link_rate`."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any, NamedTuple
 
 import msgspec
@@ -8,24 +8,35 @@ import msgspec
 from qlease.client.sources import convert_number
 from qlease.cluster.options import ClusterOptions, build_default_settings
 from qlease.model.errors import InvalidInputError
-from qlease.model.program import Submission
+from qlease.model.program import RunOptions, Submission
 from qlease.model.schema import check_keys, convert_document
 from qlease.model.settings import Settings
-from qlease.model.testbed import TestbedSpec
+from qlease.model.testbed import ProgramNoise, TestbedSpec
 from qlease.model.testbed_file import parse_testbed
 
 LINK_RATE = "link_rate"
 # `processor_count` is a testbed key too, so the submission's field goes by its command-line name.
 _SUBMISSION_FIELDS = {"processors": "processor_count"} | {
-    key: key for key in ("executions", "optimize", "relaxation", "max_iterations", "deadline_s")
+    key: key
+    for key in ("executions", "optimize", "relaxation", "max_iterations", "deadline_s", *RunOptions.__struct_fields__)
+    if key != "noise"
 }
 PARAMETER_NAMES = (*TestbedSpec.__struct_fields__, *Settings.__struct_fields__, *_SUBMISSION_FIELDS, LINK_RATE)
 
 
 class PointConfiguration(NamedTuple):
+    """`noise` has the values of the testbed keys that a program's `noise` can also set."""
+
     testbed: TestbedSpec
     settings: Settings
     submission_fields: dict[str, Any]
+    noise: dict[str, Any]
+
+
+def list_private_keys(keys: Iterable[str]) -> list[str]:
+    """Return those of `keys` that no submission can change, so that a sweep of them needs a private cluster."""
+    check_keys(keys := list(keys), PARAMETER_NAMES, "sweep")
+    return [key for key in keys if key not in (*_SUBMISSION_FIELDS, *ProgramNoise.__struct_fields__)]
 
 
 def normalize_value(value: object) -> Any:
@@ -45,7 +56,8 @@ def build_configuration(
     options = ClusterOptions(settings=settings, setting_overrides=overrides)
     fields = {field: values[key] for key, field in _SUBMISSION_FIELDS.items() if key in values}
     convert_document({"source": "", **fields}, Submission, "sweep")
-    return PointConfiguration(spec, options.resolve_settings(build_default_settings(spec)), fields)
+    noise = {key: value for key, value in values.items() if key in ProgramNoise.__struct_fields__}
+    return PointConfiguration(spec, options.resolve_settings(build_default_settings(spec)), fields, noise)
 
 
 def _apply_testbed_values(testbed: TestbedSpec, values: Mapping[str, Any]) -> TestbedSpec:

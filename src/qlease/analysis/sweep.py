@@ -12,24 +12,27 @@ from typing import Any, Literal, Unpack
 
 import msgspec
 
-from qlease.analysis.parameters import PointConfiguration, build_configuration, normalize_value
+from qlease.analysis.parameters import PointConfiguration, build_configuration, list_private_keys, normalize_value
 from qlease.analysis.sweep_result import METRIC_LABELS, SweepResult, build_sweep_result
 from qlease.analysis.trial import (
     Trial,
     TrialResult,
     run_cluster_trial,
+    run_shared_trial,
     simulate_encoded_trial,
     simulate_trial,
 )
+from qlease.client.client import Client
 from qlease.client.platforms import is_linux
 from qlease.client.sources import CircuitInput
 from qlease.client.submissions import SubmissionOptions, build_submission
-from qlease.client.testbed_choice import TestbedChoice, TestbedInput, choose_testbed
+from qlease.client.testbed_choice import TestbedChoice, TestbedInput, choose_testbed, fetch_cluster_testbed
 from qlease.cluster.options import count_usable_cores
 from qlease.compiler.limits import MAX_SEED
 from qlease.compiler.source import parse_source
 from qlease.model.circuit import view_int32
 from qlease.model.errors import InvalidInputError, LimitExceededError
+from qlease.model.program import Submission
 from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec
 from qlease.workloads.workload import Workload, WorkloadJob
@@ -49,6 +52,7 @@ def run_sweep(
     *,
     testbed: TestbedInput | TestbedChoice | None = None,
     settings: Settings | None = None,
+    client: Client | None = None,
     fixed_values: Mapping[str, Any] | None = None,
     seeds: int | Iterable[int] = 5,
     engine: Literal["simulator", "cluster"] = "simulator",
@@ -62,6 +66,8 @@ def run_sweep(
 
     Without `testbed`, a workload has its own, and a circuit the testbed and the settings of the cluster at
     `QLEASE_URL`, or else `reference`.
+    With `client`, a circuit's trials run one at a time on that cluster, and only submission fields and the keys of
+    `noise` can vary.
     `fixed_values` has parameters with one value at every point, and no column in the result.
     `functions` adds metrics by name: each maps a program's counts to a number, such as an energy. `options` apply to
     every submission; without `functions`, `shots` defaults to 0 unless a two-qubit gate has a condition.
@@ -80,7 +86,16 @@ def run_sweep(
         raise InvalidInputError(f"seeds has {duplicates[0]} more than once; the intervals need independent trials")
     functions = dict(functions or {})
     _check_function_names(functions, points[0])
-    base = choose_testbed(subject.testbed if testbed is None and isinstance(subject, Workload) else testbed)
+    if client is None:
+        base = choose_testbed(subject.testbed if testbed is None and isinstance(subject, Workload) else testbed)
+    elif isinstance(subject, Workload) or testbed is not None or settings is not None or engine != "simulator":
+        raise InvalidInputError("a sweep with `client` takes a circuit, and no `testbed`, `settings` or `engine`")
+    elif private_keys := list_private_keys([*parameters, *(fixed_values or ())]):
+        raise InvalidInputError(
+            f"sweep: a private cluster is needed to change {', '.join(private_keys)}; omit `client`"
+        )
+    else:
+        base = fetch_cluster_testbed(client)
     jobs = _list_jobs(subject, options)
     fixed = {key: normalize_value(value) for key, value in (fixed_values or {}).items()}
     # Keys depend on each other, as `link_rate` does on `success_probability`, so all are applied together.
@@ -97,7 +112,7 @@ def run_sweep(
             timeout_s,
         )
         for configuration in configurations
-        for point_jobs in [_apply_submission_fields(jobs, configuration)]
+        for point_jobs in [_apply_submission_fields(jobs, configuration, is_shared=client is not None)]
         for seed in seed_list
     ]
     results: dict[int, TrialResult] = {}
@@ -107,7 +122,12 @@ def run_sweep(
         if on_progress is not None:
             on_progress(len(results), len(trials))
 
-    _run_trials(trials, engine, process_count, store_result)
+    if client is None:
+        _run_trials(trials, engine, process_count, store_result)
+    else:
+        # One seed of every point runs before the next, so that a change of the cluster's load biases no point.
+        for index in sorted(range(len(trials)), key=lambda index: index % len(seed_list)):
+            store_result(index, run_shared_trial(client, trials[index]))
     return build_sweep_result(
         points, seed_list, [results[index] for index in range(len(trials))], list(functions), base.source
     )
@@ -184,9 +204,17 @@ def _apply_default_shots(jobs: list[WorkloadJob], spec: TestbedSpec, max_iterati
     ]
 
 
-def _apply_submission_fields(jobs: list[WorkloadJob], configuration: PointConfiguration) -> list[WorkloadJob]:
-    replace = msgspec.structs.replace
-    return [replace(job, submission=replace(job.submission, **configuration.submission_fields)) for job in jobs]
+def _apply_submission_fields(
+    jobs: list[WorkloadJob], configuration: PointConfiguration, is_shared: bool
+) -> list[WorkloadJob]:
+    """A private cluster has the point's noise in its testbed, so there it only replaces keys that a job sets too."""
+
+    def build_point_submission(submission: Submission) -> Submission:
+        noise = msgspec.to_builtins(submission.noise) or {}
+        noise |= {key: value for key, value in configuration.noise.items() if is_shared or key in noise}
+        return build_submission(submission, noise=noise or None, **configuration.submission_fields)
+
+    return [msgspec.structs.replace(job, submission=build_point_submission(job.submission)) for job in jobs]
 
 
 def _mix_trial_seed(job: WorkloadJob, trial_seed: int) -> WorkloadJob:

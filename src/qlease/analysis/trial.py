@@ -10,10 +10,11 @@ import numpy as np
 
 from qlease.analysis.virtual import WARM_UP_NS, start_simulation
 from qlease.client.client import Client
-from qlease.client.handles import join_sampling_notes
+from qlease.client.handles import ProgramHandle, join_sampling_notes
 from qlease.client.local_cluster import LocalCluster
+from qlease.client.submission_group import SubmissionGroup
 from qlease.model.errors import ProgramRefusedError, QleaseError
-from qlease.model.program import ProgramStatus
+from qlease.model.program import FINAL_STATES, ProgramStatus
 from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec
 from qlease.model.time_units import SECOND
@@ -86,11 +87,31 @@ def run_cluster_trial(trial: Trial) -> TrialResult:
         return _summarize_outcomes([future.result() for future in futures], trial.timeout_s)
 
 
+def run_shared_trial(client: Client, trial: Trial) -> TrialResult:
+    """Run the one job of `trial` on the cluster of `client`. A timeout or an interrupt cancels it."""
+    (job,), group, deadline = trial.jobs, SubmissionGroup(allows_batch=False), time.monotonic() + trial.timeout_s
+    outcome: ProgramStatus | QleaseError
+    try:
+        (program,) = group.submit_all(client, [job.submission], trial.timeout_s)
+        assert isinstance(program, ProgramHandle)
+        outcome = _wait_for_program(program, deadline)
+    except ProgramRefusedError as error:
+        outcome = error
+    finally:
+        if not (group.handles and group.handles[0].last_status.state in FINAL_STATES):
+            group.abort()
+    return _summarize_outcomes([outcome], trial.timeout_s)
+
+
 def _run_job(client: Client, job: WorkloadJob, deadline: float) -> ProgramStatus | QleaseError:
     try:
         program = client.submit(job.submission)
     except ProgramRefusedError as error:
         return error
+    return _wait_for_program(program, deadline)
+
+
+def _wait_for_program(program: ProgramHandle, deadline: float) -> ProgramStatus:
     try:
         return program.wait(deadline - time.monotonic())
     except TimeoutError:

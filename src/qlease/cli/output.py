@@ -87,6 +87,7 @@ def print_program(status: "ProgramStatus") -> None:
         ("Operations", f"{status.acknowledged_operation_count:,} of {status.operation_count:,} acknowledged; {remote}"),
         *_list_source_rows(status),
         ("Pairs", f"{status.consumed_pair_count:,} consumed of {status.heralded_pair_count:,} heralded"),
+        *_list_option_rows(status),
         ("Rollbacks", str(status.rollback_count)),
         ("Fidelity", f"{status.estimated_fidelity:.4g} (probability that an execution has no pair error)"),
     ]
@@ -104,6 +105,11 @@ def print_program(status: "ProgramStatus") -> None:
         _print_counts(status.counts, status.executions)
     if status.points:
         _print_point_counts(status.point_counts or [], status.points.first)
+
+
+def _list_option_rows(status: "ProgramStatus") -> list[tuple[str, str]]:
+    options = msgspec.to_builtins(status.get_run_options())
+    return [("Options", msgspec.json.format(msgspec.json.encode(options).decode(), indent=0))] if options else []
 
 
 def _list_exhaustion_rows(shot_count: int | None) -> list[tuple[str, str]]:

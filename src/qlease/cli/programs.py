@@ -3,11 +3,12 @@
 import sys
 from contextlib import ExitStack
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
 
 from qlease.cli import options, output
+from qlease.cli.submission_options import add_submission_options
 from qlease.model.errors import UnavailableError
 from qlease.model.program import Relaxation
 
@@ -24,27 +25,17 @@ def register_commands(app: typer.Typer) -> None:
     app.command("list")(list_programs)
 
 
+@add_submission_options()
 def run_program(
     circuit: options.CircuitArgument,
     url: options.UrlOption = None,
     testbed: options.TestbedOption = None,
-    processors: options.ProcessorsOption = None,
-    partition: options.PartitionOption = None,
-    pinned: options.PinnedOption = False,
-    shots: options.ShotsOption = None,
-    executions: options.ExecutionsOption = None,
-    ideal: options.IdealOption = False,
-    relaxation: options.RelaxationOption = "exact",
-    max_iterations: options.MaxIterationsOption = None,
-    optimize: options.OptimizeOption = None,
-    seed: options.SeedOption = None,
-    deadline: options.DeadlineOption = None,
-    name: options.NameOption = None,
     admission_timeout: options.AdmissionTimeoutOption = 0.0,
     bindings: options.BindingsOption = None,
     engine: options.EngineOption = None,
     output_directory: options.OutputDirectoryOption = None,
     as_json: options.JsonOption = False,
+    **fields: Any,
 ) -> None:
     """Run a circuit and print its counts.
 
@@ -54,22 +45,7 @@ def run_program(
     from qlease.client.handles import check_completion
     from qlease.client.records.record_layout import check_record_directory
 
-    submission = read_submission(
-        circuit,
-        bindings,
-        processor_count=processors,
-        partition=partition,
-        pinned=pinned,
-        shots=shots,
-        executions=executions,
-        ideal=ideal,
-        relaxation=relaxation,
-        max_iterations=max_iterations,
-        optimize=optimize,
-        seed=seed,
-        deadline_s=deadline,
-        name=name,
-    )
+    submission = read_submission(circuit, bindings, **fields)
     if output_directory is not None:
         check_record_directory(output_directory, submission, is_batch=bindings is not None)
     with interrupt_on_termination(), open_runner(url, testbed, engine, submission) as runner:
@@ -114,47 +90,22 @@ def rerun_program(
     check_completion(repeated.status)
 
 
+@add_submission_options()
 def submit_program(
     circuit: options.CircuitArgument,
     url: options.UrlOption = None,
-    processors: options.ProcessorsOption = None,
-    partition: options.PartitionOption = None,
-    pinned: options.PinnedOption = False,
-    shots: options.ShotsOption = None,
-    executions: options.ExecutionsOption = None,
-    ideal: options.IdealOption = False,
-    relaxation: options.RelaxationOption = "exact",
-    max_iterations: options.MaxIterationsOption = None,
-    optimize: options.OptimizeOption = None,
-    seed: options.SeedOption = None,
-    deadline: options.DeadlineOption = None,
-    name: options.NameOption = None,
     admission_timeout: options.AdmissionTimeoutOption = 0.0,
     bindings: options.BindingsOption = None,
     idempotency_key: Annotated[
         str | None, typer.Option(metavar="KEY", help="Repeating the command with this key returns the same program.")
     ] = None,
     as_json: options.JsonOption = False,
+    **fields: Any,
 ) -> None:
     """Submit a circuit and print its program ID, without waiting."""
     from qlease.cli.submission import read_submission
 
-    submission = read_submission(
-        circuit,
-        bindings,
-        processor_count=processors,
-        partition=partition,
-        pinned=pinned,
-        shots=shots,
-        executions=executions,
-        ideal=ideal,
-        relaxation=relaxation,
-        max_iterations=max_iterations,
-        optimize=optimize,
-        seed=seed,
-        deadline_s=deadline,
-        name=name,
-    )
+    submission = read_submission(circuit, bindings, **fields)
     with options.connect(url) as client:
         submit = client.submit_batch if submission.bindings else client.submit
         job = submit(submission, idempotency_key=idempotency_key, admission_timeout_s=admission_timeout)
@@ -164,36 +115,18 @@ def submit_program(
         print(job.id)
 
 
+@add_submission_options(excluded=("seed", "deadline_s", "name"))
 def estimate_program(
     circuit: options.CircuitArgument,
     url: options.UrlOption = None,
     testbed: options.TestbedOption = None,
-    processors: options.ProcessorsOption = None,
-    partition: options.PartitionOption = None,
-    pinned: options.PinnedOption = False,
-    shots: options.ShotsOption = None,
-    executions: options.ExecutionsOption = None,
-    ideal: options.IdealOption = False,
-    relaxation: options.RelaxationOption = "exact",
-    max_iterations: options.MaxIterationsOption = None,
-    optimize: options.OptimizeOption = None,
     as_json: options.JsonOption = False,
+    **fields: Any,
 ) -> None:
     """Predict a circuit's placement, pairs, duration and fidelity."""
     from qlease.cli.submission import interrupt_on_termination, open_cluster, read_submission
 
-    submission = read_submission(
-        circuit,
-        processor_count=processors,
-        partition=partition,
-        pinned=pinned,
-        shots=shots,
-        executions=executions,
-        ideal=ideal,
-        relaxation=relaxation,
-        max_iterations=max_iterations,
-        optimize=optimize,
-    )
+    submission = read_submission(circuit, **fields)
     with interrupt_on_termination(), open_cluster(url, testbed, submission) as client:
         (output.print_json if as_json else output.print_estimate)(client.estimate(submission))
 

@@ -5,6 +5,7 @@ import os
 import pkgutil
 import runpy
 import sys
+from contextlib import nullcontext
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, Literal
 
@@ -12,9 +13,9 @@ import msgspec
 import typer
 
 from qlease.cli import options, output
+from qlease.cli.submission_options import add_submission_options
 from qlease.client.records.output_directory import replace_file
 from qlease.model.errors import InvalidInputError
-from qlease.model.program import Relaxation
 
 if TYPE_CHECKING:
     from qlease.analysis.sweep_result import SweepResult
@@ -22,6 +23,7 @@ if TYPE_CHECKING:
 _PRINTED_METRICS = ("physical_time_s", "turnaround_s", "goodput", "fidelity", "consumed_share")
 
 
+@add_submission_options(excluded=("seed", "deadline_s", "name"))
 def sweep_parameters(
     subject: Annotated[
         Path, typer.Argument(metavar="CIRCUIT|DIR", help="A circuit, or a workload directory (see `bench --write`).")
@@ -37,25 +39,19 @@ def sweep_parameters(
         str | None,
         typer.Option(metavar="NAME|FILE", help="The base testbed [the workload's, the cluster's, or reference]."),
     ] = None,
-    url: options.UrlOption = None,
-    processors: options.ProcessorsOption = None,
-    partition: options.PartitionOption = None,
-    pinned: options.PinnedOption = False,
-    executions: Annotated[int | None, typer.Option(min=1, metavar="N", help="Executions of each program.")] = None,
-    optimize: options.OptimizeOption = None,
+    url: Annotated[str | None, typer.Option("--url", metavar="URL", help="Run the trials on this cluster.")] = None,
     function: Annotated[
         list[str] | None,
         typer.Option(metavar="MODULE:FUNCTION", help="Also report this function of the counts; repeatable."),
     ] = None,
-    shots: options.ShotsOption = None,
-    ideal: options.IdealOption = False,
-    relaxation: Annotated[Relaxation | None, typer.Option(help="twirled allows approximate counts [exact].")] = None,
-    max_iterations: options.MaxIterationsOption = None,
     seeds: Annotated[int, typer.Option(min=1, max=100_000, metavar="N", help="Trials per point.")] = 5,
-    seed: Annotated[int, typer.Option(min=0, max=2**62, metavar="N", help="Seed of each point's first trial.")] = 1,
+    first_seed: Annotated[
+        int, typer.Option("--seed", min=0, max=2**62, metavar="N", help="Seed of each point's first trial.")
+    ] = 1,
     engine: Annotated[
-        Literal["simulator", "cluster"], typer.Option(help="The virtual clock, or an embedded cluster per trial.")
-    ] = "simulator",
+        Literal["simulator", "cluster"] | None,
+        typer.Option(help="The virtual clock, or an embedded cluster per trial [the former, or see --url]."),
+    ] = None,
     processes: Annotated[int | None, typer.Option(min=1, metavar="N", help="Simulator processes [up to 16].")] = None,
     timeout: Annotated[
         float, typer.Option(metavar="SECONDS", help="A trial fails this long after its last arrival.")
@@ -71,13 +67,16 @@ def sweep_parameters(
         str | None, typer.Option(metavar="NAME", help="The metric to plot [the first function, or physical_time_s].")
     ] = None,
     as_json: options.JsonOption = False,
+    **fields: Any,
 ) -> None:
     """Vary testbed keys or policies over several seeds, and report means with 95% confidence intervals.
 
-    --url or QLEASE_URL gives the base testbed and settings. The trials never run on that cluster.
+    With --url, a circuit's trials run on that cluster if every key is a noise key or a submission field. Otherwise,
+    and with QLEASE_URL, --engine or --testbed, a cluster only gives the base testbed and settings.
     """
+    from qlease.analysis.parameters import list_private_keys
     from qlease.analysis.sweep import run_sweep
-    from qlease.cli.submission import print_testbed
+    from qlease.cli.submission import interrupt_on_termination, print_testbed
     from qlease.client.testbed_choice import choose_testbed
     from qlease.workloads.workload import read_workload
 
@@ -96,31 +95,30 @@ def sweep_parameters(
     fixed_values = _parse_assignments(fixed or [])
     if any(len(values) != 1 for values in fixed_values.values()):
         raise InvalidInputError("--set takes one value per key; use --vary for several, and [5,25] for a range")
-    given: dict[str, Any] = {
-        "processor_count": processors,
-        "partition": partition,
-        "pinned": pinned or None,
-        "optimize": optimize,
-        "shots": shots,
-        "ideal": ideal or None,
-        "relaxation": relaxation,
-        "max_iterations": max_iterations,
-        "executions": executions,
-    }
-    print_testbed(base, engine)
-    result = run_sweep(
-        source,
-        _parse_assignments(vary),
-        testbed=base,
-        fixed_values={key: values[0] for key, values in fixed_values.items()},
-        seeds=range(seed, seed + seeds),
-        engine=engine,
-        process_count=processes,
-        timeout_s=timeout,
-        functions=functions,
-        on_progress=_print_progress if sys.stderr.isatty() else None,
-        **{key: value for key, value in given.items() if value is not None},
-    )
+    parameters = _parse_assignments(vary)
+    if is_shared := bool(url) and engine is None and testbed is None and not subject.is_dir():
+        if private_keys := list_private_keys([*parameters, *fixed_values]):
+            print(f"A private cluster is needed to change {', '.join(private_keys)}.", file=sys.stderr)
+        is_shared = not private_keys
+    if is_shared:
+        print(f"Testbed: {base.describe_testbed()}, shared with its other users", file=sys.stderr)
+    else:
+        print_testbed(base, engine or "simulator")
+    with interrupt_on_termination(), options.connect(url) if is_shared else nullcontext() as client:
+        result = run_sweep(
+            source,
+            parameters,
+            testbed=None if is_shared else base,
+            client=client,
+            fixed_values={key: values[0] for key, values in fixed_values.items()},
+            seeds=range(first_seed, first_seed + seeds),
+            engine=engine or "simulator",
+            process_count=processes,
+            timeout_s=timeout,
+            functions=functions,
+            on_progress=_print_progress if sys.stderr.isatty() else None,
+            **fields,
+        )
     if as_json:
         print((result.trials if per_trial else result.summary).to_json(orient="records", double_precision=15))
     else:

@@ -11,8 +11,9 @@ import msgspec
 from qlease.client.bindings import load_bindings
 from qlease.client.sources import CircuitInput, convert_number, load_partition, load_source
 from qlease.model.errors import InvalidInputError
-from qlease.model.program import Relaxation, Submission
-from qlease.model.schema import check_keys
+from qlease.model.program import Relaxation, RunOptions, Submission
+from qlease.model.schema import check_keys, convert_document
+from qlease.model.testbed import ProgramNoise
 
 Bindings: TypeAlias = Mapping[Any, Iterable[float]] | Iterable[Iterable[float]] | str | os.PathLike[str]
 
@@ -26,6 +27,7 @@ class SubmissionOptions(TypedDict, total=False):
     executions: int | None
     shots: int | None
     ideal: bool
+    noise: Mapping[str, float] | ProgramNoise | None
     relaxation: Relaxation
     max_iterations: int | None
     optimize: bool | None
@@ -48,10 +50,16 @@ def build_submission(circuit: "CircuitInput | Submission", **options: Unpack[Sub
         raise InvalidInputError(f"deadline_s must be finite, not {deadline_s}")
     base = circuit if isinstance(circuit, Submission) else Submission(load_source(circuit, get_executions(options)))
     try:
-        fields = msgspec.structs.asdict(base) | msgspec.to_builtins(options, enc_hook=convert_number)
-        return msgspec.convert(fields, Submission)
+        fields = msgspec.to_builtins(options, enc_hook=_convert_option)
+        run_fields = {key: value for key, value in fields.items() if key in RunOptions.__struct_fields__}
+        convert_document(run_fields, RunOptions, "invalid submission")
+        return msgspec.convert(msgspec.structs.asdict(base) | fields, Submission)
     except msgspec.ValidationError as error:
         raise InvalidInputError(f"invalid submission: {error}") from error
+
+
+def _convert_option(value: object) -> object:
+    return dict(value) if isinstance(value, Mapping) else convert_number(value)
 
 
 def build_batch_submission(

@@ -32,8 +32,12 @@ def choose_testbed(testbed: "TestbedInput | TestbedChoice | None", url: str | No
         return TestbedChoice(testbed, None, next(names, "custom"))
     if testbed is None and (url or os.environ.get(URL_VARIABLE)):
         with Client(url or None) as client:
-            configuration, source = client.get_configuration(), f"the cluster at {client.urls[0]}"
-        settings = convert_reported_settings(configuration.settings, f"the settings of {source}")
-        return TestbedChoice(configuration.testbed, settings, source)
+            return fetch_cluster_testbed(client)
     name = "reference" if testbed is None else os.fspath(testbed)
     return TestbedChoice(load_testbed(name), None, name)
+
+
+def fetch_cluster_testbed(client: Client) -> TestbedChoice:
+    configuration, source = client.get_configuration(), f"the cluster at {client.urls[0]}"
+    settings = convert_reported_settings(configuration.settings, f"the settings of {source}")
+    return TestbedChoice(configuration.testbed, settings, source)

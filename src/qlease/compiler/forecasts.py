@@ -6,13 +6,13 @@ from qlease.compiler.payload import ForecastRequest
 from qlease.compiler.pipeline import compile_submission
 from qlease.compiler.submission import decode_submission
 from qlease.forecast.runs import forecast_program
-from qlease.model.testbed import Testbed
+from qlease.model.testbed import Testbed, apply_noise
 from qlease.protocol.estimates import RunForecast
 from qlease.protocol.program_codec import FIRST_PART_SECTION, FRAME_SECTION
 
 
 def forecast_request(request: ForecastRequest) -> RunForecast:
-    testbed = Testbed(request.testbed)
+    testbed = Testbed(apply_noise(request.testbed, request.demand.options.noise))
     if request.program is None:
         submission = msgspec.structs.replace(decode_submission(request.body), optimize=False, shots=0, executions=1)
         graph = compile_submission(submission, testbed, request.settings.correction_mode).graph

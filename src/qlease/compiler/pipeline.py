@@ -21,7 +21,8 @@ from qlease.model.circuit import Circuit, Gate, view_int32
 from qlease.model.errors import InvalidInputError, ProgramRefusedError
 from qlease.model.frame import CorrectionMode
 from qlease.model.program import MAX_TOTAL_OPERATIONS, CompiledProgram, Submission
-from qlease.model.testbed import Testbed, TestbedSpec
+from qlease.model.testbed import Testbed, TestbedSpec, build_program_testbed
+from qlease.model.testbed_file import check_coherence_times
 from qlease.protocol.program_codec import encode_program
 from qlease.sampler.planning.forecast import forecast_job
 from qlease.sampler.planning.plan import (
@@ -44,7 +45,7 @@ def compile_submission(
 ) -> CompiledProgram:
     """Return the compiled program, or raise `InvalidInputError`, `LimitExceededError` or `ProgramRefusedError`."""
     if submission.bindings is None:
-        return _compile_point(submission, testbed, corrections)
+        return _compile_point(submission, _select_testbed(submission, testbed), corrections)
     return compile_batch(submission, testbed, 1, corrections)[0]
 
 
@@ -57,27 +58,42 @@ def compile_batch(
     """Return the programs that together run every point of `submission.bindings`."""
     if submission.bindings is None:
         raise InvalidInputError("a batch needs `bindings`: the values of each input, one for each point")
+    testbed = _select_testbed(submission, testbed)
     program = _compile_point(submission, testbed, corrections)
     is_serial = submission.executions is None and is_noise_load_dependent(program, testbed)
     return divide_program(program, max_program_count, is_serial)
 
 
-def _compile_point(submission: Submission, testbed: Testbed, corrections: CorrectionMode) -> CompiledProgram:
+def _select_testbed(submission: Submission, testbed: Testbed) -> Testbed:
+    """Validate `submission`, and return `testbed` with its `noise`."""
     validate_submission(submission)
+    if submission.noise is not None:
+        testbed = build_program_testbed(testbed, submission.noise)
+        check_coherence_times(testbed, "noise, with the testbed's values for its omitted keys")
+    return testbed
+
+
+def _compile_point(submission: Submission, testbed: Testbed, corrections: CorrectionMode) -> CompiledProgram:
     circuit = parse_source(submission.source, submission.bindings, testbed.spec, submission.max_iterations)
     if not circuit.operation_count:
         raise InvalidInputError("the circuit has no operations")
     executions = submission.executions or 1
     check_limit(circuit.operation_count * executions, MAX_TOTAL_OPERATIONS, f"operations over {executions} executions")
     partition = choose_partition(circuit, submission, testbed)
-    analyze = functools.partial(
-        analyze_dependencies,
-        executions=executions,
-        testbed=testbed,
-        corrections=corrections,
-        pinned_processors=partition.pinned_processors,
-        deadline_s=submission.deadline_s,
-    )
+
+    def analyze(circuit: Circuit, parts: tuple[int, ...]) -> Dependencies:
+        dependencies = analyze_dependencies(
+            circuit,
+            parts,
+            executions=executions,
+            testbed=testbed,
+            corrections=corrections,
+            pinned_processors=partition.pinned_processors,
+            deadline_s=submission.deadline_s,
+        )
+        demand = msgspec.structs.replace(dependencies.demand, options=submission.get_run_options())
+        return dependencies._replace(demand=demand)
+
     written = analyze(circuit, partition.parts)
 
     def compile_as_written() -> CompiledProgram:

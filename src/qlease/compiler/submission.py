@@ -8,7 +8,9 @@ import msgspec
 from qlease.compiler import limits
 from qlease.model.batch import MAX_POINTS
 from qlease.model.errors import InvalidInputError, LimitExceededError
-from qlease.model.program import Submission
+from qlease.model.program import RunOptions, Submission
+from qlease.model.schema import convert_document
+from qlease.model.testbed import ProgramNoise
 
 _DECODER = msgspec.json.Decoder(Submission)
 
@@ -19,13 +21,15 @@ def decode_submission(body: bytes) -> Submission:
         return _DECODER.decode(body.removeprefix(b"\xef\xbb\xbf"))
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         message = f"invalid submission: {str(error)[:300]}"
-        unknown = re.search("unknown field `(.*)`", message)
-        matches = difflib.get_close_matches(unknown[1], Submission.__struct_fields__, 1) if unknown else []
+        unknown = re.search("unknown field `(.*?)`", message)
+        struct = ProgramNoise if message.endswith("`$.noise`") else Submission
+        matches = difflib.get_close_matches(unknown[1], struct.__struct_fields__, 1) if unknown else []
         raise InvalidInputError(message + (f"; did you mean `{matches[0]}`?" if matches else "")) from None
 
 
 def validate_submission(submission: Submission) -> None:
     """Raise `InvalidInputError` if a field is out of range or contradicts another."""
+    convert_document(msgspec.to_builtins(submission.get_run_options()), RunOptions, "invalid submission")
     _check_range("executions", submission.executions, 1, limits.MAX_EXECUTIONS)
     _check_range("shots", submission.shots, 0, limits.MAX_SHOTS)
     _check_range("max_iterations", submission.max_iterations, 1, limits.MAX_LOOP_ITERATIONS)

@@ -46,7 +46,7 @@ class BookingAgent(ClaimingSource):
         self._dropped_attempt_ids: deque[int] = deque(maxlen=DROPPED_HALF_COUNT * self._is_sequential)
         self._preemptor = SlotPreemptor(host, table) if self.preempts_slots else None
         # Routes queue behind each other, so the pause of one postpones the others that wait here.
-        self._pauses = PauseLog(host.has_relaxation)
+        self._pauses = PauseLog()
 
     def list_handlers(self) -> Handlers:
         handlers = super().list_handlers() | {Booking: self.handle_booking}

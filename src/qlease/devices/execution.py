@@ -320,7 +320,7 @@ class PartExecution:
     def _report_operations(self, operations: list[int], latest_ns: int) -> None:
         session = self.run.session
         session.report.add_local_operations(self.run.number, operations)
-        if self._host.has_relaxation:
+        if self.run.has_relaxation:
             session.report.add_declared_times(self.run.number, operations, self._events.offset_ns)
         if self._host.is_tracing:
             ends_ns = [clock_ns + self._events.offset_ns for clock_ns in operations[1::2]]

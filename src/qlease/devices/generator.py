@@ -69,7 +69,7 @@ class LinkGenerator(ABC):
         self._offer_side: int | None = None
         # By attempt ID. A query may arrive before its request, or after its herald.
         self._cutoff_queries: dict[int, CutoffQuery] = {}
-        self._pauses = PauseLog(host.has_relaxation)
+        self._pauses = PauseLog()
         self.herald_count = 0
 
     @abstractmethod

@@ -49,6 +49,7 @@ class Run:
         "backpressure",
         "busy_until_ns",
         "epoch",
+        "has_relaxation",
         "is_active",
         "is_urgent",
         "lease",
@@ -78,6 +79,7 @@ class Run:
         self.backpressure = Backpressure()
         self.is_active = True
         self.is_urgent = plan.is_urgent
+        self.has_relaxation = plan.has_relaxation
 
     def format_pair_id(self, key: int, hop: int, sequence: int) -> str:
         return format_pair_id(self.program_id, self.epoch, self.operation_count, key, hop, sequence)
@@ -108,9 +110,7 @@ class DeviceHost:
         self.is_tracing = trace is not None
         self._trace = trace
         self.fault_run = fault_run
-        self.has_relaxation = testbed.has_relaxation
-        if self.has_relaxation:
-            self.events.handle_jump = self._fault_all_runs
+        self.events.handle_jump = self._fault_relaxing_runs
         self.runs: dict[int, Run] = {}
         self.sessions: dict[int, ShardSession] = {}
         self.deferred: dict[int, list[Callable[[], None]]] = {}
@@ -120,9 +120,9 @@ class DeviceHost:
         self.on_time_count = self.late_count = self.added_latency_sum_ns = 0
         self.added_latency_counts = [0] * len(LATENCY_BUCKETS_MS)
 
-    def _fault_all_runs(self) -> None:
+    def _fault_relaxing_runs(self) -> None:
         """End the runs before a jump of network time, which their qubits would otherwise spend idle."""
-        for run in list(self.runs.values()):
+        for run in [run for run in self.runs.values() if run.has_relaxation]:
             self.fault_run(run)
 
     def record_late_correction(self) -> None:

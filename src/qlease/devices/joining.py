@@ -48,7 +48,7 @@ class Joiner:
             step = -1 if attempt.stop.position else 1
             header = (port.link, 1 - port.side, time_ns + port.delay_ns, attempt.run.number, attempt.key)
             joined = Joined(*header, step, birth_ns, time_ns, -NEVER_NS)
-            if self._host.has_relaxation:
+            if attempt.run.has_relaxation:
                 joined.requested_ns = attempt.requested_ns
             port.send_to_neighbor(joined)
             if attempt.joined is not None and attempt.state == HOLDING:
@@ -167,7 +167,7 @@ class Joiner:
             joined.return_ns = return_ns
         if (bits_ns := swapped_ns + self._teleporter.delay_ns) > joined.bits_ns:
             joined.bits_ns = bits_ns
-        if self._host.has_relaxation:
+        if attempt.run.has_relaxation:
             joined.pause_ns = max(joined.pause_ns, self._table.measure_pause(attempt, joined.requested_ns))
         port = stop.ports[is_forward]
         joined.link, joined.side = port.link, 1 - port.side

@@ -140,7 +140,7 @@ class OpenAttempts:
         self.attempts[retry.attempt_id] = retry
         retry.requested_ns, retry.waited_ns = max(time_ns, retry.ready_ns), attempt.waited_ns
         # Only the hosts' latency makes a pair too old.
-        if self._host.has_relaxation and outcome != Outcome.TOO_OLD:
+        if attempt.run.has_relaxation and outcome != Outcome.TOO_OLD:
             pause_ns = self.get_pause_log(attempt).measure_pauses(attempt.requested_ns, retry.requested_ns)
             retry.waited_ns += retry.requested_ns - attempt.requested_ns - pause_ns
         self.request_pairs(retry, retry.requested_ns, outcome)

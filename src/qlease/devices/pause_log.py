@@ -10,14 +10,13 @@ MAX_PERIOD_COUNT = 4096
 
 
 class PauseLog:
-    """Keeps disjoint periods in ascending order. Unless `is_enabled`, it stays empty."""
+    """Keeps disjoint periods in ascending order."""
 
-    def __init__(self, is_enabled: bool) -> None:
-        self._is_enabled = is_enabled
+    def __init__(self) -> None:
         self._periods: deque[tuple[int, int]] = deque(maxlen=MAX_PERIOD_COUNT)
 
     def add_pause(self, start_ns: int, end_ns: int) -> None:
-        if start_ns >= end_ns or not self._is_enabled:
+        if start_ns >= end_ns:
             return
         periods, later_periods = self._periods, []
         while periods and periods[-1][1] >= start_ns:

@@ -124,7 +124,7 @@ class RequestGenerator(LinkGenerator):
 
     def _measure_pause(self, entry: QueueEntry, birth_ns: int) -> int:
         """Return `Herald.pause_ns`. The attempt that succeeds is never part of it."""
-        if not self._host.has_relaxation:
+        if not entry[6].has_relaxation:
             return 0
         return entry[3] + self._pauses.measure_pauses(entry[2], birth_ns - self._spec.attempt_period_ns)
 

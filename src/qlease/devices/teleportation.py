@@ -60,7 +60,7 @@ class Teleporter:
         attempt.measured_bit = bit = self._measure_half(attempt, port, start_ns)
         self._send_bits(attempt, bit if stop.position else bit << 1, measured_ns)
         attempt.sequence, attempt.storage_ns = half.sequence, measured_ns - half.time_ns + port.delay_ns
-        if self._host.has_relaxation:
+        if attempt.run.has_relaxation:
             resumed_ns = attempt.requested_ns + self._table.measure_pause(attempt, attempt.requested_ns)
             if (joined := attempt.joined) is not None:
                 resumed_ns = max(resumed_ns, joined.requested_ns + joined.pause_ns)
@@ -181,7 +181,7 @@ class Teleporter:
             (attempt.ready_ns - offset_ns) // 1000,
             attempt.measured_ns - offset_ns,
         )
-        if host.has_relaxation:
+        if run.has_relaxation:
             _report_declared_times(attempt)
         if clock_ns > session.latest_ns:
             session.latest_ns = clock_ns

@@ -7,7 +7,7 @@ import msgspec
 
 from qlease.model.circuit import Circuit
 from qlease.model.graph import ProgramGraph
-from qlease.model.testbed import ProcessorSpec
+from qlease.model.testbed import ProcessorSpec, ProgramNoise
 
 ProgramState = Literal["queued", "running", "completed", "failed", "cancelled"]
 FINAL_STATES = frozenset({"completed", "failed", "cancelled"})
@@ -29,7 +29,21 @@ STIM_OUTPUT = "noisy_circuit.stim"
 MAX_TOTAL_OPERATIONS = 2_000_000
 
 
-class Submission(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+class RunOptions(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """The submission fields that stay with a program. Their annotations validate them.
+
+    `Demand.options` takes them to the scheduler, the forecast and the ledger, and `RunPlan.options` to the devices.
+    The program object reports them.
+    """
+
+    noise: ProgramNoise | None = None
+
+    def get_run_options(self) -> "RunOptions":
+        """Return these fields without those of a subclass."""
+        return RunOptions(**{field: getattr(self, field) for field in RunOptions.__struct_fields__})
+
+
+class Submission(RunOptions, frozen=True, forbid_unknown_fields=True):
     """The body of `POST /v1/programs` and `POST /v1/batches`.
 
     `bindings` lists the values of each OpenQASM 3 `input`, one for each point. `executions` and `shots` are per point.
@@ -105,6 +119,7 @@ class Demand(msgspec.Struct, frozen=True):
     output_bytes: int = 0
     phase_factor: float = 1.0
     barrier_ns: int = 0
+    options: RunOptions = RunOptions()
 
     @property
     def correction_wait_count(self) -> float:
@@ -151,6 +166,11 @@ class CompiledProgram(msgspec.Struct, frozen=True):
     # Whether the submission's `relaxation` is "twirled". The default is that of programs stored up to release 0.6.0.
     is_twirling_allowed: bool = True
 
+    @property
+    def has_relaxation(self) -> bool:
+        """Whether sampling needs the declared times of the operations, because data qubits decay while they wait."""
+        return any(spec.noise.decoherence_rate for spec in self.processor_specs)
+
 
 class Placement(msgspec.Struct, frozen=True):
     """Where a program runs.
@@ -171,7 +191,7 @@ class PointRange(msgspec.Struct, frozen=True):
     total: int
 
 
-class ProgramStatus(msgspec.Struct, frozen=True, kw_only=True):
+class ProgramStatus(RunOptions, frozen=True, kw_only=True, omit_defaults=False):
     """The public program object. Times are Unix seconds.
 
     `operations_finished_at` is when the last operation result committed; `finished_at` also includes sampling.

@@ -1,5 +1,6 @@
 """The declared physical parameters of a testbed, and the per-device values that follow from them."""
 
+import functools
 import itertools
 import math
 import random
@@ -65,6 +66,18 @@ class ProcessorOverride(msgspec.Struct, frozen=True, forbid_unknown_fields=True,
     readout_error: OneQubitError | None = None
 
 
+class ProgramNoise(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """The testbed keys that one program may replace, on every processor and link. None keeps the testbed's value."""
+
+    t1_ms: PositiveDuration | None = None
+    t2_ms: PositiveDuration | None = None
+    one_qubit_gate_error: OneQubitError | None = None
+    two_qubit_gate_error: TwoQubitError | None = None
+    readout_error: OneQubitError | None = None
+    initial_fidelity: Fidelity | None = None
+    memory_coherence_ms: PositiveDuration | None = None
+
+
 class TestbedSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The keys of a testbed file. The defaults are the `reference` testbed."""
 
@@ -95,6 +108,19 @@ class TestbedSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     two_qubit_gate_error: TwoQubitError = 0.0
     readout_error: OneQubitError = 0.0
     dt_ns: PositiveDuration = 1.0
+
+
+def apply_noise(spec: TestbedSpec, noise: ProgramNoise | None) -> TestbedSpec:
+    """Return `spec` as a program with `noise` sees it. The values of `noise` also replace those of overrides."""
+    if noise is None:
+        return spec
+    values, replace = msgspec.to_builtins(noise), msgspec.structs.replace
+
+    def clear_keys(overrides: Sequence[Any]) -> tuple[Any, ...]:
+        return tuple(replace(item, **{key: None for key in values if hasattr(item, key)}) for item in overrides)
+
+    links, processors = clear_keys(spec.link_overrides), clear_keys(spec.processor_overrides)
+    return replace(spec, link_overrides=links, processor_overrides=processors, **values)
 
 
 class QubitNoise(NamedTuple):
@@ -151,7 +177,7 @@ class Testbed:
     def __init__(self, spec: TestbedSpec) -> None:
         self.spec = spec
         self.lifetime_ns = min(self.scale(spec.pair_lifetime_ms * MILLISECOND), _MAX_LIFETIME_NS)
-        self.coherence_ns = min(max(1, self.scale(spec.memory_coherence_ms * MILLISECOND)), _MAX_COHERENCE_NS)
+        self.coherence_ns = self.scale_coherence(spec.memory_coherence_ms)
         self.processors = self._build_processors()
         self.has_qubit_noise = any(any(processor.noise) for processor in self.processors)
         self.has_relaxation = any(processor.noise.decoherence_rate for processor in self.processors)
@@ -165,6 +191,9 @@ class Testbed:
     def scale(self, duration_ns: float) -> int:
         """Return `duration_ns` stretched by `time_scale`."""
         return round(duration_ns * self.spec.time_scale)
+
+    def scale_coherence(self, memory_coherence_ms: float) -> int:
+        return min(max(1, self.scale(memory_coherence_ms * MILLISECOND)), _MAX_COHERENCE_NS)
 
     def scale_host_duration(self, duration_ns: float) -> int:
         """Like `scale`, for a timeout on hosts and their network, which a `time_scale` below 1 does not speed up."""
@@ -231,6 +260,12 @@ class Testbed:
                 )
             )
         return links
+
+
+@functools.lru_cache(maxsize=8)
+def build_program_testbed(testbed: Testbed, noise: ProgramNoise | None) -> Testbed:
+    """Return `testbed` as a program with `noise` sees it. This takes too long for an event loop."""
+    return testbed if noise is None else Testbed(apply_noise(testbed.spec, noise))
 
 
 def _round_attempt_period(declared_ns: float, success_probability: float) -> tuple[int, float]:

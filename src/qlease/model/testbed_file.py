@@ -54,9 +54,7 @@ def validate_testbed(spec: TestbedSpec, location: str = "testbed") -> None:
     if not -(2**63) <= spec.seed < 2**63:
         raise InvalidInputError(f"{location}: seed does not fit in 64 bits")
     testbed = Testbed(spec)
-    for index, processor in enumerate(testbed.processors):
-        if processor.noise.relaxation_rate > 2 * processor.noise.decoherence_rate * (1 + 1e-9):
-            raise InvalidInputError(f"{location}: t2_ms of processor {index} exceeds twice its t1_ms")
+    check_coherence_times(testbed, location)
     for link in testbed.links:
         if link.is_rate_capped:
             raise InvalidInputError(
@@ -67,6 +65,12 @@ def validate_testbed(spec: TestbedSpec, location: str = "testbed") -> None:
             raise InvalidInputError(
                 f"{location}: link {list(link.ends)} has a mean generation time above {MAX_GENERATION_NS / 1e9:g} s"
             )
+
+
+def check_coherence_times(testbed: Testbed, location: str) -> None:
+    for index, processor in enumerate(testbed.processors):
+        if processor.noise.relaxation_rate > 2 * processor.noise.decoherence_rate * (1 + 1e-9):
+            raise InvalidInputError(f"{location}: t2_ms of processor {index} exceeds twice its t1_ms")
 
 
 def format_testbed(spec: TestbedSpec) -> str:

@@ -10,7 +10,7 @@ from typing import Final
 
 import msgspec
 
-from qlease.model.program import Placement
+from qlease.model.program import Placement, RunOptions
 from qlease.protocol.ledger_api import WorkerStatus
 from qlease.protocol.pacing import MAX_REPORT_INTERVAL_NS
 
@@ -236,7 +236,7 @@ class RunPlan(msgspec.Struct, array_like=True):
     of a remote operation's measured bits (1 is Z on the first qubit; 2 is X for CX, or Z for CZ, on the second).
     Only the worker of part `run % part count` gets `frame` and `committed`, and only if the program `has_frame`.
     A controller gets those too, and every part. Its executors get no part.
-    `is_urgent` is that of its `ProgramGraph`.
+    `is_urgent` is that of its `ProgramGraph`, and `has_relaxation` that of its `CompiledProgram`.
     """
 
     run: int
@@ -255,6 +255,8 @@ class RunPlan(msgspec.Struct, array_like=True):
     committed: bytes = b""
     has_frame: bool = False
     is_urgent: bool = True
+    has_relaxation: bool = False
+    options: RunOptions = RunOptions()
 
 
 class Lease(msgspec.Struct, array_like=True, gc=False):

@@ -9,6 +9,7 @@ from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from typing import Any, NamedTuple, Self
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 from qiskit import QuantumCircuit
@@ -34,17 +35,12 @@ from qlease.model.program import FINAL_STATES, ProgramStatus, Submission
 from qlease.model.schema import check_keys
 from qlease.model.testbed import TestbedSpec
 
-_SUBMISSION_OPTIONS = (
-    "partition",
-    "processor_count",
-    "pinned",
-    "executions",
-    "ideal",
-    "relaxation",
-    "max_iterations",
-    "optimize",
-    "deadline_s",
-)
+# The defaults of the submission fields that are run options under their own names. Qiskit names or sets the others.
+_SUBMISSION_OPTIONS = {
+    field.name: field.default
+    for field in msgspec.structs.fields(Submission)
+    if field.name not in ("source", "bindings", "name", "shots", "seed")
+}
 RUN_OPTIONS = (*_SUBMISSION_OPTIONS, "admission_timeout_s")
 _MAX_NAME_LENGTH = 100
 _TIMING_ONLY_NOTE = "timing only"
@@ -129,16 +125,8 @@ class QleaseBackend(BackendV2):  # type: ignore[misc]
             memory=False,
             seed_simulator=None,
             parameter_binds=None,
-            partition=None,
-            processor_count=None,
-            pinned=False,
-            executions=None,
-            ideal=False,
-            relaxation="exact",
-            max_iterations=None,
-            optimize=None,
-            deadline_s=None,
             admission_timeout_s=600.0,
+            **_SUBMISSION_OPTIONS,
         )
 
     @property

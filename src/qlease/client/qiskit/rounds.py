@@ -12,7 +12,9 @@ import numpy as np
 
 from qlease.client.qiskit.backend import CircuitSweep, QleaseBackend, SweepCounts
 from qlease.client.submission_group import SubmissionGroup
-from qlease.client.submissions import get_executions
+from qlease.client.submissions import build_submission, get_executions
+from qlease.model.program import Submission
+from qlease.model.testbed import apply_noise
 
 # The standard error that this many rounds give is itself uncertain by about a quarter.
 ROUND_COUNT = 8
@@ -61,7 +63,8 @@ class RoundRunner:
 
     def _is_noise_variable(self) -> bool:
         """Return whether the data qubits relax, or the devices differ."""
-        spec = self._backend.get_client().get_testbed()
+        noise = build_submission(Submission(""), noise=self._options["noise"]).noise
+        spec = apply_noise(self._backend.get_client().get_testbed(), noise)
         return bool(spec.t1_ms or spec.t2_ms or spec.processor_overrides or spec.link_overrides)
 
 

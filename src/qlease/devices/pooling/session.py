@@ -47,7 +47,7 @@ class PoolSession(ShardSession):
         self._prompt_report: OpenReport | None = None
         self._delayed_count = 0
         self._sent_times_ns: deque[int] = deque()
-        self._pauses = PauseLog(is_enabled=True)
+        self._pauses = PauseLog()
 
     @property
     def is_idle(self) -> bool:

@@ -35,8 +35,8 @@ def report_steps(host: DeviceHost, steps: Records) -> None:
         session = host.sessions[shard]
         session.report.end_rows += group.view(np.uint8).data
         session.latest_ns = max(session.latest_ns, 1000 * int(group["time_us"].max()))
-    if host.has_relaxation:
-        ends = select_rows(steps, steps["kind"] == tables.END_STEP)
+    if relaxing_runs := [number for number, run in host.runs.items() if run.has_relaxation]:
+        ends = select_rows(steps, (steps["kind"] == tables.END_STEP) & np.isin(steps["run"], relaxing_runs))
         for shard, group in group_rows(ends, ends["run"] % shard_count):
             _report_declared_times(host.sessions[shard].report, group)
 
@@ -49,7 +49,7 @@ def _report_local_operations(
     values[:, 0], values[:, 1] = operations, ends_ns - offset_ns
     session.report.local_values.setdefault(number, array("q")).frombytes(values.tobytes())
     session.latest_ns = max(session.latest_ns, known_ns - offset_ns)
-    if host.has_relaxation:
+    if run.has_relaxation:
         session.report.add_declared_times(number, values.ravel().tolist(), offset_ns)
     if host.is_tracing:
         host.write_trace(LocalTrace(run.program_id, run.epoch, operations.tolist(), ends_ns.tolist(), known_ns))

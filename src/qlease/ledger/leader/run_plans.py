@@ -109,4 +109,6 @@ class PlanBuilder:
             committed=bytes(start.committed) if is_tracker else b"",
             has_frame=has_frame(blob),
             is_urgent=compiled.graph.is_urgent,
+            has_relaxation=compiled.has_relaxation,
+            options=compiled.demand.options,
         )

@@ -25,7 +25,7 @@ from qlease.ledger.tables import (
 )
 from qlease.model.circuit import Gate, view_int32
 from qlease.model.program import CompiledProgram
-from qlease.model.testbed import Testbed
+from qlease.model.testbed import ProgramNoise, Testbed
 from qlease.protocol.program_codec import view_condition_bits
 from qlease.protocol.reports import HeraldReport, Outcome
 
@@ -43,13 +43,17 @@ class History:
         self._tail = record.history
         self._testbed = testbed
         self._program_store = program_store
+        self._noise = program.demand.options.noise or ProgramNoise()
+        self._coherence_ns = testbed.scale_coherence(
+            self._noise.memory_coherence_ms or testbed.spec.memory_coherence_ms
+        )
 
     def compute_log_fidelity(self) -> float:
         """Return the logarithm of the product of all remote operations' fidelities."""
         if not self._tail.remotes:
             return self._tail.stored_log_fidelity
         remotes, hops = read_columns(self._tail.remotes, REMOTE_ROW), read_columns(self._tail.hops, HOP_ROW)
-        fidelities = compute_fidelities(remotes, hops, self._describe_links(hops[0]), self._testbed.coherence_ns)
+        fidelities = compute_fidelities(remotes, hops, self._describe_links(hops[0]), self._coherence_ns)
         # Rounding keeps replicas equal whose mathematical libraries differ in the last digit.
         return round(self._tail.stored_log_fidelity + float(np.log(fidelities).sum()), 9)
 
@@ -167,7 +171,7 @@ class History:
             next_start=start + len(numbers),
             format_version=FORMAT_VERSION,
             epoch=record.epoch,
-            coherence_ns=self._testbed.coherence_ns,
+            coherence_ns=self._coherence_ns,
             qubit_processors=np.array(record.processors)[parts].tolist() if record.processors else [],
             # The first call of `np.unique` would import `numpy.ma`, which stalls a new leader for 60 ms.
             condition_clbits={
@@ -255,7 +259,7 @@ class History:
     def _describe_links(self, links: Table) -> dict[int, tuple[int, int, float]]:
         specs = self._testbed.links
         return {
-            link: (*specs[link].ends, specs[link].initial_fidelity)
+            link: (*specs[link].ends, self._noise.initial_fidelity or specs[link].initial_fidelity)
             for link in np.flatnonzero(np.bincount(links)).tolist()
         }
 

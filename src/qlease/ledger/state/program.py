@@ -3,6 +3,8 @@
 import math
 from itertools import chain, pairwise
 
+import msgspec
+
 from qlease.ledger.memory import estimate_program_bytes
 from qlease.ledger.state.attempts import AttemptTable
 from qlease.ledger.state.history import History
@@ -223,6 +225,7 @@ class Program:
             outputs=outputs or None,
             testbed_version=record.testbed_version,
             points=None if points is None else PointRange(points.first, points.count, points.total or points.count),
+            **msgspec.structs.asdict(program.demand.options),
         )
         return status.with_counts(record.counts) if include_counts and record.counts is not None else status
 

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from qlease.model.circuit import GATE_NAMES, Circuit, view_int32
 from qlease.model.fidelity import compute_pair_fidelity
 from qlease.model.program import PARITIES_OUTPUT
-from qlease.model.testbed import Testbed
+from qlease.model.testbed import Testbed, build_program_testbed
 from qlease.model.time_units import MILLISECOND
 from qlease.sampler.planning.plan import MAX_COUNTS_BYTES, compute_counts_bytes
 from qlease.verify.audit.evidence import StoredProgram, Violation
@@ -117,13 +117,14 @@ def check_corrections(program: StoredProgram) -> Iterator[Violation]:
 
 
 def check_fidelities(program: StoredProgram, testbed: Testbed) -> Iterator[Violation]:
-    """Check that each result's fidelity follows from its route and storage time on the program's `testbed`."""
+    """Check that each result's fidelity follows from its route and storage time on `testbed` with its `noise`."""
+    testbed = build_program_testbed(testbed, program.status.noise)
     for result in program.iterate_remote_results():
         links = [testbed.neighbors[first].get(second) for first, second in pairwise(result.route or ())]
         fidelities = [math.nan if link is None else testbed.links[link].initial_fidelity for link in links]
         expected = compute_pair_fidelity(fidelities, (result.storage_ms or 0.0) * MILLISECOND, testbed.coherence_ns)
         if not math.isclose(result.fidelity or 0.0, expected, rel_tol=1e-9):
-            message = f"its fidelity is {result.fidelity}, but its testbed version gives {expected}"
+            message = f"its fidelity is {result.fidelity}, but its testbed version and noise give {expected}"
             yield Violation("P3", program.name_operation(result.execution, result.operation), message)
 
 
