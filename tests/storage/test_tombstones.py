@@ -9,11 +9,12 @@ from unittest import mock
 import pytest
 from msgspec.structs import astuple, replace
 
+from qlease.model.errors import UnavailableError
 from qlease.storage.encoding import CorruptionError, StorageError, encode_frame, iterate_frames
 from qlease.storage.memory_storage import MemoryDisk, MemoryStorage
 from qlease.storage.records import table_format, tombstones
 from qlease.storage.records.database import RECORDS_FILE
-from qlease.storage.records.rows import Row, build_row
+from qlease.storage.records.rows import HORIZON_KEY, Row, build_row
 from qlease.storage.records.table import RecordTable
 from qlease.storage.replica_storage import load_superblock
 from qlease.storage.superblock import StartAction, SuperblockFile
@@ -193,3 +194,46 @@ def test_release_that_expects_format_2_refuses_packed_tombstones():
     (state,) = table.connection.execute("SELECT state FROM coverage").fetchone()
     with pytest.raises(StorageError, match="format version 3"):
         next(iterate_frames(state, "the record database", 2))
+
+
+def build_horizon_row(horizon, version):
+    return build_row(HORIZON_KEY, "", horizon, version, b"")
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_horizon_brings_a_replica_that_missed_the_tombstones_up_to_date(small_pages, seed):
+    random, source, stale = Random(seed), create_table(), create_table()
+    log, stale_version, horizon = generate_log(random), random.randint(1, 100), random.randint(60, 140)
+    log[0].append(permanent := build_row("archive-index/", "", 0, 1, b"kept"))
+    for version, rows in enumerate(log, start=1):
+        for table in (source, stale) if version <= stale_version else (source,):
+            table.write_rows(rows)
+    latest = {row.key: row for rows in log for row in rows}
+    source.write_rows([horizon_row := build_horizon_row(horizon, 151)])
+    copy_changes(source, stale, stale_version, 151, 500)
+    expected = [permanent, horizon_row, *(row for row in latest.values() if row.version > horizon)]
+    for table in (source, stale):
+        # A replay writes old rows again.
+        table.write_rows(log[horizon - 1])
+        rows = [row for row in table.iterate_rows() if not (row.is_packable() and row.version <= horizon)]
+        assert sorted(rows, key=attrgetter("key")) == sorted(expected, key=attrgetter("key"))
+        table.check_database()
+
+
+def test_horizon_returns_the_space_of_tombstones():
+    table = create_table()
+    empty_bytes, rows = get_file_bytes(table.connection), write_deletions(table, 4000)
+    assert get_file_bytes(table.connection) > empty_bytes + 150_000
+    table.write_rows([build_horizon_row(rows[-1].version, rows[-1].version + 1)])
+    assert get_file_bytes(table.connection) <= empty_bytes + 8192
+    table.check_lookups(rows[0])
+    table.check_database()
+
+
+def test_row_behind_an_unwritten_horizon_is_not_served():
+    records = MemoryStorage(lambda callback: None).records
+    records.writer.write_rows([build_row("program/1", "user", 5, 1, b"deleted on the other replicas")])
+    records.put_rows([build_horizon_row(2, 3)])
+    assert records.get("program/1") is None
+    with pytest.raises(UnavailableError, match="being purged"):
+        records.scan("program/", None, None, 10)

@@ -22,6 +22,10 @@ _ROW_OVERHEAD_BYTES: Final = 100
 # A state machine's own tombstones have this prefix and a short value. They are packed like those of the store.
 MARKER_PREFIX: Final = "deleted/"
 _MAX_MARKER_BYTES: Final = 16
+# The `order` of this row is the *horizon*. Every row up to that version is purged without a tombstone, unless its key
+# has `PERMANENT_PREFIX`. A replica that has missed the deletions thus needs only this row; see journal/archive.md.
+PERMANENT_PREFIX: Final = "archive-"
+HORIZON_KEY: Final = f"{PERMANENT_PREFIX}horizon/"
 # The version of a local page, which no query by version returns.
 _LOCAL_VERSION: Final = -1
 
@@ -67,11 +71,18 @@ class Row(msgspec.Struct, frozen=True, array_like=True, gc=False):
         """Whether this is a page of a `PageSpace`, with its content in `compressed_value`."""
         return self.version == _LOCAL_VERSION
 
+    @property
+    def is_permanent(self) -> bool:
+        return self.key.startswith(PERMANENT_PREFIX)
+
     def is_packable(self) -> bool:
         """Return whether this is a tombstone that its key, version and value describe completely."""
         value = self.compressed_value
         is_tombstone = value is None or (self.key.startswith(MARKER_PREFIX) and len(value) <= _MAX_MARKER_BYTES)
-        return is_tombstone and not (self.owner or self.order) and self.is_intact()
+        return is_tombstone and not (self.owner or self.order or self.is_permanent) and self.is_intact()
+
+    def is_behind(self, horizon: int) -> bool:
+        return self.version <= horizon and not self.is_permanent
 
     def compute_checksum(self) -> int:
         fields = (self.key, self.owner, self.order, self.version, self.compressed_value is None)
@@ -106,6 +117,11 @@ BUCKETS: Final = PageSpace("#b", Scope(3, (0, 16, 24)))
 
 def get_page_position(key: str) -> int:
     return int(key[-16:], 16)
+
+
+def find_horizon(rows: Iterable[Row], horizon: int) -> int:
+    """Return the later of `horizon` and the one that `rows` set."""
+    return max([horizon, *(row.order for row in rows if row.key == HORIZON_KEY)])
 
 
 def build_row(key: str, owner: str, order: int, version: int, value: bytes | None) -> Row:

@@ -7,7 +7,7 @@ from collections.abc import Iterable
 
 from qlease.model.errors import UnavailableError
 from qlease.storage.job_queue import JobQueue
-from qlease.storage.records.rows import Row, build_row, is_category
+from qlease.storage.records.rows import Row, build_row, find_horizon, is_category
 from qlease.storage.records.table import RecordTable
 
 # Unwritten records of this size wait no longer.
@@ -37,10 +37,14 @@ class RecordStore:
         self._jobs = jobs
         self._unwritten: dict[str, Row] = {}
         self._write_count = self._write_ns = 0
+        # The table may still hold rows behind this horizon, whose tombstones it never received.
+        self.horizon = reader.get_horizon()
 
-    def put(self, key: str, value: bytes, owner: str = "", order: int = 0) -> None:
+    def put(self, key: str, value: bytes, owner: str = "", order: int = 0) -> int:
+        """Return the approximate size of the row on disk, in bytes."""
         # If the writer thread compressed, it would wait for the interpreter lock after each row and fall behind.
-        self.put_rows([build_row(key, owner, order, self.version, value)])
+        self.put_rows([row := build_row(key, owner, order, self.version, value)])
+        return row.estimate_size()
 
     def delete(self, key: str) -> None:
         self.put_rows([build_row(key, "", 0, self.version, None)])
@@ -49,12 +53,17 @@ class RecordStore:
         """Store rows that the state machine wrote, here or on the leader."""
         for row in rows:
             self._replace_unwritten(row.key, row)
+        self.horizon = find_horizon(rows, self.horizon)
         if self.captured_rows is not None:
             self.captured_rows += rows
 
     def get(self, key: str) -> bytes | None:
         row = self._unwritten.get(key) or self.reader.get_row(key)
-        return None if row is None else self._read_value(row)
+        return None if row is None or self._is_purged(row) else self._read_value(row)
+
+    def find_written_version(self) -> int:
+        """Return the version up to which the table has every row that is still current."""
+        return min((row.version - 1 for row in self._unwritten.values()), default=self.version)
 
     def scan(
         self, prefix: str, owner: str | None, before_order: int | None, limit: int, oldest_first: bool = False
@@ -124,7 +133,12 @@ class RecordStore:
 
         self._jobs.submit(try_packing)
 
+    def _is_purged(self, row: Row) -> bool:
+        return row.is_behind(self.horizon) and row.key not in self._unwritten
+
     def _read_value(self, row: Row) -> bytes | None:
+        if self._is_purged(row) and not row.is_packable():
+            raise UnavailableError(f"record {row.key!r} was deleted and is being purged", retry_after_s=1.0)
         if row.key not in self._unwritten and not self.verify_row(row):
             raise UnavailableError(f"record {row.key!r} failed its checksum and is being repaired", retry_after_s=1.0)
         return row.decompress_value()

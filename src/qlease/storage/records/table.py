@@ -15,10 +15,12 @@ from qlease.storage.records import digest_tree, table_format
 from qlease.storage.records.digest_tree import MAX_POSITION, Scope
 from qlease.storage.records.rows import (
     KEY_SCOPE,
+    PERMANENT_PREFIX,
     VERSION_SCOPE,
     Row,
     RowHeader,
     compute_differences,
+    find_horizon,
     get_order_scope,
     hash_name,
 )
@@ -32,6 +34,11 @@ _SELECT_HEADERS: Final = f"SELECT json_group_array(json_array({HEADER_COLUMNS}))
 _DELETE_ROWS: Final = f"DELETE FROM records WHERE rowid IN (SELECT records.rowid {_MATCH_KEYS})"
 _SELECT_EQUAL_KEYS: Final = f"SELECT json_group_array(key) {_MATCH_KEYS} WHERE value IS column2"
 _INSERT_ROWS: Final = f"INSERT INTO records ({ROW_COLUMNS}, category, rowid) VALUES {{}}"
+_SELECT_PURGED_HEADERS: Final = f"""
+SELECT json_group_array(json_array({HEADER_COLUMNS})) FROM records WHERE rowid IN (
+    SELECT rowid FROM records WHERE version > ? AND version <= ? AND key NOT GLOB '{PERMANENT_PREFIX}*' LIMIT 4096
+)
+"""
 # It also waits several times per statement. Every SQLite accepts this many parameters.
 _PARAMETERS_PER_STATEMENT: Final = 999
 # A vacuum writes each page that it moves to the write-ahead log, which can restart only between transactions.
@@ -71,6 +78,10 @@ class RecordTable:
     def get_max_version(self) -> int:
         with self._open_transaction() as state:
             return state.max_version
+
+    def get_horizon(self) -> int:
+        with self._open_transaction() as state:
+            return state.horizon
 
     def get_row(self, key: str) -> Row | None:
         with self._open_transaction() as state:
@@ -151,9 +162,10 @@ class RecordTable:
         self._release_free_pages()
 
     def check_lookups(self, row: Row) -> None:
-        """Raise unless each index, and each path of the digest tree, leads to `row`."""
-        with self.detect_corruption():
-            _check_found(row.key, self.get_row(row.key))
+        """Raise unless each index, and each path of the digest tree, leads to `row`, or it has been purged."""
+        with self._open_transaction() as state:
+            if not row.is_behind(state.horizon):
+                _check_found(row.key, self.get_row(row.key))
         if (category := row.header.category) is not None:
             for owner in (None, row.owner):
                 self.list_category(category, owner, row.order + 1, 1, False)
@@ -181,7 +193,8 @@ class RecordTable:
         """
         rows = replace_pages(rows)
         with self._open_transaction() as state:
-            tombstones = self._open_tombstones(state)
+            horizon, tombstones = find_horizon(rows, state.horizon), self._open_tombstones(state)
+            rows = [row for row in rows if not row.is_behind(horizon)]
             stored = self._read_headers([row.key for row in rows])
             equal_keys = self._select_equal_values(
                 [row for row in rows if row.key in stored and stored[row.key] == row.header]
@@ -201,9 +214,13 @@ class RecordTable:
                 list(stored.values()),
                 covered_index=max(state.covered_index, covered_index),
                 max_version=max([state.max_version, *(row.version for row in added)]),
+                horizon=horizon,
             )
         self._write_count = state.write_count
-        if any(row.compressed_value is None for row in rows):
+        has_deletions = state.purged_version < horizon or any(row.compressed_value is None for row in rows)
+        while state.purged_version < horizon:
+            state = self._purge_rows()
+        if has_deletions:
             self._release_free_pages()
 
     def limit_coverage(self, index: int) -> None:
@@ -284,6 +301,19 @@ class RecordTable:
         table_format.write_state(self.connection, state)
         return state
 
+    def _purge_rows(self) -> TableState:
+        """Remove some of the rows and segments that are behind the horizon, in one transaction."""
+        with self._open_transaction() as state:
+            (encoded,) = self.connection.execute(
+                _SELECT_PURGED_HEADERS, (state.purged_version, state.horizon)
+            ).fetchone()
+            pages = self._open_tombstones(state).plan_purge(state.horizon)
+            removed = [*msgspec.json.decode(encoded, type=list[RowHeader]), *(page.header for page in pages.removed)]
+            purged_version = state.purged_version if removed else state.horizon
+            state = self._replace_rows(state, pages.added, removed, purged_version=purged_version)
+        self._write_count = state.write_count
+        return state
+
     def _release_free_pages(self) -> None:
         with self.detect_corruption():
             for _ in range(0, self.connection.execute("PRAGMA freelist_count").fetchone()[0], _PAGES_PER_VACUUM):
@@ -306,7 +336,7 @@ class _ReportedError(CorruptionError):
 
 
 def _check_found(key: str, row: Row | None) -> Row:
-    """A key that has had a row always has one."""
+    """A key that has had a row after the horizon always has one."""
     if row is None:
         raise CorruptionError(f"no index leads to record {key!r}")
     return row

@@ -69,7 +69,7 @@ class TableState(msgspec.Struct, frozen=True, array_like=True):
     """What each transaction stores with a checksum. `digest` is the sum of the digest tree.
 
     Every write of the log up to `covered_index` is in the table, and none after `max_version`. No packed tombstone is
-    later than `max_packed_version`.
+    later than `max_packed_version`. The purge of the rows behind `horizon` is complete up to `purged_version`.
     """
 
     salt: bytes
@@ -78,6 +78,8 @@ class TableState(msgspec.Struct, frozen=True, array_like=True):
     write_count: int = 0
     digest: int = 0
     max_packed_version: int = -1
+    horizon: int = -1
+    purged_version: int = -1
 
 
 def is_corruption(error: Exception) -> bool:

@@ -1,15 +1,16 @@
-"""Packs tombstones, which stay for ever, into local pages; see journal/packed-tombstones.md.
+"""Packs tombstones into local pages; see journal/packed-tombstones.md.
 
 A *segment* holds the tombstones from the version that is its position to the next segment. A *bucket* holds index
 entries from the hash that is its position to the next bucket. An entry maps the hash of a key's name to a segment.
 
-No tombstone is ever removed. It is *superseded* by an ordinary row of its key, or by a later tombstone.
+A tombstone is *superseded* by an ordinary row of its key, or by a later tombstone. It is removed only with its whole
+segment, once that is behind the horizon.
 """
 
 import sqlite3
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import groupby
 from operator import attrgetter
 from typing import Final, NamedTuple
@@ -25,6 +26,7 @@ _HASH_BYTES: Final = 4
 _POSITION_BYTES: Final = 6
 _ENTRY_BYTES: Final = _HASH_BYTES + _POSITION_BYTES
 _SEGMENTS_PER_READ: Final = 4
+_SEGMENTS_PER_PURGE: Final = 16
 
 
 class PageChanges(NamedTuple):
@@ -74,14 +76,30 @@ class PackedTombstones:
                 if segment != (previous_segment := _decode_page(previous)):
                     changes.added.append(SEGMENTS.build_page(position, encode_segment(segment)))
                     changes.removed.extend([previous] if previous else [])
-                    suffix = position.to_bytes(_POSITION_BYTES)
-                    entries.update(self._hash_key(key) + suffix for key in segment.keys() - previous_segment.keys())
+                    entries.update(self._build_entries(segment.keys() - previous_segment.keys(), position))
             del pending[:count]
         if entries:
-            self._plan_entries(entries, changes)
+            self._plan_entries(entries, set.union, changes)
         return changes
 
-    def _plan_entries(self, entries: set[bytes], changes: PageChanges) -> None:
+    def plan_purge(self, horizon: int) -> PageChanges:
+        """Return the changes that remove the first few segments that have no version after `horizon`."""
+        changes, entries = PageChanges([], []), set[bytes]()
+        for page in self._segments.read_range(0, horizon, _SEGMENTS_PER_PURGE):
+            segment = _decode_page(page)
+            if all(version <= horizon for version, _ in segment.values()):
+                changes.removed.append(page)
+                entries.update(self._build_entries(segment, get_page_position(page.key)))
+        if entries:
+            self._plan_entries(entries, set.difference, changes)
+        return changes
+
+    def _build_entries(self, keys: Iterable[str], position: int) -> Iterator[bytes]:
+        return (self._hash_key(key) + position.to_bytes(_POSITION_BYTES) for key in keys)
+
+    def _plan_entries(
+        self, entries: set[bytes], combine: Callable[[set[bytes], set[bytes]], set[bytes]], changes: PageChanges
+    ) -> None:
         """A missing or stale bucket keeps its wrong digest, so it needs no check unless its entries move to another."""
         pages = self._buckets.read_unverified_floors(map(_get_hash, entries))
         pages_by_position = {get_page_position(page.key): page for page in pages}
@@ -90,7 +108,7 @@ class PackedTombstones:
             additions[positions[bisect_right(positions, _get_hash(entry)) - 1]].add(entry)
         for position, new_entries in additions.items():
             page = pages_by_position.get(position)
-            merged = sorted(new_entries.union(_list_entries(page)))
+            merged = sorted(combine(set(_list_entries(page)), new_entries))
             if len(buckets := _split_bucket(position, merged)) > 1:
                 self._buckets.read_range(position, _get_hash(merged[-1]), 2)
             changes.added.extend(BUCKETS.build_page(start, b"".join(bucket)) for start, bucket in buckets.items())
@@ -157,6 +175,8 @@ def _get_hash(entry: bytes) -> int:
 
 def _split_bucket(position: int, entries: list[bytes]) -> dict[int, list[bytes]]:
     """Return the sorted `entries` in buckets by position. The entries of one hash stay together."""
+    if not entries:
+        return {} if position else {0: []}
     middle_hash = _get_hash(entries[len(entries) // 2])
     if len(entries) <= MAX_BUCKET_ENTRIES or not (index := bisect_left(entries, middle_hash, key=_get_hash)):
         return {position: entries}
