@@ -1,16 +1,19 @@
-"""A report that devices are still writing. Its frequent rows are packed at once, on the worker's own clock.
-
-A report stays in memory for over 100 ms. As objects, its rows alone would exceed a core's cache; see
-journal/worker-cpu.md.
-"""
+"""A report that devices are still writing. Its frequent rows are arrays of all runs, on the worker's own clock."""
 
 from array import array
 from typing import Final
 
-import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
-from qlease.protocol.report_codec import DECLARED_ROW, LOCAL_GROUP, ROW, ROW_FIELDS, encode_packed_report, pack_report
+from qlease.protocol.report_codec import (
+    DECLARED_ROW,
+    LOCAL_OPERATION_BYTES,
+    ROW,
+    ROW_FIELDS,
+    encode_packed_report,
+    pack_report,
+)
 from qlease.protocol.reports import NUMBER_BITS, Report
 
 # A shard joins a report in one step, and a worker can compute local operations faster than that.
@@ -22,30 +25,31 @@ pack_row: Final = ROW.pack
 
 
 class OpenReport(Report):
-    """`local_values` has, by run, the number and the finish time in nanoseconds of each local operation.
+    """`end_rows` may also have swaps and aborts. `frame_rows` is as `PackedReport.frames`.
 
-    If data qubits relax, `declared_local_rows` has a `DECLARED_ROW` for each of those, in the same order.
+    `local_rows` has int64 pairs: `run << NUMBER_BITS | number` of a local operation, and its finish time in
+    nanoseconds. `declared_local_rows` has a `DECLARED_ROW` for each of those whose qubits relax, in the same order.
     """
 
-    herald_rows: bytearray = msgspec.field(default_factory=bytearray)
-    end_rows: bytearray = msgspec.field(default_factory=bytearray)
-    local_values: "dict[int, array[int]]" = msgspec.field(default_factory=dict)
-    declared_local_rows: dict[int, bytearray] = msgspec.field(default_factory=dict)
-    declared_end_rows: bytearray = msgspec.field(default_factory=bytearray)
-    end_time_rows: bytearray = msgspec.field(default_factory=bytearray)
-    swap_time_rows: bytearray = msgspec.field(default_factory=bytearray)
+    herald_rows: bytearray = bytearray()
+    end_rows: bytearray = bytearray()
+    frame_rows: bytearray = bytearray()
+    local_rows: bytearray = bytearray()
+    declared_local_rows: bytearray = bytearray()
+    declared_end_rows: bytearray = bytearray()
+    end_time_rows: bytearray = bytearray()
+    swap_time_rows: bytearray = bytearray()
 
     def add_declared_times(self, run: int, values: list[int], network_offset_ns: int) -> None:
         """`values` are those of `add_local_operations`."""
-        rows = self.declared_local_rows.setdefault(run, bytearray())
         for number, clock_ns in zip(values[::2], values[1::2], strict=True):
-            rows += DECLARED_ROW.pack(run << NUMBER_BITS | number, clock_ns + network_offset_ns, 0)
+            self.declared_local_rows += DECLARED_ROW.pack(run << NUMBER_BITS | number, clock_ns + network_offset_ns, 0)
 
     def add_local_operations(self, run: int, values: list[int]) -> None:
-        if run in self.local_values:
-            self.local_values[run].fromlist(values)
-        else:
-            self.local_values[run] = array("q", values)
+        """`values` alternates the number of an operation and its finish time."""
+        rows = array("q", values)
+        rows[::2] = array("q", [run << NUMBER_BITS | number for number in values[::2]])
+        self.local_rows += rows.tobytes()
 
     def add_herald(self, number: int, row: bytes) -> None:
         self.herald_rows += row
@@ -57,21 +61,13 @@ class OpenReport(Report):
 
     def split_local_operations(self) -> "list[OpenReport]":
         """Return this report, and further reports with the local operations that exceed its limit."""
-        reports, max_value_count = [self], 2 * MAX_REPORTED_LOCAL_OPERATIONS
-        if sum(map(len, self.local_values.values())) > max_value_count:
-            local_values, self.local_values, free_count = self.local_values, {}, max_value_count
-            declared_rows, self.declared_local_rows = self.declared_local_rows, {}
-            for run, values in local_values.items():
-                start = 0
-                while start < len(values):
-                    if not free_count:
-                        reports.append(OpenReport(self.worker, self.incarnation))
-                        free_count = max_value_count
-                    reports[-1].local_values[run] = chunk = values[start : start + free_count]
-                    if rows := declared_rows.get(run):
-                        size = DECLARED_ROW.size * len(chunk) // 2
-                        reports[-1].declared_local_rows[run], declared_rows[run] = rows[:size], rows[size:]
-                    start, free_count = start + len(chunk), free_count - len(chunk)
+        limit, rows, declared_rows = MAX_REPORTED_LOCAL_OPERATIONS, self.local_rows, self.declared_local_rows
+        extra_count = max(len(rows) // LOCAL_OPERATION_BYTES - 1, 0) // limit
+        reports = [self, *(OpenReport(self.worker, self.incarnation) for _ in range(extra_count))]
+        size, declared_size = limit * LOCAL_OPERATION_BYTES, limit * DECLARED_ROW.size
+        for index, report in enumerate(reports):
+            report.local_rows = rows[index * size : (index + 1) * size]
+            report.declared_local_rows = declared_rows[index * declared_size : (index + 1) * declared_size]
         return reports
 
     def encode(self, max_lag_us: int) -> bytes:
@@ -87,8 +83,20 @@ class OpenReport(Report):
             ends["ready_us"] += offset_us
             ends["measured_ns"] += 1000 * offset_us
         packed.rows = b"".join((self.herald_rows, self.end_rows, packed.rows))
-        groups = [LOCAL_GROUP.pack(run, len(values) // 2, offset_us) for run, values in self.local_values.items()]
-        packed.local_groups, packed.local_operations = b"".join(groups), b"".join(self.local_values.values())
-        packed.declared_rows = b"".join((self.declared_end_rows, *self.declared_local_rows.values()))
+        if self.local_rows:
+            local_rows = np.frombuffer(self.local_rows, np.int64).reshape(-1, 2)
+            packed.local_groups, packed.local_operations = _group_local_rows(local_rows, offset_us)
+        packed.frames += self.frame_rows
+        packed.declared_rows = b"".join((self.declared_end_rows, self.declared_local_rows))
         packed.end_time_rows, packed.swap_time_rows = bytes(self.end_time_rows), bytes(self.swap_time_rows)
         return encode_packed_report(packed)
+
+
+def _group_local_rows(rows: NDArray[np.int64], offset_us: int) -> tuple[bytes, bytes]:
+    """Return `PackedReport.local_groups` and `local_operations`. Ascending rows compress and merge best."""
+    rows = rows.take(rows[:, 0].argsort(), axis=0)
+    runs = rows[:, 0] >> NUMBER_BITS
+    rows[:, 0] -= runs << NUMBER_BITS
+    starts = np.flatnonzero(np.diff(runs, prepend=-1))
+    groups = np.stack((runs[starts], np.diff(starts, append=len(rows)), np.full(len(starts), offset_us)), axis=1)
+    return groups.tobytes(), rows.tobytes()

@@ -1,58 +1,90 @@
 """Appends an executor's finished operations to the open reports of their shards."""
 
-from array import array
+from collections.abc import Iterator
 
 import numpy as np
 
 from qlease.devices.host import DeviceHost
 from qlease.devices.kernel import tables
 from qlease.devices.kernel.execution import CORRECTION_BIT
+from qlease.devices.kernel.memory import view_bytes
 from qlease.devices.kernel.tables import Records
 from qlease.devices.open_report import ROW_TYPE, OpenReport
 from qlease.devices.region.grouping import group_rows, select_rows
+from qlease.devices.shard_session import ShardSession
 from qlease.devices.trace import LocalTrace
 from qlease.protocol.report_codec import RowKind
-from qlease.protocol.reports import ATTEMPT_BITS, NUMBER_BITS, FrameReport
+from qlease.protocol.reports import ATTEMPT_BITS, NUMBER_BITS
 
 
 def report_local_rows(host: DeviceHost, rows: Records) -> None:
     """Report `LOCAL_ROW` records, which needed no message."""
-    for run, group in group_rows(rows, rows["run"]):
-        _report_local_operations(host, run, group["number"], group["finished_ns"], int(group["finished_ns"].max()))
+    _report_local_operations(
+        host, rows["run"] << NUMBER_BITS | rows["number"], rows["finished_ns"], rows["finished_ns"]
+    )
+    if host.is_tracing:
+        for run, group in group_rows(rows, rows["run"]):
+            ends_ns = group["finished_ns"].tolist()
+            _trace_local_operations(host, run, group["number"].tolist(), ends_ns, max(ends_ns))
 
 
 def report_steps(host: DeviceHost, steps: Records) -> None:
     """Report completed `STEP` records, whose `due_ns` and `age_ns` are final."""
-    (indices,) = steps["frame_value"].nonzero()
-    for run, key, value in steps[["run", "key", "frame_value"]][indices].tolist():
-        host.runs[run].session.report.frames.append(FrameReport(run, key >> ATTEMPT_BITS, value))
+    if (has_frame := steps["frame_value"] != 0).any():
+        framed = select_rows(steps, has_frame)
+        frames = np.stack((_compute_operation_ids(framed), framed["frame_value"]), axis=1)
+        for session, indices in _select_shards(host, framed["run"]):
+            session.report.frame_rows += frames[indices].tobytes()
     if (is_local := steps["kind"] == tables.LOCAL_STEP).any():
-        for run, key, finished_ns, known_ns in steps[["run", "key", "finished_ns", "due_ns"]][is_local].tolist():
-            _report_local_operations(host, run, np.array([key >> ATTEMPT_BITS]), np.array([finished_ns]), known_ns)
-        steps = select_rows(steps, ~is_local)
-    rows, shard_count = _build_rows(steps, host.events.offset_ns), host.layout.shard_count
-    for shard, group in group_rows(rows, rows["run"] % shard_count):
-        session = host.sessions[shard]
-        session.report.end_rows += group.view(np.uint8).data
-        session.latest_ns = max(session.latest_ns, 1000 * int(group["time_us"].max()))
-    if relaxing_runs := [number for number, run in host.runs.items() if run.has_relaxation]:
+        local, steps = select_rows(steps, is_local), select_rows(steps, ~is_local)
+        _report_local_operations(host, _compute_operation_ids(local), local["finished_ns"], local["due_ns"])
+        if host.is_tracing:
+            for run, key, end_ns, known_ns in local[["run", "key", "finished_ns", "due_ns"]].tolist():
+                _trace_local_operations(host, run, [key >> ATTEMPT_BITS], [end_ns], known_ns)
+    rows = _build_rows(steps, host.events.offset_ns)
+    for session, indices in _select_shards(host, rows["run"]):
+        session.report.end_rows += view_bytes(rows)[indices].tobytes()
+        session.latest_ns = max(session.latest_ns, 1000 * int(rows["time_us"][indices].max()))
+    if relaxing_runs := _list_relaxing_runs(host):
         ends = select_rows(steps, (steps["kind"] == tables.END_STEP) & np.isin(steps["run"], relaxing_runs))
-        for shard, group in group_rows(ends, ends["run"] % shard_count):
-            _report_declared_times(host.sessions[shard].report, group)
+        for session, indices in _select_shards(host, ends["run"]):
+            _report_declared_times(session.report, ends[indices])
 
 
-def _report_local_operations(
-    host: DeviceHost, number: int, operations: Records, ends_ns: Records, known_ns: int
+def _select_shards(host: DeviceHost, runs: Records) -> Iterator[tuple[ShardSession, Records]]:
+    """Yield the session of each shard that has some of `runs`, with their indices."""
+    shards = runs % host.layout.shard_count
+    for shard in np.bincount(shards).nonzero()[0].tolist():
+        yield host.sessions[shard], (shards == shard).nonzero()[0]
+
+
+def _compute_operation_ids(steps: Records) -> Records:
+    ids: Records = steps["run"] << NUMBER_BITS | steps["key"] >> ATTEMPT_BITS
+    return ids
+
+
+def _report_local_operations(host: DeviceHost, ids: Records, ends_ns: Records, known_ns: Records) -> None:
+    """`known_ns` has the time at which each operation's result is known, which is after its end if it flips a bit."""
+    offset_ns, rows = host.events.offset_ns, np.empty((len(ids), 2), np.int64)
+    rows[:, 0], rows[:, 1] = ids, ends_ns - offset_ns
+    for session, indices in _select_shards(host, ids >> NUMBER_BITS):
+        session.report.local_rows += rows.take(indices, axis=0).tobytes()
+        session.latest_ns = max(session.latest_ns, int(known_ns[indices].max()) - offset_ns)
+    if relaxing_runs := _list_relaxing_runs(host):
+        declared_rows = np.stack((ids, ends_ns, np.zeros_like(ids)), axis=1)[np.isin(ids >> NUMBER_BITS, relaxing_runs)]
+        for session, indices in _select_shards(host, declared_rows[:, 0] >> NUMBER_BITS):
+            session.report.declared_local_rows += declared_rows[indices].tobytes()
+
+
+def _list_relaxing_runs(host: DeviceHost) -> list[int]:
+    return [number for number, run in host.runs.items() if run.has_relaxation]
+
+
+def _trace_local_operations(
+    host: DeviceHost, number: int, operations: list[int], ends_ns: list[int], known_ns: int
 ) -> None:
-    run, offset_ns = host.runs[number], host.events.offset_ns
-    session, values = run.session, np.empty((len(operations), 2), np.int64)
-    values[:, 0], values[:, 1] = operations, ends_ns - offset_ns
-    session.report.local_values.setdefault(number, array("q")).frombytes(values.tobytes())
-    session.latest_ns = max(session.latest_ns, known_ns - offset_ns)
-    if run.has_relaxation:
-        session.report.add_declared_times(number, values.ravel().tolist(), offset_ns)
-    if host.is_tracing:
-        host.write_trace(LocalTrace(run.program_id, run.epoch, operations.tolist(), ends_ns.tolist(), known_ns))
+    run = host.runs[number]
+    host.write_trace(LocalTrace(run.program_id, run.epoch, operations, ends_ns, known_ns))
 
 
 def _build_rows(steps: Records, offset_ns: int) -> Records:
@@ -70,7 +102,7 @@ def _build_rows(steps: Records, offset_ns: int) -> Records:
 
 def _report_declared_times(report: OpenReport, ends: Records) -> None:
     """The controller has already left its pauses out of `ready_ns`."""
-    ids, measured_ns = ends["run"] << NUMBER_BITS | ends["key"] >> ATTEMPT_BITS, ends["finished_ns"]
+    ids, measured_ns = _compute_operation_ids(ends), ends["finished_ns"]
     is_last = ends["position"] > 0
     report.declared_end_rows += np.stack((ids, measured_ns, ends["ready_ns"]), axis=1).tobytes()
     report.end_time_rows += np.stack((ids, measured_ns * ~is_last, measured_ns * is_last), axis=1).tobytes()
