@@ -1,32 +1,30 @@
-"""Prints the CPU time that the compiler and the sampler take for a small program with default options.
+"""Prints the wait and the CPU time of small programs with default options, on a local cluster.
 
-    python benchmarks/small_programs.py [--seed 1] [--count 40] [--testbed reference]
+    python benchmarks/small_programs.py [--seed 1] [--duration 8] [--clients 12] [--workers 1] [--set KEY=VALUE ...]
 
-Each stage is the function that its process pool runs. The sampler's input is that of a run on the virtual clock.
-A program's time is the least of `REPEAT_COUNT` passes over all programs, and the table has the means of those.
+The idle wait is that of one program at a time, from `submit` until the counts are read. The CPU time is that of the
+cluster's processes while `--clients` threads each submit distinct circuits in a loop, divided by the programs.
+The script uses only what release 0.6.0 also has, so that release's interpreter can run it.
 """
 
 import argparse
-import os
+import contextlib
 import statistics
 import time
-from collections.abc import Callable, Iterator
+from collections import Counter
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from random import Random
-from unittest import mock
-
-# As in the pools' processes.
-os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
 import msgspec
+import psutil
 
-from qlease.analysis.virtual import simulate_program
-from qlease.compiler.payload import decode_compile_response, encode_compile_request
-from qlease.compiler.pipeline import compile_payload
-from qlease.model.testbed import TestbedSpec
-from qlease.model.testbed_file import load_testbed
-from qlease.sampler.outputs import decode_job, sample_encoded_job
+from qlease import LocalCluster
+from qlease.model.settings import Settings
 
-REPEAT_COUNT = 3
+ROLES = ("gateway", "compiler", "catalog", "ledger", "worker", "relay", "sampler")
+IDLE_PAUSE_S = 0.05
+WARM_UP_S = 4
 
 
 def format_circuit(qubit_count: int, gates: list[str]) -> str:
@@ -56,46 +54,71 @@ def build_ansatz(random: Random) -> str:
 
 
 FAMILIES: dict[str, Callable[[Random], str]] = {
-    "Bell": lambda _: format_circuit(2, ["h q[0]", "cx q[0],q[1]"]),
-    "VQE ansatz, 4 qubits": build_ansatz,
-    "X, S, T, Z and CX, 6 qubits": lambda random: build_random_circuit(random, 6, False),
-    "rotations and CX, 3 to 10 qubits": lambda random: build_random_circuit(random, random.randint(3, 10), True),
+    "bell": lambda _: format_circuit(2, ["h q[0]", "cx q[0],q[1]"]),
+    "ansatz": build_ansatz,
+    "clifford-t": lambda random: build_random_circuit(random, 6, False),
+    "rotations": lambda random: build_random_circuit(random, random.randint(3, 10), True),
 }
 
 
-def record_sampler_payloads(sources: list[str], testbed: TestbedSpec) -> Iterator[bytes]:
-    for source in sources:
-        with mock.patch("qlease.verify.simulated_cluster.decode_job", wraps=decode_job) as decode:
-            simulate_program(source, testbed)
-        yield decode.call_args.args[0]
+def read_role_cpu_s(client: LocalCluster) -> Counter[str]:
+    """A gateway's descendants are the compilers."""
+    cpu_s: Counter[str] = Counter()
+    for name, node in client.cluster.get_processes().items():
+        role, root = name.partition("-")[0], psutil.Process(node.pid)
+        for process in (root, *root.children(recursive=True)):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                cpu_s["compiler" if role == "gateway" and process != root else role] += sum(process.cpu_times()[:4])
+    return cpu_s
 
 
-def measure_mean_ms(function: Callable[[bytes], bytes], payloads: list[bytes]) -> float:
-    def measure_ms(payload: bytes) -> float:
-        start_s = time.process_time()
-        function(payload)
-        return (time.process_time() - start_s) * 1000
+def measure_waits_s(client: LocalCluster, build_source, random: Random, duration_s: float, pause_s: float):
+    """Return the wait of each program, and the physical time within it."""
+    rows, deadline = [], time.monotonic() + duration_s
+    while not rows or time.monotonic() < deadline:
+        source, start_s = build_source(random), time.monotonic()
+        status = client.submit(source, admission_timeout_s=60).result()
+        rows.append((time.monotonic() - start_s, status.physical_time_s))
+        assert sum(status.counts.values()) == 1024
+        time.sleep(pause_s * random.uniform(0.5, 1.5))
+    return rows
 
-    passes = [list(map(measure_ms, payloads)) for _ in range(REPEAT_COUNT)]
-    return statistics.fmean(map(min, *passes))
+
+def run_clients(client: LocalCluster, build_source, random: Random, duration_s: float, client_count: int) -> int:
+    """Return the number of completed programs."""
+    with ThreadPoolExecutor(client_count) as executor:
+        arguments = [(client, build_source, Random(random.random()), duration_s, 0) for _ in range(client_count)]
+        return sum(len(future.result()) for future in [executor.submit(measure_waits_s, *item) for item in arguments])
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--count", type=int, default=40, help="programs of each family")
+    parser.add_argument("--duration", type=float, default=8, help="seconds of each measurement")
+    parser.add_argument("--clients", type=int, default=12)
+    parser.add_argument("--family", action="append", choices=FAMILIES, help="by default, all")
     parser.add_argument("--testbed", default="reference")
+    parser.add_argument("--coordinators", type=int, default=5)
+    parser.add_argument("--workers", type=int)
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     arguments = parser.parse_args()
-    testbed, random = load_testbed(arguments.testbed), Random(arguments.seed)
-    print("| Circuits | Compiler, ms | Sampler, ms | Remote operations |\n|---|---|---|---|")
-    for name, build_source in FAMILIES.items():
-        sources = [build_source(random) for _ in range(arguments.count)]
-        requests = [encode_compile_request(msgspec.json.encode({"source": source}), testbed) for source in sources]
-        demands = [decode_compile_response(compile_payload(request)).demand for request in requests]
-        compiler_ms = measure_mean_ms(compile_payload, requests)
-        sampler_ms = measure_mean_ms(sample_encoded_job, list(record_sampler_payloads(sources, testbed)))
-        remote_count = statistics.fmean(demand.remote_operation_count for demand in demands)
-        print(f"| {name} | {compiler_ms:.2f} | {sampler_ms:.2f} | {remote_count:.2f} |")
+    random, duration_s = Random(arguments.seed), arguments.duration
+    settings = msgspec.convert(dict(item.split("=") for item in arguments.set), Settings, strict=False)
+    with LocalCluster(
+        arguments.testbed, coordinator_count=arguments.coordinators, worker_count=arguments.workers, settings=settings
+    ) as client:
+        run_clients(client, FAMILIES["rotations"], random, min(WARM_UP_S, duration_s), arguments.clients)
+        print(f"| Circuits | Idle wait: median, p90, physical | Programs/s | CPU ms | {' | '.join(ROLES)} |")
+        print("|---" * (4 + len(ROLES)) + "|")
+        for name in arguments.family or FAMILIES:
+            rows = measure_waits_s(client, FAMILIES[name], random, duration_s, IDLE_PAUSE_S)
+            waits_s, physical_times_s = map(sorted, zip(*rows, strict=True))
+            times_s = (statistics.median(waits_s), waits_s[len(rows) * 9 // 10], statistics.median(physical_times_s))
+            first_cpu_s, start_s = read_role_cpu_s(client), time.monotonic()
+            count = run_clients(client, FAMILIES[name], random, duration_s, arguments.clients)
+            rate, cpu_s = count / (time.monotonic() - start_s), read_role_cpu_s(client) - first_cpu_s
+            costs = " | ".join(f"{1e3 * value / count:.1f}" for value in (cpu_s.total(), *(cpu_s[key] for key in ROLES)))
+            print(f"| {name} | {', '.join(f'{1e3 * time_s:.0f}' for time_s in times_s)} | {rate:.0f} | {costs} |", flush=True)
 
 
 if __name__ == "__main__":

@@ -24,7 +24,6 @@ SIMULATED_SCRIPTS = {
         "frames per operation",
     ),
     "simulated_load": ("adjacent --grid 2 4 --running 4 --warmup 0.5 --duration 2.5 --load 0.3", "goodput"),
-    "small_programs": ("--count 1", "| Bell |"),
     "stored_bytes": ("small --count 3 --deletions 10", "bytes_per_program"),
     "worker_steps": ("many-routes", "longest steps"),
 }
@@ -36,6 +35,7 @@ SCRIPTS_WITH_OWN_CLUSTER = {
         f"adjacent-turnaround --window 1 --duration 2 --warm-up 1 --rate 5 --testbed small {SHORT_PROGRAMS}",
         "wait_s=",
     ),
+    "small_programs": ("--family bell --duration 0.2 --clients 2 --testbed small --coordinators 3", "| bell |"),
 }
 SCRIPTS_WITH_GIVEN_CLUSTER = {
     "algorithms": ("examples/bell.qasm --processors 2 --repeats 1", "bell"),
