@@ -226,15 +226,17 @@ class ProcessPool:
         # The waits for a child. They end early if the pool has none and cannot start one.
         self._waits: set[asyncio.Timeout] = set()
         # None marks a closed pool. Each waiter puts it back for the next.
-        self._idle_children: asyncio.Queue[PoolProcess | None] = asyncio.Queue()
+        # The child that ran the last job goes first, because its caches are the most likely to serve the next.
+        self._idle_children: asyncio.Queue[PoolProcess | None] = asyncio.LifoQueue()
         self._replacements: set[asyncio.Task[None]] = set()
         self._is_closed = False
 
     @property
     def has_processes(self) -> bool:
         """Whether a child is running a job or can take one. Idle children that have exited are replaced."""
-        for _ in range(0 if self._is_closed else self._idle_children.qsize()):
-            if (child := self._idle_children.get_nowait()) is not None and child.is_ready:
+        idle_count = 0 if self._is_closed else self._idle_children.qsize()
+        for child in reversed([self._idle_children.get_nowait() for _ in range(idle_count)]):
+            if child is not None and child.is_ready:
                 self._idle_children.put_nowait(child)
             else:
                 self._schedule_replacement(child)

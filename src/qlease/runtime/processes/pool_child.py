@@ -1,15 +1,15 @@
 """A child process of `ProcessPool`, and the framing of its jobs and responses."""
 
+import contextlib
 import os
 import resource
+import signal
 import socket
 import struct
 import threading
-import time
 import traceback
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor, wait
-from typing import Final
+from typing import Final, NoReturn
 
 import msgspec
 
@@ -49,39 +49,43 @@ def run_job(function: Callable[[bytes], bytes], payload: bytes, memory_limit_byt
     return STATUS_FATAL, msgspec.msgpack.encode(detail)
 
 
-class _JobThread:
-    """Runs jobs. Niceness belongs to a thread and cannot be lowered again, so a new thread follows each long job."""
+def serve_jobs(function: Callable[[bytes], bytes], connection: socket.socket, memory_limit_bytes: int) -> NoReturn:
+    """Report readiness with this process's ID, run jobs until `connection` closes, and exit.
 
-    def __init__(self) -> None:
-        threading.stack_size(_STACK_BYTES)
-        self._start_thread()
-
-    def run_job(self, function: Callable[[bytes], bytes], payload: bytes, memory_limit_bytes: int) -> tuple[int, bytes]:
-        long_from_s = time.process_time() + LONG_JOB_CPU_S
-        future = self._executor.submit(run_job, function, payload, memory_limit_bytes)
-        while wait([future], LONG_JOB_CPU_S / 2).not_done:
-            if time.process_time() >= long_from_s:
-                os.setpriority(os.PRIO_PROCESS, self._thread_id, os.nice(0) + LONG_JOB_NICENESS)
-                self._executor.shutdown()
-                self._start_thread()
-        return future.result()
-
-    def _start_thread(self) -> None:
-        self._executor = ThreadPoolExecutor(1)
-        self._thread_id = self._executor.submit(threading.get_native_id).result()
-
-
-def serve_jobs(function: Callable[[bytes], bytes], connection: socket.socket, memory_limit_bytes: int) -> None:
-    """Report readiness with this process's ID, and run jobs until `connection` closes."""
+    Niceness belongs to a thread and cannot be lowered again, so a new thread follows each long job. This thread only
+    waits for the timer of a job's CPU time.
+    """
     requests, responses = connection.makefile("rb"), connection.makefile("wb")
-    thread = _JobThread()
-    resource.setrlimit(resource.RLIMIT_DATA, (memory_limit_bytes, resource.getrlimit(resource.RLIMIT_DATA)[1]))
-    status, body = STATUS_VALUE, b"%d" % os.getpid()
-    while True:
+
+    def send_response(status: int, body: bytes) -> None:
         responses.write(HEADER.pack(status, len(body)))
         responses.write(body)
         responses.flush()
-        if status == STATUS_FATAL or len(header := requests.read(HEADER.size)) < HEADER.size:
-            return
-        payload = requests.read(HEADER.unpack(header)[1])
-        status, body = thread.run_job(function, payload, memory_limit_bytes)
+
+    def serve_until_long_job() -> None:
+        status = STATUS_VALUE
+        try:
+            while status != STATUS_FATAL and len(header := requests.read(HEADER.size)) == HEADER.size:
+                payload = requests.read(HEADER.unpack(header)[1])
+                signal.setitimer(signal.ITIMER_PROF, LONG_JOB_CPU_S)
+                status, body = run_job(function, payload, memory_limit_bytes)
+                remaining_s, _ = signal.setitimer(signal.ITIMER_PROF, 0)
+                send_response(status, body)
+                if not remaining_s and status != STATUS_FATAL:
+                    return
+        except BaseException as error:
+            if not isinstance(error, ConnectionError):
+                traceback.print_exc()
+                os._exit(1)
+        os._exit(0)
+
+    threading.stack_size(_STACK_BYTES)
+    resource.setrlimit(resource.RLIMIT_DATA, (memory_limit_bytes, resource.getrlimit(resource.RLIMIT_DATA)[1]))
+    signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGPROF})
+    send_response(STATUS_VALUE, b"%d" % os.getpid())
+    while True:
+        (thread := threading.Thread(target=serve_until_long_job)).start()
+        signal.sigwait({signal.SIGPROF})
+        with contextlib.suppress(ProcessLookupError):
+            os.setpriority(os.PRIO_PROCESS, thread.native_id or 0, os.nice(0) + LONG_JOB_NICENESS)
+        thread.join()
