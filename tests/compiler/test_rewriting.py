@@ -250,4 +250,5 @@ def test_rewriting_that_exceeds_the_limit_of_operations_is_dropped(monkeypatch):
     testbed = Testbed(TestbedSpec())
     demand = compile_submission(Submission(build_qft(4)), testbed).demand
     monkeypatch.setattr(limits, "MAX_OPERATIONS", demand.operation_count - 1)
+    testbed = Testbed(TestbedSpec())
     assert compile_submission(Submission(build_qft(4)), testbed).demand.operation_count == demand.source_operation_count

@@ -15,6 +15,7 @@ from qlease.compiler.partition import Partition, choose_partition
 from qlease.compiler.payload import CompileRequest, CompileResponse
 from qlease.compiler.rewrite.rewriting import Rewriting, rewrite_circuit
 from qlease.compiler.source import parse_source
+from qlease.compiler.structure import extract_structure, has_small_structure, restore_angles
 from qlease.compiler.submission import decode_submission, validate_submission
 from qlease.model.batch import MAX_PROGRAMS
 from qlease.model.circuit import Circuit, Gate, view_int32
@@ -38,6 +39,7 @@ __all__ = ["compile_batch", "compile_payload", "compile_submission", "parse_sour
 
 # A circuit runs as written if rewriting would divide its default shots by more than this.
 _MAX_SHOT_LOSS_FACTOR = 2
+_CACHED_STRUCTURE_COUNT = 256
 
 
 def compile_submission(
@@ -77,6 +79,24 @@ def _compile_point(submission: Submission, testbed: Testbed, corrections: Correc
     circuit = parse_source(submission.source, submission.bindings, testbed.spec, submission.max_iterations)
     if not circuit.operation_count:
         raise InvalidInputError("the circuit has no operations")
+    if not has_small_structure(circuit):
+        return _compile_circuit(circuit, submission, testbed, corrections)
+    options = msgspec.structs.replace(submission, source="", bindings=None, seed=None, name=None)
+    program = _compile_structure(extract_structure(circuit), options, testbed, corrections)
+    circuit = restore_angles(program.circuit, program.source_operations, circuit)
+    return msgspec.structs.replace(program, circuit=circuit, seed=submission.seed, name=submission.name)
+
+
+@functools.lru_cache(maxsize=_CACHED_STRUCTURE_COUNT)
+def _compile_structure(
+    circuit: Circuit, options: Submission, testbed: Testbed, corrections: CorrectionMode
+) -> CompiledProgram:
+    return _compile_circuit(circuit, options, testbed, corrections)
+
+
+def _compile_circuit(
+    circuit: Circuit, submission: Submission, testbed: Testbed, corrections: CorrectionMode
+) -> CompiledProgram:
     executions = submission.executions or 1
     check_limit(circuit.operation_count * executions, MAX_TOTAL_OPERATIONS, f"operations over {executions} executions")
     partition = choose_partition(circuit, submission, testbed)

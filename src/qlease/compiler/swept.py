@@ -120,12 +120,17 @@ class UnresolvedSwept(Swept):
         raise self._error if name == "column" else AttributeError(name)
 
 
+def list_placeholders(count: int) -> NDArray[np.float64]:
+    """Return distinct angles that are no multiples of pi/2."""
+    return np.asarray(0.2 + np.arange(1, count + 1) * _GOLDEN_RATIO % 1)
+
+
 def extract_points(parameters: list[float], sweep: InputSweep) -> Points:
     """Replace each `Swept` in `parameters` by its own non-Clifford placeholder, and return the values of all points."""
     columns = {index: angle.column for index, angle in enumerate(parameters) if isinstance(angle, Swept)}
     check_limit(len(columns) * sweep.point_count, limits.MAX_SWEPT_VALUES, "angles that vary, over all points")
-    angles = np.empty((sweep.point_count, len(columns)))
+    angles, placeholders = np.empty((sweep.point_count, len(columns))), list_placeholders(len(columns)).tolist()
     for number, (index, column) in enumerate(columns.items()):
         angles[:, number] = column
-        parameters[index] = 0.2 + (number + 1) * _GOLDEN_RATIO % 1
+        parameters[index] = placeholders[number]
     return Points(sweep.point_count, np.array(list(columns), dtype=np.int32).tobytes(), angles.tobytes())
