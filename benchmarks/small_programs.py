@@ -117,8 +117,13 @@ def main() -> None:
             first_cpu_s, start_s = read_role_cpu_s(client), time.monotonic()
             count = run_clients(client, FAMILIES[name], random, duration_s, arguments.clients)
             rate, cpu_s = count / (time.monotonic() - start_s), read_role_cpu_s(client) - first_cpu_s
-            costs = " | ".join(f"{1e3 * value / count:.1f}" for value in (cpu_s.total(), *(cpu_s[key] for key in ROLES)))
-            print(f"| {name} | {', '.join(f'{1e3 * time_s:.0f}' for time_s in times_s)} | {rate:.0f} | {costs} |", flush=True)
+            costs = " | ".join(
+                f"{1e3 * value / count:.1f}" for value in (cpu_s.total(), *(cpu_s[key] for key in ROLES))
+            )
+            print(
+                f"| {name} | {', '.join(f'{1e3 * time_s:.0f}' for time_s in times_s)} | {rate:.0f} | {costs} |",
+                flush=True,
+            )
 
 
 if __name__ == "__main__":

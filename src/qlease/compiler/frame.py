@@ -13,7 +13,6 @@ pass in source order applies these rules:
 
 from array import array
 from collections.abc import Sequence
-from operator import itemgetter
 from typing import NamedTuple
 
 import msgspec
@@ -23,6 +22,7 @@ from numpy.typing import NDArray
 from qlease.model.circuit import Circuit, Condition, Gate, view_int32
 from qlease.model.clifford import EXCHANGE, FIRST_PHASE, NEEDS_X, NEEDS_Z, ROOT_X, SECOND_PHASE, classify_gates
 from qlease.model.frame import FIRST_X, FIRST_Z, FLIP, SECOND_X, SECOND_Z, CorrectionMode, FrameGraph
+from qlease.model.graph import argsort_indices
 from qlease.model.part_graph import Role
 
 # Actions beyond those of `classify_gates`.
@@ -74,7 +74,10 @@ def is_parity(condition: Condition) -> bool:
 
 
 class _FrameBuilder:
-    """`_nodes` has (input, input, expected time at which its last bit is measured). Outputs are numbered at the end."""
+    """By node, `_inputs` has its two inputs, and `_known_ns` the expected time at which its last bit is measured.
+
+    Outputs are numbered at the end.
+    """
 
     def __init__(self, circuit: Circuit, parts: Sequence[int], is_local: bool, pair_ns: int, relay_ns: int) -> None:
         self._circuit = circuit
@@ -87,7 +90,7 @@ class _FrameBuilder:
         self._conditions = [(sorted(item.list_clbits()), is_parity(item)) for item in circuit.conditions]
         self._xs, self._zs = [0] * circuit.qubit_count, [0] * circuit.qubit_count
         self._ready_ns = [0] * circuit.qubit_count
-        self._nodes = [(0, 0, 0)]
+        self._inputs, self._known_ns = [0, 0], [0]
         self._source_nodes = array("i", bytes(4 * circuit.operation_count))
         # Edges of weight 0 between nodes, as (source, target), and edges into outputs, as (source, output, weight).
         self._ordering_edges: list[tuple[int, int]] = []
@@ -99,9 +102,36 @@ class _FrameBuilder:
         self.waits_ns = array("q", bytes(8 * circuit.operation_count))
 
     def add_operations(self, *columns: list[int]) -> None:
-        xs, zs, nodes, ready_ns, combine = self._xs, self._zs, self._nodes, self._ready_ns, self._combine_nodes
+        xs, zs, inputs, known_ns, ready_ns = self._xs, self._zs, self._inputs, self._known_ns, self._ready_ns
+        source_nodes, pair_ns, is_local = self._source_nodes, self._pair_ns, self._is_local
+
+        def combine(first: int, second: int) -> int:
+            """Return the node that is the exclusive or of two."""
+            if not (first and second) or first == second:
+                return first ^ second
+            inputs.extend((first, second))
+            known_ns.append(known_ns[first] if known_ns[first] > known_ns[second] else known_ns[second])
+            return len(known_ns) - 1
+
         for operation, action, first, second in zip(*columns, strict=True):
-            if action == ROOT_X:
+            if _CX <= action <= _REMOTE_CZ:
+                # The component of the second qubit that the gate changes, and the one that spreads to the first.
+                changed, spread = (zs, xs) if action & 1 else (xs, zs)
+                if is_local and action >= _REMOTE_CX:
+                    self._apply_frame(operation, first, second, FIRST_X | (SECOND_X if action & 1 else SECOND_Z))
+                time_ns = ready_ns[first] if ready_ns[first] > ready_ns[second] else ready_ns[second]
+                if action >= _REMOTE_CX:
+                    time_ns += pair_ns
+                    source_nodes[operation] = node = len(known_ns)
+                    inputs += (zs[first], spread[second], changed[second], xs[first])
+                    known_ns += (time_ns, time_ns)
+                    zs[first], changed[second] = node, node + 1
+                else:
+                    zs[first], changed[second] = combine(zs[first], spread[second]), combine(changed[second], xs[first])
+                ready_ns[first] = ready_ns[second] = time_ns
+            elif action == EXCHANGE:
+                xs[first], zs[first] = zs[first], xs[first]
+            elif action == ROOT_X:
                 xs[first] = combine(xs[first], zs[first])
             elif action < ROOT_X:
                 x, z = xs[first], zs[first]
@@ -111,21 +141,10 @@ class _FrameBuilder:
                     x, z = z, x
                 xs[first], zs[first] = x, combine(z, x) if action & SECOND_PHASE else z
             elif action < _CX:
-                self._apply_frame(operation, first, -1, (action & NEEDS_X and FIRST_X) | (action & NEEDS_Z and FIRST_Z))
-            elif action <= _REMOTE_CZ:
-                # The component of the second qubit that the gate changes, and the one that spreads to the first.
-                changed, spread = (zs, xs) if action & 1 else (xs, zs)
-                if action >= _REMOTE_CX and self._is_local:
-                    self._apply_frame(operation, first, second, FIRST_X | (SECOND_X if action & 1 else SECOND_Z))
-                time_ns = ready_ns[first] if ready_ns[first] > ready_ns[second] else ready_ns[second]
-                if action >= _REMOTE_CX:
-                    time_ns += self._pair_ns
-                    self._source_nodes[operation] = node = len(nodes)
-                    nodes += ((zs[first], spread[second], time_ns), (changed[second], xs[first], time_ns))
-                    zs[first], changed[second] = node, node + 1
-                else:
-                    zs[first], changed[second] = combine(zs[first], spread[second]), combine(changed[second], xs[first])
-                ready_ns[first] = ready_ns[second] = time_ns
+                if paulis := (action & NEEDS_X and xs[first] and FIRST_X) | (
+                    action & NEEDS_Z and zs[first] and FIRST_Z
+                ):
+                    self._apply_frame(operation, first, -1, paulis)
             elif action == _MEASURE:
                 self._add_measurement(operation, first)
             elif action == _RESET:
@@ -134,14 +153,14 @@ class _FrameBuilder:
                 self._add_conditioned_operation(operation, first, second)
 
     def build_graph(self) -> FrameGraph:
-        circuit, node_count = self._circuit, len(self._nodes)
-        inputs = np.concatenate([np.fromiter(map(itemgetter(side), self._nodes), np.int32) for side in (0, 1)])
+        circuit, node_count = self._circuit, len(self._known_ns)
+        inputs = np.frombuffer(array("i", self._inputs), np.int32).reshape(-1, 2).T.ravel()
         ordering = np.array(self._ordering_edges, np.int32).reshape(-1, 2).T
         gathering = np.array(self._output_edges, np.int32).reshape(-1, 3).T
         sources = np.concatenate((inputs, ordering[0], gathering[0]))
         targets = np.concatenate((np.tile(np.arange(node_count), 2), ordering[1], gathering[1] + node_count))
         weights = np.concatenate((np.ones_like(inputs), np.zeros_like(ordering[0]), gathering[2]))
-        edges = sources.argsort(kind="stable")[np.count_nonzero(sources == 0) :]
+        edges = argsort_indices(sources, node_count)[np.count_nonzero(sources == 0) :]
         total_count = node_count + len(self._outputs)
         input_counts = np.bincount(targets[edges], minlength=total_count)
         source_nodes = np.frombuffer(self._source_nodes, np.int32)
@@ -163,15 +182,6 @@ class _FrameBuilder:
             trigger_nodes=pack_column(_find_trigger_nodes(inputs.reshape(2, -1), source_nodes, gathering)),
         )
 
-    def _combine_nodes(self, first: int, second: int) -> int:
-        """Return the node that is the exclusive or of two."""
-        if not (first and second) or first == second:
-            return first ^ second
-        nodes = self._nodes
-        first_ns, second_ns = nodes[first][2], nodes[second][2]
-        nodes.append((first, second, first_ns if first_ns > second_ns else second_ns))
-        return len(nodes) - 1
-
     def _add_output(self, operation: int, role: int, weighted_nodes: list[tuple[int, int]]) -> None:
         self._output_edges += [(node, len(self._outputs), weight) for node, weight in weighted_nodes]
         self._outputs.append(operation)
@@ -191,7 +201,7 @@ class _FrameBuilder:
                 components[qubit] = 0
         if weighted_nodes:
             self._add_output(operation, Role.APPLIES_FRAME, weighted_nodes)
-            known_ns = max(self._nodes[node][2] for node, _ in weighted_nodes) + self._relay_ns
+            known_ns = max([self._known_ns[node] for node, _ in weighted_nodes]) + self._relay_ns
             if (wait_ns := known_ns - max(self._ready_ns[first], self._ready_ns[second] if second >= 0 else 0)) > 0:
                 self.waits_ns[operation], self._ready_ns[first] = wait_ns, known_ns
 
@@ -222,22 +232,24 @@ class _FrameBuilder:
 
     def _add_frame_pauli(self, operation: int, qubit: int, writers: list[tuple[int, int, int, int]]) -> None:
         """The sampler applies the Pauli in each shot, so here it only delays what needs its components."""
-        nodes = self._nodes
+        inputs, known_ns = self._inputs, self._known_ns
         awaited: list[int] = []
         self.roles[operation] |= Role.JOINS_FRAME
         for measurement, _, time_ns, flip in writers:
             if not self._source_nodes[measurement]:
-                self._source_nodes[measurement] = len(nodes)
+                self._source_nodes[measurement] = len(known_ns)
                 self.roles[measurement] |= Role.ENTERS_FRAME
-                nodes += [(0, 0, time_ns)] * 2
+                inputs += (0, 0, 0, 0)
+                known_ns += (time_ns, time_ns)
             awaited += (self._source_nodes[measurement], flip)
             self._ready_ns[qubit] = max(self._ready_ns[qubit], time_ns)
         has_components = _PAULI_COMPONENTS[Gate(self._circuit.gates[operation])]
         for components, has_component in zip((self._xs, self._zs), has_components, strict=True):
             if has_component:
-                self._ordering_edges += [(node, len(nodes)) for node in awaited]
-                nodes.append((components[qubit], 0, max(nodes[node][2] for node in (*awaited, components[qubit]))))
-                components[qubit] = len(nodes) - 1
+                self._ordering_edges += [(node, len(known_ns)) for node in awaited]
+                inputs += (components[qubit], 0)
+                known_ns.append(max(known_ns[node] for node in (*awaited, components[qubit])))
+                components[qubit] = len(known_ns) - 1
 
 
 def _find_trigger_nodes(

@@ -6,7 +6,7 @@ longest remaining path. The shard gets the whole graph, each processor its `Part
 """
 
 import operator
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -22,7 +22,7 @@ from qlease.compiler.phases import compute_phase_factor
 from qlease.model.circuit import PARAMETER_COUNTS, Circuit, Gate, view_int32
 from qlease.model.errors import LimitExceededError
 from qlease.model.frame import CorrectionMode
-from qlease.model.graph import EVERY_PART, ProgramGraph
+from qlease.model.graph import EVERY_PART, ProgramGraph, argsort_indices
 from qlease.model.part_graph import GATE, MEASUREMENT, REMOTE, PartGraph, Role, encode_part_graph
 from qlease.model.program import Demand, PathLength
 from qlease.model.testbed import Testbed
@@ -109,7 +109,7 @@ def analyze_dependencies(
     classical = _find_classical_edges(circuit)
     qubit_edges = _find_qubit_edges(circuit, qubit_parts)
     unsorted = [np.concatenate(columns) for columns in zip(qubit_edges, classical, strict=True)]
-    by_source = np.argsort(unsorted[0], kind="stable")
+    by_source = argsort_indices(unsorted[0], count)
     edges = _Edges(*(column[by_source] for column in unsorted))
 
     times = _estimate_step_times(testbed)
@@ -117,7 +117,7 @@ def analyze_dependencies(
     operations = _Operations(first_parts, second_parts, kinds, _list_delays_ns(circuit, testbed), frame)
     remaining_ns, path, correction_ns = _find_critical_path(edges, operations, times)
     length, overlap = _measure_path(path, correction_ns, operations, times), None
-    signal_edges = _count_signals(classical, operations, part_count)
+    signal_edges = _count_signals(classical, operations)
     if signal_edges and (executions > 1 or circuit.points) and not (is_cyclic := _mark_cycles(circuit, edges)).all():
         cyclic_edges = _Edges(*(column[is_cyclic] for column in edges))
         period = _measure_path(*_find_critical_path(cyclic_edges, operations, times)[1:], operations, times)
@@ -191,12 +191,11 @@ def _find_qubit_edges(circuit: Circuit, qubit_parts: Column) -> _Edges:
     count = circuit.operation_count
     operands = np.stack((view_int32(circuit.first_qubits), view_int32(circuit.second_qubits)), axis=1).ravel()
     positions = np.flatnonzero(operands >= 0)
-    # NumPy sorts 16-bit keys in linear time.
-    keys = operands[positions].astype(np.uint16 if circuit.qubit_count <= 1 << 16 else np.int32)
-    positions = positions[np.argsort(keys, kind="stable")]
+    positions = positions[argsort_indices(operands[positions], circuit.qubit_count)]
     qubits, sources = operands[positions], positions >> 1
-    targets = np.roll(sources, -1)
-    targets[np.diff(qubits, append=-1) != 0] = sources[np.diff(qubits, prepend=-1) != 0] + count
+    targets = np.concatenate((sources[1:], sources[:1]))
+    (starts,) = np.concatenate(((True,), qubits[1:] != qubits[:-1], (True,))).nonzero()
+    targets[starts[1:] - 1] = sources[starts[:-1]] + count
     return _Edges(sources, targets, qubit_parts[qubits])
 
 
@@ -204,6 +203,8 @@ def _find_classical_edges(circuit: Circuit) -> _Edges:
     """Order each write of a classical bit against the reads and writes around it. Reads stay concurrent."""
     clbits, conditions = view_int32(circuit.clbits), view_int32(circuit.condition_indices)
     operations = np.flatnonzero((clbits >= 0) | (conditions >= 0))
+    if not circuit.conditions and np.bincount(clbits[operations]).max(initial=0) <= 1:
+        return _Edges(*np.zeros((3, 0), np.int64))
     read_clbits = [*(condition.list_clbits() for condition in circuit.conditions), set()]
     if sum(len(read_clbits[index]) for index in conditions[operations].tolist()) > MAX_CLASSICAL_DEPENDENCIES:
         raise LimitExceededError(f"conditions read more than {MAX_CLASSICAL_DEPENDENCIES:,} classical bits in total")
@@ -223,12 +224,11 @@ def _find_classical_edges(circuit: Circuit) -> _Edges:
     return _Edges(sources, targets, np.full(len(pairs), EVERY_PART))
 
 
-def _count_signals(classical: _Edges, operations: _Operations, part_count: int) -> tuple[tuple[int, int, int], ...]:
+def _count_signals(classical: _Edges, operations: _Operations) -> tuple[tuple[int, int, int], ...]:
     """Return (part, higher part, classical dependencies between them)."""
     sources, targets = operations.first_parts[classical.sources], operations.first_parts[classical.targets]
-    keys = (np.minimum(sources, targets) * part_count + np.maximum(sources, targets))[sources != targets]
-    keys, counts = np.unique(keys, return_counts=True)
-    return tuple((*divmod(key, part_count), count) for key, count in zip(keys.tolist(), counts.tolist(), strict=True))
+    counts = Counter(zip(np.minimum(sources, targets).tolist(), np.maximum(sources, targets).tolist(), strict=True))
+    return tuple((first, second, count) for (first, second), count in sorted(counts.items()) if first != second)
 
 
 def _mark_cycles(circuit: Circuit, edges: _Edges) -> NDArray[np.bool_]:
@@ -351,7 +351,7 @@ def _encode_part(
             remaining_path_ns=pack_column(remaining_ns[members], np.int64),
             predecessor_counts=pack_column(np.bincount(arrivals, minlength=len(members))),
             successor_starts=_pack_starts(sources, len(members)),
-            successor_steps=pack_column((targets - sources)[np.argsort(sources, kind="stable")]),
+            successor_steps=pack_column((targets - sources)[argsort_indices(sources, len(members))]),
             signal_rows=pack_column(signal_rows),
             signal_parts=pack_column(signal_parts),
             signal_steps=pack_column(signal_steps),

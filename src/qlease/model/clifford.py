@@ -35,23 +35,28 @@ _ROTATION_ACTIONS: Final = {
     Gate.RZ: (FIRST_PHASE, NEEDS_X),
     Gate.P: (FIRST_PHASE, NEEDS_X),
 }
+_FIXED_ACTIONS: Final = np.array([_ACTIONS_BY_GATE.get(gate, 0) for gate in Gate], np.uint8)
+_ODD_ACTIONS, _OTHER_ACTIONS = np.array([_ROTATION_ACTIONS.get(gate, (0, 0)) for gate in Gate], np.uint8).T
+_PARAMETER_COUNTS: Final = np.array(PARAMETER_COUNTS)
 
 
 def classify_gates(circuit: Circuit) -> NDArray[np.uint8]:
     """Return each operation's action. It is 0 for a Pauli, and for anything but a one-qubit gate."""
     gates = np.frombuffer(circuit.gates, np.uint8)
-    actions: NDArray[np.uint8] = np.array([_ACTIONS_BY_GATE.get(gate, 0) for gate in Gate], np.uint8)[gates]
+    actions: NDArray[np.uint8] = _FIXED_ACTIONS.take(gates)
     if not circuit.parameters:
         return actions
-    counts = np.array(PARAMETER_COUNTS)[gates]
+    counts = _PARAMETER_COUNTS.take(gates)
     starts = counts.cumsum() - counts
     turns = np.frombuffer(circuit.parameters, np.float64) / (np.pi / 2)
     # A huge angle is an integer number of turns only because of rounding.
     is_quarter = (np.abs(turns - turns.round()) <= QUARTER_TURN_TOLERANCE) & (np.abs(turns) < 1e6)
     is_odd = turns.round() % 2 == 1
-    for gate, (odd_action, other_action) in _ROTATION_ACTIONS.items():
-        angles = starts[gates == gate]
-        actions[gates == gate] = np.where(is_quarter[angles], odd_action * is_odd[angles], other_action)
+    (rows,) = (counts == 1).nonzero()
+    angles, rotations = starts[rows], gates[rows]
+    actions[rows] = np.where(is_quarter[angles], _ODD_ACTIONS[rotations] * is_odd[angles], _OTHER_ACTIONS[rotations])
+    if Gate.U not in circuit.gates:
+        return actions
     # U(theta, phi, lambda) is RZ(lambda), then RY(theta), then RZ(phi).
     theta, phi, lambda_ = (starts[gates == Gate.U] + offset for offset in range(3))
     actions[gates == Gate.U] = np.where(

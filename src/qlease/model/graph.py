@@ -5,9 +5,13 @@ Executions follow one another on the same qubits, so the graph wraps around: an 
 operation i are rows `successor_starts[i]` to `successor_starts[i + 1]` of the `successor_*` columns.
 """
 
-from typing import Final
+from typing import TYPE_CHECKING, Final
 
 import msgspec
+
+if TYPE_CHECKING:
+    import numpy as np
+    from numpy.typing import NDArray
 
 # The `successor_parts` value of an edge through a classical bit, which every part of the successor waits for.
 EVERY_PART: Final = -1
@@ -39,6 +43,11 @@ class ProgramGraph(msgspec.Struct, frozen=True):
     rank_operations: bytes = b""
 
 
+def argsort_indices(indices: "NDArray[np.integer]", limit: int) -> "NDArray[np.intp]":
+    """Return the stable order of `indices`, which are below `limit`. NumPy sorts 16-bit keys in linear time."""
+    return (indices.astype("uint16") if limit <= 1 << 16 else indices).argsort(kind="stable")
+
+
 def add_predecessors(graph: ProgramGraph) -> ProgramGraph:
     """Return `graph` with its `predecessor_*` columns. Filling them takes time in proportion to the edge count."""
     if len(graph.predecessor_starts):
@@ -51,7 +60,7 @@ def add_predecessors(graph: ProgramGraph) -> ProgramGraph:
     targets = (np.arange(operation_count, dtype=np.int32).repeat(np.diff(starts)) + steps) % max(operation_count, 1)
     predecessor_starts = np.zeros(operation_count + 1, np.int32)
     predecessor_starts[1:] = np.bincount(targets, minlength=operation_count).cumsum()
-    predecessor_steps = steps[targets.argsort(kind="stable")]
+    predecessor_steps = steps[argsort_indices(targets, operation_count)]
     return msgspec.structs.replace(
         graph, predecessor_starts=predecessor_starts.tobytes(), predecessor_steps=predecessor_steps.tobytes()
     )

@@ -75,7 +75,10 @@ def decode_source_section(section: memoryview) -> CompiledProgram:
 def _mark_operations(circuit: Circuit, gates: bytes) -> "NDArray[np.bool_]":
     import numpy as np
 
-    return np.frombuffer(circuit.gates.translate(bytes(code in gates for code in range(256))), np.bool_)
+    is_marked = bytearray(256)
+    for gate in gates:
+        is_marked[gate] = True
+    return np.frombuffer(circuit.gates.translate(is_marked), np.bool_)
 
 
 def _pack_integers(values: "NDArray[np.integer]") -> _Integers:

@@ -8,7 +8,7 @@ import math
 import re
 from collections.abc import Callable
 
-from qlease.compiler.builder import CircuitBuilder, pack_row
+from qlease.compiler.builder import FIRST_SHIFT, SECOND_SHIFT, CircuitBuilder, pack_row, unpack_row
 from qlease.compiler.qasm.interpreter import Interpreter
 from qlease.compiler.qasm.lexer import NUMBER_PATTERN
 from qlease.compiler.qasm.values import Clbits, Qubits
@@ -64,13 +64,15 @@ class FastPath:
         self._bits_version = 0
         self._clbits = _OperandCache(interpreter.symbols.scopes[0].get, Clbits, self._bits.is_plain)
         self._rows: dict[str, int] = {}
+        # The operation codes of the gates without angles that were called so far, on one qubit and on two.
+        self._primitives: tuple[dict[str, int], dict[str, int]] = ({}, {})
         # (text before the angles, text after them) -> (row, number of angles)
         self._rotations: dict[tuple[str, str], tuple[int, int]] = {}
 
     def forget_gates(self) -> None:
         """Drop what was remembered, because a gate name may have a new meaning."""
-        self._rows.clear()
-        self._rotations.clear()
+        for cache in (self._rows, self._rotations, *self._primitives):
+            cache.clear()
 
     def consume(self, position: int) -> int:
         """Lower the simple statements from offset `position` on, and return the offset of the first other one."""
@@ -90,13 +92,26 @@ class FastPath:
 
     def _lower_statements(self, texts: list[str]) -> int:
         """Return how many leading statements of `texts` were lowered."""
-        get_row, get_rotation = self._rows.get, self._rotations.get
+        rows, qubits, (one_qubit_gates, two_qubit_gates) = self._rows, self._qubits, self._primitives
+        get_row, get_rotation = rows.get, self._rotations.get
         append_row, parameters = self._builder.rows.append, self._builder.parameters
         index = 0
         try:
             for index, text in enumerate(texts):  # noqa: B007
                 row = get_row(text)
                 if row is not None:
+                    append_row(row)
+                    continue
+                head, _, operands = text.lstrip().partition(" ")
+                if head in two_qubit_gates:
+                    first_text, _, second_text = operands.partition(",")
+                    if (first := qubits[first_text]) == (second := qubits[second_text]):
+                        raise _NotSimpleError
+                    rows[text] = row = two_qubit_gates[head] | first << FIRST_SHIFT | second << SECOND_SHIFT
+                    append_row(row)
+                elif head in one_qubit_gates:
+                    first = qubits[operands]
+                    rows[text] = row = one_qubit_gates[head] | first << FIRST_SHIFT | first << SECOND_SHIFT
                     append_row(row)
                 elif "(" not in text:
                     self._lower_plain_statement(text)
@@ -122,6 +137,7 @@ class FastPath:
         if name in self._gates.definitions:
             if (row := self._lower_call(name, (), operands)) is not None:
                 self._rows[text] = row
+                self._primitives["," in operands][name] = unpack_row(row)[0]
             return
         if name == "reset":
             row = pack_row(Gate.RESET, self._qubits[operands])

@@ -9,8 +9,10 @@ A Python integer holds one component of one qubit's frame for all executions, on
 """
 
 from collections import defaultdict
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from qlease.model.circuit import Gate, view_int32
 from qlease.model.clifford import EXCHANGE, FIRST_PHASE, NEEDS_X, NEEDS_Z, SECOND_PHASE, classify_gates
@@ -22,7 +24,12 @@ X, Z = 1, 2
 # By execution: (index of the operation that it precedes, qubit, `X` or `Z`).
 FrameErrors = dict[int, list[tuple[int, int, int]]]
 
-_NO_MASKS = (0,) * 5
+# Actions beyond those of `classify_gates`. `_APPLIES` is added to that of an operation with a reported frame.
+_CX, _CZ, _MEASURE, _RESET, _CONDITIONED = range(32, 37)
+_APPLIES = 64
+_ACTIONS = np.array(
+    [{Gate.CX: _CX, Gate.CZ: _CZ, Gate.MEASURE: _MEASURE, Gate.RESET: _RESET}.get(gate, 0) for gate in Gate], np.uint8
+)
 
 
 def list_frame_errors(job: SamplingJob) -> FrameErrors:
@@ -30,8 +37,14 @@ def list_frame_errors(job: SamplingJob) -> FrameErrors:
     if not job.has_frame:
         return {}
     circuit, count = job.circuit, job.circuit.operation_count
-    corrections = _collect_masks(job.operation_numbers, job.corrections, count, 2)
-    applied = _collect_masks(job.frame_numbers, job.frame_values, count, FLIP.bit_length())
+    gates = np.frombuffer(circuit.gates, np.uint8)
+    actions = classify_gates(circuit) | _ACTIONS.take(gates)
+    actions[(view_int32(circuit.condition_indices) >= 0) & (gates > Gate.Z)] = _CONDITIONED
+    actions[view_int32(job.frame_numbers) % count] |= _APPLIES
+    (operations,) = actions.nonzero()
+    corrections = _collect_masks(job.operation_numbers, job.corrections, count, 2)[:, operations].tolist()
+    frames = _collect_masks(job.frame_numbers, job.frame_values, count, FLIP.bit_length())
+    applied = iter(frames[:, actions >= _APPLIES].T.tolist())
     errors: defaultdict[int, list[tuple[int, int, int]]] = defaultdict(list)
     xs, zs = [0] * circuit.qubit_count, [0] * circuit.qubit_count
 
@@ -41,37 +54,38 @@ def list_frame_errors(job: SamplingJob) -> FrameErrors:
             executions &= executions - 1
         return 0
 
-    cx, cz, measure, reset, paulis = Gate.CX.value, Gate.CZ.value, Gate.MEASURE.value, Gate.RESET.value, Gate.Z.value
-    columns = (view_int32(column).tolist() for column in (circuit.first_qubits, circuit.second_qubits))
-    conditions = view_int32(circuit.condition_indices).tolist()
-    rows = zip(circuit.gates, classify_gates(circuit).tolist(), *columns, conditions, strict=True)
-    for operation, (gate, action, first, second, condition) in enumerate(rows):
-        if (masks := applied.get(operation, _NO_MASKS)) is not _NO_MASKS:
-            xs[first] ^= masks[0]
-            zs[first] ^= masks[1]
-            xs[second] ^= masks[2]
-            zs[second] ^= masks[3]
-        if gate <= paulis:
-            continue
-        if condition >= 0:
+    columns = (actions, view_int32(circuit.first_qubits), view_int32(circuit.second_qubits))
+    rows = zip(operations.tolist(), *(column[operations].tolist() for column in columns), *corrections, strict=True)
+    for operation, action, first, second, first_z, second_pauli in rows:
+        flips = 0
+        if action >= _APPLIES:
+            action -= _APPLIES
+            first_x_mask, first_z_mask, second_x_mask, second_z_mask, flips = next(applied)
+            xs[first] ^= first_x_mask
+            zs[first] ^= first_z_mask
+            xs[second] ^= second_x_mask
+            zs[second] ^= second_z_mask
+        if action == _CX:
+            zs[first] ^= zs[second] ^ first_z
+            xs[second] ^= xs[first] ^ second_pauli
+        elif action == _CZ:
+            zs[first] ^= xs[second] ^ first_z
+            zs[second] ^= xs[first] ^ second_pauli
+        elif action == EXCHANGE:
+            xs[first], zs[first] = zs[first], xs[first]
+        elif action == FIRST_PHASE:
+            zs[first] ^= xs[first]
+        elif action == _MEASURE:
+            if wrong_bits := xs[first] ^ flips:
+                add_errors(wrong_bits, operation, first, X)
+                add_errors(wrong_bits, operation + 1, first, X)
+        elif action == _RESET:
+            xs[first] = zs[first] = 0
+        elif action == _CONDITIONED:
             # Whether it acts differs between shots, so no frame can pass it.
             for qubit in {first, second} - {-1}:
                 xs[qubit] = add_errors(xs[qubit], operation, qubit, X)
                 zs[qubit] = add_errors(zs[qubit], operation, qubit, Z)
-        elif gate == cx or gate == cz:  # noqa: SIM109
-            first_z, second_pauli = corrections.get(operation, (0, 0))
-            if gate == cx:
-                zs[first] ^= zs[second] ^ first_z
-                xs[second] ^= xs[first] ^ second_pauli
-            else:
-                zs[first] ^= xs[second] ^ first_z
-                zs[second] ^= xs[first] ^ second_pauli
-        elif gate == measure:
-            if wrong_bits := xs[first] ^ masks[4]:
-                add_errors(wrong_bits, operation, first, X)
-                add_errors(wrong_bits, operation + 1, first, X)
-        elif gate == reset:
-            xs[first] = zs[first] = 0
         else:
             if action & NEEDS_X and xs[first]:
                 xs[first] = add_errors(xs[first], operation, first, X)
@@ -86,20 +100,18 @@ def list_frame_errors(job: SamplingJob) -> FrameErrors:
     return errors
 
 
-def _collect_masks(numbers: bytes, values: bytes, operation_count: int, bit_count: int) -> dict[int, tuple[int, ...]]:
-    """Return, by operation, for each bit of `values` the mask of the executions in which it is set."""
-    if not len(numbers):
-        return {}
+def _collect_masks(numbers: bytes, values: bytes, operation_count: int, bit_count: int) -> NDArray[Any]:
+    """Return `masks[bit, operation]`: the executions in which that bit of the operation's entry of `values` is set."""
     executions, operations = np.divmod(view_int32(numbers), operation_count)
+    bits = np.frombuffer(values, np.uint8) >> np.arange(bit_count)[:, None] & 1
     if not executions.any():
-        masks = [tuple(value >> bit & 1 for bit in range(bit_count)) for value in range(1 << bit_count)]
-        return dict(zip(operations.tolist(), map(masks.__getitem__, bytes(values)), strict=True))
-    bits = np.frombuffer(values, np.uint8)[:, None] >> np.arange(bit_count) & 1
+        masks = np.zeros((bit_count, operation_count), np.uint8)
+        masks[:, operations] = bits
+        return masks
     distinct, rows = np.unique(operations, return_inverse=True)
-    table = np.zeros((len(distinct), bit_count, int(executions.max()) + 1), np.uint8)
-    table[rows, :, executions] = bits
-    packed = np.packbits(table, axis=2, bitorder="little")
-    return {
-        operation: tuple(int.from_bytes(mask.tobytes(), "little") for mask in row)
-        for operation, row in zip(distinct.tolist(), packed, strict=True)
-    }
+    table = np.zeros((bit_count, len(distinct), int(executions.max()) + 1), np.uint8)
+    table[:, rows, executions] = bits
+    wide_masks = np.zeros((bit_count, operation_count), object)
+    for bit, packed in enumerate(np.packbits(table, axis=2, bitorder="little")):
+        wide_masks[bit, distinct] = np.array([int.from_bytes(mask.tobytes(), "little") for mask in packed], object)
+    return wide_masks
