@@ -1,13 +1,15 @@
 """A restarted process votes at once if, and only if, its host's voter record proves that its disk is current."""
 
 import logging
+from dataclasses import replace
 
 import pytest
 
 from qlease.storage.encoding import Vote
 from qlease.storage.memory_storage import MemoryDisk
 from qlease.storage.voter_record import VoterRecord
-from tests.raft.harness import Group
+from tests.raft.disks import back_up_disks
+from tests.raft.harness import SMALL_LIMITS, Group
 from tests.raft.random_faults import VoterRecordRun, find_safety_violation
 from tests.raft.test_restart_rule import lose_second_copy
 
@@ -94,6 +96,36 @@ def test_diverged_disk_with_a_longer_log_and_the_current_vote_is_rejected():
     diverged_disk.files["vote"] = group.disks["a"].files["vote"]
     assert not restart(group, "a", diverged_disk).is_voter
     group.check_final_state()
+
+
+@pytest.mark.parametrize("command_count", [1, 5])
+@pytest.mark.parametrize("damaged_names", ["abc", "ab"])
+def test_log_tail_that_a_majority_has_lost_stops_the_group_until_it_is_forced(damaged_names, command_count):
+    group = Group(3, limits=replace(SMALL_LIMITS, snapshot_interval_bytes=1 << 30)).keep_voter_records().start()
+    group.commit()
+    group.run_for(1000)
+    if "c" not in damaged_names:
+        group.crash("c")
+    sizes = {name: {file: len(content) for file, content in group.disks[name].files.items()} for name in damaged_names}
+    for name in damaged_names:
+        group[name].storage.records.write = lambda _: None
+    group.commit(command_count)
+    group.run_for(10)
+    group.crash()
+    for name in damaged_names:
+        for file, content in group.disks[name].files.items():
+            if file.startswith("log-"):
+                size = sizes[name].get(file, 0)
+                content[size:] = bytes(len(content) - size)
+    # The second start has no records, so the superblocks must show the loss.
+    for _ in range(2):
+        assert not group.start().run_until(group.find_leader, 3000)
+        group.crash()
+        group.keep_voter_records()
+    assert back_up_disks(group.disks) is None
+    group.digests.clear()
+    assert group.start().force_recovery()
+    assert group.wait_for_convergence().machine.commands == list(group.acknowledged)[:1]
 
 
 def test_half_filled_disk_has_no_record():

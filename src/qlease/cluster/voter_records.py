@@ -10,9 +10,12 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Final
 
+from qlease.cluster.checked_records import load_replica_superblock, update_replica_superblock
 from qlease.cluster.config import ClusterConfig, list_replicas
 from qlease.cluster.directory import ClusterDirectory
+from qlease.protocol.copies import NO_ENTRY, EntryId
 from qlease.storage.encoding import StorageError
+from qlease.storage.superblock import Superblock
 from qlease.storage.voter_record import RECORD_BYTES, VoterRecord
 
 SHARED_MEMORY_DIRECTORY: Final = Path("/dev/shm")
@@ -66,8 +69,17 @@ def has_voted_before(directory: ClusterDirectory, config: ClusterConfig, name: s
     return is_trusted(path, directory) and any(path.read_bytes())
 
 
+def read_stored_end(path: Path, directory: ClusterDirectory, superblock: Superblock) -> EntryId:
+    """Return the last entry in the record at `path`. Raise `BlockingIOError` if its replica runs."""
+    if not is_trusted(path, directory):
+        return NO_ENTRY
+    with path.open("rb") as file:
+        fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        return VoterRecord(bytearray(file.read(RECORD_BYTES))).get_stored_end(superblock)
+
+
 def remove_local_records(directory: ClusterDirectory, config: ClusterConfig) -> None:
-    """Remove the records of a stopped local cluster. Its replicas start together, so they need none."""
+    """Remove the records of a stopped local cluster. Its replicas start together, so they need none to vote."""
     with scope_local_records(directory, config):
         pass
 
@@ -76,13 +88,22 @@ def remove_local_records(directory: ClusterDirectory, config: ClusterConfig) -> 
 def scope_local_records(directory: ClusterDirectory, config: ClusterConfig) -> Iterator[None]:
     """Remove a local cluster's records after it has run, even if its directory has been deleted by then."""
     names = list_replicas(config.layout) if config.is_local else []
-    paths = [get_record_path(directory, config, name) for name in names]
+    paths = {name: get_record_path(directory, config, name) for name in names}
     try:
         yield
     finally:
-        for path in paths:
+        for name, path in paths.items():
+            with contextlib.suppress(OSError, StorageError):
+                _copy_stored_end(path, directory, directory.get_node_directory(name))
             with contextlib.suppress(OSError):
                 path.unlink()
+
+
+def _copy_stored_end(path: Path, directory: ClusterDirectory, node_directory: Path) -> None:
+    """Keep the end of a killed replica's log in its superblock, so that a lost tail cannot pass for a torn write."""
+    superblock = load_replica_superblock(node_directory)
+    if (stored_end := read_stored_end(path, directory, superblock)) > max(superblock.committed, superblock.lost_end):
+        update_replica_superblock(node_directory, lost_end=stored_end)
 
 
 def is_trusted(path: Path, directory: ClusterDirectory) -> bool:

@@ -20,8 +20,8 @@ class DiskCopy(msgspec.Struct, frozen=True, gc=False):
     """What the disk of one replica shows.
 
     `stored_end` is its most recent usable entry, in the log or detached from it. `committed` has lower bounds on the
-    term and on the index of the last committed entry. `lost_end` is the most recent entry in files that it cannot use.
-    If it `is_empty`, it may have acknowledged any entry.
+    term and on the index of the last committed entry. `lost_end` is the most recent entry that only unusable files or
+    a voter record show. If it `is_empty`, it may have acknowledged any entry.
     """
 
     stored_end: EntryId = NO_ENTRY

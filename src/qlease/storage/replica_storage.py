@@ -90,6 +90,11 @@ class Storage:
         elif superblock.value.start_action == StartAction.RESET:
             reset_replica(files, superblock, database)
         survey = survey_replica(files, superblock.value, database.reader)
+        voter_end = voter_record.get_stored_end(superblock.value) if voter_record else NO_ENTRY
+        if voter_end > survey.stored_end:
+            # The superblock must show the loss before the record is cleared.
+            survey.lost_end = max(survey.lost_end, voter_end)
+            superblock.update(lost_end=survey.lost_end)
         repair_files(files, superblock, survey)
         remove_markers(files)
         self.limits = limits

@@ -65,10 +65,13 @@ class FileSurvey:
     def has_lost_commits(self) -> bool:
         return DiskCopy(committed=self.committed).contradicts(self.log.end)
 
+    @property
+    def stored_end(self) -> EntryId:
+        return max([self.log.end, *(segment.end for segment in self.detached)])
+
     def summarize(self, superblock: Superblock) -> DiskSurvey:
-        stored_end = max([self.log.end, *(segment.end for segment in self.detached)])
         lost_end = UNKNOWN_END if self.unreadable_names else self.lost_end
-        copy = DiskCopy(stored_end, self.committed, lost_end, superblock.status != Status.MEMBER)
+        copy = DiskCopy(self.stored_end, self.committed, lost_end, superblock.status != Status.MEMBER)
         return DiskSurvey(superblock.history_id, self.log.end, copy)
 
 

@@ -2,7 +2,8 @@
 
 A disk cannot show that it is current. This record can: it mirrors the voter's durable vote and last durable entry, and
 changes before any message depends on them. A restarted replica whose recovered log contains both has forgotten nothing,
-so it may vote at once. See journal/restart-rule.md.
+so it may vote at once. One whose log ends earlier has lost entries that it may have acknowledged, even if no file
+shows them. See journal/restart-rule.md.
 """
 
 from mmap import mmap
@@ -10,10 +11,10 @@ from typing import Final
 
 import msgspec
 
-from qlease.protocol.copies import EntryId
+from qlease.protocol.copies import NO_ENTRY, EntryId
 from qlease.storage.encoding import FILE_HEADER, NewerFormatError, Vote, encode_frame, iterate_frames
 from qlease.storage.log import Log
-from qlease.storage.superblock import LEGACY_HISTORY
+from qlease.storage.superblock import LEGACY_HISTORY, Status, Superblock
 
 RECORD_BYTES: Final = 512
 
@@ -42,6 +43,14 @@ class VoterRecord:
 
     def clear(self) -> None:
         self._memory[:] = bytes(RECORD_BYTES)
+
+    def get_stored_end(self, superblock: Superblock) -> EntryId:
+        """Return the most recent entry that the replica has stored in the history of `superblock`, or `NO_ENTRY`."""
+        state = self._load_state()
+        # A restored copy and a salvaged disk keep the ID of a history that they have left.
+        if state is None or state.history_id != superblock.history_id or superblock.status != Status.MEMBER:
+            return NO_ENTRY
+        return max((state.last_term, state.last_index), state.detached_end)
 
     def is_contained_in(self, history_id: int, log: Log) -> bool:
         """Return whether a record exists, and the recovered `log` holds everything that it names."""

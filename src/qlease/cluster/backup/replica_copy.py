@@ -8,10 +8,14 @@ from collections.abc import Collection
 from pathlib import Path
 from typing import Final
 
+import msgspec
+
+from qlease.cluster.checked_records import load_replica_superblock
 from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.handle import ClusterHandle
 from qlease.cluster.identity import IdentityChecker
 from qlease.cluster.queries import query_leader
+from qlease.cluster.voter_records import get_record_path, read_stored_end
 from qlease.migrations.cluster.row_comparison import read_row_listing
 from qlease.model.errors import InvalidInputError, QleaseError
 from qlease.protocol.layout import get_group_name
@@ -78,7 +82,7 @@ def _survey_group(cluster: ClusterHandle, group: list[str], failures: dict[str, 
     for name in group:
         try:
             checker.check_replica(name)
-            disks[name] = survey_directory(cluster.directory.get_node_directory(name))
+            disks[name] = _survey_replica(cluster, name)
         except (InvalidInputError, StorageError) as error:
             failures[name] = str(error)
     for name, verdict in checker.compare_logs(disks).items():
@@ -86,6 +90,17 @@ def _survey_group(cluster: ClusterHandle, group: list[str], failures: dict[str, 
         if verdict.state == "obsolete":
             failures[name] = verdict.reason
     return {name: disk for name, disk in disks.items() if name not in failures}
+
+
+def _survey_replica(cluster: ClusterHandle, name: str) -> DiskSurvey:
+    """A cluster whose supervisor was killed still has its voter records."""
+    disk = survey_directory(path := cluster.directory.get_node_directory(name))
+    if not cluster.directory.secret_file.exists():
+        return disk
+    record_path = get_record_path(cluster.directory, cluster.config, name)
+    stored_end = read_stored_end(record_path, cluster.directory, load_replica_superblock(path))
+    copy = msgspec.structs.replace(disk.copy, lost_end=max(disk.copy.lost_end, stored_end))
+    return dataclasses.replace(disk, copy=copy)
 
 
 def verify_copy(directory: Path) -> None:
