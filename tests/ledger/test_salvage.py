@@ -13,9 +13,11 @@ from qlease.model.time_units import SECOND
 from qlease.protocol import ledger_api as api
 from qlease.protocol.program_codec import encode_program
 from qlease.storage.encoding import Position, Snapshot, StorageError, encode_snapshot
-from qlease.storage.log_reader import SNAPSHOT_FILE
+from qlease.storage.log_reader import SNAPSHOT_FILE, list_segments
 from qlease.storage.memory_storage import MemoryDisk
+from qlease.storage.quarantine import quarantine_files
 from qlease.storage.records.table import RecordTable
+from qlease.storage.salvage import iterate_kept_commands
 from qlease.verify.audit.replica_reader import export_simulated_replica
 from tests.verify.harness import create_cluster, submit_mirror_program
 
@@ -60,15 +62,15 @@ def create_table(rows, database=None):
     return table
 
 
-def salvage_shard(cluster, rows):
-    """Restart every replica with only `rows` and the state that they give, and restart the workers."""
+def salvage_shard(cluster, rows, commands=()):
+    """Restart every replica with only `rows` and the state that they and `commands` give, and restart the workers."""
     names = [*cluster.groups[1], *cluster.layout.list_workers()]
     for name in names:
         cluster.crash_node(name)
     for name in cluster.groups[1]:
         disk = cluster.disks[name] = MemoryDisk()
         table = create_table(rows, disk.database)
-        state = rebuild_snapshot_state(cluster.layout, 0, table)
+        state = rebuild_snapshot_state(cluster.layout, 0, table, commands)
         position = Position(table.get_max_version(), 1, get_last_time_ns(state))
         disk.files[SNAPSHOT_FILE] = bytearray(b"".join(encode_snapshot(Snapshot(position, state))))
     for name in names:
@@ -153,9 +155,28 @@ def test_unfinished_program_fails_with_a_reason_and_leaves_no_rows(cluster, rest
     assert list(cluster.get_status(new_job).counts) == [new_job.expected]
 
 
+@pytest.mark.parametrize("source", ["records", "log"])
+def test_program_that_had_just_finished_fails_with_a_reason(cluster, source):
+    close_programs(cluster, 1)
+    rows, job = read_rows(cluster), submit_mirror_program(cluster)
+    assert cluster.run_until_done()
+    cluster.simulator.run_for(SECOND)
+    assert not cluster.simulator.get_node(cluster.find_leader(cluster.groups[0])).state.programs
+    assert job.id in get_state(cluster).programs
+    disk = cluster.disks[cluster.find_leader(cluster.groups[1])].clone()
+    quarantine_files(disk, list_segments(disk))
+    if source == "records":
+        salvage_shard(cluster, read_rows(cluster))
+    else:
+        salvage_shard(cluster, rows, list(iterate_kept_commands(disk)))
+    for status in (cluster.get_status(job), resubmit_program(cluster, job, b"digest")):
+        assert (status.state, status.user) == ("failed", job.user) and "lost in a forced recovery" in status.error
+    assert [status.state for status in list_statuses(cluster)] == ["failed", "completed"]
+
+
 @pytest.mark.parametrize("damage_rows", [corrupt_rows, remove_rows])
 def test_damaged_rows_affect_only_their_own_programs(cluster, damage_rows):
-    intact, no_program, no_counts, no_page, deleted = jobs = close_programs(cluster, 5)
+    intact, no_program, no_counts, no_page, deleted, no_user = jobs = close_programs(cluster, 6)
     expected_program, expected_pairs = read_program(cluster, intact), cluster.read_pairs(no_page)
     call_shard(cluster, api.DeleteProgram(deleted.id, None))
     cluster.simulator.run_for(2 * SECOND)
@@ -167,6 +188,7 @@ def test_damaged_rows_affect_only_their_own_programs(cluster, damage_rows):
         f"deleted/{deleted.id}",
     ):
         rows = damage_rows(rows, key)
+    rows = [row for row in remove_rows(rows, f"program/{no_user.id}") if no_user.id not in row.owner]
     salvage_shard(cluster, rows)
     assert read_program(cluster, intact) == expected_program
     assert "counts were lost" in cluster.get_status(no_counts).error
@@ -175,13 +197,11 @@ def test_damaged_rows_affect_only_their_own_programs(cluster, damage_rows):
         cluster.read_results(no_page)
     with pytest.raises(ConflictError, match="was deleted"):
         resubmit_program(cluster, deleted, b"digest")
-    if damage_rows is corrupt_rows:
-        assert "lost in a forced recovery" in resubmit_program(cluster, no_program, b"digest").error
-    else:
-        with pytest.raises(NotFoundError, match="lost in a forced recovery"):
-            cluster.get_status(no_program)
-        with pytest.raises(ConflictError, match="lost in a forced recovery"):
-            resubmit_program(cluster, no_program, b"digest")
+    assert "lost in a forced recovery" in resubmit_program(cluster, no_program, b"digest").error
+    with pytest.raises(NotFoundError, match="lost in a forced recovery"):
+        cluster.get_status(no_user)
+    with pytest.raises(ConflictError, match="lost in a forced recovery"):
+        resubmit_program(cluster, no_user, b"digest")
     call_shard(cluster, api.SetRetention(1.0, 1))
     assert list_keys(cluster) == {f"deleted/{job.id}" for job in jobs}
 

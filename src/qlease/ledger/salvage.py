@@ -8,6 +8,7 @@ versions from the catalog. See journal/shard-salvage.md.
 import contextlib
 import sqlite3
 from collections import Counter
+from collections.abc import Iterable
 from itertools import groupby
 from operator import itemgetter
 
@@ -15,6 +16,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from qlease.ledger.state.commands import Create, decode_command
 from qlease.ledger.state.losses import build_lost_program
 from qlease.ledger.state.records import RowWrite, ShardRecord
 from qlease.ledger.state.snapshot_codec import join_snapshot, split_snapshot
@@ -26,6 +28,7 @@ from qlease.model.program import ProgramStatus
 from qlease.protocol.layout import Layout
 from qlease.protocol.layout_history import LayoutHistory
 from qlease.protocol.ledger_api import LostProgram
+from qlease.protocol.node import Kind
 from qlease.protocol.reports import Outcome
 from qlease.storage.encoding import StorageError
 from qlease.storage.records.rows import Row
@@ -39,8 +42,10 @@ CREATE TABLE owners (prefix TEXT PRIMARY KEY) WITHOUT ROWID;
 """
 
 
-def rebuild_snapshot_state(layout: Layout, shard: int, records: RecordTable) -> bytes:
+def rebuild_snapshot_state(layout: Layout, shard: int, records: RecordTable, commands: Iterable[bytes] = ()) -> bytes:
     """Return a state for `LedgerState.restore_snapshot` that serves the closed programs of `records`.
+
+    `commands` are from the old log, in any order. They name the programs that are more recent than every row.
 
     Equal rows give equal bytes, and `records` is only read. The caller must respect the following:
 
@@ -60,6 +65,8 @@ def rebuild_snapshot_state(layout: Layout, shard: int, records: RecordTable) -> 
         builder = _StateBuilder(layout, shard, records, index)
         for row in records.iterate_rows():
             builder.add_row(row)
+        for command in commands:
+            builder.add_command(command)
         return b"".join(join_snapshot(builder.build_record(), [], LayoutHistory()))
 
 
@@ -79,6 +86,12 @@ class _StateBuilder:
         self._record = ShardRecord(is_awaiting_losses=True)
         self._counters: Counter[str] = Counter()
         self._writes: dict[str, RowWrite] = {}
+        self._lost_users: dict[str, str] = {}
+
+    def add_command(self, data: bytes) -> None:
+        with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
+            if data and data[0] == Kind.REQUEST and isinstance(command := decode_command(data), Create):
+                self._add_created_program(command.request.program_id, command.request.user)
 
     def add_row(self, row: Row) -> None:
         kind, _, name = row.key.partition("/")
@@ -114,6 +127,7 @@ class _StateBuilder:
             counters["pairs_heralded"] - counters["pairs_consumed"] - counters["pairs_expired"]
         )
         record.counters = dict(sorted(counters.items()))
+        record.lost_programs = [LostProgram(*item, record.time_us) for item in sorted(self._lost_users.items())]
         record.pending_writes = [self._writes[key] for key in sorted(self._writes)]
         return record
 
@@ -123,10 +137,16 @@ class _StateBuilder:
             self._reserve_blob_number(int(prefix.removeprefix("blob/")))
         if row.compressed_value is not None:
             is_intact = row.is_intact()
+            if is_intact and kind == "blob" and row.owner:
+                self._add_created_program(*row.owner.split("/", 1))
             expired_count = _count_expired_pairs(row) if kind == "pairs" and is_intact else 0
             self._index.execute(
                 "INSERT INTO pieces VALUES (?, ?, ?, ?)", (prefix, int(suffix), is_intact, expired_count)
             )
+
+    def _add_created_program(self, program_id: str, user: str) -> None:
+        if self._records.get_row(f"program/{program_id}") is None and not self._has_value(f"deleted/{program_id}"):
+            self._lost_users[program_id] = user
 
     def _add_program(self, program_id: str, row: Row) -> None:
         if (shard := self._layout.get_shard(program_id)) != self._shard:

@@ -9,8 +9,14 @@ from qlease.protocol.copies import NO_ENTRY, UNKNOWN_END
 from qlease.storage.detached_log import DETACHED_PREFIX
 from qlease.storage.encoding import Position, Snapshot, encode_snapshot
 from qlease.storage.file_system import FileSystem, replace_file
-from qlease.storage.log_reader import SNAPSHOT_FILE, StoredLog, list_segments, read_vote
-from qlease.storage.quarantine import list_quarantined_files, preserve_quarantined_files, quarantine_files
+from qlease.storage.log_reader import SEGMENT_PREFIX, SNAPSHOT_FILE, SegmentScanner, StoredLog, list_segments, read_vote
+from qlease.storage.quarantine import (
+    DAMAGED_PREFIX,
+    SALVAGED_PREFIX,
+    list_quarantined_files,
+    preserve_quarantined_files,
+    quarantine_files,
+)
 from qlease.storage.records.database import RECORDS_FILE, RecordDatabase
 from qlease.storage.records.rows import Row
 from qlease.storage.records.table import RecordTable
@@ -62,6 +68,14 @@ def salvage_replica(
         files, status=Status.SALVAGED, start_action=None, committed=NO_ENTRY, lost_end=NO_ENTRY, is_catching_up=False
     )
     preserve_quarantined_files(files)
+
+
+def iterate_kept_commands(files: FileSystem) -> Iterator[bytes]:
+    """Yield the commands, and parts of split ones, in the intact frames of all `damaged-*` and `salvaged-*` logs."""
+    for name in files.list_files():
+        if name.startswith((DAMAGED_PREFIX, SALVAGED_PREFIX)) and SEGMENT_PREFIX in name:
+            for run in SegmentScanner(files, [name]).runs:
+                yield from (command for entry in run.entries for command in entry.commands)
 
 
 def _quarantine_log_files(files: FileSystem) -> None:

@@ -144,7 +144,7 @@ def _build_replica(runner: SocketRunner, config: ClusterConfig, directory: Clust
         runner.call_soon_threadsafe,
         voter_record=open_voter_record(directory, config, runner.name),
         limits=Limits() if is_ledger else Limits(snapshot_interval_bytes=CATALOG_SNAPSHOT_INTERVAL_BYTES),
-        rebuild_state=partial(_rebuild_shard_state, layout, get_node_index(runner.name)) if is_ledger else None,
+        rebuild_state=partial(_rebuild_shard_state, layout, directory, runner.name) if is_ledger else None,
     )
     if is_ledger:
         from qlease.cluster.node.memory_limit import find_replica_memory_limit
@@ -164,10 +164,15 @@ def _build_replica(runner: SocketRunner, config: ClusterConfig, directory: Clust
     return CatalogNode(runner, layout, lambda environment: CatalogService(environment, *arguments, has_real_hosts=True))
 
 
-def _rebuild_shard_state(layout: Layout, shard: int, records: RecordTable) -> tuple[bytes, int]:
+def _rebuild_shard_state(
+    layout: Layout, directory: ClusterDirectory, name: str, records: RecordTable
+) -> tuple[bytes, int]:
     from qlease.ledger.salvage import get_last_time_ns, rebuild_snapshot_state
+    from qlease.storage.file_system import DiskFileSystem
+    from qlease.storage.salvage import iterate_kept_commands
 
-    state = rebuild_snapshot_state(layout, shard, records)
+    commands = iterate_kept_commands(DiskFileSystem(directory.get_node_directory(name)))
+    state = rebuild_snapshot_state(layout, get_node_index(name), records, commands)
     return state, get_last_time_ns(state)
 
 

@@ -1,8 +1,9 @@
 """What a shard does about the programs that it lost when its state was rebuilt from its records.
 
 Such a shard `is_awaiting_losses`: it creates no program and denies the existence of none. The catalog then lists the
-programs that it had admitted to the shard, and each one that the record store lacks is stored as failed. So its user
-reads a reason, and a retry of its submission cannot run it again under the same pair IDs.
+unfinished programs, and the shard's blob rows and old log name those that had just finished. Each one that the record
+store lacks is stored as failed. So its user reads a reason, and a retry of its submission cannot run it again under the
+same pair IDs.
 """
 
 from typing import Final

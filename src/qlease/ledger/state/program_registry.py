@@ -93,18 +93,19 @@ class ProgramRegistry:
         return None
 
     def record_losses(self, command: ledger_api.RecordLosses) -> None:
-        """Close each program of `command` as failed. The leader has left out those that the record store knows."""
+        """Close each lost program as failed. The leader has left those that are stored out of `command`."""
         record = self._record
         if not record.is_awaiting_losses:
             return
-        for lost in sorted(command.programs, key=attrgetter("admitted_us")):
+        programs = {lost.program_id: lost for lost in (*record.lost_programs, *command.programs)}
+        for lost in sorted(programs.values(), key=attrgetter("admitted_us")):
             time_us = min(lost.admitted_us, record.time_us)
             submitted_us = self._allocate_submission_time(lost.program_id, time_us, self._layout.shard_count)
             program = losses.build_lost_program(lost, submitted_us, max(record.time_us, submitted_us))
             self._program_store.put_lost_program(program, submitted_us)
             self._record_closing(lost.program_id)
             record.counters["programs_failed"] = record.counters.get("programs_failed", 0) + 1
-        record.is_awaiting_losses = False
+        record.is_awaiting_losses, record.lost_programs = False, []
         record.revision += 1
 
     def write_blob(self, command: ledger_api.WriteBlob) -> int:
@@ -114,7 +115,8 @@ class ProgramRegistry:
             return batch.blob.piece_count
         if command.is_program:
             self._blobs.cache_batch(command.program_id, batch)
-        return self._blobs.write_batch(command.program_id, batch, self._record.time_us)
+        owner = f"{command.program_id}/{command.user}" if command.is_program else ""
+        return self._blobs.write_batch(command.program_id, batch, self._record.time_us, owner)
 
     def has_outputs(self, command: ledger_api.CommitCounts) -> bool:
         program = self.programs.get(command.program_id)

@@ -4,6 +4,7 @@ import msgspec
 
 from qlease.ledger.stored.blob_store import BlobRecord, StoredBlob
 from qlease.model.program import Counts, Placement, ProgramState
+from qlease.protocol.ledger_api import LostProgram
 from qlease.protocol.ordering import ChangeOrder
 from qlease.protocol.pooling import Reservation
 from qlease.protocol.reports import HeraldReport, Outcome, ReadyReport
@@ -187,7 +188,7 @@ class ShardRecord(msgspec.Struct):
     While `run_limit` runs are live, a placed program waits for its run. `changes` is for `Format4SetRetention`.
     `has_herald_numbers` is that of the last `StartTerm`. `resumed_us` is the time of the first sweep after an outage.
     Only a state that `salvage` has rebuilt `is_awaiting_losses`. Its first entry applies `pending_writes`, and has the
-    time `recovered_us`.
+    time `recovered_us`. `lost_programs` are those that its own files name.
     """
 
     format_version: int = SNAPSHOT_VERSION
@@ -216,3 +217,4 @@ class ShardRecord(msgspec.Struct):
     pending_writes: list[RowWrite] = []
     is_awaiting_losses: bool = False
     recovered_us: int = 0
+    lost_programs: list[LostProgram] = []

@@ -90,8 +90,11 @@ class BlobStore:
         self._records = records
         self._programs: dict[str, _ProgramPieces] = {}
 
-    def write_batch(self, program_id: str, batch: PackedBlob, now_us: int) -> int:
-        """Store the pieces of `batch` that continue its upload. Return the number of pieces that the upload has."""
+    def write_batch(self, program_id: str, batch: PackedBlob, now_us: int, owner: str) -> int:
+        """Store the pieces of `batch` that continue its upload. Return the number of pieces that the upload has.
+
+        The rows get `owner`, by which `salvage` names a program that has no other row yet.
+        """
         record, key = self.record, get_upload_key(program_id, batch.blob)
         if key not in record.uploads:
             if batch.first_index:
@@ -102,7 +105,7 @@ class BlobStore:
         if batch.first_index <= upload.piece_count < batch.next_index:
             for index in range(upload.piece_count, min(batch.next_index, batch.blob.get_piece_range(0).stop)):
                 self._records.put(
-                    f"blob/{upload.stored.number}/{index}", bytes(batch.pieces[index - batch.first_index])
+                    f"blob/{upload.stored.number}/{index}", bytes(batch.pieces[index - batch.first_index]), owner
                 )
             upload.piece_count, upload.written_us = batch.next_index, now_us
         return upload.piece_count
