@@ -2,9 +2,11 @@
 
 import contextlib
 import errno
+import io
 import sqlite3
 from collections.abc import Callable, Sequence
 from random import Random
+from typing import BinaryIO
 
 from qlease.storage.quarantine import find_free_prefix
 from qlease.storage.records.database import RECORDS_FILE
@@ -160,6 +162,9 @@ class _MemoryDatabase:
         connection = sqlite3.connect(":memory:")
         connection.deserialize(self._disk.read_file(name))
         return connection
+
+    def open_quarantined(self, name: str) -> BinaryIO:
+        return io.BytesIO(self._disk.read_file(name))
 
     def _open_table(self) -> None:
         self.reader = self.writer = _MemoryTable(self._disk)

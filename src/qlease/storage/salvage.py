@@ -1,6 +1,8 @@
 """The two actions that a forced recovery can ask of a replica's next start. A crash may interrupt either."""
 
 import contextlib
+import io
+import itertools
 import logging
 from collections.abc import Callable, Iterator
 from typing import Final
@@ -17,10 +19,12 @@ from qlease.storage.quarantine import (
     preserve_quarantined_files,
     quarantine_files,
 )
-from qlease.storage.records.database import RECORDS_FILE, RecordDatabase
+from qlease.storage.records.database import RECORDS_FILE, WAL_SUFFIX, RecordDatabase
+from qlease.storage.records.page_scan import scan_rows
 from qlease.storage.records.rows import Row
 from qlease.storage.records.table import RecordTable
-from qlease.storage.records.table_format import ROW_COLUMNS, convert_row, is_corruption
+from qlease.storage.records.table_format import is_corruption
+from qlease.storage.records.tombstones import replace_pages, select_latest_rows
 from qlease.storage.startup import FileSurvey, survey_files, write_segment
 from qlease.storage.superblock import Status, Superblock, SuperblockFile
 
@@ -106,42 +110,33 @@ def _rebuild_snapshot(
 
 def _import_quarantined_rows(files: FileSystem, database: RecordDatabase) -> int:
     """Copy each intact row of the quarantined databases. Return the index up to which one of them is complete."""
-    complete_index = 0
-    for name, original_name in list_quarantined_files(files).items():
-        if original_name != RECORDS_FILE:
+    complete_index, names = 0, list_quarantined_files(files, RECORDS_FILE)
+    for name in dict.fromkeys(name.removesuffix(WAL_SUFFIX) for name in names):
+        if name in names and (covered_index := _import_intact_database(database, name)) is not None:
+            complete_index = max(complete_index, covered_index)
             continue
-        # After a corrupt page, the rows behind it are read from the end.
-        if _copy_intact_rows(database, name, "ASC") or _copy_intact_rows(database, name, "DESC"):
-            with _tolerate_corruption(), contextlib.closing(database.connect_quarantined(name)) as connection:
-                (source := RecordTable(connection)).check_database()
-                complete_index = max(complete_index, source.get_covered_index())
+        with contextlib.ExitStack() as cleanup:
+            main_file, wal_file = (
+                cleanup.enter_context(database.open_quarantined(item)) if item in names else io.BytesIO()
+                for item in (name, name + WAL_SUFFIX)
+            )
+            _write_rows(database.writer, scan_rows(main_file, wal_file))
     return complete_index
 
 
-def _copy_intact_rows(database: RecordDatabase, name: str, direction: str) -> bool:
-    """Return whether the whole table was readable."""
-
-    def write_rows() -> None:
-        database.writer.write_rows(list({row.key: row for row in rows}.values()))
-        rows.clear()
-
-    rows: list[Row] = []
-    is_readable = False
-    with _tolerate_corruption(), contextlib.closing(database.connect_quarantined(name)) as connection:
-        cursor = connection.execute(f"SELECT {ROW_COLUMNS} FROM records NOT INDEXED ORDER BY rowid {direction}")
-        for row in filter(Row.is_intact, map(convert_row, cursor)):
-            rows.append(row)
-            if len(rows) == _ROWS_PER_BATCH:
-                write_rows()
-        is_readable = True
-    write_rows()
-    return is_readable
-
-
-@contextlib.contextmanager
-def _tolerate_corruption() -> Iterator[None]:
+def _import_intact_database(database: RecordDatabase, name: str) -> int | None:
+    """Return its covered index, or None if any part of it is damaged."""
     try:
-        yield
+        with contextlib.closing(database.connect_quarantined(name)) as connection:
+            (source := RecordTable(connection)).check_database()
+            _write_rows(database.writer, source.iterate_rows())
+            return source.get_covered_index()
     except Exception as error:
         if not is_corruption(error):
             raise
+        return None
+
+
+def _write_rows(table: RecordTable, rows: Iterator[Row]) -> None:
+    while batch := list(itertools.islice(rows, _ROWS_PER_BATCH)):
+        table.write_rows(select_latest_rows(replace_pages(batch)))

@@ -7,11 +7,12 @@ import secrets
 import shutil
 import sqlite3
 from pathlib import Path
-from typing import Final, Protocol
+from typing import BinaryIO, Final, Protocol
 
 from qlease.storage.encoding import CorruptionError, StorageError
 from qlease.storage.file_system import DiskFileSystem, sync_path
 from qlease.storage.quarantine import quarantine_files
+from qlease.storage.records.page_scan import WAL_HEADER_BYTES
 from qlease.storage.records.table import RecordTable
 from qlease.storage.records.table_format import (
     CHECKPOINT_PAGE_COUNT,
@@ -23,8 +24,10 @@ from qlease.storage.superblock import SuperblockFile
 from qlease.storage.unwritable_disk import UnwritableTable
 
 RECORDS_FILE: Final = "records.sqlite"
+WAL_SUFFIX: Final = "-wal"
 _READER_CACHED_STATEMENTS: Final = 32
 _SALT_BYTES: Final = 16
+_WAL_MAGIC: Final = b"\x37\x7f\x06"
 # `secure_delete` would write each deleted page to the write-ahead log.
 _WRITER_PRAGMAS: Final = """
 PRAGMA journal_mode = WAL;
@@ -47,6 +50,8 @@ class RecordDatabase(Protocol):
         """Rename the database to `damaged-*`, and continue with an empty one."""
 
     def connect_quarantined(self, name: str) -> sqlite3.Connection: ...
+
+    def open_quarantined(self, name: str) -> BinaryIO: ...
 
 
 class DiskDatabase:
@@ -79,6 +84,7 @@ class DiskDatabase:
                 raise StorageError(f"user {os.geteuid()} cannot read and write {path}")
         if not self._superblock.value.has_corrupt_records:
             with contextlib.suppress(CorruptionError):
+                self._check_wal_header()
                 self._connect_tables()
                 return
         _logger.error("%s; it is quarantined and will be rebuilt", self.corruption or f"{RECORDS_FILE} is corrupt")
@@ -109,7 +115,7 @@ class DiskDatabase:
             for name in (f"{RECORDS_FILE}-shm", f"{RECORDS_FILE}-journal"):
                 files.remove_file(name)
             names = files.list_files()
-            quarantine_files(files, [name for name in (f"{RECORDS_FILE}-wal", RECORDS_FILE) if name in names])
+            quarantine_files(files, [name for name in (RECORDS_FILE + WAL_SUFFIX, RECORDS_FILE) if name in names])
             self._superblock.store(files, has_corrupt_records=False)
         self.corruption = None
         self._connect_tables()
@@ -117,14 +123,23 @@ class DiskDatabase:
     def connect_quarantined(self, name: str) -> sqlite3.Connection:
         return connect_reader(self._directory / name)
 
+    def open_quarantined(self, name: str) -> BinaryIO:
+        return (self._directory / name).open("rb", buffering=0)
+
     def get_wal_bytes(self) -> int:
         with contextlib.suppress(FileNotFoundError):
-            return (self._directory / f"{RECORDS_FILE}-wal").stat().st_size
+            return (self._directory / (RECORDS_FILE + WAL_SUFFIX)).stat().st_size
         return 0
 
     def close(self) -> None:
         while self._tables:
             self._tables.pop().connection.close()
+
+    def _check_wal_header(self) -> None:
+        """SQLite would discard the frames behind a bad header. It syncs the header first, so no crash leaves that."""
+        with contextlib.suppress(OSError), open(f"{self._path}{WAL_SUFFIX}", "rb") as file:
+            if len(start := file.read(WAL_HEADER_BYTES + 1)) > WAL_HEADER_BYTES and not start.startswith(_WAL_MAGIC):
+                raise CorruptionError("the header of the write-ahead log is corrupt")
 
     def _connect_tables(self) -> None:
         def connect(cache_size: int, writer: RecordTable | None) -> RecordTable:
