@@ -170,7 +170,11 @@ class FakeCluster:
 
     async def _get_cluster_status(self, request, replicas):
         self.status = msgspec.structs.replace(self.status, time=self.status.time + 1)
+        self.status = msgspec.structs.replace(self.status, devices_version=str(self.status.time))
         return self.status
+
+    async def _list_changes(self, request, replicas):
+        raise UnavailableError("tests/gateway/test_program_index.py tests the index on real shards")
 
     async def _get_replica_status(self, request, replicas):
         if replicas[0] in self.unreachable_replicas:

@@ -10,7 +10,7 @@ import pytest
 from playwright.sync_api import expect
 
 import qlease
-from qlease.catalog.status import Refusal
+from qlease.catalog.status import Refusal, UserSummary
 from qlease.cluster.launcher import start_cluster
 from qlease.cluster.options import ClusterOptions
 from qlease.model.errors import UnavailableError
@@ -261,3 +261,32 @@ def test_page_outlives_its_coordinator_over_tls(page, tmp_path):
         expect(page.locator("#health")).to_have_text("catalog has no leader")
         expect(page.locator("#banner")).to_contain_text("no answer from catalog-c0, catalog-c1")
         client.close()
+
+
+def test_hidden_tab_sends_no_request(gateway, page):
+    page.clock.install()
+    page.goto(f"{gateway.url}/#token=alice-token")
+    expect(page.locator("#programs")).to_contain_text("No programs yet")
+    page.evaluate("Object.defineProperty(document, 'hidden', { value: true, configurable: true })")
+    page.evaluate(
+        "const send = fetch; window.fetchCount = 0; window.fetch = (...items) => (fetchCount++, send(...items)); 0"
+    )
+    page.clock.run_for(3000)
+    # A refresh that was under way may have sent its later requests.
+    count = page.evaluate("fetchCount")
+    page.clock.run_for(30_000)
+    assert page.evaluate("fetchCount") <= count + 3
+    gateway.cluster.add_program(PROGRAM_ID)
+    page.evaluate("delete document.hidden")
+    expect(page.locator("#programs")).to_contain_text(PROGRAM_ID)
+
+
+def test_large_summary_is_compressed_and_names_only_its_caller(start_gateway):
+    gateway = start_gateway(testbed=BUILT_IN_TESTBEDS["xlarge"])
+    update_status(gateway, users=[UserSummary(name=name, running_count=1, queued_count=0) for name in ("alice", "bob")])
+    for client, names in ((gateway.admin, ["alice", "bob"]), (gateway.alice, ["alice"])):
+        responses = [client.get("/v1/cluster", headers={"Accept-Encoding": value}) for value in ("gzip", "gzip;q=0")]
+        assert responses[0].num_bytes_downloaded < responses[1].num_bytes_downloaded / 10
+        for status in (response.json() for response in responses):
+            assert [user["name"] for user in status["users"]] == names
+            assert (len(status["processors"]), status["links"][-1]["ends"]) == (1024, [1022, 1023])

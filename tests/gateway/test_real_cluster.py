@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import ssl
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import httpx
@@ -74,6 +75,24 @@ def test_any_gateway_serves_any_request(cluster, connect):
     wait_until(lambda: third.get("/v1/me").status_code == 401)
     logs = "".join(log.read_text() for log in (cluster.data_directory / "logs").iterdir())
     assert logs and not any(token in logs for token in (*tokens, cluster.admin_token))
+
+
+def test_frequent_listings_show_every_acknowledged_change(cluster, connect):
+    token = connect(cluster.admin_token)[0].post("/v1/users", json={"name": "carol"}).json()["token"]
+    writer, reader, _ = connect(token)
+
+    def list_states():
+        with ThreadPoolExecutor(20) as executor:
+            responses = executor.map(reader.get, ["/v1/programs"] * 20)
+        return [[program["state"] for program in response.json()["programs"]] for response in responses]
+
+    assert list_states() == [[]] * 20
+    path = writer.post("/v1/programs", json=build_submission(1)).headers["Location"]
+    assert all(len(states) == 1 for states in list_states())
+    wait_until(lambda: writer.get(path).json()["state"] == "completed")
+    assert list_states() == [["completed"]] * 20
+    assert writer.delete(path).status_code == 204
+    assert list_states() == [[]] * 20
 
 
 def test_followed_stream_continues_after_both_leaders_are_killed(cluster, connect):

@@ -1,4 +1,4 @@
-"""Sends the requests of an open dashboard, as `gateway/static/main.js` does, without decoding the responses."""
+"""Sends the requests of an open dashboard, as `gateway/static/main.js` does for a user with several pages."""
 
 import asyncio
 import math

@@ -246,8 +246,8 @@ class CatalogService(ReplicatedService):
                 self._queue_call(reply, functools.partial(leader.decisions.estimate_program, user, demand), reply.send)
             case GetClusterStatus() if leader.is_awaiting_shards:
                 self.redirect(reply)
-            case GetClusterStatus():
-                reply.send(self._status_builder.build_status(leader))
+            case GetClusterStatus(known_devices_version):
+                reply.send(self._status_builder.build_status(leader, known_devices_version))
 
     def _handle_peer_message(self, sender: str, message: Message) -> None:
         match message:

@@ -82,6 +82,7 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
 
     `counters` sums the shards' counters and `rates` holds their derivatives; `goodput` is
     `rates["remote_operations"]`. `suspended_count` counts programs that wait for a device that is down or drained.
+    `devices_version` changes whenever `links` and `processors` do.
     `running_limit` is below `settings.max_running_programs` until the hosts have shown that they sustain more.
 
     These are cumulative, but restart with each catalog leader: `refusal_counts` (by resource), `on_time_count`,
@@ -104,6 +105,7 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     running_limit: int
     sampler_backlog_s: float
     retention_s: float | None
+    devices_version: str
     links: list[LinkSummary]
     processors: list[ProcessorSummary]
     workers: list[WorkerSummary]

@@ -3,6 +3,8 @@
 from collections import Counter
 from typing import NamedTuple
 
+import msgspec
+
 from qlease.catalog.controllers.retention import compute_applied_period
 from qlease.catalog.controllers.shards import ShardFollower
 from qlease.catalog.leader import CatalogLeader
@@ -29,7 +31,7 @@ class StatusBuilder:
     def __init__(self) -> None:
         self._devices: _DeviceSummaries | None = None
 
-    def build_status(self, leader: CatalogLeader) -> ClusterStatus:
+    def build_status(self, leader: CatalogLeader, known_devices_version: str | None) -> ClusterStatus:
         network, now_ns, devices = leader.keeper.dispatcher.network, leader.environment.read_clock(), self._devices
         if (
             devices is None
@@ -40,7 +42,9 @@ class StatusBuilder:
             links = _summarize_links(leader)
             processors = _summarize_processors(leader, links)
             devices = self._devices = _DeviceSummaries(network, now_ns, links, processors, _summarize_workers(leader))
-        return _build_status(leader, devices)
+        status = _build_status(leader, devices)
+        is_known = status.devices_version == known_devices_version
+        return msgspec.structs.replace(status, links=[], processors=[]) if is_known else status
 
 
 def _build_status(leader: CatalogLeader, devices: _DeviceSummaries) -> ClusterStatus:
@@ -65,6 +69,7 @@ def _build_status(leader: CatalogLeader, devices: _DeviceSummaries) -> ClusterSt
         running_limit=keeper.dispatcher.capacity.running_limit,
         sampler_backlog_s=sum(leader.admission.conditions.sampler_backlogs_s.values()),
         retention_s=compute_applied_period(leader.state.administration.retention, keeper.shards),
+        devices_version=f"{leader.environment.name}/{devices.built_at_ns}",
         links=devices.links,
         processors=devices.processors,
         workers=devices.workers,

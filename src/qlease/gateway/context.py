@@ -19,7 +19,9 @@ from qlease.gateway.monitoring.health import HealthMonitor
 from qlease.gateway.monitoring.metrics import GatewayMetrics
 from qlease.gateway.monitoring.nodes import NodeMonitor
 from qlease.gateway.monitoring.steps import StepCollector
+from qlease.gateway.monitoring.summary import SummaryEncoder
 from qlease.gateway.options import GatewayOptions
+from qlease.gateway.program_index import ProgramIndex
 from qlease.gateway.submission.batches import BatchSubmitter
 from qlease.gateway.submission.compile_queue import CompileQueue
 from qlease.gateway.submission.estimates import Estimator
@@ -55,6 +57,8 @@ class Gateway:
         self.authenticator = Authenticator(self.backend, limits)
         self.health = HealthMonitor(self.backend)
         self.lister = ProgramLister(self.backend, self.health)
+        self.program_index = ProgramIndex(self.backend, self.lister)
+        self.summaries = SummaryEncoder()
         self.steps = StepCollector(layout, options.probe_client)
         self.rate_limiter = RateLimiter(limits.requests_per_second, limits.request_burst)
         self.streams = Quota("open streams and long polls", limits.max_open_streams_per_user, limits.max_open_streams)

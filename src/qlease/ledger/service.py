@@ -12,6 +12,7 @@ from qlease.ledger.finality import compute_failover_ns, compute_timeouts
 from qlease.ledger.leader.bulk_queues import ReadQueue, WriteQueue
 from qlease.ledger.leader.commit_latency import CommitLatency
 from qlease.ledger.leader.leasing import LeaseService
+from qlease.ledger.leader.listing_feed import ListingFeed
 from qlease.ledger.leader.long_polls import LongPolls
 from qlease.ledger.leader.queries import LedgerQueries
 from qlease.ledger.leader.refusal_shares import RefusalShares
@@ -52,8 +53,9 @@ COALESCING_DIVISOR = 8
 MIN_COALESCING_NS = 4 * MILLISECOND
 # A request that carries no blob is small, and an entry with a longer command would stall every replica.
 MAX_COMMAND_BYTES = 4 * api.MAX_INLINE_COUNTS_BYTES
-# The catalog's reads have a fair share of their own, under a name that no user can have.
+# The catalog's reads and the gateways' shared listings have their own fair shares, under names that no user can have.
 CATALOG_ACCOUNT = " catalog"
+LISTING_ACCOUNT = " listings"
 
 Request = (
     api.CreateProgram
@@ -61,6 +63,7 @@ Request = (
     | api.ReadBlob
     | api.GetProgram
     | api.ListPrograms
+    | api.ListChanges
     | api.ReadResults
     | api.ReadPairs
     | api.CancelProgram
@@ -119,6 +122,7 @@ class LedgerService(ReplicatedService):
         self._long_polls, self._reads, self._writes = LongPolls(), ReadQueue(environment), WriteQueue(self.replica.read)
         self._claims = SamplingClaims(compute_failover_ns(self.state.testbed, self.state.layout))
         self._refusal_shares = RefusalShares()
+        self._listing_feed: ListingFeed | None = None
         self._polled_index = 0
         self._has_new_report = False
         self._due_ns = environment.read_clock()
@@ -141,6 +145,7 @@ class LedgerService(ReplicatedService):
                 self.redirect(reply)
         self._long_polls, self._reads = LongPolls(), ReadQueue(self.environment)
         self._writes = WriteQueue(self.replica.read)
+        self._listing_feed = self.state.program_store.handle_change = None
         self._claims = SamplingClaims(compute_failover_ns(self.state.testbed, self.state.layout))
         if is_leader and self.state.layout.settings.is_pooling:
             self._commit_latency.start_measurement()
@@ -254,6 +259,8 @@ class LedgerService(ReplicatedService):
             case api.ListPrograms(user, limit, before, is_unfinished):
                 limit = min(limit, api.MAX_LISTED_PROGRAMS)
                 self._read_in_turn(reply, user, lambda: queries.list_statuses(user, limit, before, is_unfinished))
+            case api.ListChanges():
+                self._read_in_turn(reply, LISTING_ACCOUNT, partial(self._list_changes, request))
             case api.CancelProgram():
                 self._after_barrier(reply, lambda: self._cancel_program(request, reply))
             case api.DeleteProgram():
@@ -298,6 +305,10 @@ class LedgerService(ReplicatedService):
                 if len(command := encode_command(request)) > MAX_COMMAND_BYTES:
                     raise LimitExceededError(f"a command of {len(command):,} bytes exceeds {MAX_COMMAND_BYTES:,}")
                 self.commit(command, reply)
+
+    def _list_changes(self, request: api.ListChanges) -> api.ListingChanges:
+        self._listing_feed = self._listing_feed or ListingFeed(self.state, self.replica.term)
+        return self._listing_feed.list_changes(request)
 
     def _after_barrier(self, reply: Reply, action: Callable[[], None]) -> None:
         started_ns = self.environment.read_clock()

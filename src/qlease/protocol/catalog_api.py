@@ -203,4 +203,6 @@ def find_shortest_period(periods_s: Iterable[float | None]) -> float | None:
 
 
 class GetClusterStatus(CatalogRequest, frozen=True):
-    """-> `catalog.status.ClusterStatus`."""
+    """-> `catalog.status.ClusterStatus`, without `links` and `processors` if it has `known_devices_version`."""
+
+    known_devices_version: str | None = None

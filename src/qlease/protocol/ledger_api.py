@@ -6,7 +6,7 @@ read is linearizable. `wait_ms` lets the shard hold the response until there is 
 
 import msgspec
 
-from qlease.model.program import Counts, Demand, Placement
+from qlease.model.program import Counts, Demand, Placement, ProgramStatus
 from qlease.protocol.blobs import Blob, PackedBlob
 from qlease.protocol.sampling_filter import SamplingClass, SamplingFilter
 
@@ -137,6 +137,35 @@ class ListPrograms(LedgerRequest, frozen=True):
     limit: int
     before: float | None = None
     is_unfinished: bool = False
+
+
+class ListingCursor(msgspec.Struct, frozen=True, array_like=True):
+    """A position in the changes that the leader of `term` has seen."""
+
+    term: int = -1
+    sequence: int = 0
+
+
+class ListChanges(LedgerRequest, frozen=True):
+    """-> ListingChanges. The user None stands for all users."""
+
+    cursor: ListingCursor
+    indexed_users: list[str | None]
+    listing_users: list[str | None]
+
+
+class ListingChanges(msgspec.Struct):
+    """Unless `is_continued`, the leader does not have the changes since the request's cursor.
+
+    `finished` has the finished programs of `indexed_users` that are new or changed. `unfinished` has all unfinished
+    programs of each of `listing_users`, but omits the users with the most if they exceed `MAX_LISTED_PROGRAMS`.
+    """
+
+    cursor: ListingCursor
+    is_continued: bool
+    finished: list[ProgramStatus] = []
+    deleted_ids: list[str] = []
+    unfinished: list[tuple[str | None, list[ProgramStatus]]] = []
 
 
 class ReadResults(LedgerRequest, frozen=True):

@@ -73,7 +73,8 @@ class HealthMonitor:
 
     def __init__(self, backend: Backend) -> None:
         self._backend = backend
-        self.cluster_status = SharedFetch(lambda: backend.call_catalog(GetClusterStatus(), ClusterStatus))
+        self.cluster_status = SharedFetch(self._fetch_cluster_status)
+        self._last_status: ClusterStatus | None = None
         replica_count = sum(map(len, backend.shard_replicas))
         self.replicas = SharedFetch(self._probe_replicas, max(MAX_AGE_PER_REPLICA_S * replica_count, MAX_STATUS_AGE_S))
         self._unreachable_shards = SharedFetch(self._fetch_unreachable_shards, MAX_SHARD_LIST_AGE_S)
@@ -102,6 +103,16 @@ class HealthMonitor:
 
     async def describe_low_disks(self) -> str | None:
         return describe_low_disks(await self.replicas.get_value(), self._backend.layout.settings)
+
+    async def _fetch_cluster_status(self) -> ClusterStatus:
+        last = self._last_status
+        status = await self._backend.call_catalog(
+            GetClusterStatus(last.devices_version if last else None), ClusterStatus
+        )
+        if last is not None and not status.processors:
+            status = msgspec.structs.replace(status, links=last.links, processors=last.processors)
+        self._last_status = status
+        return status
 
     async def _fetch_unreachable_shards(self, include_congested: bool = True) -> list[int]:
         try:

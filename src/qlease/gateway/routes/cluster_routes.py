@@ -73,14 +73,14 @@ async def get_cluster(call: Call) -> web.Response:
             users=[user for user in status.users if user.name == call.owner_filter],
             recent_refusals=[refusal for refusal in status.recent_refusals if refusal.user == call.owner_filter],
         )
-    additions = {
+    additions: dict[str, object] = {
         "gateway": call.gateway.options.node_name,
         "urls": call.gateway.options.urls,
         "replicas": replicas,
         "services": services,
         "latency_buckets_ms": LATENCY_BUCKETS_MS,
     }
-    return build_json_response(msgspec.structs.asdict(status) | additions)
+    return call.gateway.summaries.build_response(call.request, status, additions)
 
 
 async def get_testbed(call: Call) -> web.Response:

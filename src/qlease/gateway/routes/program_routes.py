@@ -8,6 +8,7 @@ from aiohttp import web
 from msgspec import Meta
 
 from qlease.gateway.context import WAIT_SLICE_MS, Call, Route
+from qlease.gateway.listing import Listing
 from qlease.gateway.middleware.bodies import decode_query
 from qlease.gateway.middleware.responses import build_json_response
 from qlease.gateway.routes.downloads import send_program
@@ -68,8 +69,10 @@ async def fetch_program(call: Call, wait_ms: int = 0) -> ProgramStatus:
 async def list_programs(call: Call) -> web.Response:
     query = decode_query(call.request.query, ListQuery)
     request = ListPrograms(call.owner_filter, query.limit, query.before, query.unfinished)
-    programs, missing_shards = await call.gateway.lister.list_programs(request, query.partial)
-    encoded = []
+    encoded, listing = await call.gateway.program_index.find_programs(request), Listing([], [])
+    if encoded is None:
+        encoded, listing = [], await call.gateway.lister.list_programs(request, query.partial)
+    programs, missing_shards = listing
     while programs:
         await call.gateway.turns.wait_for_turn(call.user)
         encoded.append(msgspec.json.encode(programs[:PROGRAMS_PER_TURN])[1:-1])

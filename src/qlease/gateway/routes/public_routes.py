@@ -4,13 +4,17 @@ from collections.abc import Mapping, Sequence
 from importlib import resources
 from pathlib import PurePath
 
+import msgspec
 from aiohttp import web
 
 from qlease.gateway.context import Gateway
 from qlease.gateway.middleware.responses import build_json_response
+from qlease.gateway.monitoring.health import SharedFetch
 from qlease.model.errors import NotFoundError, UnavailableError
 
 CONTENT_TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript", ".svg": "image/svg+xml"}
+# A dashboard asks once a second, and each new answer takes a request to every process.
+MAX_NODE_HEALTH_AGE_S = 0.5
 
 
 class PublicRoutes:
@@ -18,6 +22,7 @@ class PublicRoutes:
 
     def __init__(self, gateway: Gateway) -> None:
         self._gateway = gateway
+        self._node_health = SharedFetch(self._encode_node_health, MAX_NODE_HEALTH_AGE_S)
         self._files = {
             file.name: (file.read_bytes(), CONTENT_TYPES[suffix])
             for file in (resources.files("qlease.gateway") / "static").iterdir()
@@ -51,10 +56,13 @@ class PublicRoutes:
 
     async def get_node_health(self, request: web.Request) -> web.Response:
         """A token cannot be checked without the catalog, and this must describe the catalog's outage too."""
+        return web.Response(body=await self._node_health.get_value(), content_type="application/json")
+
+    async def _encode_node_health(self) -> bytes:
         options = self._gateway.options
         nodes = await self._gateway.nodes.list_nodes()
         problems = await self._describe_problems(await self._gateway.health.list_leaderless_groups())
-        return build_json_response({"gateway": options.node_name, "urls": options.urls, "nodes": nodes, **problems})
+        return msgspec.json.encode({"gateway": options.node_name, "urls": options.urls, "nodes": nodes, **problems})
 
     async def _describe_problems(self, groups: Mapping[str, Sequence[str]]) -> dict[str, object]:
         outages = [

@@ -3,6 +3,7 @@
 // Health, cluster status, programs and the open program are polled independently, because each needs more of the
 // cluster than the one before, and the failure of one must not hide the other that explains it.
 // A browser has six connections to a gateway for all tabs, so no poll is sent that would wait for a leader.
+// A hidden tab sends none.
 
 import { drawGoodput, drawLatencyBudget, drawLatencyHistogram } from "./charts.js";
 import * as details from "./details.js";
@@ -52,7 +53,7 @@ class Session {
   async poll(errorField, refresh) {
     while (activeSession === this) {
       const interval = new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
-      await this.update(errorField, refresh);
+      if (!document.hidden) await this.update(errorField, refresh);
       await interval;
     }
   }
@@ -103,9 +104,9 @@ class Session {
       for (const shard of response.missing_shards) missingShards.add(shard);
       return response.programs;
     };
-    const unfinishedRequest = page === FIRST_PAGE ? listPrograms(`limit=${UNFINISHED_PROGRAM_COUNT}&unfinished=true`) : [];
-    const [{ programs: paged, nextPage }, unfinished] = await Promise.all([fetchPage(page, listPrograms), unfinishedRequest]);
-    const lists = [paged, unfinished];
+    const { programs: paged, nextPage } = await fetchPage(page, listPrograms);
+    const lists = [paged];
+    if (page === FIRST_PAGE && nextPage) lists.push(await listPrograms(`limit=${UNFINISHED_PROGRAM_COUNT}&unfinished=true`));
     // The request for a program of a missing shard would occupy a connection until its timeout.
     if (programs.PROGRAM_ID_PATTERN.test(getFilter()) && !missingShards.size) {
       lists.push(await this.fetchJson(`v1/programs/${getFilter()}`).catch(() => []));

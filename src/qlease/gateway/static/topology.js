@@ -25,6 +25,8 @@ export class Topology {
   }
 
   update(cluster) {
+    if (cluster.devices_version === this.version) return;
+    this.version = cluster.devices_version;
     cluster.links.forEach((link, index) => updateLink(this.links[index], link));
     cluster.processors.forEach((processor, index) => updateProcessor(this.processors[index], processor));
   }

@@ -60,7 +60,7 @@ class LedgerQueries:
     def get_status(self, program_id: str, user: str | None, digest: bytes | None = None) -> ProgramStatus:
         program = self.find_program(program_id, user, digest)
         status = program.build_status() if isinstance(program, Program) else self._program_store.get_status(program)
-        return _extrapolate_fidelity(status)
+        return extrapolate_fidelity(status)
 
     def get_demand(self, program_id: str, log_time_ns: int) -> ProgramDemand:
         program = self._state.programs.get(program_id)
@@ -108,13 +108,13 @@ class LedgerQueries:
         ]
         if is_unfinished:
             unfinished = [program for program in live if program.record.finished_us is None]
-            return [_extrapolate_fidelity(program.build_status(include_counts=False)) for program in unfinished[:limit]]
+            return [extrapolate_fidelity(program.build_status(include_counts=False)) for program in unfinished[:limit]]
         statuses = {
             program.status.id: program.status for program in self._program_store.list_programs(user, before_us, limit)
         }
         statuses |= {program.record.program_id: program.build_status(include_counts=False) for program in live[:limit]}
         newest = sorted(statuses.values(), key=lambda status: -status.submitted_at)[:limit]
-        return list(map(_extrapolate_fidelity, newest))
+        return list(map(extrapolate_fidelity, newest))
 
     def is_result_stored(self, program_id: str, sequence: int) -> bool:
         """Return whether a stored page, which never changes, holds the result `sequence`."""
@@ -229,7 +229,7 @@ def _get_result_starts(program: Program | ClosedProgram) -> list[int]:
     return program.record.history.result_starts if isinstance(program, Program) else program.result_starts
 
 
-def _extrapolate_fidelity(status: ProgramStatus) -> ProgramStatus:
+def extrapolate_fidelity(status: ProgramStatus) -> ProgramStatus:
     """The stored value counts unacknowledged remote operations as free of errors. Give them the others' mean."""
     acknowledged_count = status.acknowledged_remote_operation_count
     if acknowledged_count in (0, status.remote_operation_count):

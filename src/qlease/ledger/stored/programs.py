@@ -1,6 +1,7 @@
 """What a shard keeps in its record store: pages as they fill, and the rest of a program once it has finished."""
 
 from bisect import bisect_right
+from collections.abc import Callable
 from typing import Final, Literal, TypeVar
 
 import msgspec
@@ -50,6 +51,8 @@ class ProgramStore:
 
     def __init__(self, records: RecordStore) -> None:
         self._records = records
+        # A leader's listener for each closed program's status, and for None at its deletion. It changes no state.
+        self.handle_change: Callable[[str, ProgramStatus | None], None] | None = None
 
     def put_circuit(self, program_id: str, encoded_circuit: bytes) -> None:
         self._records.put(f"circuit/{program_id}", encoded_circuit)
@@ -61,6 +64,8 @@ class ProgramStore:
         status = program.status
         self._records.put(f"counts/{status.id}", msgspec.msgpack.encode(counts))
         self._records.put(f"program/{status.id}", msgspec.msgpack.encode(program), status.user, submitted_us)
+        if self.handle_change is not None:
+            self.handle_change(status.id, status)
 
     def put_lost_program(self, program: ClosedProgram, submitted_us: int) -> None:
         self._records.delete(f"deleted/{program.status.id}")
@@ -81,6 +86,8 @@ class ProgramStore:
         self._records.put(f"deleted/{program_id}", DELETED_TOMBSTONE)
         for kind in ("program", "counts", "circuit"):
             self._records.delete(f"{kind}/{program_id}")
+        if self.handle_change is not None:
+            self.handle_change(program_id, None)
 
     def is_deleted(self, program_id: str) -> bool:
         return self._records.get(f"deleted/{program_id}") is not None

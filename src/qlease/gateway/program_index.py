@@ -1,0 +1,208 @@
+"""An index of the newest programs by user, with which a gateway answers the listings of many open dashboards.
+
+Listings that arrive together share one *round*: one request to each shard for what has changed. Each waits for a round
+that is sent after its arrival, so it is linearizable like any other read. See journal/listing-index.md.
+"""
+
+import asyncio
+import contextlib
+import itertools
+from collections import deque
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import msgspec
+
+from qlease.gateway.backend import Backend
+from qlease.gateway.listing import LEADER_CHECK_INTERVAL_S, ProgramLister
+from qlease.model.errors import QleaseError
+from qlease.model.program import FINAL_STATES, ProgramStatus
+from qlease.protocol.ledger_api import ListChanges, ListingChanges, ListingCursor, ListPrograms
+
+# A gateway that got fewer listings in the last second asks the shards for each.
+MIN_LISTING_RATE = 8
+# Rounds are this far apart for each listing of the last second, up to the maximum.
+ROUND_INTERVAL_PER_LISTING_S = 0.004
+MAX_ROUND_INTERVAL_S = 0.25
+# The index serves a `limit` of up to the first value. It keeps the second, so that a few deletions need no new listing.
+MAX_INDEXED_LIMIT = 128
+USER_CAPACITY = 160
+MAX_USER_COUNT = 1000
+USER_IDLE_TIMEOUT_S = 10.0
+
+
+class _Row(NamedTuple):
+    submitted_at: float
+    id: str
+    encoded: bytes
+
+
+def _encode_row(status: ProgramStatus) -> _Row:
+    return _Row(status.submitted_at, status.id, msgspec.json.encode(status))
+
+
+class _UserIndex:
+    """Has every finished program of one user that was submitted after `floor`, which is None until it is filled."""
+
+    def __init__(self) -> None:
+        self.floor: float | None = None
+        self.used_at = 0.0
+        self.filling: asyncio.Task[None] | None = None
+        self._rows: dict[str, _Row] = {}
+        self._filled_count = 0
+        self._deleted_ids: set[str] = set()
+
+    @property
+    def is_depleted(self) -> bool:
+        """Whether so many programs were deleted that older ones are needed."""
+        return bool(self.floor) and len(self._rows) < self._filled_count - (USER_CAPACITY - MAX_INDEXED_LIMIT)
+
+    def add_row(self, row: _Row) -> None:
+        if row.submitted_at > (self.floor or 0.0):
+            self._rows[row.id] = row
+
+    def remove_rows(self, program_ids: set[str]) -> None:
+        for program_id in self._rows.keys() & program_ids:
+            del self._rows[program_id]
+        if self.floor is None:
+            self._deleted_ids |= program_ids
+
+    def fill(self, programs: list[ProgramStatus]) -> None:
+        """Add the newest `USER_CAPACITY` programs. What rounds have brought meanwhile takes precedence."""
+        rows, self._rows = self._rows, {}
+        self.floor = programs[-1].submitted_at if len(programs) >= USER_CAPACITY else 0.0
+        finished = (item for item in programs if item.state in FINAL_STATES and item.id not in self._deleted_ids)
+        for row in itertools.chain(map(_encode_row, finished), rows.values()):
+            self.add_row(row)
+        self._filled_count = len(self._rows)
+        self._deleted_ids.clear()
+
+    def trim(self) -> None:
+        if self.floor is not None and len(self._rows) > 2 * USER_CAPACITY - MAX_INDEXED_LIMIT:
+            self.floor = sorted(self._rows.values())[-USER_CAPACITY - 1].submitted_at
+            self._rows = {row.id: row for row in self._rows.values() if row.submitted_at > self.floor}
+            self._filled_count = len(self._rows)
+
+    def select_rows(self, unfinished: list[_Row], limit: int) -> list[_Row] | None:
+        """Return the newest `limit` programs, or None if the index may lack some."""
+        if self.floor is None:
+            return None
+        listed = (row for row in unfinished if row.submitted_at > self.floor and row.id not in self._rows)
+        rows = sorted([*self._rows.values(), *listed], reverse=True)
+        return _take_page(rows, limit) if len(rows) >= limit or not self.floor else None
+
+
+def _take_page(rows: list[_Row], limit: int) -> list[_Row]:
+    """Like `ProgramLister`, include the programs that share the time of the last."""
+    tied = itertools.takewhile(lambda row: row.submitted_at == rows[limit - 1].submitted_at, rows[limit:])
+    return [*rows[:limit], *tied]
+
+
+class _Round(NamedTuple):
+    """`result` has the unfinished programs, newest first, of each of `users` for whom every shard sent them."""
+
+    users: set[str | None]
+    result: asyncio.Future[dict[str | None, list[_Row]]]
+
+
+class ProgramIndex:
+    """The user None stands for the admins, who list every program."""
+
+    def __init__(self, backend: Backend, lister: ProgramLister) -> None:
+        self._backend = backend
+        self._lister = lister
+        self._users: dict[str | None, _UserIndex] = {}
+        self._cursors: list[ListingCursor] = []
+        self._arrival_times: deque[float] = deque()
+        self._next_round: _Round | None = None
+        self._runner: asyncio.Task[None] | None = None
+        self._suspended_until = self._sent_at = float("-inf")
+
+    async def find_programs(self, request: ListPrograms) -> list[bytes] | None:
+        """Return the JSON of each program of a complete listing, or None if the shards must be asked for it."""
+        now = asyncio.get_running_loop().time()
+        self._arrival_times.append(now)
+        while self._arrival_times[0] < now - 1:
+            self._arrival_times.popleft()
+        user, is_indexed = request.user, request.is_unfinished or request.limit <= MAX_INDEXED_LIMIT
+        is_worthwhile = len(self._arrival_times) >= MIN_LISTING_RATE and now >= self._suspended_until
+        if request.before is not None or not (is_indexed and is_worthwhile):
+            return None
+        if not request.is_unfinished:
+            if user not in self._users and len(self._users) >= MAX_USER_COUNT:
+                return None
+            self._users.setdefault(user, _UserIndex()).used_at = now
+        if (unfinished := (await self._join_round(user)).get(user)) is None:
+            return None
+        rows: list[_Row] | None = _take_page(unfinished, request.limit)
+        if not request.is_unfinished:
+            if (index := self._users.get(user)) is None:
+                return None
+            if index.floor is None:
+                index.filling = index.filling or asyncio.create_task(self._fill_index(user, index))
+                await asyncio.shield(index.filling)
+            rows = index.select_rows(unfinished, request.limit)
+        return None if rows is None else [row.encoded for row in rows]
+
+    async def _fill_index(self, user: str | None, index: _UserIndex) -> None:
+        """This follows a round that indexed `user`, so the later rounds bring every change that the listing lacks."""
+        with contextlib.suppress(QleaseError, TimeoutError):
+            async with asyncio.timeout(LEADER_CHECK_INTERVAL_S):
+                index.fill((await self._lister.list_programs(ListPrograms(user, USER_CAPACITY), False)).programs)
+        index.filling = None
+
+    async def _join_round(self, user: str | None) -> dict[str | None, list[_Row]]:
+        if self._next_round is None:
+            self._next_round = _Round(set(), asyncio.get_running_loop().create_future())
+        if self._runner is None or self._runner.done():
+            self._runner = asyncio.create_task(self._run_rounds())
+        self._next_round.users.add(user)
+        return await asyncio.shield(self._next_round.result)
+
+    async def _run_rounds(self) -> None:
+        loop = asyncio.get_running_loop()
+        while self._next_round is not None:
+            interval_s = min(ROUND_INTERVAL_PER_LISTING_S * len(self._arrival_times), MAX_ROUND_INTERVAL_S)
+            await asyncio.sleep(self._sent_at + interval_s - loop.time())
+            (users, result), self._next_round, self._sent_at = self._next_round, None, loop.time()
+            unfinished = {}
+            try:
+                if self._sent_at >= self._suspended_until:
+                    async with asyncio.timeout(LEADER_CHECK_INTERVAL_S):
+                        unfinished = await self._run_round(users)
+            except (QleaseError, TimeoutError):
+                # `ProgramLister` finds out which shard is missing.
+                self._suspended_until = loop.time() + LEADER_CHECK_INTERVAL_S
+            finally:
+                result.set_result(unfinished)
+
+    async def _run_round(self, listing_users: set[str | None]) -> dict[str | None, list[_Row]]:
+        groups, idle_at = self._backend.shard_replicas, self._sent_at - USER_IDLE_TIMEOUT_S
+        self._users = {user: index for user, index in self._users.items() if index.used_at > idle_at}
+        cursors = self._cursors if len(self._cursors) == len(groups) else [ListingCursor()] * len(groups)
+        requests = (ListChanges(cursor, list(self._users), list(listing_users)) for cursor in cursors)
+        calls = (self._backend.call(*item, ListingChanges) for item in zip(groups, requests, strict=True))
+        responses: list[ListingChanges] = await asyncio.gather(*calls)
+        self._cursors = [response.cursor for response in responses]
+        self._apply_changes(responses)
+        lists: dict[str | None, list[list[ProgramStatus]]] = {user: [] for user in listing_users}
+        for user, programs in itertools.chain.from_iterable(response.unfinished for response in responses):
+            lists[user].append(programs)
+        return {user: _sort_rows(items) for user, items in lists.items() if len(items) == len(groups)}
+
+    def _apply_changes(self, responses: list[ListingChanges]) -> None:
+        for row, owner in ((_encode_row(item), item.user) for response in responses for item in response.finished):
+            for user in self._users.keys() & {owner, None}:
+                self._users[user].add_row(row)
+        deleted_ids = {program_id for response in responses for program_id in response.deleted_ids}
+        is_continued = all(response.is_continued for response in responses)
+        for user, index in self._users.items():
+            index.remove_rows(deleted_ids)
+            index.trim()
+            if not is_continued or index.is_depleted:
+                self._users[user] = _UserIndex()
+                self._users[user].used_at = index.used_at
+
+
+def _sort_rows(lists: Iterable[list[ProgramStatus]]) -> list[_Row]:
+    return sorted(map(_encode_row, itertools.chain.from_iterable(lists)), reverse=True)

@@ -1,0 +1,157 @@
+"""The gateway's index of programs by user gives the listings that the shards give, on the virtual clock."""
+
+import asyncio
+from collections import Counter
+from random import Random
+
+import msgspec
+import pytest
+
+from qlease.gateway import program_index
+from qlease.gateway.backend import Backend
+from qlease.gateway.listing import ProgramLister
+from qlease.gateway.monitoring.health import HealthMonitor
+from qlease.ledger.leader import listing_feed
+from qlease.model.program import FINAL_STATES, ProgramStatus, Submission
+from qlease.model.testbed import BUILT_IN_TESTBEDS
+from qlease.model.time_units import SECOND
+from qlease.protocol.ledger_api import DeleteProgram, ListChanges, ListPrograms
+from qlease.runtime.rpc.client import AsyncRequestClient
+from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
+from qlease.verify.simulation.event_loop import SimulatedLoop
+
+USERS = ("alice", "bob", "carol")
+LIMIT = 6
+
+
+class IndexingGateway(AsyncRequestClient):
+    def __init__(self, process, layout):
+        super().__init__(process, wake=lambda: None)
+        self.request_client, self.loop, self.request_counts = self._client, SimulatedLoop(process), Counter()
+        self.backend = Backend(layout, self, 10)
+        self.lister = ProgramLister(self.backend, HealthMonitor(self.backend))
+        self.index = program_index.ProgramIndex(self.backend, self.lister)
+
+    async def call(self, replicas, request, response_type, timeout_s):
+        self.request_counts[type(request)] += 1
+        return await super().call(replicas, request, response_type, timeout_s=timeout_s)
+
+    async def find_programs(self, request):
+        rows = await self.index.find_programs(request)
+        return None if rows is None else [msgspec.json.decode(row, type=ProgramStatus) for row in rows]
+
+    async def list_programs(self, user):
+        return {item.id: item for item in (await self.lister.list_programs(ListPrograms(user, 1000), False)).programs}
+
+
+@pytest.fixture
+def cluster(monkeypatch):
+    monkeypatch.setattr(program_index, "MAX_INDEXED_LIMIT", LIMIT)
+    monkeypatch.setattr(program_index, "USER_CAPACITY", LIMIT + 2)
+    layout = build_layout(BUILT_IN_TESTBEDS["small"], coordinator_count=3, shard_count=2)
+    cluster = SimulatedCluster(layout, seed=1, jitter_ns=3_000_000, create_gateway=IndexingGateway)
+    # Programs go to the shards directly.
+    cluster._has_gateways = False
+    assert cluster.wait_until_ready()
+    return cluster
+
+
+def get_gateway(cluster):
+    return cluster.simulator.hosts[cluster.layout.list_gateways()[0]].process.node
+
+
+def run_tasks(cluster, coroutines):
+    tasks = list(map(get_gateway(cluster).loop.create_task, coroutines))
+    assert cluster.simulator.wait_until(lambda: all(task.done() for task in tasks), 100 * SECOND)
+    return [task.result() for task in tasks]
+
+
+def submit_programs(cluster, count, span_s):
+    random = Random(1)
+    for _ in range(count):
+        submission = Submission("CX 0 1\n" * random.choice((1, 5, 100)), partition=(0, 1), shots=0)
+        at_ns = cluster.time_ns + round(random.uniform(0, span_s) * SECOND)
+        job = cluster.submit(submission, random.choices(USERS, (6, 3, 1))[0], at_ns=at_ns)
+        if random.random() < 0.2:
+            cluster.cancel(job, at_ns + SECOND // 10)
+
+
+def measure_progress(status):
+    return status.state in FINAL_STATES, status.acknowledged_operation_count
+
+
+def check_listing(request, before, listed, after):
+    """`listed` must be between the shards' own listings `before` and `after` it."""
+    times = [status.submitted_at for status in listed]
+    assert times == sorted(set(times), reverse=True) and len(listed) <= request.limit
+    statuses, oldest_at = {status.id: status for status in listed}, times[-1] if len(listed) == request.limit else 0
+    for program_id in before.keys() & after.keys():
+        first, last, status = before[program_id], after[program_id], statuses.get(program_id)
+        if status is not None:
+            assert measure_progress(first) <= measure_progress(status) <= measure_progress(last)
+            assert first != last or status == first
+        else:
+            assert first.submitted_at < oldest_at or (request.is_unfinished and last.state in FINAL_STATES)
+    assert statuses.keys() <= before.keys() | after.keys()
+
+
+@pytest.mark.parametrize("max_change_count", [1024, 3])
+def test_index_agrees_with_the_shards_during_deletions_and_an_election(cluster, monkeypatch, max_change_count):
+    monkeypatch.setattr(listing_feed, "MAX_CHANGE_COUNT", max_change_count)
+    gateway, outcomes = get_gateway(cluster), Counter()
+    end_s = gateway.loop.time() + 14
+
+    async def poll_listing(request):
+        while gateway.loop.time() < end_s:
+            before = await gateway.list_programs(request.user)
+            listed = await gateway.find_programs(request)
+            outcomes[listed is not None] += 1
+            if listed is not None:
+                check_listing(request, before, listed, await gateway.list_programs(request.user))
+            await asyncio.sleep(0.2)
+
+    async def delete_newest_programs():
+        while gateway.loop.time() < end_s:
+            programs = (await gateway.list_programs(None)).values()
+            await asyncio.sleep(0.6)
+            for status in [item for item in programs if item.state in FINAL_STATES][:3]:
+                await gateway.backend.delete_program(DeleteProgram(status.id, None))
+
+    submit_programs(cluster, 100, 8)
+    cluster.simulator.schedule(
+        cluster.time_ns + 5 * SECOND, lambda _: cluster.crash_node(cluster.find_leader(cluster.groups[1])), None
+    )
+    requests = [ListPrograms(user, LIMIT, None, flag) for user in (*USERS, None) for flag in (False, True)]
+    run_tasks(cluster, [*map(poll_listing, requests), delete_newest_programs()])
+    assert outcomes[True] > 4 * outcomes[False] and outcomes[True] > 200
+
+
+def test_requests_to_shards_do_not_grow_with_the_dashboards(cluster):
+    submit_programs(cluster, 30, 1)
+    assert cluster.run_until_done()
+    gateway = get_gateway(cluster)
+
+    async def poll_listing(index):
+        await asyncio.sleep(index / 300)
+        for _ in range(3):
+            listed, _ = await asyncio.gather(
+                gateway.find_programs(ListPrograms(USERS[index % 3], LIMIT)), asyncio.sleep(1)
+            )
+        return listed
+
+    listings = run_tasks(cluster, map(poll_listing, range(300)))
+    assert all(listed and {item.user for item in listed} == {USERS[index % 3]} for index, listed in enumerate(listings))
+    assert gateway.request_counts[ListPrograms] == 2 * len(USERS)
+    assert gateway.request_counts[ListChanges] < 2 * 20
+
+
+def test_index_gives_no_listing_while_a_shard_is_down(cluster):
+    gateway = get_gateway(cluster)
+
+    def find_listings():
+        return run_tasks(cluster, [gateway.find_programs(ListPrograms("alice", LIMIT)) for _ in range(20)])
+
+    assert find_listings()[-1] == []
+    for name in cluster.groups[1][:2]:
+        cluster.crash_node(name)
+    assert find_listings() == [None] * 20
