@@ -41,7 +41,9 @@ outcome = measure target;
 
 def measure_bound(cluster: qlease.Client | qlease.VirtualCluster, bound: int) -> tuple[float, float]:
     """Return the share of exhausted shots, and the share in which the target's X is -1."""
-    job = cluster.submit(CIRCUIT, max_iterations=bound, partition=[0, 0, 1], shots=SHOTS, ideal=True, seed=bound)
+    job = cluster.submit(
+        CIRCUIT, max_iterations=bound, partition=[0, 0, 1], shots=SHOTS, ideal=True, seed=bound, admission_timeout_s=600
+    )
     status = job.result()
     assert status.counts is not None and status.exhausted_shot_count is not None
     minus_count = sum(count for key, count in status.counts.items() if key.startswith("1"))

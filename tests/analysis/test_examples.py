@@ -1,24 +1,15 @@
 """Runs the example scripts and the tutorial's code blocks as a user would."""
 
-import os
 import re
-import subprocess
+import runpy
+import statistics
 import sys
-from pathlib import Path
 
 import pandas as pd
 import pytest
 
-ROOT = Path(__file__).parents[2]
-EXAMPLES = ROOT / "examples"
-
-
-def run_process(command, working_directory):
-    environment = {key: value for key, value in os.environ.items() if not key.startswith("QLEASE_")}
-    environment["PATH"] = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
-    process = subprocess.run(command, cwd=working_directory, env=environment, capture_output=True, text=True)
-    assert process.returncode == 0, process.stderr
-    return process.stdout
+import qlease
+from tests.analysis.examples import EXAMPLES, ROOT, check_study, check_vqe, run_process
 
 
 def read_tutorial_code(language):
@@ -55,12 +46,19 @@ def test_first_fit_is_slower_than_the_default_placement(tmp_path):
 
 
 def test_repeat_until_success_matches_theory(tmp_path):
-    output = run_process([sys.executable, EXAMPLES / "repeat_until_success.py"], tmp_path)
-    rows = [line.split() for line in output.splitlines()[1:]]
-    assert len(rows) == 10
-    for _, _, measured, _, half_width, predicted in rows:
-        assert float(measured) == pytest.approx(float(predicted), abs=2 * float(half_width))
-    assert (tmp_path / "repeat_until_success.png").read_bytes().startswith(b"\x89PNG")
+    check_study("repeat_until_success", 10, tmp_path)
+
+
+def test_vqe_matches_theory(tmp_path):
+    check_vqe(tmp_path)
+
+
+def test_vqe_error_bars_are_the_scatter_around_theory():
+    measure_energy = runpy.run_path(EXAMPLES / "vqe.py")["measure_energy"]
+    cluster = qlease.VirtualCluster("small", seed=1)
+    energies = [measure_energy(cluster, 1.0, 0.9) for _ in range(60)]
+    deviations = [(item.mean - item.prediction) / item.standard_error for item in energies]
+    assert 0.7 < statistics.pstdev(deviations, 0) < 1.3
 
 
 def test_swapping_latency_matches_the_closed_form(tmp_path):

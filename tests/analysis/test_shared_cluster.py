@@ -9,6 +9,7 @@ import pytest
 import qlease
 from qlease.analysis import run_sweep
 from tests.analysis.circuits import TESTBED, build_chain
+from tests.analysis.examples import check_study, check_vqe
 from tests.sampler.circuits import run_command
 
 pytestmark = pytest.mark.cluster
@@ -74,3 +75,13 @@ def test_sweep_cancels_a_trial_that_times_out(researcher):
     )
     assert result.summary["outcome"][0] != "completed"
     assert not researcher.list_programs(unfinished=True)
+
+
+def test_examples_match_theory(researcher, tmp_path):
+    with ThreadPoolExecutor() as executor:
+        vqe = executor.submit(check_vqe, tmp_path, researcher)
+        check_study("repeat_until_success", 10, tmp_path, researcher)
+        vqe.result()
+    programs = researcher.list_programs()
+    assert any(item.exhausted_shot_count for item in programs)
+    assert any(item.noise and item.noise.initial_fidelity == 0.85 for item in programs)
