@@ -8,7 +8,7 @@ run: install
 	$(BIN)/qlease run examples/grover.qasm
 
 # Tests that start clusters run apart from the CPU-bound ones, which would otherwise delay their timers.
-test: lint
+test: lint .venv/libraries
 	$(BIN)/pytest -m "not cluster" --numprocesses $$(nproc) --maxprocesses 24 --dist worksteal
 	$(BIN)/pytest -m cluster --numprocesses $$(( ($$(nproc) + 7) / 8 )) --dist loadfile
 
@@ -25,6 +25,11 @@ install: .venv/installed
 	$(BIN)/pip install --quiet --no-compile --constraint requirements.lock --editable ".[dev]"
 	touch $@
 
+# The optional libraries that only their own tests need.
+.venv/libraries: .venv/installed
+	$(BIN)/pip install --quiet --no-compile --constraint requirements.lock --editable ".[cirq,pennylane,pytket]"
+	touch $@
+
 # Tests every interface with the lowest version that pyproject.toml allows of each dependency. Needs uv.
 test-lowest:
 	uv venv --clear --python $(PYTHON) .venv/lowest
@@ -35,5 +40,5 @@ test-lowest:
 
 # Needs uv.
 lock:
-	uv pip compile pyproject.toml --extra dev --universal --python-version 3.11 --no-header --no-annotate \
+	uv pip compile pyproject.toml --all-extras --universal --python-version 3.11 --no-header --no-annotate \
 		--output-file requirements.lock

@@ -12,6 +12,7 @@ if TYPE_CHECKING:
     from qlease.client.handles import ProgramFailedError as ProgramFailedError
     from qlease.client.job import Batch as Batch
     from qlease.client.job import Job as Job
+    from qlease.client.libraries.conversion import convert_counts as convert_counts
     from qlease.client.local_cluster import LocalCluster as LocalCluster
     from qlease.client.qiskit.backend import QleaseBackend as QleaseBackend
     from qlease.client.qiskit.primitives import EstimatorV2 as EstimatorV2
@@ -41,6 +42,7 @@ _EXPORTS = {
     "client.client": ("Client",),
     "client.handles": ("ProgramFailedError",),
     "client.job": ("Batch", "Job"),
+    "client.libraries.conversion": ("convert_counts",),
     "client.local_cluster": ("LocalCluster",),
     "client.qiskit.backend": ("QleaseBackend",),
     "client.qiskit.primitives": ("EstimatorV2", "SamplerV2"),

@@ -3,12 +3,13 @@
 import math
 import os
 import re
-from collections.abc import Iterable, Mapping, Set
+from collections.abc import Collection, Iterable, Mapping, Set
 from numbers import Complex
 from pathlib import Path
 from typing import Any
 
 from qlease.client.bindings_file import read_bindings_file
+from qlease.client.libraries.conversion import find_converter
 from qlease.client.sources import load_source
 from qlease.model.errors import InvalidInputError
 
@@ -27,12 +28,18 @@ def load_bindings(circuit: Any, bindings: Any, executions: int = 1) -> tuple[str
         if is_file:
             bindings = read_bindings_file(Path(bindings), {parameter.name for parameter in circuit.parameters})
         return export_with_bindings(order_registers(circuit), bindings, executions)
-    source = load_source(circuit)
+    converter = find_converter(circuit)
+    source, input_names = converter.export_circuit(circuit) if converter else (load_source(circuit), None)
     if is_file:
-        bindings = read_bindings_file(Path(bindings), set(_INPUT_DECLARATION.findall(_COMMENT.sub(" ", source))))
+        names = _INPUT_DECLARATION.findall(_COMMENT.sub(" ", source)) if input_names is None else input_names
+        bindings = read_bindings_file(Path(bindings), set(names))
     if not hasattr(bindings, "items"):
         raise InvalidInputError(f"bindings must map the name of each input to its values, not {bindings!r:.60}")
-    return source, {str(name): _convert_column(str(name), values) for name, values in bindings.items()}
+    columns = {str(name): _convert_column(str(name), values) for name, values in bindings.items()}
+    if input_names is None:
+        return source, columns
+    _check_parameter_names(columns, input_names)
+    return source, {input_names[name]: values for name, values in columns.items()}
 
 
 def export_with_bindings(circuit: Any, bindings: Any, executions: int = 1) -> tuple[str, Columns]:
@@ -65,12 +72,16 @@ def order_parameter_values(circuit: Any, bindings: Any) -> Columns:
         except (TypeError, ValueError):
             raise InvalidInputError(f"bindings must have one row of {len(key)} numbers for each point") from None
         columns |= {str(item): _convert_column(str(item), column) for item, column in zip(key, rows.T, strict=True)}
-    if differing := sorted(columns.keys() ^ set(names)):
-        problem = "has no values in bindings" if differing[0] in names else "is in bindings, but not in the circuit"
-        raise InvalidInputError(f"parameter {differing[0]!r} {problem}")
+    _check_parameter_names(columns, names)
     if len(set(map(len, columns.values()))) > 1:
         raise InvalidInputError(f"the bindings of circuit {circuit.name!r} have value lists of different lengths")
     return {name: columns[name] for name in names}
+
+
+def _check_parameter_names(columns: Columns, names: Collection[str]) -> None:
+    if differing := sorted(columns.keys() ^ set(names)):
+        problem = "has no values in bindings" if differing[0] in names else "is in bindings, but not in the circuit"
+        raise InvalidInputError(f"parameter {differing[0]!r} {problem}")
 
 
 def _convert_column(name: str, values: Iterable[Any]) -> tuple[float, ...]:

@@ -9,13 +9,18 @@ from typing import TYPE_CHECKING, Any, TypeAlias
 
 import msgspec
 
+from qlease.client.libraries.conversion import find_converter, list_base_classes
 from qlease.model.errors import InvalidInputError
 
 if TYPE_CHECKING:
+    import cirq
+    import pytket
     import stim
     from qiskit import QuantumCircuit
 
-CircuitInput: TypeAlias = "QuantumCircuit | stim.Circuit | os.PathLike[str] | str"
+CircuitInput: TypeAlias = (
+    "QuantumCircuit | stim.Circuit | cirq.AbstractCircuit | pytket.Circuit | os.PathLike[str] | str"
+)
 
 _CIRCUIT_SUFFIXES = (".qasm", ".qasm2", ".qasm3", ".stim")
 _NUMBER = re.compile(r'("?)([0-9]{1,18}(?:\.[0-9]{1,24})?(?:[eE]\+?[0-9]{1,2})?)\1')
@@ -37,12 +42,17 @@ def decode_text(data: bytes, origin: str) -> str:
 
 
 def load_source(circuit: CircuitInput, executions: int = 1) -> str:
-    """Return the source text of `circuit`. Qiskit is imported only for its own objects."""
+    """Return the source text of `circuit`. A library is imported only for its own objects."""
     if isinstance(circuit, os.PathLike) or (isinstance(circuit, str) and _is_path(circuit)):
         return read_text_file(circuit)
     if isinstance(circuit, str):
         return circuit
-    classes = {(base.__module__.partition(".")[0], base.__name__) for base in type(circuit).__mro__}
+    if converter := find_converter(circuit):
+        source, input_names = converter.export_circuit(circuit)
+        if input_names:
+            raise InvalidInputError(f"the symbol {min(input_names)!r} has no value; substitute it, or submit a batch")
+        return str(source)
+    classes = list_base_classes(circuit)
     if ("qiskit", "QuantumCircuit") in classes:
         from qlease.client.qiskit.source import export_circuit, order_registers
 
@@ -50,7 +60,8 @@ def load_source(circuit: CircuitInput, executions: int = 1) -> str:
     if ("stim", "Circuit") in classes:
         return "\n".join(_format_stim_lines(circuit))
     raise InvalidInputError(
-        f"circuit must be a QuantumCircuit, a stim.Circuit, a path or source text, not {type(circuit).__name__}"
+        "circuit must be a circuit of Qiskit, Stim, Cirq or pytket, a path or source text, "
+        f"not {type(circuit).__name__}"
     )
 
 

@@ -1,0 +1,8 @@
+import pytest
+
+import qlease
+
+
+@pytest.fixture
+def cluster():
+    return qlease.VirtualCluster("small", seed=1)
