@@ -40,6 +40,7 @@ SCRIPTS_WITH_OWN_CLUSTER = {
 SCRIPTS_WITH_GIVEN_CLUSTER = {
     "algorithms": ("examples/bell.qasm --processors 2 --repeats 1", "bell"),
     "batches": ("--points 2 --qubits 2 --layers 1", "aer:"),
+    "dashboards": ("{directory} --dashboards 2 --concurrency 1 --seconds 1 --repeats 1", "2 dashboards:"),
     "storage": ("fill {directory} --count 2 --concurrency 2", "file_mib"),
 }
 # The first two run for minutes, so their test ends at the first line. `heavy_users` is a module of `isolation`.
