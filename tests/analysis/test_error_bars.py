@@ -10,6 +10,7 @@ from qiskit.quantum_info import SparsePauliOp
 import qlease
 from qlease.analysis.sweep import run_sweep
 from qlease.analysis.virtual import VirtualCluster
+from qlease.client.qiskit import estimation
 from qlease.model.testbed import BUILT_IN_TESTBEDS, LinkOverride, TestbedSpec
 
 REPETITION_COUNT = 40
@@ -171,3 +172,29 @@ def test_sweep_interval_is_that_of_binomial_counts():
     # The 97.5th percentile of Student's distribution is 2.045 for 30 seeds.
     expected = 2.045 * np.sqrt((1 - row["parity"] ** 2) / shots / 30)
     assert 1 / MAX_SCATTER_FACTOR < row["parity_ci"] / expected < MAX_SCATTER_FACTOR
+
+
+@pytest.mark.parametrize(
+    ("noise", "submission_count"), [({"readout_error": 0.05}, 1), ({"one_qubit_gate_error": 0.1}, 3)]
+)
+def test_groups_share_one_circuit_only_if_that_adds_no_noise(noise, submission_count, monkeypatch):
+    circuit, angle = QuantumCircuit(3), Parameter("angle")
+    circuit.ry(angle, 0)
+    circuit.cx(0, 1)
+    circuit.s(1)
+    observables = [[SparsePauliOp(label)] for label in ("IIZ", "IZZ", "IYX", "IXY")]
+    cluster, submissions = qlease.VirtualCluster("small", seed=1), []
+    submit_batch = cluster.submit_batch
+    monkeypatch.setattr(cluster, "submit_batch", lambda item, **_: submissions.append(item) or submit_batch(item))
+
+    def estimate():
+        estimator = qlease.EstimatorV2(qlease.QleaseBackend(cluster), noise=noise, default_precision=0.005)
+        return estimator.run([(circuit, observables, [[0.4], [2.0]])]).result()[0].data
+
+    shared = estimate()
+    assert len(submissions) == submission_count
+    monkeypatch.setattr(estimation, "_MAX_SWEPT_QUBIT_COUNT", 0)
+    separate = estimate()
+    assert np.abs(shared.evs).min() > 0.1
+    assert (np.abs(shared.evs - separate.evs) < 4 * np.hypot(shared.stds, separate.stds)).all()
+    assert shared.stds == pytest.approx(separate.stds, rel=0.05)

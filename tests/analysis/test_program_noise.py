@@ -165,7 +165,7 @@ def test_swept_key_replaces_that_of_the_submission():
 
 
 def test_every_interface_has_every_submission_field():
-    fields = set(Submission.__struct_fields__) - {"source", "bindings"}
+    fields = set(Submission.__struct_fields__) - {"source", "sources", "bindings"}
     assert set(SUBMISSION_OPTIONS) == set(SubmissionOptions.__annotations__) == fields
     assert set(qlease.QleaseBackend().options) >= fields - {"name", "seed"}
 

@@ -39,6 +39,7 @@ SCRIPTS_WITH_OWN_CLUSTER = {
 }
 SCRIPTS_WITH_GIVEN_CLUSTER = {
     "algorithms": ("examples/bell.qasm --processors 2 --repeats 1", "bell"),
+    "optimizer_steps": ("--count 1 --terms 3", "| molecule | Aer |"),
     "batches": ("--points 2 --qubits 2 --layers 1", "aer:"),
     "dashboards": ("{directory} --dashboards 2 --concurrency 1 --seconds 1 --repeats 1", "2 dashboards:"),
     "storage": ("fill {directory} --count 2 --concurrency 2", "file_mib"),

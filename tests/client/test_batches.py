@@ -213,3 +213,69 @@ def test_record_keeps_the_batch_id_after_the_first_program_is_deleted(client, tm
     batch.jobs[0].delete()
     client.get_batch(batch.id).fetch_record().save(tmp_path)
     assert qlease.load_record(tmp_path).status.id == batch.id
+
+
+def build_ghz_source(qubit_count):
+    gates = "".join(f"cx q[{qubit}], q[{qubit + 1}];" for qubit in range(qubit_count - 1))
+    header = f'OPENQASM 3; include "stdgates.inc"; qubit[{qubit_count}] q; bit[{qubit_count}] c;'
+    return f"{header} ry(1) q[0]; {gates} c = measure q;"
+
+
+@pytest.mark.parametrize(
+    ("submission", "message"),
+    [
+        (Submission(sources=()), "number of sources must be at least 1"),
+        (Submission(sources=("M 0",) * 129), "limit of 128"),
+        (Submission("M 0", sources=("M 0",)), "sources excludes"),
+        (Submission(sources=("M 0", "OPENQASM 3; foo;")), r"sources\[1\]: line 1"),
+        (Submission(sources=("M 0\nDETECTOR rec[-1]",)), r"sources\[0\]: a batch has no detection events"),
+        (Submission(sources=("REPEAT 100 {\nH 0\n}",) * 3, executions=9000), "operations in sources"),
+    ],
+)
+def test_invalid_sources_are_named(submission, message):
+    with pytest.raises((qlease.InvalidInputError, qlease.LimitExceededError), match=message):
+        compile_batch(submission, Testbed(SMALL))
+
+
+@pytest.mark.cluster
+def test_different_circuits_have_the_counts_of_their_own_programs(client, tmp_path):
+    sources = [*map(build_ghz_source, (2, 5, 3)), "H 0\nCX 0 1\nM 0 1"]
+    expected = [client.submit(item, ideal=True, seed=7 + index).result().counts for index, item in enumerate(sources)]
+    batch = client.submit_batch(sources, ideal=True, seed=7, idempotency_key="circuits")
+    assert batch.result().counts == expected
+    assert client.submit_batch(sources, ideal=True, seed=7, idempotency_key="circuits").id == batch.id
+    batch.fetch_record().save(tmp_path)
+    assert rerun_record(tmp_path, engine="simulator").status.counts == expected
+    assert rerun_record(tmp_path / "program-1", client=client).status.point_counts == [expected[1]]
+    with (
+        qlease.Client(client.urls, client.create_user("few", max_active_programs=3)) as limited,
+        pytest.raises(qlease.LimitExceededError, match="4 sources need as many programs"),
+    ):
+        limited.submit_batch(sources)
+
+
+@pytest.mark.cluster
+def test_command_runs_several_files_as_one_batch(client, tmp_path, monkeypatch, capsys):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("QLEASE_TOKEN", client.token)
+    (tmp_path / "a.stim").write_text("X 0\nCX 0 1\nM 0 1")
+    (tmp_path / "b.stim").write_text("M 0")
+    with pytest.raises(SystemExit, match=r"^0$"):
+        main(f"run a.stim b.stim --url {client.urls[0]} --shots 8 --ideal --json -o saved".split())
+    assert json.loads(capsys.readouterr().out)["counts"] == [{"11": 8}, {"0": 8}]
+    assert list(pd.read_parquet("saved/counts.parquet")["point"]) == [0, 1]
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize(("quota", "batched_count"), [(None, 11), (3, 0)])
+def test_sampler_submits_its_circuits_in_batches_unless_the_user_has_a_quota(client, quota, batched_count):
+    circuits = [QuantumCircuit(4) for _ in range(11)]
+    for value, circuit in enumerate(circuits):
+        circuit.x([qubit for qubit in range(4) if (value + 1) >> qubit & 1])
+        circuit.measure_all()
+    shot_counts = [8] * 9 + [5] * 2
+    with qlease.Client(client.urls, client.create_user(f"sampler{quota}", max_active_programs=quota)) as user:
+        pubs = [(circuit, None, shots) for circuit, shots in zip(circuits, shot_counts, strict=True)]
+        results = qlease.SamplerV2(qlease.QleaseBackend(user), ideal=True).run(pubs).result()
+        assert sum(status.points is not None for status in user.list_programs()) == batched_count
+    assert [item.data.meas.get_int_counts() for item in results] == [{i: n} for i, n in enumerate(shot_counts, 1)]

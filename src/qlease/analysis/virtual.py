@@ -11,7 +11,7 @@ import msgspec
 from qlease.client.handles import BatchHandle, ProgramHandle, Runner
 from qlease.client.records.record import Configuration, ProgramRecord, build_record
 from qlease.client.sources import CircuitInput
-from qlease.client.submissions import Bindings, SubmissionOptions, build_batch_submission, build_submission
+from qlease.client.submissions import BatchInput, Bindings, SubmissionOptions, build_batch_submission, build_submission
 from qlease.client.testbed_choice import TestbedChoice, TestbedInput, choose_testbed
 from qlease.cluster.options import ClusterOptions, build_local_config
 from qlease.compiler.pipeline import compile_batch
@@ -128,7 +128,7 @@ class VirtualCluster(Runner):
 
     def submit_batch(
         self,
-        circuit: "CircuitInput | Submission",
+        circuit: "BatchInput",
         bindings: Bindings | None = None,
         *,
         admission_timeout_s: float = 0.0,

@@ -17,6 +17,10 @@ ProgramIdArgument = Annotated[str, typer.Argument(metavar="PROGRAM_ID")]
 CircuitArgument = Annotated[
     Path, typer.Argument(metavar="CIRCUIT", help="OpenQASM 2, OpenQASM 3 or Stim file; - reads standard input.")
 ]
+CircuitsArgument = Annotated[
+    list[Path],
+    typer.Argument(metavar="CIRCUIT...", help="OpenQASM or Stim file; - reads standard input. Several are one batch."),
+]
 TestbedOption = Annotated[
     str | None, typer.Option("--testbed", metavar="NAME|FILE", help="Testbed of the embedded cluster [reference].")
 ]

@@ -27,7 +27,7 @@ def register_commands(app: typer.Typer) -> None:
 
 @add_submission_options()
 def run_program(
-    circuit: options.CircuitArgument,
+    circuits: options.CircuitsArgument,
     url: options.UrlOption = None,
     testbed: options.TestbedOption = None,
     admission_timeout: options.AdmissionTimeoutOption = 0.0,
@@ -45,9 +45,9 @@ def run_program(
     from qlease.client.handles import check_completion
     from qlease.client.records.record_layout import check_record_directory
 
-    submission = read_submission(circuit, bindings, **fields)
+    submission = read_submission(circuits, bindings, **fields)
     if output_directory is not None:
-        check_record_directory(output_directory, submission, is_batch=bindings is not None)
+        check_record_directory(output_directory, submission, is_batch=submission.point_count > 0)
     with interrupt_on_termination(), open_runner(url, testbed, engine, submission) as runner:
         handle = run_submission(runner, submission, bool(url) and engine != "simulator", admission_timeout)
         report_run(handle, output_directory, as_json)
@@ -92,7 +92,7 @@ def rerun_program(
 
 @add_submission_options()
 def submit_program(
-    circuit: options.CircuitArgument,
+    circuits: options.CircuitsArgument,
     url: options.UrlOption = None,
     admission_timeout: options.AdmissionTimeoutOption = 0.0,
     bindings: options.BindingsOption = None,
@@ -105,9 +105,9 @@ def submit_program(
     """Submit a circuit and print its program ID, without waiting."""
     from qlease.cli.submission import read_submission
 
-    submission = read_submission(circuit, bindings, **fields)
+    submission = read_submission(circuits, bindings, **fields)
     with options.connect(url) as client:
-        submit = client.submit_batch if submission.bindings else client.submit
+        submit = client.submit_batch if submission.point_count else client.submit
         job = submit(submission, idempotency_key=idempotency_key, admission_timeout_s=admission_timeout)
     if as_json:
         output.print_json(job.last_status)
@@ -126,7 +126,7 @@ def estimate_program(
     """Predict a circuit's placement, pairs, duration and fidelity."""
     from qlease.cli.submission import interrupt_on_termination, open_cluster, read_submission
 
-    submission = read_submission(circuit, **fields)
+    submission = read_submission([circuit], **fields)
     with interrupt_on_termination(), open_cluster(url, testbed, submission) as client:
         (output.print_json if as_json else output.print_estimate)(client.estimate(submission))
 

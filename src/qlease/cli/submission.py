@@ -2,7 +2,7 @@
 
 import signal
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 from typing import Any, Unpack
@@ -24,22 +24,26 @@ _PROGRESS_INTERVAL_S = 0.1
 
 
 def read_submission(
-    circuit_path: Path, bindings_path: Path | None = None, **options: Unpack[SubmissionOptions]
+    circuit_paths: Sequence[Path], bindings_path: Path | None = None, **options: Unpack[SubmissionOptions]
 ) -> Submission:
-    """Return the submission of the circuit in `circuit_path`, or on standard input if that is `-`."""
+    """Return the submission of the circuits in `circuit_paths`, where `-` is standard input. Several are a batch."""
     if options.get("partition") is not None and options.get("processor_count") is not None:
         raise InvalidInputError("--processors and --partition exclude each other")
     if options.get("pinned") and options.get("partition") is None:
         raise InvalidInputError("--pinned needs --partition FILE with one physical processor index per qubit")
-    if str(circuit_path) == "-":
-        source = decode_text(sys.stdin.buffer.read(), "standard input")
-    else:
-        source = read_text_file(circuit_path)
-        if options.get("name") is None and circuit_path.name.isprintable():
-            options["name"] = circuit_path.name
+    sources = tuple(
+        decode_text(sys.stdin.buffer.read(), "standard input") if str(path) == "-" else read_text_file(path)
+        for path in circuit_paths
+    )
+    if len(sources) > 1:
+        if bindings_path is not None:
+            raise InvalidInputError("--bindings applies to one circuit, not to several")
+        return build_submission(Submission(sources=sources), **options)
+    if options.get("name") is None and (name := circuit_paths[0].name) != "-" and name.isprintable():
+        options["name"] = name
     if bindings_path is not None:
-        return build_batch_submission(Submission(source), bindings_path, **options)
-    return build_submission(Submission(source), **options)
+        return build_batch_submission(Submission(sources[0]), bindings_path, **options)
+    return build_submission(Submission(sources[0]), **options)
 
 
 def find_handle(client: Client, identifier: str) -> Job | Batch:
@@ -101,7 +105,7 @@ def open_cluster(url: str | None, testbed: str | None, submission: Submission) -
     from qlease.model.testbed import Testbed
 
     choice = choose_testbed("reference" if testbed is None else testbed)
-    (compile_batch if submission.bindings else compile_submission)(submission, Testbed(choice.spec))
+    (compile_batch if submission.point_count else compile_submission)(submission, Testbed(choice.spec))
     print_testbed(choice, "cluster")
     with LocalCluster(choice.spec) as client:
         yield client

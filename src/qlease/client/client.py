@@ -16,7 +16,7 @@ from qlease.client.http.connection import Connection
 from qlease.client.http.failover import AdmissionBackoff
 from qlease.client.job import Batch, Job, get_batch_path, get_program_path
 from qlease.client.sources import CircuitInput
-from qlease.client.submissions import Bindings, SubmissionOptions, build_batch_submission, build_submission
+from qlease.client.submissions import BatchInput, Bindings, SubmissionOptions, build_batch_submission, build_submission
 from qlease.model.batch import BatchStatus
 from qlease.model.errors import ConflictError, InvalidInputError, OverloadedError, UnavailableError
 from qlease.model.program import ProgramStatus, Submission
@@ -141,7 +141,7 @@ class Client(Runner):
 
     def submit_batch(
         self,
-        circuit: "CircuitInput | Submission",
+        circuit: "BatchInput",
         bindings: Bindings | None = None,
         *,
         idempotency_key: str | None = None,
@@ -152,6 +152,7 @@ class Client(Runner):
 
         `bindings` maps each OpenQASM 3 `input` or Qiskit `Parameter` to its values, or is a CSV or JSON file of them.
         For a `QuantumCircuit` it may also be one row per point, in the order of `circuit.parameters`.
+        Without `bindings`, `circuit` is a list of up to 128 different circuits, each of which is one point.
         """
         submission = build_batch_submission(circuit, bindings, **options)
         return self._send_batch(submission, AdmissionBackoff(admission_timeout_s), idempotency_key)

@@ -15,7 +15,7 @@ from qlease.client.background import start_background_call
 from qlease.client.records.record_layout import STIM_OUTPUT_NAMES
 from qlease.client.sources import CircuitInput
 from qlease.client.stim_outputs import DetectionEvents, decode_detection_events
-from qlease.client.submissions import Bindings, SubmissionOptions
+from qlease.client.submissions import BatchInput, Bindings, SubmissionOptions
 from qlease.model.batch import BatchStatus
 from qlease.model.errors import ConflictError, NotFoundError, QleaseError
 from qlease.model.program import FINAL_STATES, PARITIES_OUTPUT, STIM_OUTPUT, ProgramStatus, Submission
@@ -185,11 +185,14 @@ class BatchHandle(Handle[BatchStatus]):
     def _slice_submission(self, program: ProgramStatus) -> Submission | None:
         """Return the submission that runs only the points of `program`. Point i is sampled with `seed + i`."""
         whole, points = self.submission, program.points
-        if whole is None or whole.bindings is None or points is None:
+        if whole is None or not whole.point_count or points is None:
             return None
-        bindings = {name: values[points.first : points.first + points.count] for name, values in whole.bindings.items()}
+        span = slice(points.first, points.first + points.count)
+        bindings = whole.bindings and {name: values[span] for name, values in whole.bindings.items()}
         seed = None if whole.seed is None else (whole.seed + points.first) % 2**63
-        return msgspec.structs.replace(whole, bindings=bindings, seed=seed)
+        return msgspec.structs.replace(
+            whole, bindings=bindings, sources=whole.sources and whole.sources[span], seed=seed
+        )
 
 
 class Runner(ABC):
@@ -219,7 +222,7 @@ class Runner(ABC):
     @abstractmethod
     def submit_batch(
         self,
-        circuit: "CircuitInput | Submission",
+        circuit: "BatchInput",
         bindings: Bindings | None = None,
         *,
         admission_timeout_s: float = 0.0,

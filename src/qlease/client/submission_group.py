@@ -79,7 +79,7 @@ class SubmissionGroup:
     def _submit_one(
         self, runner: Runner, submission: Submission, admission_timeout_s: float
     ) -> ProgramHandle | BatchHandle:
-        is_batch = self._allows_batch and bool(submission.bindings)
+        is_batch = self._allows_batch and submission.point_count > 0
         if not isinstance(runner, Client):
             submit = runner.submit_batch if is_batch else runner.submit
             return submit(submission, admission_timeout_s=admission_timeout_s)

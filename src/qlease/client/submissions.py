@@ -15,6 +15,7 @@ from qlease.model.program import Relaxation, RunOptions, Submission
 from qlease.model.schema import check_keys, convert_document
 from qlease.model.testbed import ProgramNoise
 
+BatchInput: TypeAlias = "CircuitInput | Submission | list[CircuitInput] | tuple[CircuitInput, ...]"
 Bindings: TypeAlias = Mapping[Any, Iterable[float]] | Iterable[Iterable[float]] | str | os.PathLike[str]
 
 
@@ -63,16 +64,20 @@ def _convert_option(value: object) -> object:
 
 
 def build_batch_submission(
-    circuit: "CircuitInput | Submission", bindings: Bindings | None, **options: Unpack[SubmissionOptions]
+    circuit: "BatchInput", bindings: Bindings | None, **options: Unpack[SubmissionOptions]
 ) -> Submission:
-    """Return the request body of a batch. Without `bindings`, `circuit` must be a `Submission` that has them."""
-    if bindings is not None:
+    """Return the request body of a batch. Without `bindings`, `circuit` is a list, or a `Submission` of a batch."""
+    if isinstance(circuit, list | tuple):
+        if bindings is not None:
+            raise InvalidInputError("bindings apply to one circuit, not to a list of circuits")
+        circuit = Submission(sources=tuple(load_source(item, get_executions(options)) for item in circuit))
+    elif bindings is not None:
         source, columns = load_bindings(
             circuit.source if isinstance(circuit, Submission) else circuit, bindings, get_executions(options)
         )
         base = circuit if isinstance(circuit, Submission) else Submission(source)
         circuit = msgspec.structs.replace(base, bindings=columns)
     submission = build_submission(circuit, **options)
-    if submission.bindings is None:
-        raise InvalidInputError("a batch needs bindings: the values of each input, one for each point")
+    if submission.bindings is None and submission.sources is None:
+        raise InvalidInputError("a batch needs bindings, with one value of each input per point, or a list of circuits")
     return submission

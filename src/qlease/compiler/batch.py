@@ -14,24 +14,38 @@ from qlease.model.batch import MAX_PROGRAMS
 from qlease.model.circuit import Points
 from qlease.model.errors import LimitExceededError, ProgramRefusedError
 from qlease.model.program import MAX_TOTAL_OPERATIONS, CompiledProgram
+from qlease.model.time_units import SECOND
 from qlease.sampler.planning.plan import EXPLICIT_BUDGET_S, MAX_COUNTS_BYTES, TWIRLING_ADVICE, compute_counts_bytes
 
 # Each program mostly waits for corrections, so this many also pay on a testbed with few links; see journal/batches.md.
 _PROGRAM_COUNT = 96
-# Fewer points take less time than admitting and creating another program.
-_MIN_POINTS_PER_PROGRAM = 2
+# What one more program adds to a batch's wait: its admission, creation, claim and status.
+_PROGRAM_COST_S = 0.01
+# The declared durations omit the hosts' work for a point, so even the shortest points are spread, two at a time.
+_MIN_PROGRAM_COUNT = 8
 # Each program repeats every condition, so a batch gets fewer programs if theirs would have more terms than this.
 _MAX_CONDITION_TERMS = 1_000_000
 
 
-def divide_program(program: CompiledProgram, max_program_count: int, is_serial: bool = False) -> list[CompiledProgram]:
+def choose_program_count(program: CompiledProgram) -> int:
+    """Return the number of programs that minimizes their cost plus the time for the points of one."""
+    points, demand = program.circuit.points, program.demand
+    assert points is not None
+    execution_ns = memoryview(program.graph.rank_path_ns).cast("q")[0] + demand.barrier_ns
+    total_s = points.count * (program.executions * execution_ns / SECOND + demand.sampling_cost_s)
+    max_count = min(_PROGRAM_COUNT, _MAX_CONDITION_TERMS // max(1, program.circuit.count_condition_terms()))
+    min_count = min(math.ceil(points.count / 2), _MIN_PROGRAM_COUNT)
+    return max(1, min(max(round(math.sqrt(total_s / _PROGRAM_COST_S)), min_count), max_count))
+
+
+def divide_program(program: CompiledProgram, program_count: int, max_program_count: int) -> list[CompiledProgram]:
     """Return the programs that run every point of `program`, whose other fields describe a single point.
 
-    If `is_serial`, they are as few as the limits allow.
+    They are at most `program_count`, unless the limits of one program need more.
     """
     points = program.circuit.points
     assert points is not None
-    size = _choose_program_size(program, points.count, min(max_program_count, MAX_PROGRAMS), is_serial)
+    size = _choose_program_size(program, points.count, program_count, min(max_program_count, MAX_PROGRAMS))
     counts = {first: min(size, points.count - first) for first in range(0, points.count, size)}
     repeated = {count: _repeat_program(program, count) for count in set(counts.values())}
     row_bytes = len(points.angles) // points.count
@@ -44,7 +58,7 @@ def divide_program(program: CompiledProgram, max_program_count: int, is_serial: 
     return programs
 
 
-def _choose_program_size(program: CompiledProgram, point_count: int, max_program_count: int, is_serial: bool) -> int:
+def _choose_program_size(program: CompiledProgram, point_count: int, program_count: int, max_program_count: int) -> int:
     """Return the points of each program but the last: few enough to run side by side and to fit the limits."""
     demand, counts_bytes = program.demand, compute_counts_bytes(program.circuit, program.shots)
     min_size = math.ceil(point_count / max_program_count)
@@ -64,11 +78,7 @@ def _choose_program_size(program: CompiledProgram, point_count: int, max_program
             f"submit at most {max(max_size, 1) * max_program_count:,} points at a time"
             + (f"; {TWIRLING_ADVICE}" if can_twirl else "")
         )
-    program_count = min(
-        1 if is_serial else _PROGRAM_COUNT,
-        max(1, _MAX_CONDITION_TERMS // max(1, program.circuit.count_condition_terms())),
-    )
-    size = max(min_size, min(max_size, max(math.ceil(point_count / program_count), _MIN_POINTS_PER_PROGRAM)))
+    size = max(min_size, min(max_size, math.ceil(point_count / program_count)))
     # The smallest size for this many programs, so that a retry can divide the batch alike from their number alone.
     return math.ceil(point_count / math.ceil(point_count / size))
 

@@ -19,7 +19,8 @@ class CompileRequest(msgspec.Struct, frozen=True, array_like=True):
     """`body` is a `Submission` in JSON, as the client sent it. `testbed` is an encoded `TestbedSpec`.
 
     With `max_program_count` the submission is a batch, and the response is a list with one element per program.
-    They may take `max_memory_bytes` in the replicas of all shards together.
+    They may take `max_memory_bytes` in the replicas of all shards together. With `is_count_exact`, an earlier
+    compilation has chosen that many.
     """
 
     body: bytes
@@ -27,6 +28,7 @@ class CompileRequest(msgspec.Struct, frozen=True, array_like=True):
     max_program_count: int | None = None
     corrections: CorrectionMode = "frame"
     max_memory_bytes: int | None = None
+    is_count_exact: bool = False
 
 
 class CompileResponse(msgspec.Struct, frozen=True, array_like=True):
@@ -61,9 +63,12 @@ def encode_compile_request(
     max_program_count: int | None = None,
     corrections: CorrectionMode = "frame",
     max_memory_bytes: int | None = None,
+    is_count_exact: bool = False,
 ) -> bytes:
     """Return the input of `compile_payload`. The copy of a large `body` releases the interpreter lock."""
-    request = CompileRequest(b"", msgspec.msgpack.encode(testbed), max_program_count, corrections, max_memory_bytes)
+    request = CompileRequest(
+        b"", msgspec.msgpack.encode(testbed), max_program_count, corrections, max_memory_bytes, is_count_exact
+    )
     # An array header of one byte is followed by the empty body of two, which becomes a "bin 32".
     encoded = msgspec.msgpack.encode(request)
     return b"".join((encoded[:1], b"\xc6", len(body).to_bytes(4), body, encoded[3:]))

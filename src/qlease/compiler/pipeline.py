@@ -7,7 +7,7 @@ from collections.abc import Callable
 import msgspec
 
 from qlease.compiler import limits
-from qlease.compiler.batch import divide_program
+from qlease.compiler.batch import choose_program_count, divide_program
 from qlease.compiler.executions import is_noise_load_dependent, plan_executions
 from qlease.compiler.graph import Dependencies, analyze_dependencies, build_graph
 from qlease.compiler.limits import check_limit
@@ -18,8 +18,8 @@ from qlease.compiler.source import parse_source
 from qlease.compiler.structure import extract_structure, has_small_structure, restore_angles
 from qlease.compiler.submission import decode_submission, validate_submission
 from qlease.model.batch import MAX_PROGRAMS
-from qlease.model.circuit import Circuit, Gate, view_int32
-from qlease.model.errors import InvalidInputError, ProgramRefusedError
+from qlease.model.circuit import Circuit, Gate, Points, view_int32
+from qlease.model.errors import InvalidInputError, LimitExceededError, ProgramRefusedError, QleaseError, build_error
 from qlease.model.frame import CorrectionMode
 from qlease.model.program import MAX_TOTAL_OPERATIONS, CompiledProgram, Submission
 from qlease.model.testbed import Testbed, TestbedSpec, build_program_testbed
@@ -46,7 +46,7 @@ def compile_submission(
     submission: Submission, testbed: Testbed, corrections: CorrectionMode = "frame"
 ) -> CompiledProgram:
     """Return the compiled program, or raise `InvalidInputError`, `LimitExceededError` or `ProgramRefusedError`."""
-    if submission.bindings is None:
+    if not submission.point_count:
         return _compile_point(submission, _select_testbed(submission, testbed), corrections)
     return compile_batch(submission, testbed, 1, corrections)[0]
 
@@ -56,14 +56,46 @@ def compile_batch(
     testbed: Testbed,
     max_program_count: int = MAX_PROGRAMS,
     corrections: CorrectionMode = "frame",
+    is_count_exact: bool = False,
 ) -> list[CompiledProgram]:
-    """Return the programs that together run every point of `submission.bindings`."""
-    if submission.bindings is None:
-        raise InvalidInputError("a batch needs `bindings`: the values of each input, one for each point")
+    """Return the programs that together run every point of `submission`. See `CompileRequest` for the counts."""
     testbed = _select_testbed(submission, testbed)
+    if submission.sources is not None:
+        return _compile_sources(submission, testbed, max_program_count, corrections)
+    if submission.bindings is None:
+        raise InvalidInputError("a batch needs `bindings`, with one value of each input for each point, or `sources`")
     program = _compile_point(submission, testbed, corrections)
     is_serial = submission.executions is None and is_noise_load_dependent(program, testbed)
-    return divide_program(program, max_program_count, is_serial)
+    program_count = max_program_count if is_count_exact else 1 if is_serial else choose_program_count(program)
+    return divide_program(program, program_count, max_program_count)
+
+
+def _compile_sources(
+    submission: Submission, testbed: Testbed, max_program_count: int, corrections: CorrectionMode
+) -> list[CompiledProgram]:
+    """Return one program for each of `submission.sources`. Together they have the limit on one program's operations."""
+    programs: list[CompiledProgram] = []
+    if (count := submission.point_count) > max_program_count:
+        raise LimitExceededError(
+            f"{count} sources need as many programs, and this request may have {max_program_count}; "
+            "send them to /v1/batches, within the user's quota and the cluster's queue"
+        )
+    for index, source in enumerate(submission.sources or ()):
+        try:
+            program = _compile_point(
+                msgspec.structs.replace(submission, source=source, sources=None), testbed, corrections
+            )
+            if compute_parity_bytes(program.circuit, 1):
+                raise InvalidInputError("a batch has no detection events; submit this circuit as its own program")
+        except QleaseError as error:
+            detail = error.to_detail()
+            raise build_error(msgspec.structs.replace(detail, message=f"sources[{index}]: {detail.message}")) from None
+        circuit = msgspec.structs.replace(program.circuit, points=Points(1, b"", b"", index, count))
+        programs.append(msgspec.structs.replace(program, circuit=circuit))
+        check_limit(
+            sum(item.demand.operation_count for item in programs), MAX_TOTAL_OPERATIONS, "operations in sources"
+        )
+    return programs
 
 
 def _select_testbed(submission: Submission, testbed: Testbed) -> Testbed:
@@ -238,9 +270,12 @@ def compile_payload(payload: bytes) -> bytes:
         if request.max_program_count is None:
             program = compile_submission(submission, testbed, request.corrections)
             return msgspec.msgpack.encode(_build_response(program))
-        programs = compile_batch(submission, testbed, request.max_program_count, request.corrections)
+        programs = compile_batch(
+            submission, testbed, request.max_program_count, request.corrections, request.is_count_exact
+        )
         first = _build_response(programs[0])
-        _check_batch_memory(first, len(programs), request.max_memory_bytes)
+        if submission.sources is None:
+            _check_batch_memory(first, len(programs), request.max_memory_bytes)
         return msgspec.msgpack.encode([first, *(_build_response(program) for program in programs[1:])])
     finally:
         gc.enable()

@@ -6,7 +6,7 @@ import re
 import msgspec
 
 from qlease.compiler import limits
-from qlease.model.batch import MAX_POINTS
+from qlease.model.batch import MAX_POINTS, MAX_PROGRAMS
 from qlease.model.errors import InvalidInputError, LimitExceededError
 from qlease.model.program import RunOptions, Submission
 from qlease.model.schema import convert_document
@@ -44,6 +44,12 @@ def validate_submission(submission: Submission) -> None:
             raise InvalidInputError("name must not contain control characters or surrogates")
     if submission.bindings is not None:
         _check_bindings(submission.bindings)
+    if submission.sources is not None:
+        if submission.source or submission.bindings is not None:
+            raise InvalidInputError("sources excludes source and bindings")
+        _check_range("the number of sources", len(submission.sources), 1, MAX_PROGRAMS)
+    elif not submission.source:
+        raise InvalidInputError("invalid submission: `source` is empty or missing")
     if submission.pinned and submission.partition is None:
         raise InvalidInputError("pinned needs a partition: one physical processor index per qubit")
 

@@ -1,4 +1,4 @@
-"""A batch: one circuit with many bindings, divided among programs that run at the same time.
+"""A batch: one circuit with many bindings, or several circuits, divided among programs that run at the same time.
 
 No node stores a batch. Its ID is that of its first program, the others have the following IDs, and each program holds
 its `PointRange`. Every program but the last has equally many points, so it describes the whole batch.

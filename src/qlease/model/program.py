@@ -48,10 +48,11 @@ class Submission(RunOptions, frozen=True, forbid_unknown_fields=True):
 
     `bindings` lists the values of each OpenQASM 3 `input`, one for each point. `executions` and `shots` are per point.
     Without `executions`, the compiler chooses as many as give the counts their binomial error.
-    `max_iterations` bounds each loop on measured bits.
+    `max_iterations` bounds each loop on measured bits. `sources` replaces `source` and `bindings` in a batch of
+    different circuits, each of which is one point.
     """
 
-    source: str
+    source: str = ""
     partition: tuple[int, ...] | None = None
     processor_count: int | None = None
     pinned: bool = False
@@ -65,6 +66,12 @@ class Submission(RunOptions, frozen=True, forbid_unknown_fields=True):
     bindings: dict[str, tuple[float, ...]] | None = None
     relaxation: Relaxation = "exact"
     max_iterations: int | None = None
+    sources: tuple[str, ...] | None = None
+
+    @property
+    def point_count(self) -> int:
+        """The points of a batch, or 0 for a single circuit."""
+        return len(self.sources or next(iter((self.bindings or {}).values()), ()))
 
     @property
     def is_optimized(self) -> bool:

@@ -118,8 +118,7 @@ def sample_points(
     """Return the counts of each point. The point with index i in its batch has the seed `job.seed + i`."""
     points = job.circuit.points
     assert points is not None
-    circuit = NoisyCircuit(job)
-    if not is_ensemble_suitable(circuit):
+    if not points.angle_indices or not is_ensemble_suitable(circuit := NoisyCircuit(job)):
         return [
             sample_counts(point_job, fidelity=fidelity, exhaustion=exhaustion) for point_job in iterate_point_jobs(job)
         ]

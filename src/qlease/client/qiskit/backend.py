@@ -43,6 +43,9 @@ _SUBMISSION_OPTIONS = {
 }
 RUN_OPTIONS = (*_SUBMISSION_OPTIONS, "admission_timeout_s")
 _MAX_NAME_LENGTH = 100
+# Several such batches compile side by side, and the first runs meanwhile.
+_CIRCUITS_PER_BATCH = 8
+_MAX_JOINED_SOURCE_LENGTH = 16_384
 _TIMING_ONLY_NOTE = "timing only"
 _JOB_STATUSES = {
     "running": JobStatus.RUNNING,
@@ -69,9 +72,9 @@ class SweepCounts(NamedTuple):
 
 
 class _Request(NamedTuple):
-    """Consecutive points of one sweep, which are submitted together."""
+    """Consecutive points, which are submitted together. `sweep_indices` has the sweep of each."""
 
-    sweep_index: int
+    sweep_indices: list[int]
     submission: Submission
 
 
@@ -181,7 +184,10 @@ class QleaseBackend(BackendV2):  # type: ignore[misc]
     def run_sweeps(
         self, sweeps: Sequence[CircuitSweep], group: SubmissionGroup | None = None, **options: Any
     ) -> "QleaseJob":
-        """Like `run`, for circuits with their parameter values and shots. Another thread may abort `group`."""
+        """Like `run`, for circuits with their parameter values and shots. Another thread may abort `group`.
+
+        A primitive passes `group`, and exposes no program. Its single circuits are therefore submitted in batches.
+        """
         check_keys(options, self.options, "run options")
         options = {**self.options, **options}
         requests, seed = [], options["seed_simulator"]
@@ -192,8 +198,11 @@ class QleaseBackend(BackendV2):  # type: ignore[misc]
                 "shots": sweep.shots,
             }
             for submission in _build_submissions(sweep, get_executions(fields)):
-                requests.append(_Request(index, build_submission(submission, seed=seed, **fields)))
-                seed = None if seed is None else int(seed) + _count_points(submission)
+                point_count = submission.point_count or 1
+                requests.append(_Request([index] * point_count, build_submission(submission, seed=seed, **fields)))
+                seed = None if seed is None else int(seed) + point_count
+        if group is not None and len(requests) > _CIRCUITS_PER_BATCH and _admits_batches(self.get_client()):
+            requests = _join_requests(requests)
         group, submissions = group or SubmissionGroup(), [item.submission for item in requests]
         try:
             handles = group.submit_all(self.get_client(), submissions, options["admission_timeout_s"])
@@ -238,7 +247,8 @@ class QleaseJob(JobV1):  # type: ignore[misc]
         """Wait, and return the counts of every sweep. Raise if a circuit that measures has none."""
         sweep_points: list[list[tuple[ProgramStatus, dict[str, int]]]] = [[] for _ in self._formats]
         for request, status in zip(self._requests, self._wait_for_results(None), strict=True):
-            sweep_points[request.sweep_index] += _list_points(status)
+            for index, point in zip(request.sweep_indices, _list_points(status), strict=True):
+                sweep_points[index].append(point)
         sweeps = []
         for points in sweep_points:
             note = join_sampling_notes(program for program, _ in points)
@@ -252,8 +262,8 @@ class QleaseJob(JobV1):  # type: ignore[misc]
         """Wait for every program. Raise `ProgramFailedError` if one fails, or `JobTimeoutError` after `timeout` s."""
         if self._result is None:
             results = [
-                self._formats[index].build_result(counts, program, None if seed is None else seed + point)
-                for (index, submission), status in zip(self._requests, self._wait_for_results(timeout), strict=True)
+                self._formats[indices[point]].build_result(counts, program, None if seed is None else seed + point)
+                for (indices, submission), status in zip(self._requests, self._wait_for_results(timeout), strict=True)
                 for seed in [submission.seed]
                 for point, (program, counts) in enumerate(_list_points(status))
             ]
@@ -322,8 +332,30 @@ def _build_submissions(sweep: CircuitSweep, executions: int = 1) -> list[Submiss
         ]
 
 
-def _count_points(submission: Submission) -> int:
-    return max(map(len, submission.bindings.values())) if submission.bindings else 1
+def _admits_batches(runner: Runner) -> bool:
+    """Return whether a batch of `_CIRCUITS_PER_BATCH` programs fits the user's quota and the cluster's limit."""
+    if not isinstance(runner, Client) or runner.get_current_user().max_active_programs is not None:
+        return False
+    return bool(runner.get_configuration().settings["max_running_programs"] >= _CIRCUITS_PER_BATCH)
+
+
+def _join_requests(requests: list[_Request]) -> list[_Request]:
+    """Return `requests` with each run of small single circuits that have equal shots as batches."""
+    joined: list[_Request] = []
+    for request in requests:
+        submission = request.submission
+        if submission.point_count or len(submission.source) > _MAX_JOINED_SOURCE_LENGTH:
+            joined.append(request)
+            continue
+        batch = msgspec.structs.replace(submission, source="", sources=(submission.source,))
+        indices, last = joined[-1] if joined else ([], submission)
+        if last.sources and len(indices) < _CIRCUITS_PER_BATCH and last.shots == batch.shots:
+            name = last.name if last.name == batch.name else None
+            batch = msgspec.structs.replace(last, sources=(*last.sources, submission.source), name=name)
+            joined[-1] = _Request(indices + request.sweep_indices, batch)
+        else:
+            joined.append(_Request(request.sweep_indices, batch))
+    return joined
 
 
 def _list_points(status: ProgramStatus | BatchStatus) -> list[tuple[ProgramStatus, dict[str, int]]]:

@@ -3,6 +3,7 @@
 A *cell* is one observable at one point. A *group* is a set of Paulis that one circuit measures together.
 """
 
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Sequence
@@ -11,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 from qiskit import ClassicalRegister, QuantumCircuit
+from qiskit.circuit import ParameterVector
 from qiskit.primitives import DataBin, PubResult
 from qiskit.primitives.containers.estimator_pub import EstimatorPub
 from qiskit.quantum_info import PauliList
@@ -18,10 +20,18 @@ from qiskit.quantum_info import PauliList
 from qlease.client.handles import count_exhausted_shots, join_sampling_notes
 from qlease.client.qiskit.backend import CircuitSweep, SweepCounts
 from qlease.client.qiskit.observables import expand_projectors
+from qlease.client.qiskit.parameters import bind_parameters
 from qlease.client.qiskit.result import tabulate_digits
 from qlease.client.qiskit.rounds import count_point_executions
 
 Floats = NDArray[np.float64]
+
+# A swept basis is no Clifford gate, so a larger circuit could need a far slower method of sampling.
+_MAX_SWEPT_QUBIT_COUNT = 10
+_MAX_SWEPT_INSTRUCTION_COUNT = 512
+_REGISTER_NAME = "qlease_paulis"
+# Theta and lambda of the U gate that maps a Pauli to Z.
+_BASIS_ANGLES = {"I": (0.0, 0.0), "Z": (0.0, 0.0), "X": (math.pi / 2, math.pi), "Y": (math.pi / 2, math.pi / 2)}
 
 
 class _Group(NamedTuple):
@@ -42,9 +52,12 @@ class _Moments(NamedTuple):
 
 
 class Estimation:
-    """Has one sweep for each group of `pub`, and collects their rounds. `values` has one row for each point."""
+    """Has the sweeps of `pub`, and collects their rounds. `values` has one row for each point.
 
-    def __init__(self, pub: EstimatorPub, values: Floats, is_grouped: bool) -> None:
+    Each group has a sweep. With `has_exact_gates`, a small circuit has one for all, whose parameters select the basis.
+    """
+
+    def __init__(self, pub: EstimatorPub, values: Floats, is_grouped: bool, has_exact_gates: bool) -> None:
         self._pub = pub
         self.shots: int = math.ceil(1 / pub.precision**2)
         row_indices = np.arange(len(values)).reshape(pub.parameter_values.shape)
@@ -63,18 +76,24 @@ class Estimation:
         if is_grouped and groups:
             groups = [group.to_labels() for group in PauliList(list(coefficients)).group_commuting(qubit_wise=True)]
         self._groups = [self._build_group(labels, coefficients) for labels in groups]
-        self.sweeps = [
-            CircuitSweep(_append_measurements(pub.circuit, group.labels), values[group.rows], self.shots)
-            for group in self._groups
-        ]
+        circuit = pub.circuit
+        is_small = circuit.num_qubits <= _MAX_SWEPT_QUBIT_COUNT and len(circuit.data) <= _MAX_SWEPT_INSTRUCTION_COUNT
+        if has_exact_gates and is_small and len(groups) > 1 and not circuit.num_clbits:
+            self.sweeps = [_sweep_bases(circuit, values, self._groups, self.shots)]
+        else:
+            self.sweeps = [
+                CircuitSweep(_append_measurements(circuit, group.labels), values[group.rows], self.shots)
+                for group in self._groups
+            ]
         self._rounds: list[Sequence[SweepCounts]] = []
         self._moments: list[_Moments] = []
 
     def add_round(self, shots: int, sweep_counts: Sequence[SweepCounts]) -> None:
         """Add the counts of each of `sweeps`, which have `shots` at every point."""
         means, variances = np.zeros((2, len(self._groups), len(self._rows)))
-        for index, (group, (point_counts, _)) in enumerate(zip(self._groups, sweep_counts, strict=True)):
-            digits, weights, points = tabulate_digits(point_counts)
+        point_counts = (counts for sweep in sweep_counts for counts in sweep.counts)
+        for index, group in enumerate(self._groups):
+            digits, weights, points = tabulate_digits(list(itertools.islice(point_counts, len(group.rows))))
             digits = digits[:, : len(group.labels[0])]
             masks = [[pauli != "I" for pauli in label] for label in group.labels]
             signs = [1 - 2 * np.bitwise_xor.reduce(digits[:, mask], axis=1).astype(np.int8) for mask in masks]
@@ -135,10 +154,29 @@ class Estimation:
         return self._constants + group_means.sum(axis=0), shot_variances, np.sqrt(error_variances)
 
 
+def _sweep_bases(circuit: QuantumCircuit, values: Floats, groups: list[_Group], shots: int) -> CircuitSweep:
+    """Return a sweep with one point for each row of each group. Its keys are like those of `_append_measurements`."""
+    columns = dict(zip(circuit.parameters, values[[row for group in groups for row in group.rows]].T, strict=True))
+    if len(values) == 1:
+        measured, columns = bind_parameters(circuit, {key: float(column[0]) for key, column in columns.items()}), {}
+    else:
+        measured = circuit.copy()
+    measured.add_register(register := ClassicalRegister(circuit.num_qubits, _REGISTER_NAME))
+    # The greatest letter of a qubit is its Pauli, because "I" is the least.
+    bases = [list(map(max, zip(*group.labels, strict=True))) for group in groups for _ in group.rows]
+    for qubit, paulis in enumerate(reversed(list(zip(*bases, strict=True)))):
+        if set(paulis) != {"I"}:
+            theta, lam = ParameterVector(f"qlease_basis{qubit}", 2)
+            columns[theta], columns[lam] = np.transpose([_BASIS_ANGLES[pauli] for pauli in paulis])
+            measured.u(theta, 0, lam, qubit)
+            measured.measure(qubit, register[qubit])
+    return CircuitSweep(measured, np.transpose([columns[key] for key in measured.parameters]), shots)
+
+
 def _append_measurements(circuit: QuantumCircuit, labels: list[str]) -> QuantumCircuit:
     """Return a copy that measures `labels` into a last register, so that a key starts with one digit per Pauli."""
     measured = circuit.copy()
-    measured.add_register(register := ClassicalRegister(circuit.num_qubits, "qlease_paulis"))
+    measured.add_register(register := ClassicalRegister(circuit.num_qubits, _REGISTER_NAME))
     for qubit, paulis in enumerate(reversed(list(zip(*labels, strict=True)))):
         if "Y" in paulis:
             measured.sdg(qubit)

@@ -143,8 +143,8 @@ class EstimatorV2(BackendEstimatorV2):  # type: ignore[misc]
     def _estimate_pubs(
         self, is_grouped: bool, pubs: list[EstimatorPub], options: dict[str, Any], group: SubmissionGroup
     ) -> PrimitiveResult:
-        estimations = [Estimation(pub, _list_parameter_rows(pub), is_grouped) for pub in pubs]
         runner = RoundRunner(self.backend, options, group)
+        estimations = [Estimation(pub, _list_parameter_rows(pub), is_grouped, runner.has_exact_gates) for pub in pubs]
         if runner.has_rounds:
             for estimation in estimations:
                 _estimate_in_rounds(estimation, runner)

@@ -14,7 +14,7 @@ from qlease.client.qiskit.backend import CircuitSweep, QleaseBackend, SweepCount
 from qlease.client.submission_group import SubmissionGroup
 from qlease.client.submissions import build_submission, get_executions
 from qlease.model.program import Submission
-from qlease.model.testbed import apply_noise
+from qlease.model.testbed import TestbedSpec, apply_noise
 
 # The standard error that this many rounds give is itself uncertain by about a quarter.
 ROUND_COUNT = 8
@@ -34,13 +34,16 @@ class RoundRunner:
         self._backend, self._options, self._group = backend, options, group
         self._program_count = 0
         self.executions = None if options["executions"] is None else get_executions(options)
+        noise = build_submission(Submission(), noise=options["noise"]).noise
+        spec = TestbedSpec() if options["ideal"] else apply_noise(backend.get_client().get_testbed(), noise)
         # A deadline is admitted for programs that are submitted together.
         self.has_rounds = (
-            not options["ideal"]
-            and options["deadline_s"] is None
+            options["deadline_s"] is None
             and (self.executions is None or self.executions > 1)
-            and self._is_noise_variable()
+            and bool(spec.t1_ms or spec.t2_ms or spec.processor_overrides or spec.link_overrides)
         )
+        # Whether one more one-qubit gate, and the wait before it, leave the counts as they are.
+        self.has_exact_gates = not (spec.t1_ms or spec.t2_ms or spec.processor_overrides or spec.one_qubit_gate_error)
 
     def run_together(self, sweeps: Sequence[CircuitSweep]) -> list[SweepCounts]:
         """Run all shots of each of `sweeps` in one round, side by side."""
@@ -60,12 +63,6 @@ class RoundRunner:
             seed = int(np.random.default_rng([seed, self._program_count]).integers(2**48))
         options = {**self._options, "executions": size.executions, "seed_simulator": seed}
         return self._backend.run_sweeps([sweep._replace(shots=size.shots)], self._group, **options).collect_counts()[0]
-
-    def _is_noise_variable(self) -> bool:
-        """Return whether the data qubits relax, or the devices differ."""
-        noise = build_submission(Submission(""), noise=self._options["noise"]).noise
-        spec = apply_noise(self._backend.get_client().get_testbed(), noise)
-        return bool(spec.t1_ms or spec.t2_ms or spec.processor_overrides or spec.link_overrides)
 
 
 def count_point_executions(rounds: Sequence[SweepCounts]) -> int:

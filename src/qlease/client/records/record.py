@@ -265,7 +265,7 @@ def load_record(directory: str | os.PathLike[str]) -> ProgramRecord | BatchRecor
 
 def _check_point_ranges(programs: list[ProgramRecord], submission: Submission | None) -> None:
     """Raise `ValueError` unless `programs` have ascending, disjoint points of one batch. Deleted ones leave gaps."""
-    point_counts, next_point = set(map(len, ((submission and submission.bindings) or {}).values())), 0
+    point_counts, next_point = {submission.point_count} if submission else set(), 0
     for index, program in enumerate(programs):
         points = program.status.points
         if points is None or points.first < next_point or point_counts - {points.total}:

@@ -63,8 +63,8 @@ def check_record_directory(directory: Path, submission: Submission, *, is_batch:
     """Create `directory`, and refuse before a run if it has a file with a name that the run's record can need."""
     directory.mkdir(parents=True, exist_ok=True)
     names = [*_PROGRAM_FILE_NAMES, *(STIM_OUTPUT_NAMES if _PARITY_INSTRUCTION.search(submission.source) else ())]
-    if is_batch and submission.bindings:
-        members = map(get_member_name, range(min(MAX_PROGRAMS, max(map(len, submission.bindings.values())))))
+    if is_batch and submission.point_count:
+        members = map(get_member_name, range(min(MAX_PROGRAMS, submission.point_count)))
         names = [*_BATCH_FILE_NAMES, *(f"{member}/{name}" for member in members for name in names)]
     check_names_unused(directory, names)
 

@@ -50,8 +50,8 @@ async def get_batch(call: Call) -> web.StreamResponse:
             open_ids := members.list_unfinished_ids() + members.list_uncreated_ids()
         ):
             # On average half of the others end before a random one, so each program is read only a few times in all.
-            await _wait_for_member(call, random.choice(open_ids), deadline)
-            await _fetch_members(call, members, open_ids)
+            await _wait_for_member(call, members, random.choice(open_ids), deadline)
+            await _fetch_members(call, members, members.list_unfinished_ids() + members.list_uncreated_ids())
     await call.revalidate()
     return await _send_batch(call, members)
 
@@ -145,7 +145,7 @@ async def _fetch_members(call: Call, members: BatchMembers, program_ids: Iterabl
     await asyncio.gather(*map(fetch_member, program_ids))
 
 
-async def _wait_for_member(call: Call, program_id: str, deadline: float) -> None:
+async def _wait_for_member(call: Call, members: BatchMembers, program_id: str, deadline: float) -> None:
     """Return at the monotonic time `deadline`, or once the program is final or has a tombstone."""
     while (remaining_ms := math.ceil((deadline - time.monotonic()) * 1000)) > 0:
         wait_ms = min(remaining_ms, WAIT_SLICE_MS)
@@ -153,7 +153,10 @@ async def _wait_for_member(call: Call, program_id: str, deadline: float) -> None
         await call.revalidate()
         if program is None and not await _has_tombstone(call, program_id):
             await asyncio.sleep(wait_ms / 1000)
-        elif program is None or program.state in FINAL_STATES:
+        elif program is None:
+            return
+        elif program.state in FINAL_STATES:
+            members.programs[program_id] = program
             return
 
 

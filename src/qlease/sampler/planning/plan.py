@@ -86,7 +86,9 @@ class CostEstimator:
 
     def __init__(self, circuit: Circuit, noisy_circuit: NoisyCircuit, max_shots: int, executions: int = 1) -> None:
         self._circuit, self._noisy_circuit = circuit, noisy_circuit
-        self._is_ensemble = circuit.points is not None and is_ensemble_suitable(noisy_circuit)
+        self._is_ensemble = bool(circuit.points and circuit.points.angle_indices) and is_ensemble_suitable(
+            noisy_circuit
+        )
         self._candidates = [] if self._is_ensemble else list_cost_models(noisy_circuit, max_shots)
         for component, models in zip(noisy_circuit.components, self._candidates, strict=False):
             if component.is_damping.any():
