@@ -20,3 +20,6 @@ Bursts had about 5,500 requests in the first control and 23,000 in the last. `bu
 **Cost.** Both runs set `election_timeout_ms=1000`, and use one more process for each shard.
 
 **Test.** `tests/experiments/test_queueing_control.py` requires the control to miss that target, and no other, on real processes.
+
+**On overloaded cores** the control met its target again in 3 of 3 runs. The senders ran at niceness 10 and were spawned after the load had begun, so one run had no burst and the others
+had bursts of 122 and 202 ms. They now start first, at the caller's priority. Beside similar load, 3 of 3 runs missed the target (99.36% to 99.72%), with bursts of 228 to 239 ms.

@@ -5,6 +5,7 @@ The network and the clock are simulated. A replica that reports corruption is re
 
 import contextlib
 import errno
+import itertools
 import logging
 import os
 import shutil
@@ -14,6 +15,7 @@ import traceback
 from collections import Counter
 from dataclasses import replace
 from pathlib import Path
+from types import SimpleNamespace
 from unittest import mock
 
 from qlease.model.errors import UnavailableError
@@ -27,6 +29,7 @@ from qlease.storage.records.database import RECORDS_FILE
 from tests.raft.harness import SMALL_LIMITS, Group, ListMachine, Process
 
 SECTOR_BYTES = 512
+SCRUBBER_BATCH_NS = 5_000_000
 OWNERS = ("alice", "bob")
 DAMAGE_KINDS = ("bit", "zero_sector", "random_sector", "old_page", "truncation", "missing", "old_file", "read_error")
 
@@ -92,9 +95,17 @@ class DiskGroup(Group, contextlib.AbstractContextManager):
         super().__init__(size, seed, replace(SMALL_LIMITS, snapshot_interval_bytes=9000), preferred_leader="a")
         self.root, self.corruption_count = Path(root), 0
         self.keep_voter_records()
+        # The scrubber's pauses follow its real duration, so a seed's schedule would depend on the machine's load.
+        clock = SimpleNamespace(monotonic_ns=itertools.count(0, SCRUBBER_BATCH_NS).__next__)
+        self._clock_patch = mock.patch.object(scrubber, "time", clock)
+
+    def __enter__(self):
+        self._clock_patch.start()
+        return self
 
     def __exit__(self, *_):
         self.crash()
+        self._clock_patch.stop()
 
     def start(self, *names):
         for name in names or self.names:

@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import os
 import time
 from collections import Counter
 from statistics import fmean, median
@@ -34,6 +35,7 @@ FeedForward = Literal["ledger", "relay"]
 
 # The programs use this share of the load, which leaves the saturating requests some cores.
 LOAD_SHARE: Final = 0.4
+SENDER_POLL_INTERVAL_S: Final = 0.1
 RAMP_S: Final = 4.0
 MEASURED_S: Final = 15.0
 # The longest lookahead, 140 ms, and the pair lifetime together absorb a shorter wait.
@@ -84,7 +86,11 @@ def saturate_coordinators(
     with open_loaded_cluster(options, settings) as cluster, contextlib.ExitStack() as cleanup:
         handle = cluster.handle
         burst_shards = range(handle.layout.shard_count if has_bursts else 0)
-        executor = cleanup.enter_context(open_executor(2 + len(burst_shards)))
+        # On busy cores, senders that had a lower priority or still had to start would cause no load.
+        executor = cleanup.enter_context(open_executor(sender_count := 2 + len(burst_shards), niceness=0))
+        started_pids: set[int] = set()
+        while len(started_pids) < sender_count:
+            started_pids.update(executor.map(_report_pid, [SENDER_POLL_INTERVAL_S] * sender_count))
         with Client(handle.urls, handle.admin_token, ca_file=handle.ca_file) as client:
             # A gateway gives no user all of its compilers.
             tokens = [client.create_user(f"estimates-{index}") for index in range(2)]
@@ -131,6 +137,12 @@ def saturate_coordinators(
     if has_bursts:
         figures.append(Figure("burst_p50_ms", 1e3 * median(burst_durations_s) if burst_durations_s else None))
     return Measurement(figures, messages=checks.messages)
+
+
+def _report_pid(delay_s: float) -> int:
+    """A child imports the senders' modules to run this. `delay_s` leaves the other calls to the other children."""
+    time.sleep(delay_s)
+    return os.getpid()
 
 
 def _read_cpu_times(cluster: LoadedCluster) -> Counter[str]:

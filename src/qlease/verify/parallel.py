@@ -13,20 +13,20 @@ from qlease.runtime.processes.controls import build_child_environment, exit_with
 NICENESS = 10
 
 
-def _prepare_child(parent_pid: int) -> None:
+def _prepare_child(parent_pid: int, niceness: int) -> None:
     exit_with_parent(parent_pid)
     os.environ.update(build_child_environment())
     signal.signal(signal.SIGINT, signal.SIG_IGN)
-    os.nice(NICENESS)
+    os.nice(niceness)
 
 
 @contextmanager
-def open_executor(process_count: int) -> Iterator[Executor]:
+def open_executor(process_count: int, niceness: int = NICENESS) -> Iterator[Executor]:
     """Yield an executor with `process_count` children. For a count of 1 it works in this process."""
     executor: Executor = ThreadPoolExecutor(1)
     if process_count > 1:
         context = multiprocessing.get_context("spawn")
-        executor = ProcessPoolExecutor(process_count, context, _prepare_child, (os.getpid(),))
+        executor = ProcessPoolExecutor(process_count, context, _prepare_child, (os.getpid(), niceness))
     try:
         yield executor
     finally:
