@@ -28,8 +28,19 @@ until the catalog has sent that list, and stores each listed program as failed.
 - A set of the owned blob numbers grows with the stored programs, so the join of pieces and owners runs in a temporary
   SQLite database.
 
+## Programs that had just finished
+
+A program leaves the catalog when it finishes and gets its row at least 2 s later. In a test on real processes, 2 to 8 programs in between answered 404, and a retry would have run them again.
+
+| Option | Flaw |
+|---|---|
+| The catalog keeps released programs | For up to 120 s each, in its replicated state |
+| A placeholder row at the creation | One more row write for every program |
+| The blob's rows carry the ID and the user | Rows are written every 500 ms, and a short program can finish sooner |
+| The `Create` commands of the old log | A snapshot compacts them |
+| **The last two together** | Chosen. A snapshot is written after the rows that it covers, so one of them has each program |
+
 ## Limits
 
-A program leaves the catalog when it finishes and enters the archive at least 2 s later. One that is lost in between has
-pages but no known user. It gets a tombstone, and a 404 that names the forced recovery. The counters no longer include
+A program whose rows and log entries are all lost, except for some pages, has no known user. It gets a tombstone, and a 404 that names the forced recovery. The counters no longer include
 deleted programs, nor reservations that committed nothing.
