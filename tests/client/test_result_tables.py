@@ -4,6 +4,7 @@ import pyarrow as pa
 import pytest
 
 import qlease
+from qlease.client import job as job_module
 from tests.client.stub_gateway import DISCONNECT, Stream, build_status
 
 COMPLETED = build_status(state="completed", acknowledged_operation_count=10)
@@ -65,3 +66,18 @@ def test_invalid_stream_is_an_error(fetch_results, stream, message):
 def test_invalid_columns_are_refused(fetch_results, columns, message):
     with pytest.raises(qlease.InvalidInputError, match=message):
         fetch_results([], columns)
+
+
+def test_long_download_uses_several_gateways_and_survives_one(start_gateway, monkeypatch):
+    monkeypatch.setattr(job_module, "_MIN_RANGE_ROW_COUNT", 3)
+
+    def respond(request):
+        if "start" not in request.query:
+            return 200, COMPLETED
+        return Stream(encode_stream(range(int(request.query["start"]), int(request.query["end"]))))
+
+    gateways = [start_gateway(respond), start_gateway(respond), start_gateway(Stream(b"", DISCONNECT))]
+    with qlease.Client([gateway.url for gateway in gateways], "secret") as client:
+        assert client.get_job("ab12").fetch_results(["sequence"])["sequence"].tolist() == list(range(10))
+    starts = [{item.query["start"] for item in gateway.requests if "start" in item.query} for gateway in gateways]
+    assert starts == [{"0", "6"}, {"3"}, {"6"}]

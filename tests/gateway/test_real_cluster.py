@@ -15,7 +15,7 @@ import pytest
 from qlease.client.records.tables import build_table
 from qlease.cluster.launcher import start_cluster
 from qlease.cluster.options import ClusterOptions
-from qlease.model.table_schemas import RESULT_SCHEMA
+from qlease.model.table_schemas import PAIR_SCHEMA, RESULT_SCHEMA
 from qlease.model.testbed import BUILT_IN_TESTBEDS
 from tests.gateway.harness import assert_error, wait_until
 
@@ -137,6 +137,14 @@ def test_arrow_stream_has_the_rows_of_the_ndjson_stream(cluster, connect):
     assert len(expected) == 8 and followed == read_table() == expected
     for start in (3, 8, 20):
         assert read_table(start=start, columns="route,name") == expected.select(["route", "name"]).slice(start)
+    for start, end in ((2, 5), (4, 4), (5, 2), (6, 20)):
+        assert read_table(start=start, end=end, compression="zstd") == expected[start:end]
+        assert len(admin.get(path, params={"start": start, "end": end}).text.splitlines()) == len(expected[start:end])
+    pairs_path = path.replace("results", "pairs")
+    pairs = pa.ipc.open_stream(admin.get(f"{pairs_path}?format=arrow").content).read_all()
+    assert len(pairs) and pairs == build_table(map(json.loads, admin.get(pairs_path).iter_lines()), PAIR_SCHEMA)
+    assert_error(admin.get(f"{pairs_path}?format=arrow&revocations=true"), 400, "invalid_input", "format=ndjson")
+    assert_error(admin.get(f"{path}?compression=zstd"), 400, "invalid_input", "format=arrow")
     assert_error(admin.get(f"{path}?format=arrow&columns=name,size"), 400, "invalid_input", "unknown name 'size'")
     assert_error(admin.get(f"{path}?columns=name"), 400, "invalid_input", "format=arrow")
     assert_error(admin.get(f"{path}?format=csv"), 400, "invalid_input", "format")

@@ -33,10 +33,11 @@ def assert_arrow_matches_lines(pages):
     """Return the table of `pages`, which must be the same if they are sent whole or in slices."""
     lines = msgspec.json.Decoder(OperationResult).decode_lines(b"".join(map(format_results, pages)))
     expected, columns = build_table(lines, RESULT_SCHEMA), RESULT_SCHEMA.names
-    for parts in (pages, [part for page in pages for part in split_results(page, page.start, 74)]):
-        content = b"".join([encode_schema(columns), *(encode_batch(part, columns) for part in parts), END_OF_STREAM])
+    slices = [part for page in pages for part in split_results(page, page.start, 74)]
+    for parts, compression in ((pages, "zstd"), (slices, None)):
+        batches = (encode_batch(part, columns, compression) for part in parts)
         builder = ResultTableBuilder("program", columns)
-        builder.add_stream(bytearray(content), is_truncated=False)
+        builder.add_stream([encode_schema(columns), *batches, END_OF_STREAM])
         table = builder.build_table(len(lines))
         table.validate(full=True)
         assert table.equals(expected, check_metadata=True)

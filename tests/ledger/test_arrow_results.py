@@ -4,14 +4,22 @@ import subprocess
 import sys
 
 import msgspec
+import pandas as pd
+import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
 
 from qlease.analysis.virtual import VirtualJob
-from qlease.ledger.stored.pages import PAGE_ROW_COUNT, ResultPage
+from qlease.client.records.tables import build_table, convert_to_frame
+from qlease.gateway.routes.arrow_results import encode_pair_batch, encode_schema
+from qlease.ledger.stored.pages import PAGE_ROW_COUNT, PairPage, ResultPage, format_pairs
+from qlease.ledger.tables import pack_columns, unpack_columns
 from qlease.model.program import Submission
+from qlease.model.results import PairRecord
 from qlease.model.settings import Settings
-from qlease.protocol.ledger_api import ReadResults
+from qlease.model.table_schemas import PAIR_SCHEMA
+from qlease.protocol.ledger_api import ReadPairs, ReadResults
+from qlease.protocol.reports import Outcome
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.analysis.circuits import HEADER, run_chain_with_rollback
 from tests.ledger.arrow_harness import assert_arrow_matches_lines, assert_frame_matches_table
@@ -70,6 +78,22 @@ def test_local_program_of_several_pages_matches():
 def test_program_with_a_rollback_matches():
     cluster, job = run_chain_with_rollback()
     assert len(assert_arrow_matches_lines(read_pages(cluster, job))["epoch"].unique()) > 1
+
+
+@pytest.mark.parametrize("policy", ["reserve-ahead", "reserve-after-herald", None])
+def test_pairs_match(policy):
+    cluster, job = run_mixed_program(Settings(policy=policy)) if policy else run_chain_with_rollback()
+    page = cluster.call(cluster.groups[1], ReadPairs(job.id, None, 2), PairPage)
+    # The last rows get every outcome, which no short run has.
+    columns = unpack_columns(page.pairs)
+    columns[7, -len(Outcome) :] = list(Outcome)
+    page.pairs = pack_columns(columns)
+    expected = build_table(msgspec.json.Decoder(PairRecord).decode_lines(format_pairs(page)), PAIR_SCHEMA)
+    for compression in (None, "zstd"):
+        table = pa.ipc.open_stream(encode_schema(None) + encode_pair_batch(page, compression)).read_all()
+        table.validate(full=True)
+        assert table.equals(expected, check_metadata=True)
+    pd.testing.assert_frame_equal(convert_to_frame(table), expected.to_pandas())
 
 
 def test_empty_page_matches():

@@ -1,16 +1,19 @@
 """A submitted program: its status, results and pairs."""
 
 import time
-from collections.abc import Generator, Iterator, Mapping, Sequence
+from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
 from contextlib import closing
+from functools import partial
 from typing import TYPE_CHECKING, Any, TypeVar
 from urllib.parse import quote
 
 import httpx
 import msgspec
 
+from qlease.client.background import start_background_call
 from qlease.client.handles import BatchHandle, ProgramFailedError, ProgramHandle, Status
 from qlease.client.http.connection import Connection
+from qlease.client.http.protocol import is_loopback
 from qlease.model.batch import BatchStatus
 from qlease.model.errors import QleaseError, UnavailableError
 from qlease.model.program import FINAL_STATES, ProgramStatus, Submission
@@ -25,6 +28,9 @@ T = TypeVar("T")
 
 _MAX_INTERRUPTION_COUNT = 20
 _RESUME_DELAY_S = 0.05
+_MIN_RANGE_ROW_COUNT = 100_000
+# The client decodes about as fast as this many gateways encode.
+_MAX_RANGE_COUNT = 3
 
 
 class _StreamInterruptedError(UnavailableError):
@@ -97,43 +103,69 @@ class Job(ProgramHandle):
         query = {"testbed_version": status.testbed_version}
         configuration = self._connection.call("GET", "/v1/configuration", Configuration, query=query)
         # The pairs are read after the status, so they include those of every result that it counts.
-        results = self._read_result_table(status, OperationResult.__struct_fields__)
-        record = build_record(
-            status, configuration.testbed, results, self.list_pairs(), self._read_stim_outputs(status)
-        )
+        results = self._read_result_table(status, OperationResult.__struct_fields__).combine_chunks()
+        pairs = self._retry_stream(self._read_pair_table).combine_chunks()
+        record = build_record(status, configuration.testbed, results, pairs, self._read_stim_outputs(status))
         return record.with_provenance("cluster", configuration, self.submission)
 
     def _read_result_table(self, status: ProgramStatus, columns: Sequence[str]) -> "pa.Table":
+        """Several gateways each encode one range of a long stream."""
+        import pyarrow as pa
+
+        row_count = status.acknowledged_operation_count
+        count = max(1, min(row_count // _MIN_RANGE_ROW_COUNT, len(self._connection.urls), _MAX_RANGE_COUNT))
+        ranges = [range(row_count * index // count, row_count * (index + 1) // count) for index in range(count)]
+        others = [
+            start_background_call(partial(self._read_result_range, columns, rows, index))
+            for index, rows in enumerate(ranges[1:], 1)
+        ]
+        return pa.concat_tables([self._read_result_range(columns, ranges[0], 0), *(call.result() for call in others)])
+
+    def _read_result_range(self, columns: Sequence[str], rows: range, gateway_offset: int) -> "pa.Table":
         from qlease.client.records.result_stream import ResultTableBuilder
 
-        builder, interruption_count = ResultTableBuilder(self.id, columns), 0
-        while (start := builder.row_count) < status.acknowledged_operation_count:
-            query = {"start": start, "format": "arrow", "columns": ",".join(builder.requested_columns)}
-            content = bytearray()
+        builder, interruption_count = ResultTableBuilder(self.id, columns, rows.start), 0
+        while (start := builder.next_sequence) < rows.stop:
+            query = {"start": start, "end": rows.stop, "columns": ",".join(builder.requested_columns)}
             try:
-                for chunk in self._read_chunks("results", query):
-                    content += chunk
+                with closing(self._read_chunks("results", query | self._get_arrow_query(), gateway_offset)) as chunks:
+                    builder.add_stream(chunks)
+                break
             except _StreamInterruptedError:
-                builder.add_stream(content, is_truncated=True)
-                interruption_count = interruption_count + 1 if builder.row_count == start else 0
+                interruption_count, gateway_offset = interruption_count + 1 if builder.next_sequence == start else 0, 0
                 if interruption_count > _MAX_INTERRUPTION_COUNT:
                     raise
                 time.sleep(_RESUME_DELAY_S)
-            else:
-                builder.add_stream(content, is_truncated=False)
-                break
-        return builder.build_table(status.acknowledged_operation_count)
+        return builder.build_table(rows.stop)
+
+    def _read_pair_table(self) -> "pa.Table":
+        import pyarrow as pa
+
+        from qlease.client.records.result_stream import read_batches
+        from qlease.model.table_schemas import PAIR_SCHEMA
+
+        with closing(self._read_chunks("pairs", self._get_arrow_query())) as chunks:
+            return pa.concat_tables(
+                [PAIR_SCHEMA.empty_table(), *map(pa.table, read_batches(chunks, PAIR_SCHEMA, self.id))]
+            )
+
+    def _get_arrow_query(self) -> dict[str, Any]:
+        """Compression leaves a tenth of the bytes, and takes longer than their transfer within one host."""
+        return {"format": "arrow", "compression": None if is_loopback(self._connection.urls[0]) else "zstd"}
 
     def _read_output(self, name: str) -> bytes:
         return self._connection.send("GET", f"{self._path}/outputs/{name}").content
 
     def _list_lines(self, resource: str, line_type: type[T], query: Mapping[str, Any]) -> list[T]:
+        return self._retry_stream(lambda: list(self._read_lines(resource, line_type, query)))
+
+    def _retry_stream(self, read_stream: Callable[[], T]) -> T:
         for _ in range(_MAX_INTERRUPTION_COUNT):
             try:
-                return list(self._read_lines(resource, line_type, query))
+                return read_stream()
             except _StreamInterruptedError:
                 time.sleep(_RESUME_DELAY_S)
-        return list(self._read_lines(resource, line_type, query))
+        return read_stream()
 
     def _is_stream_complete(self, next_sequence: int) -> bool:
         status = self.get_status()
@@ -154,8 +186,12 @@ class Job(ProgramHandle):
         except msgspec.DecodeError as error:
             raise QleaseError(f"unexpected line from {self._path}/{resource}: {error}") from error
 
-    def _read_chunks(self, resource: str, query: Mapping[str, Any]) -> Generator[bytes, None, None]:
-        response = self._connection.send("GET", f"{self._path}/{resource}", query=query, is_stream=True)
+    def _read_chunks(
+        self, resource: str, query: Mapping[str, Any], gateway_offset: int = 0
+    ) -> Generator[bytes, None, None]:
+        response = self._connection.send(
+            "GET", f"{self._path}/{resource}", query=query, is_stream=True, gateway_offset=gateway_offset
+        )
         try:
             yield from response.iter_bytes()
         except httpx.TransportError as error:

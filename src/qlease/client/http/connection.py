@@ -107,17 +107,19 @@ class Connection:
         is_stream: bool = False,
         is_deletion: bool = False,
         admission: AdmissionBackoff | None = None,
+        gateway_offset: int = 0,
     ) -> httpx.Response:
         """Return the first successful response. With `is_stream` its body is unread, and the caller closes it.
 
         With `is_deletion`, a 404 counts as success after an attempt whose outcome is unknown. After such an attempt,
         `admission` paces the retries of a 429, which do not count toward `retry_timeout_s`.
+        The first attempt goes to the gateway that is `gateway_offset` positions after the preferred one.
         """
         retried = RetriedRequest(method, path, self._token, body, idempotency_key, is_new_key)
         retried.may_have_applied = retried.is_compiled and idempotency_key in self._unresolved_keys
         parameters = {name: value for name, value in (query or {}).items() if value is not None}
         try:
-            return self._send_attempts(retried, parameters, wait_s, is_stream, is_deletion, admission)
+            return self._send_attempts(retried, parameters, wait_s, is_stream, is_deletion, admission, gateway_offset)
         except BaseException as error:
             if idempotency_key and (retried.may_have_applied or not isinstance(error, QleaseError)):
                 self._unresolved_keys.add(idempotency_key)
@@ -131,12 +133,13 @@ class Connection:
         is_stream: bool,
         is_deletion: bool,
         admission: AdmissionBackoff | None,
+        gateway_offset: int,
     ) -> httpx.Response:
         method, path = retried.method, retried.path
         timeout_s = first_timeout_s = self._attempt_timeout_s + len(retried.content or b"") / _BODY_BYTES_PER_SECOND
         retry_deadline, limit_s = time.monotonic() + self._retry_timeout_s, self._retry_timeout_s
         while True:
-            url = self.urls[self._gateway_index]
+            url, gateway_offset = self.urls[(self._gateway_index + gateway_offset) % len(self.urls)], 0
             attempt_timeout_s = max(first_timeout_s, min(timeout_s, limit_s - retried.elapsed_s)) + wait_s
             timeout = httpx.Timeout(attempt_timeout_s, connect=_CONNECT_TIMEOUT_S)
             request = self._http.build_request(

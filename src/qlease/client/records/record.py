@@ -161,7 +161,7 @@ class ProgramRecord(_SavedRecord):
 
     @functools.cached_property
     def pairs(self) -> "pd.DataFrame":
-        return self.pair_table.to_pandas()
+        return convert_to_frame(self.pair_table)
 
     @functools.cached_property
     def counts(self) -> "pd.DataFrame":
@@ -238,12 +238,12 @@ def build_record(
     status: ProgramStatus,
     testbed: TestbedSpec,
     results: Iterable[OperationResult] | pa.Table,
-    pairs: Iterable[PairRecord],
+    pairs: Iterable[PairRecord] | pa.Table,
     stim_outputs: Mapping[str, bytes] | None = None,
 ) -> ProgramRecord:
     """Return the record of a program. `results` is consumed before `pairs`."""
     result_table = results if isinstance(results, pa.Table) else build_table(results, RESULT_SCHEMA)
-    pair_table = build_table(pairs, PAIR_SCHEMA)
+    pair_table = pairs if isinstance(pairs, pa.Table) else build_table(pairs, PAIR_SCHEMA)
     return ProgramRecord(status, testbed, result_table, pair_table, stim_outputs=stim_outputs or {})
 
 

@@ -66,23 +66,29 @@ def _share_short_lists(column: pa.ChunkedArray) -> NDArray[np.object_] | None:
     """Return the cells of a column whose lists have up to two indices each, and None for any other column."""
     if column.type != pa.list_(pa.int32()) or not len(column):
         return None
-    lists = column.chunk(0) if column.num_chunks == 1 else column.combine_chunks()
+    # Most rows of most columns are null.
+    present = column.drop_null() if column.null_count else column
+    lists = present.chunk(0) if present.num_chunks == 1 else present.combine_chunks()
     offsets, values = lists.offsets.to_numpy(), lists.values.to_numpy(zero_copy_only=False)
     lengths = np.diff(offsets)
-    if lengths.max() > 2 or values.min(initial=0) < 0:
+    if lengths.max(initial=0) > 2 or values.min(initial=0) < 0:
         return None
     # A key has 1 + each element in 32 bits, and 0 for a missing element.
-    padded = np.append(values, np.zeros(2, np.int32)).astype(np.uint64) + 1
-    keys = padded[offsets[:-1]] * (lengths > 0) << 32 | padded[1:][offsets[:-1]] * (lengths > 1)
-    keys[lists.is_null().to_numpy(zero_copy_only=False)] = 1
+    padded, elements = np.append(values, np.zeros(2, np.int32)) + 1, np.empty((len(lists), 2), np.int32)
+    for index in range(2):
+        elements[:, index] = padded[index:].take(offsets[:-1]) * (lengths > index)
+    keys = elements.view(np.int64).ravel()
     encoded = pa.array(keys).dictionary_encode()
     codes, rows = encoded.indices.to_numpy(), np.empty(len(encoded.dictionary), np.int64)
     rows[codes] = np.arange(len(codes))
     cells: NDArray[np.object_] = lists.take(rows).to_numpy(zero_copy_only=False)
     for cell in cells:
-        if cell is not None:
-            cell.flags.writeable = False
-    return np.asarray(cells.take(codes))
+        cell.flags.writeable = False
+    if not column.null_count:
+        return np.asarray(cells.take(codes))
+    all_cells = np.empty(len(column), object)
+    all_cells[column.is_valid().to_numpy()] = cells.take(codes)
+    return all_cells
 
 
 def get_table_format(path: str | os.PathLike[str]) -> str:

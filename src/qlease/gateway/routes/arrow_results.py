@@ -1,4 +1,4 @@
-"""Result pages as the messages of an Arrow IPC stream.
+"""Pages of results and of pairs as the messages of an Arrow IPC stream.
 
 Arrays are built from buffers, because `pyarrow.array` imports pandas, which would block the event loop.
 """
@@ -14,33 +14,71 @@ from numpy.typing import NDArray
 
 from qlease.ledger.stored.condition_bits import unpack_condition_bits
 from qlease.ledger.stored.pages import (
+    _REASONS,
+    _STATES,
     NUMERIC_COLUMNS,
     REMOTE_NUMERIC_COLUMNS,
+    Page,
+    PairPage,
     ResultPage,
     compute_hop_indices,
     compute_routes,
     split_bit_pairs,
     unpack_requested_rows,
 )
-from qlease.ledger.tables import Mask, Table, expand_ranges
+from qlease.ledger.tables import Mask, Table, expand_ranges, unpack_columns
 from qlease.model.circuit import GATE_NAMES
-from qlease.model.table_schemas import build_result_schema
-from qlease.protocol.reports import POOL_SEQUENCE_COUNT
+from qlease.model.table_schemas import PAIR_SCHEMA, build_result_schema
+from qlease.protocol.reports import ATTEMPT_COUNT, POOL_SEQUENCE_COUNT, Outcome
 
 END_OF_STREAM = b"\xff\xff\xff\xff\0\0\0\0"
 
 
-def encode_schema(columns: Sequence[str]) -> bytes:
-    return bytes(build_result_schema(columns).serialize())
+def encode_schema(columns: Sequence[str] | None) -> bytes:
+    """Return the first message of a stream of results or, without `columns`, of pairs."""
+    return bytes((PAIR_SCHEMA if columns is None else build_result_schema(columns)).serialize())
 
 
-def encode_batch(page: ResultPage, columns: Sequence[str]) -> bytes:
+def encode_batch(page: ResultPage, columns: Sequence[str], compression: str | None = None) -> bytes:
     """Return the record batch of the rows from `start` to `next_start`, or no bytes if there are none."""
     if page.next_start <= page.start:
         return b""
     builder = _ColumnBuilder(page)
-    arrays = [builder.build_column(name) for name in columns]
-    return bytes(pa.RecordBatch.from_arrays(arrays, schema=build_result_schema(columns)).serialize())
+    return _encode_arrays([builder.build_column(name) for name in columns], build_result_schema(columns), compression)
+
+
+def encode_pair_batch(page: PairPage, compression: str | None = None) -> bytes:
+    """Return the record batch of the lines of `format_pairs`, or no bytes if there are none."""
+    keys, epochs, hops, sequences, links, births_us, finalized_us, outcomes = unpack_columns(page.pairs)[
+        :, page.start - page.first :
+    ]
+    if not len(keys):
+        return b""
+    numbers, attempts = np.divmod(keys, ATTEMPT_COUNT)
+    link_ends = np.zeros((max(page.links) + 1, 2), np.int32)
+    link_ends[list(page.links)] = [ends for *ends, _ in page.links.values()]
+    arrays = [
+        _build_pair_ids(page, epochs, numbers, attempts, hops, sequences),
+        _build_lists(_build_indices(link_ends[links].ravel()), np.full(len(links), 2)),
+        _build_numbers(births_us / 1e6),
+        _build_numbers((births_us + page.lifetime_us) / 1e6),
+        _PAIR_STATES.take(_build_numbers(outcomes)),
+        _PAIR_REASONS.take(_build_numbers(outcomes, outcomes > Outcome.CONSUMED)),
+        _build_numbers(finalized_us / 1e6, outcomes != Outcome.LIVE),
+        *(_build_numbers(values, outcomes == Outcome.CONSUMED) for values in np.divmod(numbers, page.operation_count)),
+    ]
+    return _encode_arrays(arrays, PAIR_SCHEMA, compression)
+
+
+def _encode_arrays(arrays: list[pa.Array], schema: pa.Schema, compression: str | None) -> bytes:
+    batch = pa.RecordBatch.from_arrays(arrays, schema=schema)
+    if compression is None:
+        return bytes(batch.serialize())
+    # Only the writer of a whole stream compresses.
+    sink, options = pa.BufferOutputStream(), pa.ipc.IpcWriteOptions(compression=compression, use_threads=False)
+    with pa.ipc.new_stream(sink, schema, options=options) as writer:
+        writer.write_batch(batch)
+    return bytes(sink.getvalue()[schema.serialize().size : -len(END_OF_STREAM)])
 
 
 class _ColumnBuilder:
@@ -76,7 +114,7 @@ class _ColumnBuilder:
             case "condition_clbits":
                 return self._build_condition_clbits()
             case "pairs":
-                return self._build_remote_lists(self._build_pair_ids(), remotes[0])
+                return self._build_remote_lists(self._build_hop_ids(), remotes[0])
             case "route":
                 routes = compute_routes(page, results[3][self._remote_rows], remotes, hops)
                 return self._build_remote_lists(_build_indices(routes), remotes[0] + 1)
@@ -108,24 +146,33 @@ class _ColumnBuilder:
         values = np.fromiter(chain.from_iterable(bits), np.int32)[bit_indices]
         return _build_lists(_build_indices(values), lengths, has_condition)
 
-    def _build_pair_ids(self) -> pa.Array:
-        """Return `format_pair_id` of every hop."""
+    def _build_hop_ids(self) -> pa.Array:
         page, hop_counts, sequences = self._page, self._remotes[0], self._hops[1]
         numbers = self._results[0][self._remote_rows].repeat(hop_counts)
         attempts, hop_indices = self._remotes[1].repeat(hop_counts), compute_hop_indices(self._remotes)
-        prefix = f"{page.program_id}-{page.epoch}"
-        pair_ids = _join_fields(prefix, *np.divmod(numbers, page.operation_count), attempts, hop_indices, sequences)
-        pools, pool_sequences = np.divmod(sequences, POOL_SEQUENCE_COUNT)
-        if not pools.any():
-            return pair_ids
-        is_pooled = _build_numbers(pools).cast(pa.bool_())
-        return pc.if_else(is_pooled, _join_fields(f"{prefix}-pool", pools - 1, pool_sequences), pair_ids)
+        return _build_pair_ids(page, np.full(len(numbers), page.epoch), numbers, attempts, hop_indices, sequences)
 
 
-def _join_fields(prefix: str, *fields: Table) -> pa.Array:
-    prefix_scalar, separator = _build_strings([prefix, "-"])
-    texts = (_build_numbers(field).cast(pa.string()) for field in fields)
-    return pc.binary_join_element_wise(prefix_scalar, *texts, separator)
+def _build_pair_ids(
+    page: Page, epochs: Table, numbers: Table, attempts: Table, hops: Table, sequences: Table
+) -> pa.Array:
+    """Return `format_pair_id` of each row."""
+    pair_ids = _join_fields(
+        page.program_id, epochs, *np.divmod(numbers, page.operation_count), attempts, hops, sequences
+    )
+    pools, pool_sequences = np.divmod(sequences, POOL_SEQUENCE_COUNT)
+    if not pools.any():
+        return pair_ids
+    pool_ids = _join_fields(page.program_id, epochs, "pool", pools - 1, pool_sequences)
+    return pc.if_else(_build_numbers(pools).cast(pa.bool_()), pool_ids, pair_ids)
+
+
+def _join_fields(*fields: str | Table) -> pa.Array:
+    texts = (
+        _build_strings([field])[0] if isinstance(field, str) else _build_numbers(field).cast(pa.string())
+        for field in fields
+    )
+    return pc.binary_join_element_wise(*texts, _SEPARATOR)
 
 
 def _build_numbers(values: NDArray[Any], is_valid: Mask | None = None) -> pa.Array:
@@ -164,3 +211,6 @@ def _pack_validity(is_valid: Mask | None) -> pa.Buffer | None:
 
 
 _GATE_NAMES = _build_strings(GATE_NAMES)
+_SEPARATOR = _build_strings(["-"])[0]
+_PAIR_STATES = _build_strings([_STATES.get(outcome, "discarded") for outcome in Outcome])
+_PAIR_REASONS = _build_strings([_REASONS.get(outcome, "") for outcome in Outcome])

@@ -1,4 +1,4 @@
-"""Handlers that stream a program's results as NDJSON or Arrow, its pairs as NDJSON, and its stored outputs."""
+"""Handlers that stream a program's results and pairs as NDJSON or Arrow, and its stored outputs."""
 
 import asyncio
 import importlib
@@ -40,32 +40,45 @@ PageType = TypeVar("PageType", ResultPage, PairPage)
 ResultPages = AsyncGenerator[tuple[ResultPage, int], None]
 
 
-class ResultsQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class StreamQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     start: Start = 0
-    follow: bool = False
     format: Literal["ndjson", "arrow"] = "ndjson"
+    compression: Literal["zstd"] | None = None
+
+    def check_format(self, field: str, required_format: str) -> None:
+        if getattr(self, field) and self.format != required_format:
+            raise InvalidInputError(f"{field} requires format={required_format}")
+
+
+class ResultsQuery(StreamQuery, frozen=True):
+    end: Start | None = None
+    follow: bool = False
     columns: str | None = None
 
 
-class PairsQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    start: Start = 0
+class PairsQuery(StreamQuery, frozen=True):
     revocations: bool = False
 
 
 async def stream_results(call: Call) -> web.StreamResponse:
     query = decode_query(call.request.query, ResultsQuery)
-    read_pages = _follow_results if query.follow else _read_acknowledged_results
+    query.check_format("columns", "arrow")
+    query.check_format("compression", "arrow")
+    pages = (_follow_results if query.follow else _read_acknowledged_results)(call, query.start)
+    if query.end is not None:
+        pages = _limit_pages(pages, query.end)
     if query.format == "ndjson":
-        if query.columns is not None:
-            raise InvalidInputError("columns requires format=arrow")
-        return await _send_lines(call, _encode_lines(read_pages(call, query.start)))
+        return await _send_lines(call, _encode_lines(pages))
     columns = resolve_result_columns(None if query.columns is None else query.columns.split(","))
-    response = web.StreamResponse(headers={"Content-Type": "application/vnd.apache.arrow.stream"})
-    return await send_chunks(call, _encode_batches(read_pages(call, query.start), columns), response)
+    return await _send_batches(call, _encode_batches(pages, columns, query.compression), columns)
 
 
 async def stream_pairs(call: Call) -> web.StreamResponse:
-    return await _send_lines(call, _read_pairs(call, decode_query(call.request.query, PairsQuery)))
+    query = decode_query(call.request.query, PairsQuery)
+    query.check_format("revocations", "ndjson")
+    query.check_format("compression", "arrow")
+    chunks = _read_pairs(call, query)
+    return await (_send_lines(call, chunks) if query.format == "ndjson" else _send_batches(call, chunks, None))
 
 
 async def stream_output(call: Call) -> web.StreamResponse:
@@ -107,6 +120,15 @@ async def _follow_results(call: Call, start: int) -> ResultPages:
             await asyncio.sleep(requested_at + FOLLOW_INTERVAL_S - time.monotonic())
 
 
+async def _limit_pages(pages: ResultPages, end: int) -> ResultPages:
+    """Yield the results of `pages` before sequence `end`."""
+    async with aclosing(pages):
+        async for page, start in pages:
+            yield msgspec.structs.replace(page, next_start=min(page.next_start, max(end, start))), start
+            if page.next_start >= end:
+                return
+
+
 async def _wait_for_results(call: Call, start: int) -> ResultPage:
     deadline = time.monotonic() + call.gateway.limits.follow_timeout_s
     while True:
@@ -129,7 +151,13 @@ async def _read_pairs(call: Call, query: PairsQuery) -> Chunks:
     while True:
         request = ReadPairs(call.get_program_id(), call.owner_filter, start)
         page = await call.gateway.backend.call_shard(request.program_id, request, PairPage)
-        yield _build_chunk(page, format_pairs)
+        if query.format == "ndjson":
+            yield _build_chunk(page, format_pairs)
+        else:
+            from qlease.gateway.routes.arrow_results import encode_pair_batch
+
+            key = msgspec.msgpack.encode((query.compression, page))
+            yield Chunk(key, partial(encode_pair_batch, page, query.compression))
         if page.is_last:
             if query.revocations:
                 yield _build_revocation_chunk(page)
@@ -154,21 +182,33 @@ def _split_results(page: ResultPage, start: int) -> Iterator[Chunk]:
         yield _build_chunk(part, format_results)
 
 
-async def _encode_batches(pages: ResultPages, columns: tuple[str, ...]) -> Chunks:
-    """Yield an Arrow IPC stream. Its schema waits for the first page, so that a failed read gets an error response."""
-    # Loading pyarrow takes too long for the event loop, and memory that a gateway may never need.
-    await asyncio.to_thread(importlib.import_module, "qlease.gateway.routes.arrow_results")
-    from qlease.gateway.routes.arrow_results import END_OF_STREAM, encode_batch, encode_schema
+async def _encode_batches(pages: ResultPages, columns: tuple[str, ...], compression: str | None) -> Chunks:
+    from qlease.gateway.routes.arrow_results import encode_batch
 
-    schema, is_first_page = encode_schema(columns), True
     async with aclosing(pages):
         async for page, start in pages:
-            if is_first_page:
-                yield Chunk(schema, lambda: schema)
-                is_first_page = False
             for part in split_results(page, start, MAX_BATCH_ROW_COUNT):
-                yield Chunk(msgspec.msgpack.encode((columns, part)), partial(encode_batch, part, columns))
-    yield Chunk(END_OF_STREAM, lambda: END_OF_STREAM)
+                key = msgspec.msgpack.encode((columns, compression, part))
+                yield Chunk(key, partial(encode_batch, part, columns, compression))
+
+
+async def _send_batches(call: Call, batches: Chunks, columns: tuple[str, ...] | None) -> web.StreamResponse:
+    """Send an Arrow IPC stream. Its schema waits for the first batch, so that a failed read gets an error response."""
+    # Loading pyarrow takes too long for the event loop, and memory that a gateway may never need.
+    await asyncio.to_thread(importlib.import_module, "qlease.gateway.routes.arrow_results")
+    from qlease.gateway.routes.arrow_results import END_OF_STREAM, encode_schema
+
+    async def read_chunks() -> Chunks:
+        async with aclosing(batches):
+            first_batch, schema = await anext(batches), encode_schema(columns)
+            yield Chunk(schema, lambda: schema)
+            yield first_batch
+            async for batch in batches:
+                yield batch
+        yield Chunk(END_OF_STREAM, lambda: END_OF_STREAM)
+
+    response = web.StreamResponse(headers={"Content-Type": "application/vnd.apache.arrow.stream"})
+    return await send_chunks(call, read_chunks(), response)
 
 
 def _build_chunk(page: PageType, format_page: Callable[[PageType], bytes]) -> Chunk:
