@@ -20,9 +20,12 @@ from tests.raft.harness import RECORD_KEY_COUNT, SMALL_LIMITS, Group
 class FaultRun:
     """Injects faults, with the disks of at most a minority damaged at a time. A disk is whole again once it votes."""
 
+    group_class = Group
+    max_request_interval_ns = 40 * MILLISECOND
+
     def __init__(self, seed, replica_class=Replica):
-        size = 3 if seed % 2 else 5
-        self.group = Group(size, seed, replica_class=replica_class, preferred_leader="b" if seed % 3 else None)
+        size, preferred_leader = 3 if seed % 2 else 5, "b" if seed % 3 else None
+        self.group = self.group_class(size, seed, replica_class=replica_class, preferred_leader=preferred_leader)
         self.random = self.group.random
         self.old_disks = {name: [MemoryDisk()] for name in self.group.names}
         self.damaged, self.corrupt_record_holder = set(), self.random.choice(self.group.names)
@@ -45,14 +48,18 @@ class FaultRun:
     def inject_faults(self):
         self.inject_random_faults(40)
 
-    def inject_random_faults(self, count):
-        group, random = self.group, self.random
+    def list_faults(self):
+        """Return each fault with its weight."""
         faults = [self.crash_member, self.restart_member, self.cut_links, self.heal_faults, self.pause_member]
         faults += [self.copy_disk, self.break_disk, self.corrupt_running_member, self.crash_group, self.bounce_member]
         faults += [self.depose_leader, self.restore_service]
-        weights = [random.choice([0, 1, 3]) for _ in faults]
+        weights = [self.random.choice([0, 1, 3]) for _ in faults]
         weights[1], weights[3], weights[-2], weights[-1] = 3, 1, 3, 2
-        for fault in random.choices(faults, weights, k=count):
+        return dict(zip(faults, weights, strict=True))
+
+    def inject_random_faults(self, count):
+        group, random, weights = self.group, self.random, self.list_faults()
+        for fault in random.choices(list(weights), weights.values(), k=count):
             group.run_for(random.choice([1, 10, 100, 400]) * random.random())
             self.damaged -= {name for name, process in group.processes.items() if self.is_repaired(process)}
             fault(random.choice(group.names))
@@ -117,7 +124,7 @@ class FaultRun:
             else:
                 check = partial(self.check_read, process, max(group.acknowledged.values(), default=0))
                 process.run(partial(process.replica.read, check))
-        group.schedule(self.random.randrange(40 * MILLISECOND), self.submit_request)
+        group.schedule(self.random.randrange(self.max_request_interval_ns), self.submit_request)
 
     def check_read(self, process, min_count):
         assert len(process.machine.commands) >= min_count, "a read missed an acknowledged command"
@@ -152,10 +159,13 @@ class FaultRun:
         group, random = self.group, self.random
         if random.random() < 0.6 and self.may_damage(name):
             if random.random() < 0.7:
-                group.disks[name] = random.choice(self.old_disks[name]).clone()
+                self.replace_disk(name, random.choice(self.old_disks[name]))
             else:
                 group.disks[name].corrupt_file(random)
         group.start(name)
+
+    def replace_disk(self, name, disk):
+        self.group.disks[name] = disk.clone()
 
     def copy_disk(self, name):
         self.old_disks[name].append(self.group.disks[name].clone())

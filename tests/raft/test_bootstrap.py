@@ -22,7 +22,7 @@ class Operator:
 
         if self.founders is None:
             self.founders = choose_founders({"group": self.group.names}, query_replicas).get("group")
-        orders = build_founding_orders(self.founders or {})
+        orders = build_founding_orders(self.group.names, self.founders or {})
         self.group.send_orders({name: order for name, order in orders.items() if name in reachable_names})
 
     def get_status(self, name):

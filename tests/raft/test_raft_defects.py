@@ -44,7 +44,7 @@ class ScriptedPeers:
 
     def start_voter(self):
         self.group.start("a")
-        self.replica.found_history(BeginHistory(2, 0, (0, 0)))
+        self.replica.found_history(BeginHistory(2, 0, (0, 0), self.replica.voters))
 
     def restart(self, tear=False):
         self.group.crash(tear=tear)
@@ -247,9 +247,9 @@ def test_follower_aborts_a_proposal_instead_of_forwarding_it():
     assert outcomes == ["aborted"] and group["a"].machine.commands == []
 
 
-def test_message_from_a_non_member_is_ignored():
+def test_message_from_a_replica_of_another_group_is_ignored():
     peers = ScriptedPeers()
-    peers.deliver("z", VoteRequest(9, 1, False, True, 9, 9))
+    peers.deliver("ledger-0-c1", VoteRequest(9, 1, False, True, 9, 9))
     assert peers.replica.term == 0
 
 

@@ -9,7 +9,7 @@ from tests.raft.random_faults import FaultRun, SlowReplayRun, SlowTransferRun, f
 
 class CommitsWithoutQuorum(Replica):
     def has_quorum(self, names):
-        return 2 * len(names) + 1 >= len(self.members)
+        return 2 * len(names) + 1 >= len(self.voters)
 
 
 class VotesBeforeCatchUp(Replica):

@@ -1,9 +1,5 @@
-"""Decides whether the copies of a replicated log prove that one of them lacks no acknowledged entry.
+"""What a disk shows of a replicated log. `quorum.proves_complete` compares such copies. See journal/recovery.md."""
 
-Elections, backups, forced recovery and the diagnosis of an outage all use this rule. See journal/recovery.md.
-"""
-
-from collections.abc import Collection, Mapping
 from typing import Final
 
 import msgspec
@@ -44,22 +40,3 @@ class DiskCopy(msgspec.Struct, frozen=True, gc=False):
 def merge_commits(*bounds: EntryId) -> EntryId:
     """Combine lower bounds on the last committed entry. Terms and indices of committed entries both increase."""
     return max(term for term, _ in bounds), max(index for _, index in bounds)
-
-
-def is_majority(names: Collection[str], member_count: int) -> bool:
-    return 2 * len(names) > member_count
-
-
-def proves_complete(
-    log_end: EntryId, copies: Mapping[str, DiskCopy], member_count: int, current_names: Collection[str] = ()
-) -> bool:
-    """Return whether `copies` prove that the log that ends at `log_end` has every acknowledged entry.
-
-    A majority stored each such entry, so a majority must vouch for the log. A disk can be old without showing it.
-    That majority must therefore be among `current_names`, whose disks are proven current, or else all members must
-    have been compared: while at most a minority is old, one of them then shows each acknowledged entry.
-    """
-    vouching_names = {name for name, copy in copies.items() if copy.vouches_for(log_end)}
-    if len(copies) < member_count or any(copy.contradicts(log_end) for copy in copies.values()):
-        vouching_names.intersection_update(current_names)
-    return is_majority(vouching_names, member_count)

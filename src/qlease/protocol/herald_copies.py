@@ -14,6 +14,7 @@ from qlease.model.ranges import add_range, list_missing_ranges
 from qlease.model.testbed import TestbedSpec
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.node import Environment, Kind, encode_payload
+from qlease.protocol.quorum import count_majority
 from qlease.protocol.report_codec import ROW
 from qlease.protocol.reports import SeenHistory
 
@@ -70,7 +71,7 @@ def encode_detour(destination: str, payload: bytes) -> bytes:
 
 def count_herald_relays(coordinator_count: int) -> int:
     """Return the number of relays that get each copy at once. One of them survives the loss of any minority."""
-    return coordinator_count // 2 + 1
+    return count_majority(coordinator_count)
 
 
 def compute_retention_ns(testbed: TestbedSpec) -> int:

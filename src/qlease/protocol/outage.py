@@ -5,7 +5,8 @@ from datetime import UTC, datetime
 
 import msgspec
 
-from qlease.protocol.copies import DiskCopy, is_majority, proves_complete
+from qlease.protocol.copies import DiskCopy
+from qlease.protocol.quorum import count_majority, is_majority, proves_complete
 
 
 class StorageStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -53,7 +54,7 @@ def describe_storage_outage(
     if pairs:
         return describe_history_conflict({name: disks[name].committed_at for pair in pairs for name in pair})
     unwritable = [name for name, disk in disks.items() if disk.rejects_writes]
-    messages = [describe_unwritable_disks(unwritable)] if is_majority(unwritable, len(members)) else []
+    messages = [describe_unwritable_disks(unwritable)] if is_majority(unwritable, members) else []
     if len(disks) == len(members) and (loss := _describe_loss(disks)):
         command = f"qlease cluster force-recovery --accept-data-loss --data-dir {data_directory}"
         messages = [describe_unwritable_disks(unwritable)] if unwritable else []
@@ -65,7 +66,7 @@ def _describe_loss(disks: Mapping[str, StorageStatus]) -> str | None:
     """Return why the disks of all members prove no log complete, as the start of a sentence."""
     copies = {name: disk.copy for name, disk in disks.items()}
     best_end = max((disk.last_term, disk.last_index) for disk in disks.values())
-    if proves_complete(best_end, copies, len(disks)) or all(disk.is_founding for disk in disks.values()):
+    if proves_complete(best_end, copies, disks, disks) or all(disk.is_founding for disk in disks.values()):
         return None
     if unreadable := [name for name, disk in disks.items() if disk.has_unread_log]:
         return (
@@ -110,7 +111,7 @@ def describe_group_outage(
     missing = [name for name in members if name not in voter_flags]
     unwritable = [name for name in voter_flags if is_unwritable((storage_statuses or {}).get(name))]
     voter_count = sum(is_voter for name, is_voter in voter_flags.items() if name not in unwritable)
-    majority = len(members) // 2 + 1
+    majority = count_majority(len(members))
     if voter_count >= majority:
         return _describe_unfinished_recovery(voter_flags, storage_statuses or {})
     if wait_reasons and (waiting_names := [name for name in missing if name in wait_reasons]):

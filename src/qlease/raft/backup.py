@@ -3,7 +3,8 @@
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
-from qlease.protocol.copies import DiskCopy, is_majority, proves_complete
+from qlease.protocol.copies import DiskCopy
+from qlease.protocol.quorum import Configuration, is_majority, proves_complete
 from qlease.storage.startup import DiskSurvey
 from qlease.storage.superblock import LEGACY_HISTORY, NO_HISTORY, Status, Superblock
 
@@ -16,19 +17,22 @@ def copy_complete_replica(
 ) -> str | None:
     """Copy a replica whose log the `disks` prove complete, as an election would, and return its name.
 
-    `try_copy` returns why a replica is not intact, or None once it is copied. `failures` gets every reason.
+    During a change, `members` has the old and the new ones. `try_copy` returns why a replica is not intact, or None
+    once it is copied. `failures` gets every reason.
     """
     copies = dict.fromkeys(members, DiskCopy(is_empty=True))
-    names = []
+    configurations: dict[str, Configuration] = {}
     for name, disk in disks.items():
-        if is_majority([peer for peer in disks if disks[peer].history_id == disk.history_id], len(members)):
-            copies[name] = disk.copy
-            names.append(name)
+        configuration = disk.configuration or Configuration(tuple(members))
+        history_names = [peer for peer in disks if disks[peer].history_id == disk.history_id]
+        if is_majority(history_names, members) or is_majority(history_names, configuration.voters):
+            copies[name], configurations[name] = disk.copy, configuration
         else:
             failures[name] = "it is empty, or its committed entries differ from those of a majority"
-    for name in sorted(names, key=lambda name: disks[name].log_end, reverse=True):
-        if not proves_complete(log_end := disks[name].log_end, copies, len(members)):
-            others = [peer for peer in members if not copies[peer].vouches_for(log_end)]
+    for name in sorted(configurations, key=lambda name: disks[name].log_end, reverse=True):
+        log_end, electorate = disks[name].log_end, dict.fromkeys([*members, *configurations[name].members])
+        if not proves_complete(log_end, copies, configurations[name].voters, electorate):
+            others = [peer for peer in electorate if peer not in copies or not copies[peer].vouches_for(log_end)]
             failures[name] = f"its log may lack entries that {', '.join(others)} acknowledged"
         elif (failure := try_copy(name)) is None:
             return name
@@ -44,7 +48,9 @@ def list_restored_fields(superblock: Superblock, member_id: int, history_id: int
 
     With a `history_id`, every member gets the copy. Without, the copy waits until it has seen the other members.
     """
-    fields: dict[str, Any] = {"member_id": member_id, "parent_history_id": NO_HISTORY, "restored_member_ids": ()}
+    fields: dict[str, Any] = {"member_id": member_id, "parent_history_id": NO_HISTORY}
+    # The new history begins with the members of the cluster that starts on the copy.
+    fields |= {"founding_members": (), "restored_member_ids": ()}
     # Without a parent, the copy of a group that never had a leader would be blank, and join any history.
     parent_history_id = superblock.history_id or LEGACY_HISTORY
     if history_id is None:

@@ -3,15 +3,16 @@
 from collections.abc import Callable, Collection, Mapping, Sequence
 
 from qlease.protocol.copies import NO_ENTRY
+from qlease.protocol.quorum import is_majority
 from qlease.raft.messages import BeginHistory, RecoveryOrder
 from qlease.raft.recovery import derive_history_id
 from qlease.raft.service import ReplicaStatus
 from qlease.storage.superblock import NO_HISTORY
 
 
-def build_founding_orders(founders: Mapping[str, int]) -> dict[str, RecoveryOrder]:
+def build_founding_orders(members: Sequence[str], founders: Mapping[str, int]) -> dict[str, RecoveryOrder]:
     """Return the orders for one group's result of `choose_founders`. Repeating them changes nothing."""
-    beginning = BeginHistory(derive_history_id(list(founders.values())), NO_HISTORY, NO_ENTRY)
+    beginning = BeginHistory(derive_history_id(list(founders.values())), NO_HISTORY, NO_ENTRY, tuple(members))
     return {name: RecoveryOrder(incarnation, NO_HISTORY, beginning) for name, incarnation in founders.items()}
 
 
@@ -35,6 +36,6 @@ def choose_founders(
         }
         if any(statuses[name].term for statuses in (first, second) for name in members if name in statuses):
             decisions[group] = {}
-        elif 2 * len(founders) > len(members):
+        elif is_majority(founders, members):
             decisions[group] = founders
     return decisions

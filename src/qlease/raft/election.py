@@ -62,11 +62,8 @@ class Election:
         self._voter_flags: dict[str, bool] = {}
         self._diagnosis_ns, self._warning_ns = NEVER, 0
         self._step_ns = member.election_timeout_ns // _RANK_STEP_DIVISOR
-        # Timeouts increase with rank, to avoid split votes. The preferred leader has rank 0.
-        first = member.members.index(member.preferred_leader or member.members[0])
-        self._ranking = member.members[first:] + member.members[:first]
         now_ns = member.environment.read_clock()
-        self._deadline_ns = now_ns if self._ranking[0] == member.name else now_ns + self._draw_timeout()
+        self._deadline_ns = now_ns if self._get_rank() == 0 else now_ns + self._draw_timeout()
 
     def record_leader_contact(self, leader: str, grace_ns: int = 0) -> None:
         now_ns = self._member.environment.read_clock()
@@ -236,7 +233,7 @@ class Election:
             self._expired_vote = previous, self.grants
         # A retry keeps its ID, so that replies slower than the retry interval still count.
         is_retry = previous is not None and previous.is_pre_vote
-        is_blocked = is_retry and set(member.peers).difference(self.grants) == {member.preferred_leader}
+        is_blocked = is_retry and member.list_missing_electors(self.grants) == [member.preferred_leader]
         is_blocked &= member.preferred_leader in self._replied_peers
         self._blocked_since_ns = min(self._blocked_since_ns, now_ns) if is_blocked else NEVER
         self._send_requests(
@@ -245,14 +242,14 @@ class Election:
             overrides_priority=now_ns - self._blocked_since_ns >= _PRIORITY_FACTOR * member.election_timeout_ns,
         )
         delay_ns = member.heartbeat_interval_ns + self._draw_rank_delay()
-        self._deadline_ns = now_ns + (min(delay_ns, _MAX_RETRY_NS) if self._ranking[0] == member.name else delay_ns)
+        self._deadline_ns = now_ns + (min(delay_ns, _MAX_RETRY_NS) if self._get_rank() == 0 else delay_ns)
         if self._has_enough_grants(self.grants):
             self.start_vote()
 
     def _warn_of_outage(self, now_ns: int) -> None:
         member = self._member
         if now_ns >= max(self._diagnosis_ns, self._warning_ns) and (
-            outage := describe_group_outage(member.members, self._voter_flags | {member.name: member.is_voter})
+            outage := describe_group_outage(member.voters, self._voter_flags | {member.name: member.is_voter})
         ):
             _logger.warning("%s has no leader: %s", member.name, outage)
             self._warning_ns = now_ns + _WARNING_INTERVAL_NS
@@ -274,7 +271,7 @@ class Election:
             member.get_founding_end(),
         )
         self.grants, self._replied_peers, self._resend_ns = {}, set(), member.environment.read_clock() + self._step_ns
-        for peer in member.peers:
+        for peer in member.list_missing_electors(()):
             member.send(peer, self._request)
 
     def _resend_requests(self, now_ns: int) -> int:
@@ -284,9 +281,8 @@ class Election:
             return NEVER
         if now_ns >= self._resend_ns:
             self._resend_ns = now_ns + self._step_ns
-            for peer in member.peers:
-                if peer not in self._replied_peers:
-                    member.send(peer, request)
+            for peer in member.list_missing_electors(self._replied_peers):
+                member.send(peer, request)
         return self._resend_ns
 
     def _is_first_candidacy(self) -> bool:
@@ -353,9 +349,18 @@ class Election:
         return self._member.election_timeout_ns + self._draw_rank_delay(leader)
 
     def _draw_rank_delay(self, leader: str | None = None) -> int:
-        member = self._member
-        rank = [name for name in self._ranking if name != leader or name == member.name].index(member.name)
-        return rank * self._step_ns + member.environment.random.randrange(self._step_ns // 4 + 1)
+        return self._get_rank(leader) * self._step_ns + self._member.environment.random.randrange(
+            self._step_ns // 4 + 1
+        )
+
+    def _get_rank(self, leader: str | None = None) -> int:
+        """Timeouts increase with rank, to avoid split votes.
+
+        A replica that is not among the voters is last. It may hold the only log that a unanimous election accepts.
+        """
+        own_name = self._member.name
+        ranking = [name for name in self._member.membership.rank_voters() if name != leader or name == own_name]
+        return [*ranking, own_name].index(own_name)
 
 
 def _list_usable_voters(grants: dict[str, VoteReply]) -> list[str]:

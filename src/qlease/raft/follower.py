@@ -36,6 +36,8 @@ class Follower:
     def handle_append(self, append: Append) -> None:
         member, log = self._member, self._member.log
         member.clock.follow_leader(append.log_time_ns)
+        if append.founding_members != member.storage.superblock.founding_members:
+            member.storage.update_superblock(founding_members=append.founding_members)
         self.prober.record_append(append)
         self._generation, self._append_time_ns = append.generation, max(self._append_time_ns, append.log_time_ns)
         if append.incarnation == member.incarnation:

@@ -7,9 +7,12 @@ no readable byte. See journal/recovery.md.
 from collections.abc import Mapping, Sequence
 from typing import Final
 
+from msgspec.structs import replace
+
 from qlease.model.errors import ConflictError
-from qlease.protocol.copies import NO_ENTRY, EntryId, is_majority
+from qlease.protocol.copies import NO_ENTRY, EntryId
 from qlease.protocol.outage import describe_history_conflict, describe_unwritable_disks
+from qlease.protocol.quorum import is_majority
 from qlease.raft.messages import BeginHistory, RecoveryOrder, RecoveryStatus
 from qlease.storage.superblock import NO_HISTORY, StartAction, Status
 
@@ -18,7 +21,7 @@ _SETTLING_FACTOR: Final = 10
 
 
 class ForcedRecovery:
-    """Starts from the `statuses` of the running members. `history_id` must be random.
+    """Starts from the `statuses` of the running `members`, who become the voters. `history_id` must be random.
 
     Call `advance` with fresh statuses, and send its orders, until `is_finished`. Orders may be lost or repeated, and
     a new instance takes over from an interrupted one. Both raise `ConflictError` if the group cannot be recovered.
@@ -36,11 +39,11 @@ class ForcedRecovery:
         self._history_id = history_id
         self._parent_history_id = _find_common_history(statuses)
         self._survivor: str | None = None
-        self._beginning = BeginHistory(history_id, self._parent_history_id, NO_ENTRY)
+        self._beginning = BeginHistory(history_id, self._parent_history_id, NO_ENTRY, tuple(members))
         # The replicas whose data is not a prefix of the survivor's, and those that have the new history.
         self._diverged_names: set[str] = set()
         self._finished_names: set[str] = set()
-        if not is_majority(self.participants, len(members)):
+        if not is_majority(self.participants, members):
             missing_names = [name for name in members if name not in statuses]
             raise ConflictError(
                 describe_unwritable_disks(list(self._unwritable))
@@ -102,7 +105,7 @@ class ForcedRecovery:
             self._diverged_names = set(statuses) - set(exact_ends)
         self._check_unwritable_disks(statuses[survivor].log_end)
         self._survivor = survivor
-        self._beginning = BeginHistory(self._history_id, self._parent_history_id, statuses[survivor].log_end)
+        self._beginning = replace(self._beginning, first_log_end=statuses[survivor].log_end)
         return {}
 
     def _check_unwritable_disks(self, log_end: EntryId) -> None:

@@ -1,8 +1,12 @@
 """What a replica does during one term as leader: batch, replicate, commit, and give up leadership."""
 
+import logging
 from typing import Final
 
+from qlease.model.time_units import SECOND
+from qlease.protocol.quorum import Configuration
 from qlease.raft.member import Member
+from qlease.raft.membership import check_change
 from qlease.raft.messages import AppendReply, DetachedReply, TimeoutNow, TransferReply, VoteReply
 from qlease.raft.replication.deltas import DeltaSender
 from qlease.raft.replication.detached_replication import DetachedSender
@@ -38,6 +42,11 @@ _LATENESS_FACTOR: Final = 4
 _LATENESS_HALF_LIFE_FACTOR: Final = 15
 # Voters that are far behind get detached entries once a commit has waited for the election timeout divided by this.
 _COMMIT_WAIT_DIVISOR: Final = 2
+# No commit waits for a learner, so its transfer gets the usual rate divided by this. One that outlasted the log is
+# repeated at twice the rate.
+_LEARNER_RATE_DIVISOR: Final = 8
+
+_logger = logging.getLogger(__name__)
 
 
 class Leader:
@@ -55,6 +64,9 @@ class Leader:
         self.batch_interval_ns = batch_interval_ns
         self._progress = {peer: PeerProgress(member, snapshotter, peer, now_ns) for peer in member.peers}
         self._required_index = self.first_index
+        # The first entry whose frame shows that the configuration is committed, once it is.
+        is_committed = member.membership.configuration.index <= log.commit_index
+        self._confirmation_index = self.first_index if is_committed else None
         self._batch_ns = self._advanced_ns = self._resumed_ns = self._applying_ns = self._stall_end_ns = now_ns
         self._applied_index = member.applied_index
         self._successor: PeerProgress | None = None
@@ -73,17 +85,26 @@ class Leader:
         # The first steps of a term are its longest.
         self._lateness_ns = member.election_timeout_ns / 2
         self._replicated_ns = self._due_ns = now_ns
-        if len(grants) == len(member.peers):
+        if not member.list_missing_electors(grants):
             # Every replica compared logs and left all earlier terms, so what these incarnations forgot is irrelevant.
-            for peer, grant in grants.items():
-                progress = self._progress[peer]
-                progress.incarnation, progress.is_counted = grant.incarnation, True
-                progress.recovery_index = self.first_index
-        member.clock.start_leading(grants.values(), len(member.members), log.get_position(log.last_index).time_ns)
+            for peer, progress in self._progress.items():
+                if peer in grants:
+                    progress.incarnation, progress.is_counted = grants[peer].incarnation, True
+                    progress.recovery_index = self.first_index
+        member.clock.start_leading(grants.values(), len(member.voters), log.get_position(log.last_index).time_ns)
 
     @property
     def is_ready(self) -> bool:
         return self._member.applied_index >= self.first_index
+
+    @property
+    def is_settled(self) -> bool:
+        """Whether the voters are the target, and each that responds has stored that this is committed."""
+        member, index = self._member, self._confirmation_index
+        if index is None or member.log.commit_index < index or self._is_changing_members():
+            return False
+        followers = self._list_storing_followers(member.environment.read_clock())
+        return all(self._progress[peer].match_index >= index for peer in followers)
 
     @property
     def load_grace_ns(self) -> int:
@@ -99,7 +120,9 @@ class Leader:
         return member.log.commit_index if is_disk_slow else member.log.applicable_index
 
     def handle_reply(self, sender: str, reply: AppendReply | TransferReply | DetachedReply) -> None:
-        progress, now_ns = self._progress[sender], self._member.environment.read_clock()
+        progress, now_ns = self._progress.get(sender), self._member.environment.read_clock()
+        if progress is None:
+            return
         if isinstance(reply, TransferReply):
             progress.handle_transfer_reply(reply, now_ns)
         elif isinstance(reply, DetachedReply):
@@ -134,12 +157,13 @@ class Leader:
         half_life_count = (now_ns - self._replicated_ns) / _LATENESS_HALF_LIFE_FACTOR / self._member.election_timeout_ns
         lateness_ns = min(now_ns - self._due_ns, self._member.election_timeout_ns)
         self._lateness_ns, self._replicated_ns = max(self._lateness_ns * 0.5**half_life_count, lateness_ns), now_ns
+        self._change_members(now_ns)
         if self._has_batch() and now_ns >= self._batch_ns:
             self._append_batch(now_ns)
         due_ns = self._batch_ns if self._has_batch() else NEVER
         grace_ns, load_grace_ns, is_transfer_active = self._compute_grace(), self.load_grace_ns, False
         for progress in self._progress.values():
-            pause_ns = load_grace_ns // 2 if progress.transfer and self._has_quorum_without_transfers(now_ns) else 0
+            pause_ns = self._compute_transfer_pause(progress, now_ns) if progress.transfer else 0
             due_ns = min(due_ns, progress.advance(now_ns, grace_ns, load_grace_ns, pause_ns))
             if progress.detached_sender is not None or progress.is_far_behind():
                 due_ns = min(due_ns, self._send_detached_entries(progress, now_ns))
@@ -175,7 +199,7 @@ class Leader:
             self._stall_end_ns = now_ns + _MAX_GRACE_FACTOR * timeout_ns
         self._measure_disk_lag(now_ns)
         if now_ns - self._disk_failure_ns > timeout_ns or (
-            log.jobs.is_blocked and not self._has_quorum_of_followers(now_ns)
+            log.jobs.is_blocked and not member.has_quorum(self._list_storing_followers(now_ns))
         ):
             return "its disk rejects writes"
         if self._has_faster_majority(now_ns):
@@ -191,8 +215,11 @@ class Leader:
     def request_handover(self, now_ns: int, peer: str | None = None) -> bool:
         """Start a handover to `peer`, by default the most advanced voter. Return False if none is close enough."""
         if peer is not None:
-            return self._start_handover(self._progress[peer], now_ns)
-        successors = sorted(self._progress.values(), key=lambda progress: progress.applied_index, reverse=True)
+            return peer in self._progress and self._start_handover(self._progress[peer], now_ns)
+        target = self._member.membership.list_target()
+        successors = sorted(
+            self._progress.values(), key=lambda item: (item.peer in target, item.applied_index), reverse=True
+        )
         return any(self._start_handover(successor, now_ns) for successor in successors)
 
     def advance_handover(self, now_ns: int) -> bool:
@@ -225,6 +252,41 @@ class Leader:
             self._successor, self._handover_deadline_ns, successor.stable_since_ns = None, NEVER, now_ns
         return False
 
+    def _is_changing_members(self) -> bool:
+        membership = self._member.membership
+        configuration = membership.configuration
+        return bool(configuration.learners) or set(configuration.voters) != set(membership.list_target())
+
+    def _change_members(self, now_ns: int) -> None:
+        """Take one step toward the target, once the last step and an entry of this term are committed."""
+        member, log = self._member, self._member.log
+        if self._confirmation_index is None and member.membership.configuration.index <= log.commit_index:
+            self._confirmation_index = self._required_index = log.last_index + 1
+        if self._confirmation_index is None or not self.is_ready or self._successor is not None:
+            return
+        planned = None
+        if self._is_changing_members():
+            followers = self._list_storing_followers(now_ns)
+            caught_up = [peer for peer in followers if self._has_recent_log(self._progress[peer])]
+            planned = member.membership.plan_change(member.name, [member.name, *followers], [member.name, *caught_up])
+        if member.name not in (planned or member.membership.configuration).members:
+            # Its successor removes a leader.
+            self.request_handover(now_ns)
+        elif planned is not None:
+            self._append_configuration(planned, now_ns)
+
+    def _append_configuration(self, configuration: Configuration, now_ns: int) -> None:
+        member, previous = self._member, self._member.membership.configuration
+        assert max(previous.index, self.first_index) <= member.log.commit_index
+        check_change(previous, configuration)
+        _logger.info("%s changes to voters %s, learners %s", member.name, configuration.voters, configuration.learners)
+        self._append_batch(now_ns, configuration)
+        self._confirmation_index = None
+        self._progress = {
+            peer: self._progress.get(peer) or PeerProgress(member, self._snapshotter, peer, now_ns)
+            for peer in member.peers
+        }
+
     def _send_detached_entries(self, progress: PeerProgress, now_ns: int) -> int:
         """Send the newest entries to a voter that is far behind, for as long as no majority commits without it."""
         member, commit_index = self._member, self._member.log.commit_index
@@ -237,7 +299,7 @@ class Leader:
             holders.append(member.name)
         if progress.match_index >= commit_index or member.has_quorum(holders):
             progress.detached_sender = None
-        elif sender is None and is_storing and is_blocked:
+        elif sender is None and is_storing and is_blocked and progress.peer in member.voters:
             progress.detached_sender = DetachedSender(member, progress.peer)
         return NEVER if progress.detached_sender is None else progress.detached_sender.advance(now_ns)
 
@@ -293,29 +355,37 @@ class Leader:
         member = self._member
         is_reachable = now_ns - successor.contact_ns < 2 * member.heartbeat_interval_ns
         is_reachable &= successor.free_disk_bytes is not None and not successor.is_bulk_stalled
+        is_reachable &= successor.peer in member.voters
         if not (successor.is_counted and is_reachable and self._is_caught_up(successor)) or self.proposals.split_offset:
             return False
         self._successor, self._handover_deadline_ns = successor, now_ns + member.election_timeout_ns // 2
         return True
 
-    def _has_quorum_without_transfers(self, now_ns: int) -> bool:
-        """Otherwise nothing commits until a transfer ends, so none may be slowed."""
-        return 2 * self._count_storing_followers(now_ns) >= len(self._progress)
+    def _compute_transfer_pause(self, progress: PeerProgress, now_ns: int) -> int:
+        """Return the wait after each chunk. A transfer without which nothing commits is not slowed."""
+        member, limits = self._member, self._member.limits
+        if progress.peer not in member.voters:
+            chunk_ns = limits.message_bytes * SECOND // limits.transfer_bytes_per_second
+            return max(
+                ((_LEARNER_RATE_DIVISOR >> progress.finished_transfer_count) - 1) * chunk_ns, self.load_grace_ns // 2
+            )
+        return self.load_grace_ns // 2 if member.has_quorum([member.name, *self._list_storing_followers(now_ns)]) else 0
 
-    def _has_quorum_of_followers(self, now_ns: int) -> bool:
-        return 2 * self._count_storing_followers(now_ns) > len(self._member.members)
-
-    def _count_storing_followers(self, now_ns: int) -> int:
-        return sum(
-            progress.is_counted and progress.transfer is None and progress.free_disk_bytes is not None
-            for progress in self._progress.values()
-            if now_ns - progress.contact_ns < self._member.election_timeout_ns + self.load_grace_ns
-        )
+    def _list_storing_followers(self, now_ns: int) -> list[str]:
+        oldest_ns = now_ns - self._member.election_timeout_ns - self.load_grace_ns
+        return [
+            peer
+            for peer, item in self._progress.items()
+            if item.is_counted and item.transfer is None and item.free_disk_bytes is not None
+            if item.contact_ns > oldest_ns
+        ]
 
     def _is_caught_up(self, progress: PeerProgress) -> bool:
         expected_index = self._member.log.commit_index if self.deltas is None else self.deltas.base_index
-        is_disk_slow = self._measure_wait_ns(progress.match_index) > self._member.election_timeout_ns
-        return progress.applied_index + _HANDOVER_MAX_LAG >= expected_index and not is_disk_slow
+        return progress.applied_index + _HANDOVER_MAX_LAG >= expected_index and self._has_recent_log(progress)
+
+    def _has_recent_log(self, progress: PeerProgress) -> bool:
+        return self._measure_wait_ns(progress.match_index) <= self._member.election_timeout_ns
 
     def _compute_grace(self) -> int:
         """Return the extension of the election timeout that covers a snapshot or a very long command."""
@@ -338,9 +408,11 @@ class Leader:
             return False
         return log.count_bytes(applicable_index, log.last_index) < member.limits.window_bytes
 
-    def _append_batch(self, now_ns: int) -> None:
+    def _append_batch(self, now_ns: int, configuration: Configuration | None = None) -> None:
         member, log, proposals = self._member, self._member.log, self.proposals
         commands = proposals.take_batch(log.last_index + 1, member.limits.message_bytes)
-        log.append(Entry(member.term, member.clock.read_leader_time(), commands, proposals.split_offset > 0))
+        log.append(
+            Entry(member.term, member.clock.read_leader_time(), commands, proposals.split_offset > 0, configuration)
+        )
         # A full entry is not worth waiting for a larger one.
         self._batch_ns = now_ns + (0 if proposals.waiting else self.batch_interval_ns)

@@ -99,7 +99,7 @@ class LinkProber:
 
     def _may_replace_leader(self) -> bool:
         member = self._member
-        is_able = member.is_voter and not member.log.jobs.is_blocked
+        is_able = member.is_voter and member.name in member.voters and not member.log.jobs.is_blocked
         return self._slow_since_ns != NEVER and is_able and self._is_leader_at_fault()
 
     def _is_leader_at_fault(self) -> bool:

@@ -7,6 +7,7 @@ import msgspec
 
 from qlease.model.time_units import CLOCK_DRIFT_DIVISOR, SECOND
 from qlease.protocol.node import Environment
+from qlease.protocol.quorum import count_majority
 from qlease.raft.messages import VoteReply
 from qlease.storage.encoding import TimeGap
 
@@ -56,7 +57,7 @@ class LogClock:
             offset_ns = max(offset_ns, self._offset_ns - (now_ns - self._adjusted_ns) // CLOCK_DRIFT_DIVISOR)
         self._offset_ns, self._adjusted_ns = offset_ns, now_ns
 
-    def start_leading(self, grants: Collection[VoteReply], member_count: int, last_entry_time_ns: int) -> None:
+    def start_leading(self, grants: Collection[VoteReply], voter_count: int, last_entry_time_ns: int) -> None:
         """Continue from the latest estimate of the electing replicas.
 
         If none has one, take the time that the wall clocks of a majority have reached, because a step is never undone.
@@ -64,7 +65,7 @@ class LogClock:
         estimates = [self.read_time(), *(grant.log_time_ns for grant in grants)]
         own_ns = self._environment.read_wall_clock()
         wall_times = sorted([own_ns, *(grant.wall_time_ns for grant in grants)], reverse=True)
-        majority_ns = min(wall_times[: member_count // 2 + 1])
+        majority_ns = min(wall_times[: count_majority(voter_count)])
         wall_time_ns = own_ns if 0 <= own_ns - majority_ns < _MAX_GRANT_AGE_NS else majority_ns
         time_ns = max((time_ns for time_ns in estimates if time_ns is not None), default=wall_time_ns)
         self._adjusted_ns = self._environment.read_clock()

@@ -5,9 +5,11 @@ from typing import Final
 
 import msgspec
 
-from qlease.protocol.copies import NO_ENTRY, DiskCopy, EntryId, is_majority, proves_complete
+from qlease.protocol.copies import NO_ENTRY, DiskCopy, EntryId, merge_commits
 from qlease.protocol.node import Environment, Kind, encode_payload
+from qlease.protocol.quorum import is_majority, proves_complete
 from qlease.raft.log_clock import LogClock
+from qlease.raft.membership import Membership
 from qlease.raft.messages import AppendReply, BeginHistory, Message, VoteReply, VoteRequest
 from qlease.raft.replication.apply_cost import ApplyCost
 from qlease.raft.stalls import StallHistory
@@ -32,15 +34,9 @@ class Member:
         election_timeout_ns: int,
         preferred_leader: str | None,
     ) -> None:
-        if environment.name not in members or len(set(members)) != len(members):
-            raise ValueError(f"members {list(members)} must be distinct and include {environment.name!r}")
-        if preferred_leader is not None and preferred_leader not in members:
-            raise ValueError(f"preferred_leader {preferred_leader!r} is not one of members {list(members)}")
         self.environment = environment
         self.name = environment.name
-        self.members = list(members)
-        self.peers = [name for name in members if name != self.name]
-        self.preferred_leader = preferred_leader
+        self.membership = Membership(storage, members, preferred_leader)
         # While set, this replica does not return leadership to `preferred_leader`.
         self.is_preference_suspended = False
         self.election_timeout_ns = election_timeout_ns
@@ -75,6 +71,20 @@ class Member:
         return self.log.vote.term
 
     @property
+    def voters(self) -> tuple[str, ...]:
+        """The members that count toward a majority, each while it `is_voter`."""
+        return self.membership.configuration.voters
+
+    @property
+    def peers(self) -> list[str]:
+        """The other voters and learners."""
+        return [name for name in self.membership.configuration.members if name != self.name]
+
+    @property
+    def preferred_leader(self) -> str | None:
+        return self.membership.preferred_leader
+
+    @property
     def applied_index(self) -> int:
         return self.applier.applied_index
 
@@ -98,12 +108,26 @@ class Member:
 
     def has_quorum(self, names: Collection[str]) -> bool:
         """Return whether the members `names` suffice to commit an entry."""
-        return is_majority(names, len(self.members))
+        return is_majority(names, self.voters)
 
     def has_won_election(self, copies: Mapping[str, DiskCopy], voters: Collection[str]) -> bool:
         """Return whether the supporters with these `copies`, of which `voters` may vote, elect this replica."""
         current_names = voters if self.is_voter else ()
-        return self.may_lead(self.log.end) and proves_complete(self.log.end, copies, len(self.members), current_names)
+        copies = {**dict.fromkeys(self.membership.lost_names, DiskCopy(is_empty=True)), **copies}
+        return self.may_lead(self.log.end) and proves_complete(
+            self.log.end, copies, self.voters, self.membership.list_electorate(), current_names
+        )
+
+    def list_missing_electors(self, names: Collection[str]) -> list[str]:
+        """Return the replicas whose votes a unanimous election needs besides this one's and those of `names`."""
+        present_names = {self.name, *names, *self.membership.lost_names}
+        return [name for name in self.membership.list_electorate() if name not in present_names]
+
+    def record_removal(self, committed: EntryId) -> None:
+        """Stop campaigning. In any later start too, this disk supports no log that lacks the removal."""
+        self.membership.is_removed = True
+        committed = merge_commits(self.storage.superblock.committed, committed)
+        self.storage.update_superblock(committed=committed, is_catching_up=True)
 
     def may_lead(self, log_end: EntryId) -> bool:
         """Return whether a log that ends at `log_end` has everything that this disk holds, or knows to be committed."""
@@ -132,6 +156,7 @@ class Member:
         self.log.truncate(0)
         self.storage.update_superblock(
             history_id=history_id,
+            founding_members=(),
             committed=committed,
             is_catching_up=committed != NO_ENTRY,
             status=Status.MEMBER,
@@ -144,13 +169,14 @@ class Member:
         self.storage.update_superblock(
             history_id=beginning.history_id,
             parent_history_id=beginning.parent_history_id,
+            founding_members=beginning.members,
             status=Status.MEMBER,
             committed=beginning.first_log_end,
             first_log_index=beginning.first_log_end[1],
             lost_end=NO_ENTRY,
             is_catching_up=self.log.last_index < beginning.first_log_end[1],
         )
-        self._has_recovered = False
+        self._has_recovered = self.membership.is_removed = False
         self._become_voter()
 
     def record_first_leader(self) -> None:
@@ -160,6 +186,7 @@ class Member:
             member_id=superblock.member_id or self.generate_id(),
             history_id=superblock.history_id or self.generate_id(),
             parent_history_id=NO_HISTORY,
+            founding_members=self.membership.founding_members,
             is_exact=True,
         )
 

@@ -65,6 +65,7 @@ class Append(Message, frozen=True, tag=2):
     grace_ns: int
     round_trip_ns: int = 0
     is_follower_heard: bool = True
+    founding_members: tuple[str, ...] = ()
 
 
 class AppendReply(Message, frozen=True, tag=3):
@@ -199,12 +200,19 @@ class RecoveryReport(Message, frozen=True, tag=16):
     status: RecoveryStatus
 
 
+class MemberRemoved(Message, frozen=True, tag=17):
+    """Answers a replica whose removal is among the entries up to `committed`."""
+
+    committed: EntryId
+
+
 class BeginHistory(msgspec.Struct, frozen=True):
     """Makes a replica a voter of a new history, in which no leader may lack the log that ends at `first_log_end`."""
 
     history_id: int
     parent_history_id: int
     first_log_end: EntryId
+    members: tuple[str, ...]
 
 
 class RecoveryOrder(msgspec.Struct, frozen=True, tag=True):
@@ -233,6 +241,7 @@ _decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
     | ProbeReply
     | RecoveryQuery
     | RecoveryReport
+    | MemberRemoved
 )
 
 

@@ -45,7 +45,7 @@ class Recovery:
 
     def __init__(self, member: Member, leave_history: Callable[[], None]) -> None:
         # The members of each group of the deployment. A restore must include all of them.
-        self.groups: Sequence[Sequence[str]] = [member.members]
+        self.groups: Sequence[Sequence[str]] = [member.membership.founding_members]
         # Whether something outside the replica's directory shows that its group has had data.
         self.has_had_data = False
         self._member = member
@@ -67,7 +67,10 @@ class Recovery:
     @property
     def is_erased(self) -> bool:
         """Whether the replica has lost all data of a group that had some. It then supports no empty leader."""
-        return self.has_had_data and self._member.storage.superblock.status == Status.EMPTY and self._member.is_blank
+        member = self._member
+        if member.storage.superblock.status != Status.EMPTY:
+            return False
+        return (self.has_had_data or member.membership.has_replacement) and member.is_blank
 
     def accept_message(self, sender: str, message: Message) -> bool:
         """Return whether the replica should handle `message`, after adopting its history if the disk is blank."""
@@ -76,7 +79,8 @@ class Recovery:
             member.send(sender, RecoveryReport(member.term, self.build_status()))
         elif isinstance(message, RecoveryReport):
             self._reports[sender] = message.status, member.environment.read_clock()
-        elif sender in member.peers and not self.is_suspended:
+        elif get_group_name(sender) == get_group_name(member.name) and not self.is_suspended:
+            # The sender may have joined in entries that this replica lacks.
             if isinstance(message, VoteRequest) and message.founding_end == NO_ENTRY:
                 # An empty candidate would begin a history of its own.
                 is_own_history = message.history_id == member.storage.superblock.history_id
@@ -161,6 +165,8 @@ class Recovery:
     def find_wait_reason(self) -> str | None:
         """Return the cause and the remedy if only an operator can let the replica join. Anyone may read the text."""
         member, status, reports = self._member, self._member.storage.superblock.status, self._list_reports()
+        if member.membership.is_removed:
+            return "it has been removed from its group. Stop it, and delete its directory"
         if status == Status.RESTORED:
             problem = find_restore_problem(member.name, self.groups, reports) or "it has not yet joined its peers"
             return (
@@ -189,7 +195,7 @@ class Recovery:
         if find_restore_problem(member.name, self.groups, reports) is not None:
             return
         restored = select_current_restore(member.name, reports)
-        in_group = [restored[name] for name in member.members if name in restored]
+        in_group = [restored[name] for name in member.membership.founding_members if name in restored]
         begun_ids = [status.history_id for status in in_group if status.status != Status.RESTORED]
         member.storage.update_superblock(
             status=Status.MEMBER,

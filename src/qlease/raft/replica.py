@@ -12,6 +12,7 @@ from qlease.raft.follower import Follower
 from qlease.raft.leader import NO_QUORUM, Leader
 from qlease.raft.log_clock import subtract_age
 from qlease.raft.member import Member
+from qlease.raft.membership import MembershipStatus
 from qlease.raft.recovery import Recovery
 from qlease.raft.replication.deltas import DeltaReceiver, DeltaSender, DeltaStateMachine
 from qlease.raft.replication.proposals import Proposal
@@ -34,7 +35,10 @@ _LeaderMessage = messages.Append | messages.DetachedAppend | messages.TransferCh
 
 
 class Replica(Member):
-    """A `Node` that replicates `state_machine` over `members`. The constructor restores the stored snapshot."""
+    """A `Node` that replicates `state_machine`. The constructor restores the stored snapshot.
+
+    `members` found a new group. An empty replica of an existing one waits until the leader adds it as a learner.
+    """
 
     def __init__(
         self,
@@ -97,6 +101,10 @@ class Replica(Member):
         """Whether applying the entries that are known to be committed would take more than an election timeout."""
         return self.estimate_backlog_ns() > self.election_timeout_ns
 
+    def describe_membership(self) -> MembershipStatus:
+        configuration, is_settled = self.membership.configuration, self._leader is not None and self._leader.is_settled
+        return MembershipStatus(configuration.voters, configuration.learners, self.membership.list_target(), is_settled)
+
     def get_min_free_bytes(self) -> int:
         """Return the least free disk space of this replica and, if it leads, of the followers that keep writing."""
         return min([self.storage.get_free_bytes(), *(self._leader.list_follower_free_bytes() if self._leader else ())])
@@ -152,6 +160,10 @@ class Replica(Member):
         message = messages.decode_message(payload)
         if not self.recovery.accept_message(sender, message):
             return
+        if sender in self.membership.committed_configuration.removed:
+            if isinstance(message, messages.VoteRequest | messages.Append):
+                self.send(sender, messages.MemberRemoved(self.term, self.log.get_entry_id(self.log.commit_index)))
+            return
         if self._follower is not None and sender == self._follower.leader:
             self._follower.prober.record_bytes(len(payload))
         if isinstance(message, _LeaderMessage):
@@ -160,6 +172,9 @@ class Replica(Member):
             if message.term > self.term and not message.is_pre_vote:
                 self._leave_role("a later term has started")
             self._election.handle_request(sender, message, self._leader is not None)
+        elif isinstance(message, messages.MemberRemoved):
+            self._leave_role("it has been removed")
+            self.record_removal(message.committed)
         elif isinstance(message, messages.Delta):
             self._handle_delta(message)
         elif isinstance(message, messages.RowRequest):
@@ -307,7 +322,8 @@ class Replica(Member):
         if not self._election.has_won():
             # A replica that only waits for the next delta has little to apply.
             is_current = self._deltas is not None and self._deltas.is_waiting(now_ns)
-            return self._election.advance(now_ns, is_current, may_campaign=not self.recovery.is_erased)
+            may_campaign = not (self.recovery.is_erased or self.membership.is_removed)
+            return self._election.advance(now_ns, is_current, may_campaign)
         self._follower = self._deltas = None
         self.record_first_leader()
         self._leader = Leader(self, self._snapshotter, self._election.grants, self._batch_interval_ns)

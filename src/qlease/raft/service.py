@@ -11,6 +11,7 @@ from qlease.model.errors import ConflictError, QleaseError
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.node import Environment, Kind
 from qlease.protocol.outage import StorageStatus
+from qlease.raft.membership import MembershipStatus
 from qlease.raft.messages import RecoveryOrder
 from qlease.raft.reachability import CountReachable, ReachabilityMonitor
 from qlease.raft.replica import DEFAULT_BATCH_INTERVAL_NS, DEFAULT_ELECTION_TIMEOUT_NS, Replica
@@ -40,10 +41,15 @@ class GetRecoveryStatus(msgspec.Struct, frozen=True, tag=True):
     """Answered by any replica, even one that waits -> RecoveryStatus."""
 
 
-class ReplicaStatus(msgspec.Struct, frozen=True):
-    """One replica's view of its group. `is_voter` is false from a restart until the replica's log has caught up.
+class DeclareLost(msgspec.Struct, frozen=True, tag=True):
+    """Answered by any replica -> None. Elections count `names` as empty disks, and a leader removes them."""
 
-    While `is_replaying`, its state machine has not, and it would be slow to take over as leader.
+    names: list[str]
+
+
+class ReplicaStatus(msgspec.Struct, frozen=True):
+    """One replica's view of its group. `is_voter` is false from a restart until the replica's log has caught up,
+    and for a learner. While `is_replaying`, its state machine has not, and it would be slow to take over as leader.
     """
 
     leader: str | None
@@ -55,6 +61,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     incarnation: int = 0
     is_replaying: bool = False
     storage: StorageStatus | None = None
+    membership: MembershipStatus | None = None
 
 
 class ReplicatedService:
@@ -93,6 +100,7 @@ class ReplicatedService:
             | TransferLeadership
             | GetRecoveryStatus
             | RecoveryOrder
+            | DeclareLost
             | CountReachable
         )
         self._reachability = ReachabilityMonitor(self.replica, self)
@@ -201,6 +209,9 @@ class ReplicatedService:
         elif isinstance(request, RecoveryOrder):
             replica.recovery.execute_order(request)
             reply.send(None)
+        elif isinstance(request, DeclareLost):
+            replica.membership.lost_names.update(request.names)
+            reply.send(None)
         elif isinstance(request, TransferLeadership):
             reply.send(replica.transfer_leadership())
         elif isinstance(request, CountReachable):
@@ -221,12 +232,13 @@ class ReplicatedService:
             replica.leader,
             replica.term,
             replica.is_leader,
-            replica.is_voter,
+            replica.is_voter and replica.name in replica.voters,
             replica.applied_index,
             self.storage.get_free_bytes(),
             replica.incarnation,
             replica.is_replaying,
             self._build_storage_status(),
+            replica.describe_membership(),
         )
 
     def _build_storage_status(self) -> StorageStatus | None:

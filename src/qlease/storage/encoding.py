@@ -12,6 +12,7 @@ import msgspec
 
 from qlease.model.errors import DOWNGRADE_HINT, QleaseError
 from qlease.protocol.copies import EntryId
+from qlease.protocol.quorum import Configuration
 
 FORMAT_VERSION: Final = 1
 
@@ -46,6 +47,7 @@ class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):
     time_ns: int
     commands: list[bytes]
     is_partial: bool = False
+    configuration: Configuration | None = None
 
     def estimate_size(self) -> int:
         """Return the approximate bytes that the entry occupies in memory."""
@@ -110,7 +112,7 @@ class Position(msgspec.Struct, frozen=True, array_like=True):
     """The index, term and log time of an entry.
 
     In a snapshot, the first `partial_bytes` of the state are the start of a command that later entries complete.
-    Only a snapshot has `time_gaps`, and none of releases up to 0.5.0.
+    Only a snapshot has `time_gaps`, and none of releases up to 0.5.0. `configuration` is the last one up to the entry.
     """
 
     index: int = 0
@@ -118,6 +120,7 @@ class Position(msgspec.Struct, frozen=True, array_like=True):
     time_ns: int = 0
     partial_bytes: int = 0
     time_gaps: tuple[TimeGap, ...] = ()
+    configuration: Configuration | None = None
 
 
 # An encoded state, whole or in consecutive parts. Parts spare the event loop the copy of a large state.

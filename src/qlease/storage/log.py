@@ -6,6 +6,7 @@ from functools import partial
 from itertools import accumulate
 
 from qlease.protocol.copies import EntryId
+from qlease.protocol.quorum import Configuration
 from qlease.storage.detached_log import DetachedLog, DetachedSegment
 from qlease.storage.encoding import FILE_HEADER, Entry, LogFrame, Position, Vote, encode_frame
 from qlease.storage.file_system import FileSystem, replace_file
@@ -36,6 +37,8 @@ class Log:
         self._entries = stored.entries
         # `_offsets[i]` is the cumulative size of the entries up to index `base.index + i`.
         self._offsets = list(accumulate((entry.estimate_size() for entry in stored.entries), initial=0))
+        # Those of the entries. An earlier one is in `base`.
+        self._configurations = [entry.configuration for entry in stored.entries if entry.configuration is not None]
         self._files = files
         self._segments = stored.segments
         self._segment_bytes = segment_bytes
@@ -87,7 +90,14 @@ class Log:
         if index == self.base.index:
             return self.base
         entry = self.get_entry(index)
-        return Position(index, entry.term, entry.time_ns)
+        return Position(index, entry.term, entry.time_ns, configuration=self.get_configuration(index))
+
+    def get_configuration(self, index: int) -> Configuration | None:
+        """Return the last configuration up to `index`, which is at least that of `base`."""
+        for configuration in reversed(self._configurations):
+            if configuration.index <= index:
+                return configuration
+        return self.base.configuration
 
     def count_bytes(self, after_index: int, last_index: int) -> int:
         """Return the size of the entries in memory with `after_index` < index <= `last_index`."""
@@ -104,12 +114,16 @@ class Log:
         self._entries.append(entry)
         self._offsets.append(self._offsets[-1] + entry.estimate_size())
         self.last_index += 1
+        if entry.configuration is not None:
+            assert entry.configuration.index == self.last_index
+            self._configurations.append(entry.configuration)
 
     def truncate(self, last_index: int) -> None:
         """Drop the entries after `last_index`. The next written frame overrides them on disk."""
         assert last_index >= self.commit_index
         count = last_index - self.base.index
         del self._entries[count:], self._offsets[count + 1 :]
+        self._configurations = [item for item in self._configurations if item.index <= last_index]
         self.last_index = last_index
         self.durable_index = min(self.durable_index, last_index)
         # This also limits what the write in progress will report as durable.
@@ -164,7 +178,7 @@ class Log:
         # Newest first, so that a crash leaves a prefix, which recovery then compares with the snapshot.
         while self._segments:
             self.jobs.submit(partial(self._files.remove_file, self._segments.pop().name))
-        self.base, self._entries, self._offsets = base, [], [0]
+        self.base, self._entries, self._offsets, self._configurations = base, [], [0], []
         self.last_index = self.durable_index = self._submitted_index = base.index
         self.on_durable_change(self)
 
@@ -173,3 +187,4 @@ class Log:
         count = bisect_left(self._offsets, self._offsets[snapshot_index - self.base.index] - retained_bytes)
         self.base = self.get_position(self.base.index + count)
         del self._entries[:count], self._offsets[:count]
+        self._configurations = [item for item in self._configurations if item.index > self.base.index]

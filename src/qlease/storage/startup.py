@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from typing import Final
 
 from qlease.protocol.copies import NO_ENTRY, UNKNOWN_END, DiskCopy, EntryId, merge_commits
+from qlease.protocol.quorum import Configuration
 from qlease.storage.detached_log import (
     DETACHED_PREFIX,
     DetachedSegment,
@@ -37,11 +38,12 @@ _logger = logging.getLogger(__name__)
 
 @dataclass(frozen=True)
 class DiskSurvey:
-    """What a replica would find at its start."""
+    """What a replica would find at its start. Its `configuration` is None if it has never had a leader of 0.7.0."""
 
     history_id: int
     log_end: EntryId
     copy: DiskCopy
+    configuration: Configuration | None
 
 
 @dataclass
@@ -72,7 +74,11 @@ class FileSurvey:
     def summarize(self, superblock: Superblock) -> DiskSurvey:
         lost_end = UNKNOWN_END if self.unreadable_names else self.lost_end
         copy = DiskCopy(self.stored_end, self.committed, lost_end, superblock.status != Status.MEMBER)
-        return DiskSurvey(superblock.history_id, self.log.end, copy)
+        configurations = (entry.configuration for entry in reversed(self.log.entries))
+        configuration = next(filter(None, configurations), self.log.base.configuration)
+        if configuration is None or configuration.history_id != superblock.history_id:
+            configuration = Configuration(superblock.founding_members) if superblock.founding_members else None
+        return DiskSurvey(superblock.history_id, self.log.end, copy, configuration)
 
 
 def survey_files(files: FileSystem, superblock: Superblock, covered_index: int, max_version: int) -> FileSurvey:

@@ -56,6 +56,8 @@ class Superblock(msgspec.Struct, frozen=True, omit_defaults=True):
     parent_history_id: int = NO_HISTORY
     # The index of the last entry with which a restore or a forced recovery began the history, if this disk lacked it.
     first_log_index: int = 0
+    # The voters with which the history began. Each leader passes them on, and the log has every later change.
+    founding_members: tuple[str, ...] = ()
     status: Status = Status.EMPTY
     # As in `DiskCopy`.
     committed: EntryId = NO_ENTRY

@@ -74,7 +74,7 @@ def _decide_founders(cluster: ClusterHandle, groups: Groups, is_declared_new: bo
             _check_every_host_answers(cluster, decisions)
         stored.founders |= decisions
         write_file_atomically(path, msgspec.json.encode(stored))
-    orders = (build_founding_orders(stored.founders.get(group, {})) for group in groups)
+    orders = (build_founding_orders(members, stored.founders.get(group, {})) for group, members in groups.items())
     return {name: order for group_orders in orders for name, order in group_orders.items()}
 
 

@@ -30,6 +30,7 @@ class PeerProgress:
         self.round_trip_ns = self._append_time_ns = 0
         self.disk_id: int | None = None
         self.transfer: TransferSender | None = None
+        self.finished_transfer_count = 0
         self.detached_sender: DetachedSender | None = None
         # Like `match_index`, but the peer may lack entries that were committed without it.
         self.detached_index = 0
@@ -76,7 +77,7 @@ class PeerProgress:
                 self.applied_index = max(self.applied_index, resume_index)
                 if self._window_start_index < max(resume_index, self._member.log.base.index):
                     self._rewind(resume_index, now_ns)
-                self.transfer = None
+                self.transfer, self.finished_transfer_count = None, self.finished_transfer_count + 1
 
     def handle_detached_reply(self, reply: DetachedReply) -> None:
         if reply.incarnation == self.incarnation:
@@ -147,6 +148,7 @@ class PeerProgress:
             max(self._grace_ns, self._load_grace_ns),
             self.round_trip_ns,
             now_ns - self.contact_ns < member.election_timeout_ns + self._load_grace_ns,
+            member.membership.founding_members,
         )
         member.send(self.peer, append)
         self._heartbeat_ns = (

@@ -26,9 +26,10 @@ class Snapshotter:
         self._index = member.storage.snapshot_position.index
         self._save_count = 0
         # The first interval depends on the member's rank, so that replicas snapshot at different times.
-        rank = member.members.index(member.name)
-        self._interval_bytes = member.limits.snapshot_interval_bytes * (rank + 1) // len(member.members)
-        self._interval_ns = member.limits.snapshot_interval_ns * (rank + 1) // len(member.members)
+        members = member.membership.list_target()
+        rank = members.index(member.name) if member.name in members else 0
+        self._interval_bytes = member.limits.snapshot_interval_bytes * (rank + 1) // len(members)
+        self._interval_ns = member.limits.snapshot_interval_ns * (rank + 1) // len(members)
 
     @property
     def is_installing(self) -> bool:

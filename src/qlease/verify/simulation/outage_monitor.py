@@ -5,6 +5,7 @@ import math
 from typing import Final
 
 from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.quorum import is_majority
 from qlease.verify.audit.evidence import Outage
 from qlease.verify.simulated_cluster import SimulatedCluster
 from qlease.verify.simulation.isolation_monitor import FaultSample
@@ -72,6 +73,6 @@ def has_majority(cluster: SimulatedCluster, group: list[str]) -> bool:
     positions = {name: (log.get_term(log.last_index), log.last_index) for name, log in logs.items()}
     for name, position in positions.items():
         peers = [peer for peer in logs if peer == name or (is_reachable(name, peer) and is_reachable(peer, name))]
-        if 2 * sum(positions[peer] <= position for peer in peers) > len(group):
+        if is_majority([peer for peer in peers if positions[peer] <= position], group):
             return True
     return False
