@@ -23,9 +23,9 @@ from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.verify.harness import build_line_testbed, wait_for_results
 
 MAX_MESSAGE_BYTES = 3 << 19
-# 61,000 operations, whose only answer is 0011.
+# 73,000 operations, whose only answer is 0011.
 LARGE_PROGRAM = Submission(
-    "X 0\nREPEAT 20 {\nCX 0 2\nREPEAT 760 {\nS 0 2\nH 1 3\n}\n}\nCX 0 1\nM 0 1 2 3", (0, 0, 1, 1), ideal=True, shots=8
+    "X 0\nREPEAT 20 {\nCX 0 2\nREPEAT 912 {\nS 0 2\nH 1 3\n}\n}\nCX 0 1\nM 0 1 2 3", (0, 0, 1, 1), ideal=True, shots=8
 )
 # Nearly every shot has another outcome, so the counts take over 64 KiB.
 RANDOM_BITS = Submission(f"H {' '.join(map(str, range(40)))}\nM {' '.join(map(str, range(40)))}", shots=20_000)
@@ -72,7 +72,7 @@ def record_message_sizes(cluster, monkeypatch):
     return sizes
 
 
-@pytest.mark.parametrize("size", [0, 1, PIECE_BYTES, PIECE_BYTES + 1, 20 * PIECE_BYTES])
+@pytest.mark.parametrize("size", [0, 1, PIECE_BYTES - 3, PIECE_BYTES, PIECE_BYTES + 1, 20 * PIECE_BYTES])
 def test_sections_survive_batching(size):
     content = Random(size).randbytes(size)
     packed, pieces = pack_blob(b"first", content, b"", b"last"), []
