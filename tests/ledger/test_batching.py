@@ -5,10 +5,12 @@ from random import Random
 from statistics import median
 
 import msgspec
+import pytest
 
 from qlease.devices import open_report
 from qlease.ledger.leader import batching
 from qlease.ledger.state.frontier import Frontier
+from qlease.ledger.state.joining import ReportJoiner
 from qlease.model.program import ProgramStatus, Submission
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol import ledger_api as api
@@ -16,7 +18,7 @@ from qlease.protocol.node import Kind
 from qlease.protocol.pacing import MAX_REPORT_INTERVAL_NS, choose_pacing
 from qlease.verify.circuits import generate_mirror_program
 from qlease.verify.simulation.audit import SimulatedAuditor
-from tests.verify.harness import create_cluster, submit_mirror_program
+from tests.verify.harness import create_cluster, submit_mirror_program, use_longest_report_interval
 
 
 def measure_report_interval_ms(cluster):
@@ -59,6 +61,27 @@ def test_slow_commits_and_many_workers_lengthen_the_batches_up_to_a_limit():
     idle = choose_pacing(1, 2, MILLISECOND)
     assert idle < choose_pacing(1, 2, 10 * MILLISECOND) < choose_pacing(1, 90, MILLISECOND)
     assert choose_pacing(1000, 1000, SECOND).report_interval_ns == MAX_REPORT_INTERVAL_NS
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_busiest_shard_joins_the_reports_of_all_workers_once_per_interval(monkeypatch, seed):
+    use_longest_report_interval(monkeypatch)
+    cluster, times_ns, join_reports = (
+        create_cluster(worker_count=4, coordinator_count=1, seed=seed),
+        [],
+        ReportJoiner.join_reports,
+    )
+    auditor = SimulatedAuditor(cluster)
+    for index in (0, 2):
+        # Two of the workers get their first leases half an interval after the others.
+        submit_mirror_program(cluster, (index, index + 1) * 2, gate_count=200, executions=20)
+        cluster.simulator.run_for(350 * MILLISECOND)
+    monkeypatch.setattr(
+        ReportJoiner, "join_reports", lambda *items: times_ns.append(cluster.time_ns) or join_reports(*items)
+    )
+    cluster.simulator.run_for(10 * MAX_REPORT_INTERVAL_NS)
+    assert 9 <= len(times_ns) <= 11
+    assert auditor.audit_after_recovery().violations == []
 
 
 def test_no_entry_joins_more_than_a_batch_of_local_operations(monkeypatch):

@@ -12,7 +12,7 @@ from qlease.model.time_units import CLOCK_DRIFT_DIVISOR, MILLISECOND, SECOND
 from qlease.protocol.herald_copies import FIRST_HERALD_NUMBER, HeraldCopy
 from qlease.protocol.ledger_api import WorkerStatus
 from qlease.protocol.node import Environment, Kind, encode_payload
-from qlease.protocol.pacing import MAX_REPORT_INTERVAL_NS, compute_renewal_interval_ns
+from qlease.protocol.pacing import MAX_REPORT_INTERVAL_NS, compute_renewal_interval_ns, compute_report_delay_ns
 from qlease.protocol.reports import Grant, Heartbeat, RunPlan, SeenHistory
 
 HEARTBEAT_INTERVAL_NS = 100 * MILLISECOND
@@ -201,7 +201,10 @@ class ShardSession:
 
     def _schedule_timer(self) -> None:
         if not self._is_timer_scheduled:
-            self._is_timer_scheduled, due_ns = True, self._timeline.now_ns + self.report_interval_ns
+            now_ns, self._is_timer_scheduled = self._timeline.now_ns, True
+            # The estimate of log time can fall a little after a timer, which must not repeat that timer's round.
+            term_age_ns = now_ns + self.log_offset_ns + OFFSET_TOLERANCE_NS - self._seen.term.time_ns
+            due_ns = now_ns + compute_report_delay_ns(self.report_interval_ns, term_age_ns)
             self._timeline.schedule(due_ns, self._handle_timer, due_ns)
 
     def _handle_timer(self, due_ns: int) -> None:

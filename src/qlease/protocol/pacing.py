@@ -15,6 +15,9 @@ from qlease.model.time_units import MILLISECOND, SECOND
 MIN_REPORT_INTERVAL_NS: Final = 10 * MILLISECOND
 MAX_REPORT_INTERVAL_NS: Final = 100 * MILLISECOND
 MAX_HOLD_NS: Final = MAX_REPORT_INTERVAL_NS // 2
+# A longer interval becomes the longest, at which all workers of a shard seal their reports at the same times. The
+# leader then joins each *round* of reports at once, and few rows wait for a later join; see journal/ledger-blocks.md.
+MAX_UNALIGNED_INTERVAL_NS: Final = 2 * MAX_REPORT_INTERVAL_NS // 3
 # Each live run adds this much to the report interval.
 INTERVAL_PER_RUN_NS: Final = 5 * MILLISECOND // 2
 # A leader gets at most one report in this time, unless that would exceed the longest interval.
@@ -58,9 +61,17 @@ def choose_pacing(run_count: int, worker_count: int, commit_latency_ns: int) -> 
         worker_count * INTERVAL_PER_WORKER_NS,
         4 * commit_latency_ns,
     )
-    interval_ns = min(interval_ns, MAX_REPORT_INTERVAL_NS)
+    if interval_ns > MAX_UNALIGNED_INTERVAL_NS:
+        interval_ns = MAX_REPORT_INTERVAL_NS
     hold_ns = max(interval_ns // 2, MIN_REPORT_INTERVAL_NS)
     return ShardPacing(interval_ns, hold_ns, max(hold_ns - MIN_REPORT_INTERVAL_NS, MIN_ENTRY_INTERVAL_NS))
+
+
+def compute_report_delay_ns(report_interval_ns: int, term_age_ns: int) -> int:
+    """Return the time until a worker seals its next report. `term_age_ns` is the log time since its leader's start."""
+    if report_interval_ns < MAX_REPORT_INTERVAL_NS:
+        return report_interval_ns
+    return report_interval_ns - term_age_ns % report_interval_ns
 
 
 def compute_renewal_interval_ns(report_interval_ns: int) -> int:

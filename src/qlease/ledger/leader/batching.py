@@ -14,16 +14,18 @@ from qlease.ledger.state.commands import ConfirmCommit, Sweep, encode_command
 from qlease.ledger.state.machine import LedgerState
 from qlease.model.time_units import MILLISECOND
 from qlease.protocol.node import Environment
-from qlease.protocol.pacing import POOL_PACING, ShardPacing, choose_pacing
+from qlease.protocol.pacing import MAX_REPORT_INTERVAL_NS, POOL_PACING, ShardPacing, choose_pacing
 from qlease.raft.replica import Replica
 
-# A log entry takes at most this many bytes of uncompressed reports, which a fast core joins in about 6 ms.
-MAX_BATCH_BYTES: Final = 384 << 10
+# A log entry takes at most this many bytes of uncompressed reports, which a fast core joins in about 10 ms.
+MAX_BATCH_BYTES: Final = 1 << 20
 # Whatever the measured speed, at most this many full entries precede a command. The speed can fall at any time.
-MAX_UNAPPLIED_BATCH_COUNT: Final = 8
+MAX_UNAPPLIED_BATCH_COUNT: Final = 3
 # The limit on unapplied reports until a new leader has measured its speed.
 INITIAL_UNAPPLIED_BYTES: Final = 8 << 10
 LATENCY_SAMPLE_COUNT: Final = 16
+# A batch follows the end of a round of reports by this time, so the next round may end that much later and stay whole.
+ROUND_MARGIN_NS: Final = 10 * MILLISECOND
 # For at least this long, a new leader logs as promptly as an idle one, because reports and requests have waited for it.
 RECOVERY_NS: Final = 250 * MILLISECOND
 
@@ -38,7 +40,7 @@ class ReportBatcher:
         self._environment = environment
         self._replica = replica
         self._state = state
-        self.queue = ReportQueue()
+        self.queue = ReportQueue(environment.read_clock)
         self.has_backlog = False
         self._confirmations: list[bytes] = []
         self.applied_bytes = self._proposed_bytes = self._latency_ns = self._confirmed_us = 0
@@ -53,11 +55,14 @@ class ReportBatcher:
         """The time at which the held reports are to be proposed, if the log has room for them."""
         if not (self.queue and self._has_room()):
             return None
-        is_full = self.has_backlog or self.queue.byte_count >= MAX_BATCH_BYTES * 3 // 4
-        return self.proposed_ns + (0 if is_full else self.pacing.hold_ns)
+        if self.has_backlog or self.queue.byte_count >= MAX_BATCH_BYTES:
+            return self.proposed_ns
+        due_ns, end_ns = self.proposed_ns + self.pacing.hold_ns, self.queue.round_end_ns
+        is_round_complete = self.pacing.report_interval_ns == MAX_REPORT_INTERVAL_NS and end_ns > self.proposed_ns
+        return min(due_ns, end_ns + ROUND_MARGIN_NS) if is_round_complete else due_ns
 
     def update_pacing(self, run_count: int, worker_count: int) -> ShardPacing:
-        is_pooling = self._state.layout.settings.is_pooling
+        is_pooling, self.queue.worker_count = self._state.layout.settings.is_pooling, worker_count
         self.pacing = POOL_PACING if is_pooling else choose_pacing(run_count, worker_count, self._latency_ns)
         if not is_pooling and self._environment.read_clock() < self._recovered_ns:
             self.pacing = choose_pacing(0, 0, 0)._replace(report_interval_ns=self.pacing.report_interval_ns)

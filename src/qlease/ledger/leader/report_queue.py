@@ -1,8 +1,10 @@
 """The reports that a leader has received and not yet proposed."""
 
 from collections import OrderedDict, deque
+from collections.abc import Callable
 from typing import NamedTuple
 
+from qlease.protocol.pacing import MAX_HOLD_NS
 from qlease.protocol.report_codec import count_report_bytes
 
 
@@ -17,10 +19,14 @@ class ReportQueue:
     """Serves the workers round-robin, which is roughly the order of the reports' times however they arrived.
 
     An operation commits only with the reports of all its workers, and each worker resends its backlog in one burst.
+    `round_end_ns` is the last time at which the reports of `worker_count` workers had arrived within `MAX_HOLD_NS`.
     """
 
-    def __init__(self) -> None:
-        self.byte_count = 0
+    def __init__(self, read_clock: Callable[[], int]) -> None:
+        self.byte_count = self.worker_count = 0
+        self._read_clock = read_clock
+        self.round_end_ns = self._round_start_ns = read_clock()
+        self._round_workers: set[int] = set()
         self._reports: OrderedDict[int, deque[QueuedReport]] = OrderedDict()
 
     def __bool__(self) -> bool:
@@ -30,6 +36,11 @@ class ReportQueue:
         report = QueuedReport(payload, count_report_bytes(payload))
         self._reports.setdefault(worker, deque()).append(report)
         self.byte_count += report.byte_count
+        if (now_ns := self._read_clock()) - self._round_start_ns > MAX_HOLD_NS:
+            self._round_start_ns, self._round_workers = now_ns, set()
+        self._round_workers.add(worker)
+        if len(self._round_workers) == self.worker_count:
+            self.round_end_ns = now_ns
 
     def pop_report(self) -> QueuedReport:
         worker, reports = self._reports.popitem(last=False)
