@@ -50,7 +50,7 @@ CHAIN = "cx q[0],q[1]; h q[0]; cx q[0],q[1]; h q[1];"
 class Shard:
     def __init__(self):
         records = {}
-        self.store = Mock(put=records.__setitem__, get=records.get)
+        self.store = Mock(put=lambda key, value, *_: records.update({key: value}), get=records.get)
         self.state = LedgerState(LAYOUT, 0, self.store)
         self.time_ns, self.sequence, self.incarnation = 0, 0, 1
         self.apply_entry(commands.encode_command(commands.SetIncarnation(0, 1)))
@@ -155,7 +155,7 @@ def test_attempts_join_when_runs_times_hops_exceed_the_bits_of_a_sort_key():
         heralds = [HeraldReport(run, 0, hop, 0, 0, 0, False) for hop in range(hop_count)]
         swaps = [SwapReport(run, 0, position, 0, 0, 0) for position in range(1, hop_count)]
         table.add_rows(pack_report(Report(0, 1, heralds=heralds, ends=ends, swaps=swaps)).rows)
-    assert table.merge_rows(np.arange(2000), 0, lambda heralds: heralds) == []
+    assert not len(table.merge_rows(np.arange(2000), 0, lambda heralds: heralds).heralds)
     assert (table.list_complete_attempts().operation_ids >> NUMBER_BITS).tolist() == runs
 
 

@@ -11,7 +11,8 @@ from msgspec.structs import replace
 from qlease.devices import open_report
 from qlease.devices.shard_session import ShardSession
 from qlease.ledger.state import history
-from qlease.ledger.tables import unpack_columns
+from qlease.ledger.stored.pages import unpack_requested_rows
+from qlease.ledger.stored.result_tables import ResultTables, unpack_declared_times
 from qlease.model.program import Submission
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.catalog_api import SetDrained
@@ -111,8 +112,14 @@ def test_schedule_without_a_pause_is_that_of_the_devices(monkeypatch, sampling_j
     source = format_qasm(create_dynamic_operations(random, 4, 4), 4)
     cluster.submit(Submission(source, random.sample((0, 0, 1, 2, 3), 4), pinned=True, executions=2, shots=2))
     assert cluster.run_until_done()
-    numbers = np.concatenate([unpack_columns(page.results)[0] for page in pages])
-    declared_ns = np.concatenate([unpack_columns(page.declared_times)[0] for page in pages])
+    tables = [ResultTables(*unpack_requested_rows(page)) for page in pages]
+    numbers = np.concatenate([item.results[0] for item in tables])
+    declared_ns = np.concatenate(
+        [
+            unpack_declared_times(page.declared_times, item, page.format_version)[0]
+            for page, item in zip(pages, tables, strict=True)
+        ]
+    )
     offsets_ns = declared_ns - get_times_ns(sampling_jobs[0])[numbers]
     executions = numbers // sampling_jobs[0].circuit.operation_count
     assert [np.ptp(offsets_ns[executions == execution]) for execution in range(2)] == [0, 0]

@@ -25,6 +25,7 @@ _BYTES_PER_PROGRAM: Final = 64 << 10
 _BUDGET_SHARE: Final = 1 / 3
 _MAX_ANONYMOUS_SHARE: Final = 1 / 2
 _MIN_MAPPED_BYTES: Final = 128 << 10
+_UNMEASURED_DIVISOR: Final = 16
 
 _logger = logging.getLogger(__name__)
 
@@ -46,6 +47,8 @@ class ReplicaMemory:
     def __init__(self) -> None:
         self._limit_bytes: int | None = None
         self._directory: Path | None = None
+        # What may be allocated before the process is measured again, which takes as long as creating a program.
+        self._unmeasured_bytes = 0
 
     @property
     def budget_bytes(self) -> int | None:
@@ -59,7 +62,11 @@ class ReplicaMemory:
         """Return `size` zero bytes that a file backs, or None if the caller should allocate ordinary memory."""
         if self._limit_bytes is None or size < _MIN_MAPPED_BYTES:
             return None
-        if psutil.Process().memory_info().data + size <= _MAX_ANONYMOUS_SHARE * self._limit_bytes:
+        if size > self._unmeasured_bytes:
+            free_bytes = int(_MAX_ANONYMOUS_SHARE * self._limit_bytes) - psutil.Process().memory_info().data - size
+            self._unmeasured_bytes = size + free_bytes // _UNMEASURED_DIVISOR
+        if size <= self._unmeasured_bytes:
+            self._unmeasured_bytes -= size
             return None
         try:
             with tempfile.TemporaryFile(dir=self._directory) as file:

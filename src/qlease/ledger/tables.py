@@ -1,5 +1,6 @@
 """Tables of int64: appended row by row, stored column by column."""
 
+from collections.abc import Collection
 from struct import Struct
 
 import numpy as np
@@ -28,8 +29,14 @@ HOP_ROW = Struct("<3q")
 # Key, epoch, hop, sequence, link, birth, time of the final state, outcome.
 PAIR_ROW = Struct("<8q")
 
+# A packed table begins with its column count. From release 0.7.0 on, that has this flag, and the row count follows.
+_HAS_BASES = 0x80
+_PACKED_HEADER = Struct("<BI")
+# The flag of a packed column's width if it has offsets from its minimum, and not differences.
+_IS_UNORDERED = 0x80
 
-def read_columns(rows: bytes | bytearray, row_format: Struct) -> Table:
+
+def read_columns(rows: bytes | bytearray | memoryview, row_format: Struct) -> Table:
     """Return a copy of `rows` with one array row per column."""
     return np.frombuffer(rows, dtype="<i8").reshape(-1, row_format.size // 8).T.copy()
 
@@ -40,6 +47,12 @@ def find_values(ascending: Table, values: Table) -> tuple[Table, Mask]:
     if not len(ascending):
         return indices, np.zeros(len(values), np.bool_)
     return indices, ascending.take(indices, mode="clip") == values
+
+
+def sort_stably(keys: Table) -> Table:
+    """Return the stable order of `keys`. They seldom repeat, and an unstable sort takes a quarter of the time."""
+    order = keys.argsort()
+    return order if mark_starts(keys[order]).all() else keys.argsort(kind="stable")
 
 
 def expand_ranges(starts: Table, lengths: Table, step: int = 1) -> Table:
@@ -67,25 +80,60 @@ def pack_empty_table(column_count: int) -> bytes:
     return pack_columns(np.empty((column_count, 0), dtype=np.int64))
 
 
-def pack_columns(columns: Table) -> bytes:
-    """Encode `columns` so that they compress well: zigzag differences, with bytes of equal weight together."""
-    differences = columns.copy()
-    differences[:, 1:] -= columns[:, :-1]
-    unsigned = np.ascontiguousarray((differences << 1) ^ (differences >> 63), dtype="<i8")
-    planes = unsigned.view(np.uint8).reshape(*columns.shape, 8)
-    widths = [(value.bit_length() + 7) // 8 for value in unsigned.view(np.uint64).max(axis=1, initial=1).tolist()]
-    packed = (column[:, :width].T.tobytes() for column, width in zip(planes, widths, strict=True))
-    return b"".join((bytes([len(widths), *widths]), *packed))
+def pack_columns(columns: Table, unordered_indices: Collection[int] = ()) -> bytes:
+    """Encode `columns` so that they compress well: zigzag differences, with bytes of equal weight together.
+
+    The columns at `unordered_indices`, whose neighboring values are unrelated, have offsets from their minimum instead.
+    """
+    column_count, row_count = columns.shape
+    values, bases = np.zeros(columns.shape, "<i8"), np.zeros(column_count, "<i8")
+    is_unordered = np.array([index in unordered_indices for index in range(column_count)])
+    if row_count:
+        bases[:] = np.where(is_unordered, columns.min(axis=1), columns[:, 0])
+        values[is_unordered] = columns[is_unordered] - bases[is_unordered, None]
+        ordered = columns[~is_unordered]
+        differences = ordered[:, 1:] - ordered[:, :-1]
+        values[~is_unordered, 1:] = (differences << 1) ^ (differences >> 63)
+    maxima = values.view(np.uint64).max(axis=1, initial=0).tolist()
+    widths = np.array([(value.bit_length() + 7) // 8 for value in maxima], np.uint8)
+    widths_and_flags = widths | np.uint8(_IS_UNORDERED) * is_unordered
+    planes = _view_planes(values)[_mark_planes(widths)]
+    header = _PACKED_HEADER.pack(_HAS_BASES | column_count, row_count)
+    return b"".join((header, widths_and_flags.tobytes(), bases.tobytes(), planes.tobytes()))
 
 
 def unpack_columns(data: bytes) -> Table:
-    widths = data[1 : 1 + data[0]]
-    packed = np.frombuffer(data, dtype=np.uint8, offset=1 + len(widths)).reshape(sum(widths), -1)
-    planes = np.zeros((len(widths), packed.shape[1], 8), dtype=np.uint8)
-    for column, column_planes in zip(planes, np.split(packed, np.cumsum(list(widths))[:-1]), strict=True):
-        column[:, : len(column_planes)] = column_planes.T
-    unsigned = planes.view("<u8")[:, :, 0]
-    return np.cumsum((unsigned >> 1).astype(np.int64) ^ -(unsigned & 1).astype(np.int64), axis=1)
+    column_count = data[0] & ~_HAS_BASES
+    if data[0] & _HAS_BASES:
+        row_count = _PACKED_HEADER.unpack_from(data)[1]
+        widths = np.frombuffer(data, np.uint8, column_count, _PACKED_HEADER.size)
+        bases = np.frombuffer(data, "<i8", column_count, _PACKED_HEADER.size + column_count)
+        offset = _PACKED_HEADER.size + widths.nbytes + bases.nbytes
+    else:
+        widths, bases, offset = np.frombuffer(data, np.uint8, column_count, 1), np.zeros(1, "<i8"), 1 + column_count
+        row_count = (len(data) - offset) // int(widths.sum())
+    is_ordered, is_stored = widths < _IS_UNORDERED, _mark_planes(widths % _IS_UNORDERED)
+    values = np.zeros((column_count, row_count), "<i8")
+    _view_planes(values)[is_stored] = np.frombuffer(data, np.uint8, offset=offset).reshape(is_stored.sum(), row_count)
+    zigzags = values[is_ordered]
+    values[is_ordered] = ((zigzags.view(np.uint64) >> 1).view(np.int64) ^ -(zigzags & 1)).cumsum(axis=1)
+    values += bases[:, None]
+    return values
+
+
+def _view_planes(values: Table) -> NDArray[np.uint8]:
+    """Return the bytes of `values` by column, then by weight, and then by row."""
+    return values.view(np.uint8).reshape(*values.shape, 8).transpose(0, 2, 1)
+
+
+def _mark_planes(widths: NDArray[np.uint8]) -> Mask:
+    return np.arange(8) < widths[:, None]
+
+
+def pack_pair_rows(heralds: Rows, epochs: Table | int, times_us: Table | int, outcomes: Table | int) -> bytes:
+    """Return a `PAIR_ROW` for each of `heralds`, which have the fields of `REPORT_ROW`."""
+    identities = (heralds["key"], epochs, heralds["position"] >> 1, heralds["sequence"], heralds["link"])
+    return pack_rows((*identities, heralds["time_us"], times_us, outcomes))
 
 
 def pack_rows(columns: tuple[Table | int, ...]) -> bytes:

@@ -23,7 +23,9 @@ from qlease.ledger.tables import (
     expand_ranges,
     find_values,
     mark_starts,
+    pack_pair_rows,
     pack_rows,
+    sort_stably,
 )
 from qlease.model.testbed import Testbed
 from qlease.protocol.report_codec import ROW, ROW_FIELDS, RowKind, read_herald
@@ -34,13 +36,12 @@ _OPEN_FIELDS: Final = ROW_FIELDS | {"deadline_us": "q", "ordinal": "q", "is_join
 OPEN_ROW: Final = np.dtype([(name, f"<i{calcsize(code)}") for name, code in _OPEN_FIELDS.items()])
 
 
-class Discard(NamedTuple):
-    """A pair that the row with ordinal `cause_ordinal` has made unusable, or whose run is not live."""
+class Discards(NamedTuple):
+    """Heralds whose pairs are unusable, or whose runs are not live. A row with `cause_ordinals` has made them so."""
 
-    cause_ordinal: int
-    ordinal: int
-    herald: HeraldReport
-    outcome: int
+    heralds: Rows
+    outcomes: Table
+    cause_ordinals: Table
 
 
 class RemovedPairs(NamedTuple):
@@ -109,8 +110,8 @@ class AttemptTable:
         self._record.ordinal_count += count
         return self._record.ordinal_count - count
 
-    def merge_rows(self, live_runs: Table, now_us: int, take_revoked: Callable[[Rows], Rows]) -> list[Discard]:
-        """Sort the queued rows into the table, and remove the pairs that cannot be consumed.
+    def merge_rows(self, live_runs: Table, now_us: int, take_revoked: Callable[[Rows], Rows]) -> Discards:
+        """Sort the queued rows into the table. Remove the pairs that cannot be consumed, in the order of their causes.
 
         `take_revoked` gets the heralds that are lost or have no live run, and returns those that it has not listed.
         """
@@ -118,15 +119,19 @@ class AttemptTable:
         slots, is_live = find_values(live_runs, rows["run"])
         attempt_ids = (slots << NUMBER_BITS + ATTEMPT_BITS | rows["key"]) << 1 | rows["is_joined"]
         sort_keys = _compute_sort_keys(attempt_ids, len(live_runs), rows["position"])
-        order = sort_keys.argsort(kind="stable")
-        is_open, discards = is_live & (rows["kind"] != RowKind.LOST_HERALD), []
-        if not is_open.all():
-            order = order[is_open[order]]
-            closed = take_revoked(rows.compress(~is_open & (rows["kind"] <= RowKind.LOST_HERALD)))
-            discards = [Discard(row[-2], row[-2], read_herald(row), Outcome.MEMORY_LOSS) for row in closed.tolist()]
+        is_open, lost = is_live & (rows["kind"] != RowKind.LOST_HERALD), rows[:0]
+        (order,) = is_open.nonzero()
+        order = order[sort_stably(sort_keys[order])]
+        if len(order) < len(rows):
+            lost = take_revoked(rows.compress(~is_open & (rows["kind"] <= RowKind.LOST_HERALD)))
         self._set_rows(rows.take(order))
         self._sort_keys = sort_keys[order]
-        return sorted(discards + self._remove_aborted_pairs(attempt_ids[order]))
+        discards = Discards(lost, np.full(len(lost), Outcome.MEMORY_LOSS), lost["ordinal"])
+        if (aborted := self._remove_aborted_pairs(attempt_ids[order])) is None:
+            return discards
+        discards = Discards._make(np.concatenate(columns) for columns in zip(discards, aborted, strict=True))
+        order = np.lexsort((discards.heralds["ordinal"], discards.cause_ordinals))
+        return Discards._make(column.take(order) for column in discards)
 
     def list_complete_attempts(self) -> Attempts:
         """Return the attempts that every participant has reported as on time. It must follow `merge_rows`."""
@@ -168,9 +173,7 @@ class AttemptTable:
             self._take_later("measured_ns", attempts) // 1000,
         )
         hops = (pairs["link"], pairs["sequence"], values[indices - 1] & 1 | values[indices + 1] & 2)
-        pair_epochs = epochs[live_runs.searchsorted(pairs["run"])]
-        identities = (pairs["key"], pair_epochs, pairs["position"] >> 1, pairs["sequence"], pairs["link"])
-        states = (pairs["time_us"], now_us, int(Outcome.CONSUMED))
+        pair_epochs = epochs[live_runs.searchsorted(rows["run"][firsts])].repeat(hop_counts)
         is_kept = np.ones(len(rows), np.bool_)
         is_kept[firsts] = is_kept[indices] = is_kept[indices + 1] = False
         self._set_rows(rows.compress(is_kept))
@@ -180,7 +183,7 @@ class AttemptTable:
             pack_rows(remotes),
             pairs["run"],
             pack_rows(hops),
-            pack_rows(identities + states),
+            pack_pair_rows(pairs, pair_epochs, now_us, Outcome.CONSUMED),
         )
 
     def remove_overdue_attempts(self, oldest_us: int) -> tuple[list[OpenPair], set[int]]:
@@ -253,28 +256,25 @@ class AttemptTable:
         new_rows["is_joined"] = 0
         return rows
 
-    def _remove_aborted_pairs(self, attempt_ids: Table) -> list[Discard]:
+    def _remove_aborted_pairs(self, attempt_ids: Table) -> Discards | None:
         """An abort stays until the deadline of its attempt, for the heralds that are reported later."""
         rows = self._rows
         (aborts,) = (rows["kind"] == RowKind.ABORT).nonzero()
         if not len(aborts):
-            return []
+            return None
         (heralds,) = (rows["kind"] == RowKind.HERALD).nonzero()
         causes, is_aborted = find_values(attempt_ids[aborts], attempt_ids[heralds])
-        heralds, aborts, discards = heralds[is_aborted], aborts[causes[is_aborted]], []
-        for abort, (*row, deadline_us, ordinal, _) in zip(aborts.tolist(), rows.take(heralds).tolist(), strict=True):
-            cause = rows[abort]
-            if ordinal < cause["ordinal"]:
-                cause["deadline_us"] = min(cause["deadline_us"], deadline_us)
-            discards.append(
-                Discard(max(ordinal, int(cause["ordinal"])), ordinal, read_herald(row), int(cause["value"]))
-            )
-        if discards:
-            is_kept = np.ones(len(rows), np.bool_)
-            is_kept[heralds] = False
-            self._set_rows(rows.compress(is_kept))
-            self._sort_keys = self._sort_keys[is_kept]
-        return discards
+        heralds, aborts = heralds[is_aborted], aborts[causes[is_aborted]]
+        if not len(heralds):
+            return None
+        ordinals, deadlines_us = rows["ordinal"], rows["deadline_us"]
+        is_earlier = ordinals[heralds] < ordinals[aborts]
+        np.minimum.at(deadlines_us, aborts[is_earlier], deadlines_us[heralds[is_earlier]])
+        is_kept = np.ones(len(rows), np.bool_)
+        is_kept[heralds] = False
+        self._set_rows(rows.compress(is_kept))
+        self._sort_keys = self._sort_keys[is_kept]
+        return Discards(rows.take(heralds), rows["value"][aborts], np.maximum(ordinals[heralds], ordinals[aborts]))
 
     def _remove_rows(self, is_removed: Mask) -> RemovedPairs:
         removed = self._rows.compress(is_removed)

@@ -14,30 +14,43 @@ from qlease.ledger.state.records import ProgressRecord
 from qlease.ledger.tables import Table
 
 COMMIT_ROW: Final = np.dtype([("number", "<i4"), ("state", "<i8")])
+# `_update_states` takes about 50 us for this many.
+_MAX_UNAPPLIED_BYTES: Final = 128 << 10
 
 
 class CommitTable:
     """Takes over the columns of `record`. They take no memory or time until they are written."""
 
     def __init__(self, record: ProgressRecord, total_count: int) -> None:
-        self._row_count = record.committed_count
         if isinstance(record.commits.obj, np.ndarray):
-            self.states = np.frombuffer(record.states, np.int64)
-            self._rows = np.frombuffer(record.commits, COMMIT_ROW)
+            self.states, self._bytes = np.frombuffer(record.states, np.int64), record.commits
+            self._size = self._applied_size = COMMIT_ROW.itemsize * record.committed_count
             return
         # A decoded record points into its snapshot, which has no rows of a program that has stopped executing.
-        self.states, self._rows = _allocate_column(total_count, np.int64), _allocate_column(total_count, COMMIT_ROW)
-        rows, self._row_count = np.frombuffer(record.commits, COMMIT_ROW), 0
-        self.add_commits(rows["number"], rows["state"])
+        self.states, self._size, self._applied_size = _allocate_column(total_count, np.int64), 0, 0
+        self._bytes = _allocate_column(total_count * COMMIT_ROW.itemsize, np.uint8).data
+        self.append_rows(record.commits)
         self.share_columns(record)
 
-    def add_commits(self, numbers: Table, states: Table) -> None:
-        rows = self._rows[self._row_count : self._row_count + len(numbers)]
-        rows["number"], rows["state"], self.states[numbers] = numbers, states, states
-        self._row_count += len(numbers)
+    def add_commits(self, rows: memoryview, numbers: Table, states: Table) -> None:
+        """`numbers` and `states` are the columns of `rows`."""
+        self._bytes[self._size : self._size + len(rows)], self.states[numbers] = rows, states
+        self._size = self._applied_size = self._size + len(rows)
+
+    def append_rows(self, rows: memoryview) -> None:
+        """`states` may lack `rows` until `share_columns`. A follower needs it only if it starts to apply entries."""
+        self._bytes[self._size : self._size + len(rows)] = rows
+        self._size += len(rows)
+        if self._size - self._applied_size > _MAX_UNAPPLIED_BYTES:
+            self._update_states()
+
+    def _update_states(self) -> None:
+        rows = np.frombuffer(self._bytes[self._applied_size : self._size], COMMIT_ROW)
+        self.states[rows["number"]], self._applied_size = rows["state"], self._size
 
     def share_columns(self, record: ProgressRecord) -> None:
-        record.states, record.commits = self.states.data.cast("B"), self._rows.view(np.uint8).data
+        self._update_states()
+        record.states, record.commits = self.states.data.cast("B"), self._bytes
 
 
 def _allocate_column(count: int, dtype: DTypeLike) -> NDArray[Any]:

@@ -1,12 +1,13 @@
 """The changes to a shard's state that its leader sends to the followers, so that only the leader joins reports.
 
 A delta has the shard's small fields whole, and those of each program that changed. Of a program's large columns it has
-only the new rows. A follower appends those, and leaves the rest encoded until it has to apply an entry or to take a
-snapshot.
+only the new rows, in one block for all programs. A follower appends those, and leaves the rest encoded until it has to
+apply an entry or to take a snapshot.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from operator import attrgetter
 from typing import Any, Final, NamedTuple
 
 import msgspec
@@ -14,37 +15,62 @@ import numpy as np
 import zstandard
 from msgspec.structs import replace
 
-from qlease.ledger.state.commit_table import CommitTable
+from qlease.ledger.state.commit_table import COMMIT_ROW, CommitTable, get_commit_rows
 from qlease.ledger.state.program import Program
 from qlease.ledger.state.records import HistoryRecord, LiveProgramRecord, ProgressRecord, ShardRecord
-from qlease.ledger.tables import Table
+from qlease.ledger.tables import (
+    DECLARED_TIMES_ROW,
+    END_TIMES_ROW,
+    HOP_ROW,
+    PAIR_ROW,
+    REMOTE_ROW,
+    RESULT_ROW,
+    SWAP_TIMES_ROW,
+)
 from qlease.model.program import Placement
 
-_NO_ROWS: Final = bytearray()
 _COMPRESSION_LEVEL: Final = -1
-# The large tables of a `HistoryRecord`. All but the last belong to the results.
-_TABLE_NAMES: Final = ("results", "remotes", "hops", "declared_times", "end_times", "swap_times", "pairs")
+# The large tables of a `HistoryRecord`, with the sizes of their rows. All but the last belong to the results.
+_HISTORY_ROW_SIZES: Final = {
+    "results": RESULT_ROW.itemsize,
+    "remotes": REMOTE_ROW.size,
+    "hops": HOP_ROW.size,
+    "declared_times": DECLARED_TIMES_ROW.size,
+    "end_times": END_TIMES_ROW.size,
+    "swap_times": SWAP_TIMES_ROW.size,
+    "pairs": PAIR_ROW.size,
+}
+_EMPTY_TABLES: Final[dict[str, Any]] = dict.fromkeys(_HISTORY_ROW_SIZES, b"")
+_get_tables: Final[Callable[[HistoryRecord], tuple[bytearray, ...]]] = attrgetter(*_HISTORY_ROW_SIZES)
+# Of the commits, and then of the history.
+_ROW_SIZES: Final = (COMMIT_ROW.itemsize, *_HISTORY_ROW_SIZES.values())
+
+
+class _Block(msgspec.Struct, array_like=True, gc=False):
+    """`row_count` rows. They equal `first_row`, except in the bytes at `indices`, which `planes` has for every row."""
+
+    row_count: int = 0
+    first_row: bytes = b""
+    indices: list[int] = []
+    planes: memoryview = memoryview(b"")
 
 
 class _ProgramDelta(msgspec.Struct, array_like=True, gc=False):
-    """`record` lacks the large columns. Each of `suffixes` replaces a history table from its entry in `offsets` on.
+    """`record` lacks the large columns. Each of `suffixes` is an index in `_ROW_SIZES`, an offset and a size.
 
-    `numbers` (int32) and `states` (int64) list the new commits. `initial_commits` is None unless the run has changed,
-    and the encoded `placement` unless that has.
+    The next bytes of that block replace the program's table from the offset on. `total_count` is 0 once the program has
+    stopped executing. `initial_commits` is None unless the run has changed, and `placement` unless that has.
     """
 
     program_id: str
     record: bytes
     total_count: int
-    numbers: memoryview
-    states: memoryview
-    offsets: list[int]
-    suffixes: list[memoryview]
+    suffixes: list[tuple[int, int, int]]
     initial_commits: bytes | None
     placement: bytes | None
 
 
-class _Delta(msgspec.Struct, array_like=True):
+class _Changes(msgspec.Struct, array_like=True):
     """`record` lacks the programs, and `cached_keys` names the program blobs in memory."""
 
     record: bytes
@@ -53,70 +79,58 @@ class _Delta(msgspec.Struct, array_like=True):
     cached_keys: list[str]
 
 
-class _Mark(NamedTuple):
-    """A program as of the last delta. Each history table is final up to `sizes`, while it begins at row `starts`."""
+class _Delta(msgspec.Struct, array_like=True):
+    compressed_changes: memoryview
+    blocks: list[_Block]
 
-    record: bytes
-    run: int | None
-    placement: Placement | None
-    starts: list[int]
-    sizes: list[int]
+
+class _Mark(NamedTuple):
+    """A program as of the last delta. Each table had `sizes`, of which `final_pair_size` counts confirmed pairs."""
+
+    record: bytes = b""
+    run: int | None = -1
+    placement: Placement | None = None
+    result_start: int = -1
+    pair_start: int = -1
+    sizes: Sequence[int] = (0,) * len(_ROW_SIZES)
+    final_pair_size: int = 0
 
 
 @dataclass(slots=True)
 class _MirroredProgram:
     record: LiveProgramRecord | bytes
-    commits: CommitTable
-    tables: list[bytearray]
+    commits: CommitTable | None
+    tables: tuple[bytearray, ...]
     initial_commits: bytes
     placement: Placement | bytes | None
 
 
+_NO_MARK: Final = _Mark()
 _encoder = msgspec.msgpack.Encoder()
 _delta_decoder = msgspec.msgpack.Decoder(_Delta)
+_changes_decoder = msgspec.msgpack.Decoder(_Changes)
 _program_decoder = msgspec.msgpack.Decoder(LiveProgramRecord)
 _placement_decoder: msgspec.msgpack.Decoder[Placement | None] = msgspec.msgpack.Decoder(Placement | None)
 _shard_decoder = msgspec.msgpack.Decoder(ShardRecord)
 
 
 class DeltaWriter:
-    """The join appends the numbers that it commits to `new_numbers`, by program ID."""
-
     def __init__(self, programs: dict[str, Program]) -> None:
-        self.new_numbers: dict[str, list[Table]] = {}
+        self.new_numbers = None
         self._marks = {program_id: _mark_program(program) for program_id, program in programs.items()}
         self._compressor = zstandard.ZstdCompressor(_COMPRESSION_LEVEL)
 
     def create_delta(self, record: ShardRecord, programs: dict[str, Program], cached_keys: list[str]) -> bytes:
-        marks = {program_id: _mark_program(program) for program_id, program in programs.items()}
-        changes = [
-            self._build_change(programs[program_id], self._marks.get(program_id), mark)
-            for program_id, mark in marks.items()
-            if mark != self._marks.get(program_id)
+        old_marks, new_rows = self._marks, [bytearray() for _ in _ROW_SIZES]
+        self._marks = {program_id: _mark_program(program) for program_id, program in programs.items()}
+        program_deltas = [
+            _build_program_delta(programs[program_id], old_mark, mark, new_rows)
+            for program_id, mark in self._marks.items()
+            if mark != (old_mark := old_marks.get(program_id, _NO_MARK))
         ]
-        self._marks = marks
-        self.new_numbers.clear()
-        delta = _Delta(_encoder.encode(replace(record, programs={})), list(programs), changes, cached_keys)
-        return self._compressor.compress(_encoder.encode(delta))
-
-    def _build_change(self, program: Program, old: _Mark | None, new: _Mark) -> _ProgramDelta:
-        record, offsets = program.record, [0] * len(new.sizes)
-        if old is not None:
-            offsets = [
-                size * (start == now) for size, start, now in zip(old.sizes, old.starts, new.starts, strict=True)
-            ]
-        numbers = np.concatenate(self.new_numbers.get(record.program_id) or [np.empty(0, np.int64)])
-        return _ProgramDelta(
-            record.program_id,
-            new.record,
-            program.progress.total_count,
-            numbers.astype(np.int32).data,
-            program.progress.states[numbers].data,
-            offsets,
-            [memoryview(table)[offset:] for table, offset in zip(_list_tables(record.history), offsets, strict=True)],
-            None if old is not None and old.run == new.run else record.initial_commits,
-            None if old is not None and old.placement is new.placement else _encoder.encode(new.placement),
-        )
+        changes = _Changes(_encoder.encode(replace(record, programs={})), list(programs), program_deltas, cached_keys)
+        compressed_changes = memoryview(self._compressor.compress(_encoder.encode(changes)))
+        return _encoder.encode(_Delta(compressed_changes, list(map(_pack_block, new_rows, _ROW_SIZES))))
 
 
 class StateMirror:
@@ -129,7 +143,7 @@ class StateMirror:
             program_id: _MirroredProgram(
                 item,
                 CommitTable(item.progress, len(item.progress.states) // 8),
-                _list_tables(item.history),
+                _get_tables(item.history),
                 item.initial_commits,
                 item.placement,
             )
@@ -138,26 +152,32 @@ class StateMirror:
 
     def adopt_delta(self, data: bytes) -> list[str]:
         """Return the keys of the program blobs that the leader has in memory."""
-        delta = _delta_decoder.decode(self._decompressor.decompress(data))
-        for change in delta.programs:
+        delta = _delta_decoder.decode(data)
+        changes = _changes_decoder.decode(self._decompressor.decompress(delta.compressed_changes))
+        blocks, starts = list(map(_unpack_block, delta.blocks)), [0] * len(delta.blocks)
+        for change in changes.programs:
             if (program := self._programs.get(change.program_id)) is None:
-                commits, tables = (
-                    CommitTable(ProgressRecord(), change.total_count),
-                    [bytearray() for _ in change.offsets],
-                )
+                commits = CommitTable(ProgressRecord(), change.total_count) if change.total_count else None
+                tables = _get_tables(HistoryRecord())
                 program = self._programs[change.program_id] = _MirroredProgram(b"", commits, tables, b"", None)
             program.record = change.record
-            program.commits.add_commits(np.frombuffer(change.numbers, np.int32), np.frombuffer(change.states, np.int64))
-            for table, offset, suffix in zip(program.tables, change.offsets, change.suffixes, strict=True):
-                del table[offset:]
-                table += suffix
+            if not change.total_count:
+                program.commits = None
+            for index, offset, size in change.suffixes:
+                rows = blocks[index][starts[index] : starts[index] + size]
+                starts[index] += size
+                if index:
+                    del (table := program.tables[index - 1])[offset:]
+                    table += rows
+                elif program.commits is not None:
+                    program.commits.append_rows(rows)
             if change.initial_commits is not None:
                 program.initial_commits = change.initial_commits
             if change.placement is not None:
                 program.placement = change.placement
-        self._record = delta.record
-        self._programs = {program_id: self._programs[program_id] for program_id in delta.program_ids}
-        return delta.cached_keys
+        self._record = changes.record
+        self._programs = {program_id: self._programs[program_id] for program_id in changes.program_ids}
+        return changes.cached_keys
 
     def build_record(self, is_for_encoding: bool = False) -> ShardRecord:
         """Return the state after the last delta. It shares its columns with this mirror.
@@ -169,18 +189,21 @@ class StateMirror:
             program = (
                 _program_decoder.decode(mirrored.record) if isinstance(mirrored.record, bytes) else mirrored.record
             )
-            mirrored.commits.share_columns(program.progress)
+            if mirrored.commits is not None:
+                mirrored.commits.share_columns(program.progress)
             program.initial_commits, placement = mirrored.initial_commits, mirrored.placement
             decode: Callable[[bytes], Any] = msgspec.Raw if is_for_encoding else _placement_decoder.decode
             program.placement = decode(placement) if isinstance(placement, bytes) else placement
-            for name, table in zip(_TABLE_NAMES, mirrored.tables, strict=True):
+            for name, table in zip(_HISTORY_ROW_SIZES, mirrored.tables, strict=True):
                 setattr(program.history, name, table)
             record.programs[program_id] = program
         return record
 
 
-def _list_tables(history: HistoryRecord) -> list[bytearray]:
-    return [getattr(history, name) for name in _TABLE_NAMES]
+def _list_rows(program: Program) -> tuple[memoryview | bytearray, ...]:
+    """Return the tables of `_ROW_SIZES`. Nothing reads the commits of a program that has stopped executing."""
+    commits = get_commit_rows(program.record.progress)
+    return (commits if program.is_executing else commits[:0], *_get_tables(program.record.history))
 
 
 def _mark_program(program: Program) -> _Mark:
@@ -188,10 +211,53 @@ def _mark_program(program: Program) -> _Mark:
     small_record = replace(
         record,
         progress=ProgressRecord(committed_count=record.progress.committed_count),
-        history=replace(history, **dict.fromkeys(_TABLE_NAMES, _NO_ROWS)),
+        history=replace(history, **_EMPTY_TABLES),
         initial_commits=b"",
         placement=None,
     )
-    starts = [history.result_starts[-1]] * (len(_TABLE_NAMES) - 1) + [history.pair_starts[-1]]
-    sizes = [*map(len, _list_tables(history)[:-1]), program.history.count_confirmed_bytes()]
-    return _Mark(_encoder.encode(small_record), record.run, record.placement, starts, sizes)
+    return _Mark(
+        _encoder.encode(small_record),
+        record.run,
+        record.placement,
+        history.result_starts[-1],
+        history.pair_starts[-1],
+        list(map(len, _list_rows(program))),
+        program.history.count_confirmed_bytes(),
+    )
+
+
+def _build_program_delta(program: Program, old: _Mark, new: _Mark, new_rows: list[bytearray]) -> _ProgramDelta:
+    """Append the program's changed rows to `new_rows`. A table that has given rows to a page is sent whole."""
+    record, suffixes = program.record, []
+    offsets = [*old.sizes[:-1], old.final_pair_size * (old.pair_start == new.pair_start)]
+    if old.result_start != new.result_start:
+        offsets[1:-1] = [0] * (len(offsets) - 2)
+    for index, (table, offset, old_size) in enumerate(zip(_list_rows(program), offsets, old.sizes, strict=True)):
+        if offset < len(table) or offset < old_size:
+            new_rows[index] += memoryview(table)[offset:]
+            suffixes.append((index, offset, len(table) - offset))
+    return _ProgramDelta(
+        record.program_id,
+        new.record,
+        program.progress.total_count * program.is_executing,
+        suffixes,
+        None if old.run == new.run else record.initial_commits,
+        None if old.placement is new.placement else _encoder.encode(new.placement),
+    )
+
+
+def _pack_block(rows: bytearray, row_size: int) -> _Block:
+    """About a quarter of the bytes vary. Leaving out the others costs each replica far less than a compressor would."""
+    if not rows:
+        return _Block()
+    planes = np.frombuffer(rows, np.uint8).reshape(-1, row_size).T.copy()
+    (indices,) = (planes.min(axis=1) != planes.max(axis=1)).nonzero()
+    return _Block(planes.shape[1], bytes(rows[:row_size]), indices.tolist(), planes[indices].ravel().data)
+
+
+def _unpack_block(block: _Block) -> memoryview:
+    rows = bytearray(block.first_row) * block.row_count
+    if block.indices:
+        planes = np.frombuffer(rows, np.uint8).reshape(block.row_count, -1).T
+        planes[block.indices] = np.frombuffer(block.planes, np.uint8).reshape(-1, block.row_count)
+    return memoryview(rows)

@@ -1,14 +1,23 @@
 """Turns a program's committed rows into pages, and moves full pages out of memory."""
 
+from collections.abc import Callable
 from struct import Struct
 
 import numpy as np
 
 from qlease.ledger.state.progress import FINISH_TIME_SHIFT
-from qlease.ledger.state.records import FORMAT_VERSION, LiveProgramRecord
+from qlease.ledger.state.records import LiveProgramRecord
 from qlease.ledger.stored.condition_bits import pack_condition_bits
-from qlease.ledger.stored.pages import PAGE_ROW_COUNT, PairPage, ResultPage, compute_fidelities
+from qlease.ledger.stored.pages import PAGE_ROW_COUNT, Links, PairPage, ResultPage, compute_fidelities
 from qlease.ledger.stored.programs import ProgramStore
+from qlease.ledger.stored.result_tables import (
+    RESULT_FORMAT_VERSION,
+    ResultTables,
+    mark_remote_results,
+    pack_declared_times,
+    pack_remote_times,
+    pack_result_tables,
+)
 from qlease.ledger.tables import (
     DECLARED_TIMES_ROW,
     END_TIMES_ROW,
@@ -20,7 +29,7 @@ from qlease.ledger.tables import (
     Rows,
     Table,
     pack_columns,
-    pack_rows,
+    pack_pair_rows,
     read_columns,
 )
 from qlease.model.circuit import Gate, view_int32
@@ -30,6 +39,9 @@ from qlease.protocol.program_codec import view_condition_bits
 from qlease.protocol.reports import HeraldReport, Outcome
 
 _CONSUMED = int(Outcome.CONSUMED)
+_PAIR_VALUES = np.dtype(("<i8", PAIR_ROW.size // 8))
+
+_TimePacker = Callable[[Table, ResultTables], bytes]
 
 
 class History:
@@ -50,12 +62,8 @@ class History:
 
     def compute_log_fidelity(self) -> float:
         """Return the logarithm of the product of all remote operations' fidelities."""
-        if not self._tail.remotes:
-            return self._tail.stored_log_fidelity
         remotes, hops = read_columns(self._tail.remotes, REMOTE_ROW), read_columns(self._tail.hops, HOP_ROW)
-        fidelities = compute_fidelities(remotes, hops, self._describe_links(hops[0]), self._coherence_ns)
-        # Rounding keeps replicas equal whose mathematical libraries differ in the last digit.
-        return round(self._tail.stored_log_fidelity + float(np.log(fidelities).sum()), 9)
+        return self._add_log_fidelities(remotes, hops)
 
     def add_results(self, results: bytes, remotes: bytes, hops: bytes, pairs: bytes) -> None:
         """Append results, and the pairs that they consume."""
@@ -73,6 +81,12 @@ class History:
         self._tail.pairs += _pack_pair(pair, epoch, outcome, time_us)
         self._count_final_pairs(outcome, 1)
 
+    def add_final_pairs(self, rows: bytes, outcomes: list[int]) -> None:
+        """Append a `PAIR_ROW` for each of `outcomes`."""
+        self._tail.pairs += rows
+        for outcome in set(outcomes):
+            self._count_final_pairs(outcome, outcomes.count(outcome))
+
     def add_revoked_pair(self, pair: HeraldReport, epoch: int, finalized_us: int) -> None:
         """List a pair whose entry a client may already have read as discarded. So it is never shown as live."""
         self._insert_revoked_rows(_pack_pair(pair, epoch, Outcome.LEASE_REVOKED, max(finalized_us, pair.birth_us)))
@@ -80,8 +94,7 @@ class History:
     def add_revoked_pairs(self, heralds: Rows, epoch: int, time_us: int, is_confirmed: bool) -> None:
         """Like `add_revoked_pair` for many report rows or, unless `is_confirmed`, like `add_final_pair`."""
         times_us = np.maximum(heralds["time_us"], time_us) if is_confirmed else time_us
-        identities = (heralds["key"], epoch, heralds["position"] >> 1, heralds["sequence"], heralds["link"])
-        rows = pack_rows((*identities, heralds["time_us"], times_us, int(Outcome.LEASE_REVOKED)))
+        rows = pack_pair_rows(heralds, epoch, times_us, Outcome.LEASE_REVOKED)
         if is_confirmed:
             self._insert_revoked_rows(rows)
         else:
@@ -95,11 +108,13 @@ class History:
         """
         tail = self._tail
         if tail.unconfirmed_count:
-            rows = np.frombuffer(tail.pairs, "<i8", offset=self.count_confirmed_bytes()).reshape(-1, PAIR_ROW.size // 8)
-            rows = rows[: rows[:, 6].searchsorted(entry_us, "right")]
-            rows[:, 6] = commit_us
-            tail.unconfirmed_count -= len(rows)
+            rows = np.ndarray(tail.unconfirmed_count, _PAIR_VALUES, tail.pairs, self.count_confirmed_bytes())
+            times_us = rows[:, 6]
+            count = len(rows) if times_us[-1] <= entry_us else int(times_us.searchsorted(entry_us, "right"))
+            times_us[:count] = commit_us
+            tail.unconfirmed_count -= count
             if is_backdating and self._record.epoch:
+                rows = rows[:count]
                 epochs = set(rows[:, 1].tolist())
                 for run in self._record.runs.values():
                     if run.epoch in epochs and run.finalized_us is not None and run.finalized_us < commit_us:
@@ -116,24 +131,19 @@ class History:
 
     def store_results(self) -> None:
         tail = self._tail
-        results, remotes, hops = memoryview(tail.results), memoryview(tail.remotes), memoryview(tail.hops)
-        while results:
-            tail.results = bytearray(results[: self._limit_page_bytes(len(results), RESULT_ROW.itemsize)])
-            remote_bytes, hop_bytes = len(remotes), len(hops)
-            if len(tail.results) < len(results):
-                remote_bytes = REMOTE_ROW.size * self._count_remotes(np.frombuffer(tail.results, RESULT_ROW)["number"])
-                hop_bytes = HOP_ROW.size * int(read_columns(bytes(remotes[:remote_bytes]), REMOTE_ROW)[0].sum())
-            tail.remotes, tail.hops = bytearray(remotes[:remote_bytes]), bytearray(hops[:hop_bytes])
-            results, remotes, hops = results[len(tail.results) :], remotes[remote_bytes:], hops[hop_bytes:]
-            page = self.build_result_page(tail.result_starts[-1])
+        while tail.results:
+            count = self._limit_page_bytes(len(tail.results), RESULT_ROW.itemsize) // RESULT_ROW.itemsize
+            tables = self._read_tables(0, count)
+            page = self._build_result_page(tail.result_starts[-1], tables, 0)
             self._program_store.put_page("results", page)
             tail.result_starts.append(page.next_start)
-            tail.declared_times = tail.declared_times[DECLARED_TIMES_ROW.size * (page.next_start - page.first) :]
-            tail.end_times = tail.end_times[END_TIMES_ROW.size * remote_bytes // REMOTE_ROW.size :]
-            tail.swap_times = tail.swap_times[SWAP_TIMES_ROW.size * remote_bytes // REMOTE_ROW.size :]
-            tail.stored_log_fidelity = self.compute_log_fidelity()
-            self._extend_physical_range()
-            tail.results, tail.remotes, tail.hops = bytearray(), bytearray(), bytearray()
+            tail.stored_log_fidelity = self._add_log_fidelities(tables.remotes, tables.hops, page.links)
+            self._extend_physical_range(tables)
+            remote_count = tables.remotes.shape[1]
+            del tail.results[: RESULT_ROW.itemsize * count], tail.declared_times[: DECLARED_TIMES_ROW.size * count]
+            del tail.remotes[: REMOTE_ROW.size * remote_count], tail.hops[: HOP_ROW.size * tables.hops.shape[1]]
+            del tail.end_times[: END_TIMES_ROW.size * remote_count]
+            del tail.swap_times[: SWAP_TIMES_ROW.size * remote_count]
 
     def store_pairs(self) -> None:
         tail = self._tail
@@ -145,47 +155,65 @@ class History:
 
     def build_result_page(self, start: int) -> ResultPage:
         """Return the results from `start`, which must not be in a stored page."""
-        record, tail = self._record, self._tail
-        circuit, parts = self._program.circuit, np.array(self._program.parts)
-        rows = np.frombuffer(tail.results[RESULT_ROW.itemsize * (start - tail.result_starts[-1]) :], RESULT_ROW)
-        numbers = rows["number"]
-        operations = numbers % circuit.operation_count
+        tail = self._tail
+        first, stop = start - tail.result_starts[-1], len(tail.results) // RESULT_ROW.itemsize
+        tables = self._read_tables(first, stop)
+        return self._build_result_page(start, tables, len(tail.remotes) // REMOTE_ROW.size - tables.remotes.shape[1])
+
+    def _read_tables(self, first: int, stop: int) -> ResultTables:
+        """Return the results of the tail from `first` to `stop`, which must begin or end it."""
+        tail, circuit = self._tail, self._program.circuit
+        rows = np.frombuffer(tail.results[RESULT_ROW.itemsize * first : RESULT_ROW.itemsize * stop], RESULT_ROW)
+        source_operations = self._program.source_operations
+        results = np.empty((9 + (source_operations is not None), len(rows)), np.int64)
+        results[0], results[8] = rows["number"], rows["frame"]
+        results[1] = np.frombuffer(self._record.progress.states, np.int64)[results[0]] >> FINISH_TIME_SHIFT
+        results[7] = 1000 * results[1] - rows["executed_ns"]
+        operations = results[0] % circuit.operation_count if self._program.executions > 1 else results[0]
+        results[2] = np.frombuffer(circuit.gates, dtype=np.uint8)[operations]
         columns = (circuit.first_qubits, circuit.second_qubits, circuit.clbits, circuit.condition_indices)
-        first, second, clbits, conditions = (view_int32(column)[operations] for column in columns)
-        gates = np.frombuffer(circuit.gates, dtype=np.uint8)[operations]
-        finish_times_us = self._get_finish_times(numbers)
-        lags_ns = 1000 * finish_times_us - rows["executed_ns"]
-        results = np.stack((numbers, finish_times_us, gates, first, second, clbits, conditions, lags_ns, rows["frame"]))
-        if (source_operations := self._program.source_operations) is not None:
-            results = np.vstack((results, view_int32(source_operations)[operations]))
-        remote_count = self._count_remotes(numbers)
-        remotes = read_columns(tail.remotes[len(tail.remotes) - remote_count * REMOTE_ROW.size :], REMOTE_ROW)
-        hops = read_columns(tail.hops[len(tail.hops) - int(remotes[0].sum()) * HOP_ROW.size :], HOP_ROW)
-        first_remote = len(tail.remotes) // REMOTE_ROW.size - remote_count
+        for index, column in enumerate(columns, start=3):
+            results[index] = view_int32(column)[operations]
+        if source_operations is not None:
+            results[9] = view_int32(source_operations)[operations]
+        is_remote = mark_remote_results(results, self._program.parts)
+        remotes = _read_outer_rows(tail.remotes, REMOTE_ROW, int(np.count_nonzero(is_remote)), first > 0)
+        hops = _read_outer_rows(tail.hops, HOP_ROW, int(remotes[0].sum()), first > 0)
+        return ResultTables(results, remotes, hops, is_remote)
+
+    def _build_result_page(self, start: int, tables: ResultTables, first_remote: int) -> ResultPage:
+        """`first_remote` is the index of the first of `tables.remotes` in the tail."""
+        record, tail, circuit = self._record, self._tail, self._program.circuit
+        count, remote_count, conditions = len(tables.is_remote), tables.remotes.shape[1], tables.results[6]
+        results, remotes, hops = pack_result_tables(tables)
+
+        def pack_times(pack: _TimePacker, table: bytearray, row_format: Struct, first: int, count: int) -> bytes:
+            rows = table[row_format.size * first : row_format.size * (first + count)]
+            return pack(read_columns(rows, row_format), tables) if rows else b""
+
+        first = start - tail.result_starts[-1]
         return ResultPage(
             program_id=record.program_id,
             operation_count=circuit.operation_count,
-            links=self._describe_links(hops[0]),
+            links=self._describe_links(tables.hops[0]),
             first=start,
             start=start,
-            next_start=start + len(numbers),
-            format_version=FORMAT_VERSION,
+            next_start=start + count,
+            format_version=RESULT_FORMAT_VERSION,
             epoch=record.epoch,
             coherence_ns=self._coherence_ns,
-            qubit_processors=np.array(record.processors)[parts].tolist() if record.processors else [],
+            qubit_processors=list(map(record.processors.__getitem__, self._program.parts)) if record.processors else [],
             # The first call of `np.unique` would import `numpy.ma`, which stalls a new leader for 60 ms.
             condition_clbits={
                 index: pack_condition_bits(view_condition_bits(circuit, index))
                 for index in sorted(set(conditions[conditions >= 0].tolist()))
             },
-            results=pack_columns(results),
-            remotes=pack_columns(remotes),
-            hops=pack_columns(hops),
-            declared_times=_pack_times(
-                tail.declared_times, DECLARED_TIMES_ROW, start - tail.result_starts[-1], len(numbers)
-            ),
-            end_times=_pack_times(tail.end_times, END_TIMES_ROW, first_remote, remote_count),
-            swap_times=_pack_times(tail.swap_times, SWAP_TIMES_ROW, first_remote, remote_count),
+            results=results,
+            remotes=remotes,
+            hops=hops,
+            declared_times=pack_times(pack_declared_times, tail.declared_times, DECLARED_TIMES_ROW, first, count),
+            end_times=pack_times(pack_remote_times, tail.end_times, END_TIMES_ROW, first_remote, remote_count),
+            swap_times=pack_times(pack_remote_times, tail.swap_times, SWAP_TIMES_ROW, first_remote, remote_count),
         )
 
     def build_pair_page(self, start: int, live_pairs: list[HeraldReport]) -> PairPage:
@@ -208,7 +236,7 @@ class History:
             start=start,
             next_start=next_start,
             lifetime_us=self._testbed.lifetime_ns // 1000,
-            pairs=pack_columns(pairs),
+            pairs=pack_columns(pairs, (2, 4, 7)),
         )
 
     def _limit_page_bytes(self, byte_count: int, row_size: int) -> int:
@@ -216,14 +244,13 @@ class History:
         page_bytes = PAGE_ROW_COUNT * row_size
         return page_bytes if self._tail.has_bounded_pages and byte_count >= 2 * page_bytes else byte_count
 
-    def _count_remotes(self, numbers: Table) -> int:
-        circuit, parts = self._program.circuit, np.array(self._program.parts)
-        operations = numbers % circuit.operation_count
-        first, second = view_int32(circuit.first_qubits)[operations], view_int32(circuit.second_qubits)[operations]
-        return int(np.count_nonzero((second >= 0) & (parts[first] != parts[second])))
-
-    def _get_finish_times(self, numbers: Table) -> Table:
-        return np.frombuffer(self._record.progress.states, np.int64)[numbers] >> FINISH_TIME_SHIFT
+    def _add_log_fidelities(self, remotes: Table, hops: Table, links: Links | None = None) -> float:
+        """Return the logarithm of the product of these fidelities and those in the stored pages."""
+        if not remotes.size:
+            return self._tail.stored_log_fidelity
+        fidelities = compute_fidelities(remotes, hops, links or self._describe_links(hops[0]), self._coherence_ns)
+        # Rounding keeps replicas equal whose mathematical libraries differ in the last digit.
+        return round(self._tail.stored_log_fidelity + float(np.log(fidelities).sum()), 9)
 
     def count_confirmed_bytes(self) -> int:
         return len(self._tail.pairs) - PAIR_ROW.size * (self._tail.unconfirmed_count or 0)
@@ -238,25 +265,25 @@ class History:
         if self._tail.unconfirmed_count is not None:
             self._tail.unconfirmed_count += count
 
-    def _extend_physical_range(self) -> None:
+    def _extend_physical_range(self, tables: ResultTables) -> None:
         """A remote operation starts when both ends are ready, and a local one its duration before its executed time."""
         tail, circuit, processors = self._tail, self._program.circuit, self._record.processors
         assert processors is not None
-        rows = np.frombuffer(tail.results, RESULT_ROW)
-        number, _, start_ns = rows[rows["executed_ns"].argmin()].item()
-        operation = number % circuit.operation_count
+        executed_times_ns = tables.executed_times_ns
+        first = executed_times_ns.argmin()
+        operation, start_ns = int(tables.results[0, first]) % circuit.operation_count, int(executed_times_ns[first])
         spec = self._testbed.processors[processors[self._program.parts[view_int32(circuit.first_qubits)[operation]]]]
         is_measurement = circuit.gates[operation] in (Gate.MEASURE, Gate.RESET)
         duration_ns = spec.measurement_duration_ns if is_measurement else spec.gate_duration_ns
         delays = np.frombuffer(self._program.graph.leading_delays, np.int64).reshape(-1, 2)
         start_ns -= int(next(iter(delays[delays[:, 0] == operation, 1]), duration_ns))
-        if tail.remotes:
-            start_ns = min(start_ns, 1000 * int(np.frombuffer(tail.remotes, "<i8")[5 :: REMOTE_ROW.size // 8].min()))
-        end_ns = max(1000 * int(self._get_finish_times(rows["number"]).max()), int(rows["executed_ns"].max()))
+        if tables.remotes.size:
+            start_ns = min(start_ns, 1000 * int(tables.remotes[5].min()))
+        end_ns = max(1000 * int(tables.results[1].max()), int(executed_times_ns.max()))
         earlier_start_ns, earlier_end_ns = tail.physical_range_ns or (start_ns, end_ns)
         tail.physical_range_ns = min(start_ns, earlier_start_ns), max(end_ns, earlier_end_ns)
 
-    def _describe_links(self, links: Table) -> dict[int, tuple[int, int, float]]:
+    def _describe_links(self, links: Table) -> Links:
         specs = self._testbed.links
         return {
             link: (*specs[link].ends, self._noise.initial_fidelity or specs[link].initial_fidelity)
@@ -264,10 +291,10 @@ class History:
         }
 
 
-def _pack_times(table: bytearray, row_format: Struct, first: int, count: int) -> bytes:
-    """Return `count` rows from `first` as a packed table, or no bytes if the workers reported none."""
-    rows = table[row_format.size * first : row_format.size * (first + count)]
-    return pack_columns(read_columns(rows, row_format)) if rows else b""
+def _read_outer_rows(table: bytearray, row_format: Struct, count: int, is_suffix: bool) -> Table:
+    """Return the columns of the first `count` rows of `table`, or with `is_suffix` of its last."""
+    start = (len(table) - count * row_format.size) * is_suffix
+    return read_columns(memoryview(table)[start : start + count * row_format.size], row_format)
 
 
 def _pack_pair(pair: HeraldReport, epoch: int, outcome: int, time_us: int) -> bytes:

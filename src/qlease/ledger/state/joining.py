@@ -7,14 +7,25 @@ from itertools import pairwise
 
 import numpy as np
 
-from qlease.ledger.state.attempts import Attempts, AttemptTable
+from qlease.ledger.state.attempts import Attempts, AttemptTable, Discards
+from qlease.ledger.state.commit_table import COMMIT_ROW
 from qlease.ledger.state.frontier import NUMBER_MASK, Commits, Frontier
 from qlease.ledger.state.layouts import ShardLayouts
 from qlease.ledger.state.program import Program
 from qlease.ledger.state.progress import encode_states
 from qlease.ledger.state.records import JoinRecord, OpenPair
-from qlease.ledger.tables import HOP_ROW, PAIR_ROW, REMOTE_ROW, RESULT_ROW, Rows, Table, find_values
-from qlease.protocol.report_codec import PackedReport
+from qlease.ledger.tables import (
+    HOP_ROW,
+    PAIR_ROW,
+    REMOTE_ROW,
+    RESULT_ROW,
+    Rows,
+    Table,
+    find_values,
+    mark_starts,
+    pack_pair_rows,
+)
+from qlease.protocol.report_codec import PackedReport, read_herald
 from qlease.protocol.reports import NUMBER_BITS
 
 # Takes the ascending IDs of newly committed operations, and returns them in another dependency order within each run.
@@ -31,8 +42,7 @@ class ReportJoiner:
         self.attempts = AttemptTable(record, layouts.get_view(1).testbed)
         self.runs: dict[int, Program] = {}
         self.live_runs: dict[int, Program] = {}
-        # If set, this collects the newly committed numbers by program ID.
-        self.new_numbers: dict[str, list[Table]] | None = None
+        self.new_numbers = None
 
     @property
     def has_reports(self) -> bool:
@@ -79,11 +89,8 @@ class ReportJoiner:
         take_revoked = (
             self._backdate_revoked_heralds if is_backdating else partial(self.list_revoked_heralds, now_us=now_us)
         )
-        for _, _, herald, outcome in table.merge_rows(frontier.live_runs, now_us, take_revoked):
-            if (program := self.live_runs.get(herald.run)) is not None:
-                program.history.add_final_pair(herald, program.record.epoch, outcome, now_us)
-            elif (program := self.runs.get(herald.run)) is not None:
-                program.add_revoked_herald(herald, now_us)
+        if len((discards := table.merge_rows(frontier.live_runs, now_us, take_revoked)).heralds):
+            (self._list_format4_discards if is_backdating else self._list_discards)(discards, now_us)
         complete = table.list_complete_attempts()
         if not (len(complete.firsts) or self._record.local_groups):
             return []
@@ -121,6 +128,28 @@ class ReportJoiner:
             program.history.add_revoked_pairs(listed, epoch, now_us, is_confirmed=False)
         return heralds
 
+    def _list_discards(self, discards: Discards, now_us: int) -> None:
+        """Those that belong to no live run are of programs that have left the shard."""
+        slots, is_live = find_values(self._frontier.live_runs, discards.heralds["run"])
+        order = is_live.nonzero()[0][slots[is_live].argsort(kind="stable")]
+        slots, outcomes, programs = slots[order], discards.outcomes[order], list(self.live_runs.values())
+        rows = pack_pair_rows(discards.heralds.take(order), self._list_epochs()[slots], now_us, outcomes)
+        for start, end in pairwise([*mark_starts(slots).nonzero()[0].tolist(), len(slots)]):
+            run_rows = rows[PAIR_ROW.size * start : PAIR_ROW.size * end]
+            programs[slots[start]].history.add_final_pairs(run_rows, outcomes[start:end].tolist())
+
+    def _list_format4_discards(self, discards: Discards, now_us: int) -> None:
+        """Logs up to format 4 interleave the pairs of a program's live run and of its revoked runs."""
+        heralds = map(read_herald, discards.heralds.tolist())
+        for herald, outcome in zip(heralds, discards.outcomes.tolist(), strict=True):
+            if (program := self.live_runs.get(herald.run)) is not None:
+                program.history.add_final_pair(herald, program.record.epoch, outcome, now_us)
+            elif (program := self.runs.get(herald.run)) is not None:
+                program.add_revoked_herald(herald, now_us)
+
+    def _list_epochs(self) -> Table:
+        return np.array([program.record.epoch for program in self.live_runs.values()], np.int64)
+
     def _backdate_revoked_heralds(self, heralds: Rows) -> Rows:
         """List in bulk the heralds that were in a backlog when their run was revoked, and return the others."""
         runs = [run for run in set(heralds["run"].tolist()) - self.live_runs.keys() if run in self.runs]
@@ -145,31 +174,32 @@ class ReportJoiner:
     def _append_results(self, commits: Commits, joined: Attempts, now_us: int) -> list[Program]:
         live_runs, programs = self._frontier.live_runs, []
         indices, is_remote = find_values(joined.operation_ids, commits.ids)
-        epochs = np.array([program.record.epoch for program in self.live_runs.values()], np.int64)
+        epochs = self._list_epochs()
         consumed = self.attempts.consume_attempts(joined.select(indices[is_remote]), live_runs, epochs, now_us)
         numbers = commits.ids & NUMBER_MASK
         states = encode_states(commits.finish_times_us, is_remote, consumed.by_products)
         rows = np.empty(len(numbers), RESULT_ROW)
         rows["number"], rows["frame"], rows["executed_ns"] = numbers, commits.frames, commits.executed_times_ns
-        results = rows.tobytes()
+        results, rows = rows.tobytes(), np.empty(len(numbers), COMMIT_ROW)
+        rows["number"], rows["state"] = numbers, states
+        commit_rows, has_declared_times = rows.view(np.uint8).data, commits.declared_times.any()
         run_columns = (commits.ids >> NUMBER_BITS, consumed.remote_runs, consumed.pair_runs)
         ranges = (pairwise(runs.searchsorted(live_runs).tolist()) for runs in run_columns)
         for program, (start, end), remotes, pairs in zip(self.live_runs.values(), *ranges, strict=True):
             if start < end:
-                program.progress.commits.add_commits(numbers[start:end], states[start:end])
+                run_rows = commit_rows[COMMIT_ROW.itemsize * start : COMMIT_ROW.itemsize * end]
+                program.progress.commits.add_commits(run_rows, numbers[start:end], states[start:end])
                 program.history.add_results(
                     results[RESULT_ROW.itemsize * start : RESULT_ROW.itemsize * end],
                     consumed.remotes[REMOTE_ROW.size * remotes[0] : REMOTE_ROW.size * remotes[1]],
                     consumed.hops[HOP_ROW.size * pairs[0] : HOP_ROW.size * pairs[1]],
                     consumed.pairs[PAIR_ROW.size * pairs[0] : PAIR_ROW.size * pairs[1]],
                 )
-                if (declared_times := commits.declared_times[start:end]).any():
+                if has_declared_times and (declared_times := commits.declared_times[start:end]).any():
                     program.record.history.declared_times += declared_times.tobytes()
                     if (end_times := commits.end_times[start:end][is_remote[start:end]]).any():
                         program.record.history.end_times += end_times.tobytes()
                     if (swap_times := commits.swap_times[start:end][is_remote[start:end]]).any():
                         program.record.history.swap_times += swap_times.tobytes()
                 programs.append(program)
-                if self.new_numbers is not None:
-                    self.new_numbers.setdefault(program.record.program_id, []).append(numbers[start:end])
         return programs

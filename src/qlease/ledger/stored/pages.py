@@ -10,12 +10,20 @@ import numpy as np
 from numpy.typing import NDArray
 
 from qlease.ledger.stored.condition_bits import ConditionBits, count_condition_bits, unpack_condition_bits
+from qlease.ledger.stored.result_tables import (
+    RESULT_FORMAT_VERSION,
+    ResultTables,
+    compute_executed_times,
+    pack_result_tables,
+    unpack_declared_times,
+    unpack_remote_times,
+    unpack_result_tables,
+)
 from qlease.ledger.tables import (
     Mask,
     Table,
     compute_by_products,
     expand_ranges,
-    pack_columns,
     pack_empty_table,
     unpack_columns,
 )
@@ -43,6 +51,8 @@ _REMOTE_FIELD_COUNT = 9
 _BIT_PAIRS = [(value & 1, value >> 1) for value in range(4)]
 _REASONS = {outcome.value: outcome.name.lower() for outcome in Outcome if outcome > Outcome.CONSUMED}
 
+Links = dict[int, tuple[int, int, float]]
+
 
 class Page(msgspec.Struct, kw_only=True):
     """Rows `first` to `next_start`, of which the reader wants those from `start`. Times are Unix microseconds.
@@ -52,7 +62,7 @@ class Page(msgspec.Struct, kw_only=True):
 
     program_id: str
     operation_count: int = 1
-    links: dict[int, tuple[int, int, float]] = {}
+    links: Links = {}
     first: int
     start: int
     next_start: int
@@ -60,11 +70,8 @@ class Page(msgspec.Struct, kw_only=True):
 
 
 class ResultPage(Page, kw_only=True):
-    """Results of one epoch. The tables are packed; `remotes` and `hops` have the rows that `tables` describes.
+    """Results of one epoch. `result_tables` describes the packed tables.
 
-    The columns of `results` are number, finish time, gate, first and second qubit, classical bit, condition, the
-    nanoseconds from the executed time to the finish time, frame, and in a rewritten circuit the source operation.
-    Before `format_version` 3 they end with the condition, and storage times are in microseconds.
     `declared_times` has a `DECLARED_TIMES_ROW` for each result. It is empty without relaxation, and before 0.6.0.
     So is `end_times`, which has an `END_TIMES_ROW` for each remote result. `swap_times` has a
     `SWAP_TIMES_ROW` for each of those, from 0.7.0 on.
@@ -88,7 +95,7 @@ NUMERIC_COLUMNS: dict[str, Callable[[ResultPage, Table], NDArray[Any]]] = {
     "execution": lambda page, results: results[0] // page.operation_count,
     "operation": lambda page, results: results[0] % page.operation_count,
     "finished_at": lambda _, results: results[1] / 1e6,
-    "executed_at": lambda _, results: _compute_executed_times(results) // 1000 / 1e6,
+    "executed_at": lambda _, results: compute_executed_times(results) // 1000 / 1e6,
 }
 REMOTE_NUMERIC_COLUMNS: dict[str, Callable[[ResultPage, Table, Table], NDArray[np.float64]]] = {
     "pair_age_ms": lambda _, remotes, __: remotes[2] / 1e3,
@@ -136,9 +143,7 @@ class ResultSummary(NamedTuple):
     swap_waits_ns: Table
 
 
-def compute_fidelities(
-    remotes: Table, hops: Table, links: dict[int, tuple[int, int, float]], coherence_ns: int
-) -> NDArray[np.float64]:
+def compute_fidelities(remotes: Table, hops: Table, links: Links, coherence_ns: int) -> NDArray[np.float64]:
     """Return the fidelity of the pair that each remote operation consumed."""
     initial_fidelities = np.zeros(max(links, default=0) + 1)
     initial_fidelities[list(links)] = [fidelity for _, _, fidelity in links.values()]
@@ -147,13 +152,15 @@ def compute_fidelities(
 
 
 def summarize_results(page: ResultPage) -> ResultSummary:
-    results, remotes, hops, is_remote = _unpack_tables(page)
-    executed_times_ns = _compute_executed_times(results)
+    results, remotes, hops, is_remote = tables = _unpack_tables(page)
+    executed_times_ns, version = tables.executed_times_ns, page.format_version
     end_times_ns, start_times_ns = executed_times_ns[is_remote], 1000 * remotes[5]
     if page.declared_times:
-        end_times_ns, start_times_ns = unpack_columns(page.declared_times)[:, is_remote]
-    end_times_ns = unpack_columns(page.end_times) if page.end_times else np.tile(end_times_ns, (2, 1))
-    swap_times_ns = unpack_columns(page.swap_times)[0] if page.swap_times else start_times_ns
+        end_times_ns, start_times_ns = unpack_declared_times(page.declared_times, tables, version)[:, is_remote]
+    end_times_ns = (
+        unpack_remote_times(page.end_times, tables, version) if page.end_times else np.tile(end_times_ns, (2, 1))
+    )
+    swap_times_ns = unpack_remote_times(page.swap_times, tables, version)[0] if page.swap_times else start_times_ns
     return ResultSummary(
         results[0],
         np.full(len(executed_times_ns), page.epoch),
@@ -291,33 +298,15 @@ def repair_executed_times(page: ResultPage) -> None:
 
     Release 0.4.0 did so only for results in a snapshot. Their times are whole microseconds, unlike later ones.
     """
-    if page.format_version >= 3:
-        results = unpack_columns(page.results).copy()
-        if not (results[7] % 1000).any():
-            results[7, ~_find_remote_results(page, results)] = 0
-            page.results = pack_columns(results)
+    tables = _unpack_tables(page)
+    if page.format_version >= 3 and not (page.declared_times or (tables.results[7] % 1000).any()):
+        tables.results[7, ~tables.is_remote] = 0
+        page.results, page.remotes, page.hops = pack_result_tables(tables)
+        page.format_version = RESULT_FORMAT_VERSION
 
 
-def _unpack_tables(page: ResultPage) -> tuple[Table, Table, Table, Mask]:
-    """Return the results, remotes and hops of `page` in the present format, and which results are remote."""
-    results, remotes, hops = (unpack_columns(table) for table in (page.results, page.remotes, page.hops))
-    is_remote = _find_remote_results(page, results)
-    if page.format_version < 3:
-        results = np.pad(results, ((0, 2), (0, 0)))
-        results[7, is_remote] = 1000 * (results[1, is_remote] - remotes[6])
-        remotes[3] *= 1000
-    return results, remotes, hops, is_remote
-
-
-def _compute_executed_times(results: Table) -> Table:
-    times_ns: Table = 1000 * results[1] - results[7]
-    return times_ns
-
-
-def _find_remote_results(page: ResultPage, results: Table) -> Mask:
-    processors = np.array(page.qubit_processors, np.int64)
-    is_remote: Mask = (results[4] >= 0) & (processors[results[3]] != processors[results[4]])
-    return is_remote
+def _unpack_tables(page: ResultPage) -> ResultTables:
+    return unpack_result_tables((page.results, page.remotes, page.hops), page.qubit_processors, page.format_version)
 
 
 def _list_common_columns(page: ResultPage, results: Table, is_selected: Mask) -> list[Iterable[Any]]:
