@@ -72,10 +72,11 @@ def test_busiest_shard_joins_the_reports_of_all_workers_once_per_interval(monkey
         ReportJoiner.join_reports,
     )
     auditor = SimulatedAuditor(cluster)
-    for index in (0, 2):
-        # Two of the workers get their first leases half an interval after the others.
-        submit_mirror_program(cluster, (index, index + 1) * 2, gate_count=200, executions=20)
-        cluster.simulator.run_for(350 * MILLISECOND)
+    submit_mirror_program(cluster, (0, 1, 2, 3) * 2, gate_count=200, executions=10)
+    cluster.simulator.run_for(SECOND // 2)
+    for index, name in enumerate(cluster.layout.list_workers()):
+        cluster.simulator.pause_node(name, (100 + 25 * index) * MILLISECOND)
+    cluster.simulator.run_for(SECOND)
     monkeypatch.setattr(
         ReportJoiner, "join_reports", lambda *items: times_ns.append(cluster.time_ns) or join_reports(*items)
     )
