@@ -111,11 +111,11 @@ def count_pieces(size: int) -> int:
 
 
 def compute_piece_cost(piece: memoryview) -> int:
-    return zstandard.frame_content_size(piece[piece[:1] == _SHUFFLED_MARKER :]) + COMPRESSED_BYTE_COST * len(piece)
+    return zstandard.frame_content_size(piece[piece[0] == _SHUFFLED_MARKER[0] :]) + COMPRESSED_BYTE_COST * len(piece)
 
 
 def expand_piece(piece: memoryview) -> bytes:
-    if piece[:1] != _SHUFFLED_MARKER:
+    if piece[0] != _SHUFFLED_MARKER[0]:
         return zstandard.decompress(piece)
     # Every node imports this module, and NumPy takes 14 MB in each.
     import numpy as np

@@ -108,4 +108,5 @@ def unpack_remote_times(packed: bytes, tables: ResultTables, version: int) -> Ta
 
 def _order_by_qubit(results: Table) -> Table:
     """NumPy sorts 16 bits in linear time. Qubits that are equal in those bits only compress worse."""
-    return results[3].astype(np.uint16).argsort(kind="stable")
+    order: Table = results[3].astype(np.uint16).argsort(kind="stable")
+    return order
