@@ -26,3 +26,16 @@ the end to the superblock of each replica that was killed. After a reboot no rec
 
 Wrong guess: that quarantine kept the write-ahead log. With a bad header, SQLite treated it as empty, and its frames were gone before the quarantine. The header is now checked first.
 A bad frame in the middle still makes SQLite ignore and overwrite the later ones.
+
+## Rows that only another replica had
+
+| Option | Flaw |
+|---|---|
+| Exchange all rows before the salvage | Every pair copies a whole table, even if one replica turns out to be complete |
+| Rebuild in the first salvage, and merge afterwards | The rebuilt state would delete the merged programs' pages, and reuse their blob numbers |
+| Salvage, merge into the survivor only, and rebuild in a second salvage | Chosen. An interrupted merge is simply repeated |
+
+On real processes, with two thirds of each replica's leaf pages, every header and every first log frame zeroed, all 40 closed programs were served after 9 s.
+The fault runs now fail if a row is lost that a running replica had, and if the forced recovery of an empty majority loses an acknowledged command.
+
+One of 900 seeds showed that a restored copy kept its `lost_end`, so that no replica vouched for the restored log. A restore now clears it.

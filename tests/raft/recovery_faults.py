@@ -17,6 +17,7 @@ import msgspec
 
 from qlease.model.errors import ConflictError
 from qlease.storage.memory_storage import MemoryDisk
+from qlease.storage.records.table_format import ROW_COLUMNS, convert_row
 from qlease.storage.replica_storage import load_superblock
 from qlease.storage.superblock import Status
 from tests.raft.disks import back_up_disks, corrupt_database, interrupt_start, restore_disk
@@ -56,6 +57,13 @@ def find_shown_commit_index(before, after):
     indices += [msgspec.msgpack.decode(payload)[0] for payload in list_intact_payloads(before, after, "snapshot")[:1]]
     superblocks = map(msgspec.msgpack.decode, list_intact_payloads(before, after, "superblock"))
     return max([0, *indices, *(superblock.get("committed", (0, 0))[1] for superblock in superblocks)])
+
+
+def list_record_values(disk):
+    if not disk.database.execute("SELECT count(*) FROM sqlite_master").fetchone()[0]:
+        return []
+    rows = map(convert_row, disk.database.execute(f"SELECT {ROW_COLUMNS} FROM records WHERE value IS NOT NULL"))
+    return [row.decompress_value() for row in rows if row.is_intact()]
 
 
 def list_named_commands(*contents):
@@ -106,9 +114,11 @@ class RecoveryRun(VoterRecordRun):
             empty_names = [name for name, disk in group.disks.items() if load_superblock(disk).status == Status.EMPTY]
             assert 2 * len(empty_names) > len(group.names), "the group does not repair itself"
             self.counts["empty majorities"] += 1
+            acknowledged = set(group.acknowledged)
             self.reboot_group()
             self.damage_disks([])
             self.force_recovery(group.names, {name: disk.clone() for name, disk in group.disks.items()})
+            assert acknowledged <= set(group.acknowledged), "a minority's damage lost an acknowledged command"
         self.damaged.clear()
 
     def reboot_group(self):
@@ -212,6 +222,7 @@ class RecoveryRun(VoterRecordRun):
         payloads = (item for name in names for item in list_intact_payloads(before[name], group.disks[name], "log"))
         intact_commands = list_named_commands(*payloads) & list_named_commands(*group.acknowledged)
         absent_names = [name for name in group.names if name not in names]
+        intact_values = {value for name in names for value in list_record_values(group.disks[name])}
         self.begin_history({}, {})
         # The replicas replay different states until the new history has a leader.
         group.unchecked_disks = list(group.disks.values())
@@ -241,9 +252,10 @@ class RecoveryRun(VoterRecordRun):
         assert intact_commands <= served | list_named_commands(*kept_contents), "a forced recovery destroyed a command"
         self.counts["forced recoveries that served every intact command"] += intact_commands <= served
         self.begin_history({command: count for count, command in enumerate(leader.machine.commands, 1)}, {})
-        # A row that the damage destroyed on the survivor stays lost until a command writes its key again.
+        # A row that the damage destroyed on every running replica stays lost until a command writes its key again.
         values = dict(map(get_record_write, leader.machine.commands))
         lost_keys = [key for key in self.destroyed_keys[leader.name] if leader.storage.records.get(key) is None]
+        assert intact_values.isdisjoint(map(values.get, lost_keys)), "a forced recovery lost a row that a peer had"
         earlier_keys = [key for key, value in values.items() if value in group.lost_record_values]
         lost_keys += [key for key in earlier_keys if leader.storage.records.get(key) is None]
         group.lost_record_values = set(map(values.get, lost_keys)) | group.lost_record_values - set(values.values())

@@ -1,5 +1,6 @@
 """A restore or a forced recovery begins a history, which no replica of another one can join or change."""
 
+import re
 from dataclasses import replace
 from random import Random
 
@@ -73,6 +74,14 @@ def test_replica_from_before_a_restore_waits_and_changes_nothing(
     group.crash("a")
     group.start("a", disk=MemoryDisk()).check_final_state()
     assert command in group["a"].machine.commands
+
+
+def test_copy_that_had_lost_an_uncommitted_entry_serves_after_a_restore():
+    group = Group(3).start()
+    command = group.commit()
+    change_superblock(backup := back_up_group(group), lost_end=(1, 50))
+    restore_group(group, backup)
+    assert command in group.start().wait_for_convergence().machine.commands
 
 
 def test_replica_from_before_a_backup_catches_up():
@@ -222,7 +231,8 @@ def test_forced_recovery_serves_the_records_beyond_an_entry_that_every_log_has_l
     group.wait_for_convergence()
     for name in group.names:
         assert {key: value for key, _, value in group[name].storage.records.scan("item/", None, None, 100)} == expected
-        assert {"salvaged-records.sqlite", "salvaged-log-000000000001"} <= group.disks[name].files.keys()
+        kept_names = {re.sub(r"^salvaged-\d+-", "salvaged-", file) for file in group.disks[name].files}
+        assert {"salvaged-records.sqlite", "salvaged-log-000000000001"} <= kept_names
 
 
 @pytest.mark.parametrize("round_count", range(76, 84))

@@ -7,6 +7,7 @@ from random import Random
 
 import pytest
 
+from qlease.cluster.checked_records import update_replica_superblock
 from qlease.storage.records.database import RECORDS_FILE
 from qlease.storage.records.page_scan import scan_rows
 from qlease.storage.records.rows import build_row
@@ -14,6 +15,8 @@ from qlease.storage.records.table import RecordTable
 from tests.storage.damage_sweep import DiskGroup
 
 PAGE_BYTES = 4096
+# `Group.force_recovery` orders the first salvage after this many rounds.
+SETTLING_ROUND_COUNT = 75
 
 
 def read_rows(process):
@@ -66,6 +69,32 @@ def test_rows_are_served_from_databases_that_sqlite_cannot_open(group, is_checkp
             zero_range(path.with_name(f"{RECORDS_FILE}-wal"), 0, 32)
         zero_range(path, 0, byte_count)
     check_forced_recovery(group)
+
+
+@pytest.mark.parametrize("has_snapshots", [False, True])
+@pytest.mark.parametrize("interrupted_round_count", [0, 2, 4, 8])
+def test_rows_that_are_each_intact_on_some_replica_are_all_served(group, has_snapshots, interrupted_round_count):
+    for index, name in enumerate(group.names):
+        directory = group.root / name
+        for position, number in enumerate(checkpoint_database(directory)):
+            if position % len(group.names) != index:
+                zero_range(directory / RECORDS_FILE, (number - 1) * PAGE_BYTES, PAGE_BYTES)
+        update_replica_superblock(directory, has_corrupt_records=True)
+        if not has_snapshots:
+            zero_range(directory / "snapshot", 40, 40)
+    if interrupted_round_count:
+        assert not group.start().force_recovery(SETTLING_ROUND_COUNT + interrupted_round_count)
+        group.reboot()
+    check_forced_recovery(group)
+
+
+def test_snapshot_of_one_replica_is_served_with_the_rows_of_another(group):
+    for name in "ab":
+        zero_range(group.root / name / "snapshot", 40, 40)
+    for path in (group.root / "c").glob(f"{RECORDS_FILE}*"):
+        path.unlink()
+    check_forced_recovery(group)
+    assert group["a"].machine.commands == list(group.acknowledged)
 
 
 def test_scan_finds_rows_of_every_size_and_survives_random_damage():

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
-from qlease.protocol.copies import DiskCopy
+from qlease.protocol.copies import NO_ENTRY, DiskCopy
 from qlease.protocol.quorum import Configuration, is_majority, proves_complete
 from qlease.storage.startup import DiskSurvey
 from qlease.storage.superblock import LEGACY_HISTORY, NO_HISTORY, Status, Superblock
@@ -51,6 +51,8 @@ def list_restored_fields(superblock: Superblock, member_id: int, history_id: int
     fields: dict[str, Any] = {"member_id": member_id, "parent_history_id": NO_HISTORY}
     # The new history begins with the members of the cluster that starts on the copy.
     fields |= {"founding_members": (), "restored_member_ids": ()}
+    # The other replicas proved the copy complete, even if its own disk had lost an entry.
+    fields["lost_end"] = NO_ENTRY
     # Without a parent, the copy of a group that never had a leader would be blank, and join any history.
     parent_history_id = superblock.history_id or LEGACY_HISTORY
     if history_id is None:

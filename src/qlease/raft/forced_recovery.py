@@ -71,10 +71,12 @@ class ForcedRecovery:
             for name in filter(statuses.__contains__, names):
                 needs_reset = name in self._diverged_names and not statuses[name].is_blank
                 actions[name] = StartAction.RESET if needs_reset else self._beginning
-        return {
-            name: RecoveryOrder(statuses[name].incarnation, statuses[name].history_id, action)
-            for name, action in actions.items()
-        }
+        return {name: self._build_order(name, statuses[name], action) for name, action in actions.items()}
+
+    def _build_order(self, name: str, status: RecoveryStatus, action: StartAction | BeginHistory) -> RecoveryOrder:
+        needs_merge = action == StartAction.SALVAGE and status.status == Status.SALVAGED
+        source_names = tuple(sorted(peer for peer in self.participants if needs_merge and peer != name))
+        return RecoveryOrder(status.incarnation, status.history_id, action, source_names)
 
     def _salvage_replicas(
         self, statuses: Mapping[str, RecoveryStatus], now_ns: int
@@ -86,7 +88,7 @@ class ForcedRecovery:
         exact_end = max(exact_ends.values(), default=NO_ENTRY)
         if exact_end != self._exact_end:
             self._exact_end, self._exact_end_ns = exact_end, now_ns
-        unsalvaged = {name: status for name, status in statuses.items() if status.status != Status.SALVAGED}
+        unsalvaged = {name: status for name, status in statuses.items() if not status.status.is_salvaged}
         if names := [
             name for name, item in unsalvaged.items() if item.is_exact and item.copy.shows_more_than(exact_end)
         ]:
@@ -98,7 +100,10 @@ class ForcedRecovery:
             if not status.is_exact and (status.copy.committed[1] > exact_end[1] or not exact_ends)
         }
         if later_indices:
-            survivor = max(later_indices, key=later_indices.__getitem__)
+            # A rebuild fails the unfinished work, so a log that lacks no known commit is preferred.
+            survivor = max(later_indices, key=lambda name: (_has_all_commits(name, statuses), later_indices[name]))
+            if statuses[survivor].status == Status.SALVAGED:
+                return {survivor: StartAction.SALVAGE}
             self._diverged_names = set(statuses) - {survivor}
         else:
             survivor = max(exact_ends, key=exact_ends.__getitem__)
@@ -111,6 +116,10 @@ class ForcedRecovery:
     def _check_unwritable_disks(self, log_end: EntryId) -> None:
         if names := [name for name, status in self._unwritable.items() if status.log_end > log_end]:
             raise ConflictError(f"{names[0]} has the most recent log, but {describe_unwritable_disks(names)}")
+
+
+def _has_all_commits(name: str, statuses: Mapping[str, RecoveryStatus]) -> bool:
+    return not any(status.copy.contradicts(statuses[name].log_end) for status in statuses.values())
 
 
 def _get_best_end(status: RecoveryStatus) -> EntryId:

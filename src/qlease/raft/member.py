@@ -232,7 +232,7 @@ class Member:
         if (copy.committed, copy.lost_end, log.detached.end) != (NO_ENTRY,) * 3:
             return True
         has_commands = any(log.get_entry(index + 1).commands for index in range(log.last_index))
-        return has_commands or superblock.status in (Status.RESTORED, Status.SALVAGED)
+        return has_commands or superblock.status not in (Status.EMPTY, Status.MEMBER)
 
     def _become_voter(self) -> None:
         if not self._has_recovered:

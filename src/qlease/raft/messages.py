@@ -206,6 +206,20 @@ class MemberRemoved(Message, frozen=True, tag=17):
     committed: EntryId
 
 
+class MergeRequest(Message, frozen=True, tag=18):
+    """From the survivor of a forced recovery, for the next batch of rows by version."""
+
+    after_version: int
+    max_version: int
+
+
+class MergeReply(Message, frozen=True, tag=19):
+    """Without `rows`, the sender has no more."""
+
+    after_version: int
+    rows: list[Row]
+
+
 class BeginHistory(msgspec.Struct, frozen=True):
     """Makes a replica a voter of a new history, in which no leader may lack the log that ends at `first_log_end`."""
 
@@ -216,11 +230,15 @@ class BeginHistory(msgspec.Struct, frozen=True):
 
 
 class RecoveryOrder(msgspec.Struct, frozen=True, tag=True):
-    """An operator's request -> None. Only the process `incarnation` obeys it, and only while it has `history_id`."""
+    """An operator's request -> None. Only the process `incarnation` obeys it, and only while it has `history_id`.
+
+    A replica merges the rows of `source_names` before a salvage.
+    """
 
     incarnation: int
     history_id: int
     action: StartAction | BeginHistory
+    source_names: tuple[str, ...] = ()
 
 
 _decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
@@ -241,6 +259,8 @@ _decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
     | ProbeReply
     | RecoveryQuery
     | RecoveryReport
+    | MergeRequest
+    | MergeReply
     | MemberRemoved
 )
 

@@ -20,6 +20,8 @@ from qlease.raft.member import Member
 from qlease.raft.messages import (
     Append,
     BeginHistory,
+    MergeReply,
+    MergeRequest,
     Message,
     RecoveryOrder,
     RecoveryQuery,
@@ -28,6 +30,7 @@ from qlease.raft.messages import (
     VoteReply,
     VoteRequest,
 )
+from qlease.raft.row_merge import RowMerge, answer_merge_request
 from qlease.storage.encoding import RestartRequiredError
 from qlease.storage.job_queue import NEVER
 from qlease.storage.superblock import NO_HISTORY, Status
@@ -55,6 +58,7 @@ class Recovery:
         self._reports: dict[str, tuple[RecoveryStatus, int]] = {}
         self._foreign_peers: dict[str, int] = {}
         self._foreign_leader: str | None = None
+        self._merge: RowMerge | None = None
         self._query_ns = 0
         self._log_ns = member.environment.read_clock() + _LOG_INTERVAL_NS
 
@@ -62,7 +66,7 @@ class Recovery:
     def is_suspended(self) -> bool:
         """Whether the replica must neither send nor accept any message of Raft."""
         superblock = self._member.storage.superblock
-        return superblock.status in (Status.RESTORED, Status.SALVAGED) or superblock.start_action is not None
+        return superblock.status not in (Status.EMPTY, Status.MEMBER) or superblock.start_action is not None
 
     @property
     def is_erased(self) -> bool:
@@ -79,6 +83,12 @@ class Recovery:
             member.send(sender, RecoveryReport(member.term, self.build_status()))
         elif isinstance(message, RecoveryReport):
             self._reports[sender] = message.status, member.environment.read_clock()
+        elif isinstance(message, MergeRequest):
+            if sender in member.peers:
+                answer_merge_request(member, sender, message)
+        elif isinstance(message, MergeReply):
+            if self._merge is not None:
+                self._merge.handle_reply(sender, message)
         elif get_group_name(sender) == get_group_name(member.name) and not self.is_suspended:
             # The sender may have joined in entries that this replica lacks.
             if isinstance(message, VoteRequest) and message.founding_end == NO_ENTRY:
@@ -104,6 +114,8 @@ class Recovery:
             self._log_ns = now_ns + _LOG_INTERVAL_NS
             if reason := self.find_wait_reason():
                 _logger.error("this replica waits: %s", reason)
+        if self._merge is not None:
+            return self._merge.advance(now_ns)
         is_restored = storage.superblock.status == Status.RESTORED
         if not (is_restored or self.is_erased):
             return NEVER
@@ -131,8 +143,13 @@ class Recovery:
                 member.found_history(action)
 
         if is_addressed() and isinstance(action, BeginHistory):
+            self._merge = None
             storage.abandon_losses(begin_history)
+        elif is_addressed() and order.source_names:
+            if self._merge is None or self._merge.source_names != order.source_names:
+                self._merge = RowMerge(member, order.source_names)
         elif is_addressed():
+            self._merge = None
             self._leave_history()
             storage.update_superblock(start_action=action)
 
@@ -173,7 +190,7 @@ class Recovery:
                 f"it was restored, but {problem}. Start the missing hosts, or else stop every host, empty every data "
                 "directory and repeat the restore. `qlease cluster force-recovery` ends the wait, and may lose data"
             )
-        if status == Status.SALVAGED:
+        if status.is_salvaged:
             return "a forced recovery has not finished. Repeat it or, if the group has a leader, empty this directory"
         foreign_peers = self.list_conflicting_peers()
         if member.has_quorum(foreign_peers) or self._foreign_leader in foreign_peers:

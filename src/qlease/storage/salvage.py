@@ -9,7 +9,7 @@ from typing import Final
 
 from qlease.protocol.copies import NO_ENTRY, UNKNOWN_END
 from qlease.storage.detached_log import DETACHED_PREFIX
-from qlease.storage.encoding import Position, Snapshot, encode_snapshot
+from qlease.storage.encoding import EntryRun, Position, Snapshot, encode_snapshot
 from qlease.storage.file_system import FileSystem, replace_file
 from qlease.storage.log_reader import SEGMENT_PREFIX, SNAPSHOT_FILE, SegmentScanner, StoredLog, list_segments, read_vote
 from qlease.storage.quarantine import (
@@ -49,7 +49,11 @@ def reset_replica(files: FileSystem, superblock: SuperblockFile, database: Recor
 def salvage_replica(
     files: FileSystem, superblock: SuperblockFile, database: RecordDatabase, rebuild_state: StateRebuilder | None
 ) -> None:
-    """Assemble the most recent state that the readable bytes allow, and keep the earlier files as `salvaged-*`."""
+    """Assemble the most recent state that the readable bytes allow, and keep the earlier files as `salvaged-*`.
+
+    The first salvage may leave the records ahead of the log. The second follows the merge of the peers' rows.
+    """
+    is_merged = superblock.value.status.is_salvaged
     _quarantine_log_files(files)
     complete_index = max(database.writer.get_covered_index(), _import_quarantined_rows(files, database))
     exact, latest = (_assemble_log(files, superblock.value, index) for index in (complete_index, UNKNOWN_END[1]))
@@ -59,27 +63,31 @@ def salvage_replica(
     if needs_rebuild or survey is not exact:
         _logger.warning("some records or entries are lost, so the salvaged state differs from the committed one")
         superblock.store(files, is_exact=False)
-    if needs_rebuild:
+    if needs_rebuild and is_merged:
         assert rebuild_state is not None, "a state machine that writes records needs a `StateRebuilder`"
         snapshot = _rebuild_snapshot(files, database, survey, rebuild_state)
         log = StoredLog(snapshot.position, commit_index=snapshot.position.index)
     database.writer.write_rows([], log.base.index)
-    database.writer.limit_coverage(log.last_index)
+    database.writer.limit_coverage(max(log.last_index, database.writer.get_max_version()))
     if snapshot is not None:
         replace_file(files, SNAPSHOT_FILE, encode_snapshot(snapshot))
     write_segment(files, log, 1, superblock.value.member_id)
+    status = Status.MERGED if is_merged else Status.SALVAGED
     superblock.store(
-        files, status=Status.SALVAGED, start_action=None, committed=NO_ENTRY, lost_end=NO_ENTRY, is_catching_up=False
+        files, status=status, start_action=None, committed=NO_ENTRY, lost_end=NO_ENTRY, is_catching_up=False
     )
     preserve_quarantined_files(files)
 
 
 def iterate_kept_commands(files: FileSystem) -> Iterator[bytes]:
     """Yield the commands, and parts of split ones, in the intact frames of all `damaged-*` and `salvaged-*` logs."""
+    return (command for run in _iterate_kept_runs(files) for entry in run.entries for command in entry.commands)
+
+
+def _iterate_kept_runs(files: FileSystem) -> Iterator[EntryRun]:
     for name in files.list_files():
         if name.startswith((DAMAGED_PREFIX, SALVAGED_PREFIX)) and SEGMENT_PREFIX in name:
-            for run in SegmentScanner(files, [name]).runs:
-                yield from (command for entry in run.entries for command in entry.commands)
+            yield from SegmentScanner(files, [name]).runs
 
 
 def _quarantine_log_files(files: FileSystem) -> None:
@@ -102,9 +110,9 @@ def _rebuild_snapshot(
         database.quarantine()
         _import_quarantined_rows(files, database)
     state, time_ns = rebuild_state(database.writer)
-    last_entries = [*survey.log.entries[-1:], *(run.entries[-1] for run in survey.fragments)]
+    last_entries = [run.entries[-1] for run in _iterate_kept_runs(files)]
     time_ns = max([time_ns, survey.log.base.time_ns, *(entry.time_ns for entry in last_entries)])
-    term = max(read_vote(files).term, survey.log.end[0], survey.lost_end[0], survey.committed[0]) + 1
+    term = max(read_vote(files).term, survey.log.end[0], *(entry.term for entry in last_entries)) + 1
     return Snapshot(Position(database.writer.get_max_version(), term, time_ns), state)
 
 

@@ -27,6 +27,12 @@ class Status(StrEnum):
     RESTORED = "restored"
     # Reassembled from damaged files. It takes part in nothing until a forced recovery gives it a new history.
     SALVAGED = "salvaged"
+    # Salvaged again, with the rows of its peers. Only this salvage rebuilds a state from the records.
+    MERGED = "merged"
+
+    @property
+    def is_salvaged(self) -> bool:
+        return self in (Status.SALVAGED, Status.MERGED)
 
 
 class StartAction(StrEnum):

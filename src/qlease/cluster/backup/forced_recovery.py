@@ -94,7 +94,7 @@ def _run_recovery(cluster: ClusterHandle, recovery: ForcedRecovery, statuses: Ma
         if recovery.is_finished:
             return
         salvaging_names.update(name for name, order in orders.items() if order.action == StartAction.SALVAGE)
-        is_salvaging = not salvaging_names.issubset(statuses)
+        is_salvaging = not salvaging_names.issubset(statuses) or any(order.source_names for order in orders.values())
         if orders != previous_orders:
             changed_at, previous_orders = time.monotonic(), orders
         elif time.monotonic() - changed_at > (SALVAGE_TIMEOUT_S if is_salvaging else ORDER_TIMEOUT_S):
