@@ -20,7 +20,8 @@ from qlease.raft.messages import RecoveryOrder, RecoveryStatus
 from qlease.runtime.runner import PROBE_PREFIX
 from qlease.storage.superblock import LEGACY_HISTORY, StartAction, draw_id
 
-START_TIMEOUT_S: Final = 10.0
+# A start reads and replays the whole log, so this is as long as `cluster up` waits.
+START_TIMEOUT_S: Final = 120.0
 ORDER_TIMEOUT_S: Final = 30.0
 # A salvage copies every record of the replica. The command can be repeated after this timeout.
 SALVAGE_TIMEOUT_S: Final = 3600.0
