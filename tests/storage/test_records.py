@@ -1,10 +1,14 @@
 """The record store against a dictionary."""
 
+import contextlib
+import sqlite3
 from random import Random
 
 import pytest
 
 from qlease.storage.memory_storage import MemoryStorage
+from qlease.storage.records.rows import build_row
+from qlease.storage.records.table import RecordTable
 
 
 def finish_jobs(storage, callbacks):
@@ -102,3 +106,20 @@ def test_large_batch_takes_few_statements():
         finish_jobs(storage, callbacks)
     assert len(statements) < 40
     assert records.scan("item/", None, None, 2000, True) == [(f"item/{i}", i, b"2") for i in range(600, 1000)]
+
+
+def test_write_during_a_nested_read_is_no_corruption(tmp_path):
+    with contextlib.ExitStack() as cleanup:
+        connections = [cleanup.enter_context(contextlib.closing(sqlite3.connect(tmp_path / "rows"))) for _ in range(2)]
+        (writer := RecordTable(connections[0])).create_schema()
+        writer.connection.execute("PRAGMA journal_mode = WAL")
+        writer.write_rows([row := build_row("item/1", "", 1, 1, b"value")])
+        get_row = (reader := RecordTable(connections[1], writer=writer)).get_row
+
+        def write_and_get_row(key):
+            writer.write_rows([build_row("item/2", "", 2, 2, b"value")])
+            return get_row(key)
+
+        reader.get_row = write_and_get_row
+        reader.check_lookups(row)
+        assert get_row("item/2") is not None

@@ -254,7 +254,8 @@ class RecordTable:
     def _open_transaction(self) -> Iterator[TableState]:
         """Begin a transaction, unless one is open. It must not be older than the last write of this process."""
         with self.detect_corruption(), contextlib.ExitStack() as cleanup:
-            min_write_count = self._writer._write_count
+            # An open transaction was checked when it began, and does not see later writes.
+            min_write_count = 0 if self.connection.in_transaction else self._writer._write_count
             if not self.connection.in_transaction:
                 cleanup.enter_context(self.connection).execute("BEGIN")
             state = table_format.read_state(self.connection)
