@@ -1,28 +1,42 @@
 """Measures how the number of stored programs affects a running cluster on this machine.
 
     python benchmarks/storage.py fill DATA_DIRECTORY --count 1000
+    python benchmarks/storage.py multiply DATA_DIRECTORY --count 1000000
     python benchmarks/storage.py measure DATA_DIRECTORY
+    python benchmarks/storage.py archive DATA_DIRECTORY --url file:///PATH
     python benchmarks/storage.py expire DATA_DIRECTORY
 
-`measure` restarts one ledger replica and empties its directory, and `expire` deletes every finished program, so use a
-cluster that holds nothing of value. Each command prints JSON lines.
+`multiply` writes copies of the stored programs into the files of a stopped cluster with one shard. `measure` restarts
+one ledger replica and empties its directory, and `expire` deletes every finished program, so use a cluster that holds
+nothing of value. Each command prints JSON lines.
 """
 
 import argparse
 import asyncio
+import contextlib
 import json
 import os
 import random
 import shutil
+import sqlite3
 import time
 from collections import defaultdict
+from functools import partial
 from pathlib import Path
 
 import aiohttp
+import msgspec
 import numpy as np
-import psutil
+from msgspec.structs import replace
 
 from qlease.cluster.launcher import ClusterHandle, open_cluster
+from qlease.ledger.state.machine import LedgerState
+from qlease.ledger.stored.programs import ClosedProgram
+from qlease.raft.inspection import load_replica
+from qlease.storage.encoding import Position, Snapshot, encode_snapshot
+from qlease.storage.records.database import RECORDS_FILE
+from qlease.storage.records.rows import Row, build_row
+from qlease.storage.records.table import RecordTable
 
 USER_COUNT = 300
 # One program in this many has 20,000 operations. The others have 20.
@@ -31,7 +45,9 @@ LARGE_PROGRAM_INTERVAL = 1000
 SAMPLED_PROGRAM_INTERVAL = 5
 QUBIT_COUNT = 8
 LATENCY_SAMPLE_COUNT = 500
-RESTART_COUNT = 3
+PROGRAMS_PER_TRANSACTION = 5000
+# The rate at which the copies seem to have been submitted, before the first real program.
+COPIES_PER_SECOND = 40
 MIB = 1 << 20
 
 
@@ -104,29 +120,77 @@ async def fill_cluster(session: aiohttp.ClientSession, cluster: ClusterHandle, c
     print_record(program_count=count, elapsed_s=round(time.monotonic() - started_s))
 
 
-async def list_all_programs(session: aiohttp.ClientSession, cluster: ClusterHandle) -> list[dict]:
-    programs, query = [], "limit=1000"
-    while True:
-        body = await send_request(session, "GET", f"{cluster.urls[0]}/v1/programs?{query}", cluster.admin_token)
-        if not (page := json.loads(body)["programs"]):
-            return programs
-        programs += page
-        query = f"limit=1000&before={page[-1]['submitted_at']}"
+def copy_program(program: ClosedProgram, rows: dict[str, bytes], index: int, time_us: int, version: int) -> list[Row]:
+    """Return the rows of a copy of `program`, whose other rows are `rows`, under a new ID."""
+    old_id, new_id, user = program.status.id, os.urandom(12).hex(), f"storage-{random.randrange(USER_COUNT)}"
+    numbers = {stored.number: 10**9 + 10 * index + offset for offset, stored in enumerate(program.blobs.values())}
+    blobs = {name: replace(stored, number=numbers[stored.number]) for name, stored in program.blobs.items()}
+    copy = replace(program, status=replace(program.status, id=new_id, user=user, submitted_at=time_us / 1e6), blobs=blobs)
+    copied_rows = [build_row(f"program/{new_id}", user, time_us, version, msgspec.msgpack.encode(copy))]
+    for key, value in rows.items():
+        kind, name, *suffix = key.split("/")
+        new_key = "/".join([kind, str(numbers[int(name)]) if kind == "blob" else new_id, *suffix])
+        copied_rows.append(build_row(new_key, "", 0, version, value.replace(old_id.encode(), new_id.encode())))
+    return copied_rows
+
+
+def multiply_programs(cluster: ClusterHandle, count: int) -> None:
+    """Give every replica `count` more programs, and a snapshot that follows one log entry for each."""
+    source, *others = map(cluster.directory.get_node_directory, cluster.layout.list_ledger_replicas(0))
+    with contextlib.closing(load_replica(source, partial(LedgerState, cluster.layout, 0))) as replica:
+        state, stored_rows = replica.state_machine, replica.records.scan("", None, None, 1 << 40)
+        values_by_name = defaultdict(dict)
+        for key, _, value in stored_rows:
+            if not key.startswith("program/"):
+                values_by_name[key.split("/")[1]][key] = value
+        templates = [
+            (program, {k: v for name in names for k, v in values_by_name[name].items()})
+            for program in state.program_store.list_programs(None, None, 1 << 40)
+            for names in [[program.status.id, *(str(stored.number) for stored in program.blobs.values())]]
+        ]
+        first_us = round(1e6 * (templates[-1][0].status.submitted_at - count / COPIES_PER_SECOND))
+        position = Position(replica.last_index + count, replica.last_term, 1000 * state.record.time_us)
+        snapshot = b"".join(encode_snapshot(Snapshot(position, state.create_snapshot())))
+    with contextlib.closing(sqlite3.connect(source / RECORDS_FILE)) as connection:
+        connection.executescript("PRAGMA synchronous = OFF; PRAGMA cache_size = -2000000")
+        for start in range(0, count, PROGRAMS_PER_TRANSACTION):
+            rows = []
+            for index in range(start, min(start + PROGRAMS_PER_TRANSACTION, count)):
+                time_us, version = first_us + index * 10**6 // COPIES_PER_SECOND, position.index - count + index + 1
+                rows += copy_program(*templates[index % len(templates)], index, time_us, version)
+            RecordTable(connection).write_rows(rows, rows[-1].version)
+    for directory in (source, *others):
+        for path in [*directory.glob("log-*"), *directory.glob(f"{RECORDS_FILE}-*")]:
+            path.unlink()
+        (directory / "snapshot").write_bytes(snapshot)
+        if directory != source:
+            shutil.copyfile(source / RECORDS_FILE, directory / RECORDS_FILE)
+    print_record(added_count=count, database_mib=(source / RECORDS_FILE).stat().st_size // MIB)
+
+
+async def sample_programs(session: aiohttp.ClientSession, cluster: ClusterHandle) -> list[dict]:
+    """Return programs of random submission times."""
+
+    async def find_program(before: float) -> dict | None:
+        url = f"{cluster.urls[0]}/v1/programs?limit=1&before={before}"
+        return next(iter(json.loads(await send_request(session, "GET", url, cluster.admin_token))["programs"]), None)
+
+    last_time, span_s = (await find_program(time.time()))["submitted_at"], 1.0
+    while await find_program(last_time - span_s):
+        span_s *= 1.2
+    programs = [await find_program(last_time + 1 - random.random() * span_s) for _ in range(LATENCY_SAMPLE_COUNT)]
+    return list(filter(None, programs))
 
 
 async def measure_latencies(session: aiohttp.ClientSession, cluster: ClusterHandle) -> None:
     """Time each kind of read, one request at a time, for programs that are drawn uniformly from all stored."""
-    programs, tokens = await list_all_programs(session, cluster), await issue_tokens(session, cluster)
-    print_record(stored_count=len(programs), operation_count=sum(program["operation_count"] for program in programs))
-    sample = random.choices(programs, k=LATENCY_SAMPLE_COUNT)
-    large = random.choices([program for program in programs if program["operation_count"] >= 20_000], k=30)
+    sample, tokens = await sample_programs(session, cluster), await issue_tokens(session, cluster)
     admin_token = cluster.admin_token
     requests = {
         "list_all": [(f"?limit=100&before={program['submitted_at']}", admin_token) for program in sample],
         "list_own": [("?limit=100", random.choice(tokens)) for _ in sample],
         "status": [(f"/{program['id']}", admin_token) for program in sample],
         "results": [(f"/{program['id']}/results", admin_token) for program in sample],
-        "results_20000": [(f"/{program['id']}/results", admin_token) for program in large],
     }
     for name, targets in requests.items():
         latencies_ms = []
@@ -138,12 +202,16 @@ async def measure_latencies(session: aiohttp.ClientSession, cluster: ClusterHand
         print_record(request=name, p50_ms=p50_ms, p99_ms=p99_ms, max_ms=max_ms)
 
 
+def read_peak_mib(pid: int) -> int:
+    return int(Path(f"/proc/{pid}/status").read_text().partition("VmHWM:")[2].split()[0]) // 1024
+
+
 def measure_memory(cluster: ClusterHandle) -> None:
-    """Print the largest resident set of each role."""
+    """Print the largest resident set that a process of each role has had."""
     resident_mib = defaultdict(int)
     for node in cluster.list_nodes():
-        resident_mib[node.role] = max(resident_mib[node.role], psutil.Process(node.pid).memory_info().rss // MIB)
-    print_record(resident_mib=resident_mib)
+        resident_mib[node.role] = max(resident_mib[node.role], read_peak_mib(node.pid))
+    print_record(peak_resident_mib=resident_mib)
 
 
 def measure_disk(cluster: ClusterHandle) -> None:
@@ -154,13 +222,13 @@ def measure_disk(cluster: ClusterHandle) -> None:
             print_record(node=node.name, file_mib=sizes)
 
 
-def measure_restarts(cluster: ClusterHandle, role: str, is_disk_emptied: bool) -> None:
+def measure_restarts(cluster: ClusterHandle, role: str, is_disk_emptied: bool, count: int) -> None:
     """Time a follower from its start until it is a voter and has applied what its leader had applied."""
     nodes = [node for node in cluster.list_nodes() if node.role == role]
     follower = next(node for node in nodes if not node.is_leader)
     group = [node.name for node in nodes if node.name.rpartition("-")[0] == follower.name.rpartition("-")[0]]
     durations_s = []
-    for _ in range(RESTART_COUNT):
+    for _ in range(count):
         cluster.stop_node(follower.name)
         if is_disk_emptied:
             shutil.rmtree(follower.data_directory)
@@ -171,10 +239,10 @@ def measure_restarts(cluster: ClusterHandle, role: str, is_disk_emptied: bool) -
             status = cluster.query_replicas([follower.name]).get(follower.name)
             if status is not None and status.is_voter and status.applied_index >= target_index:
                 break
-            time.sleep(0.02)
+            time.sleep(0.02 + (time.monotonic() - started_s) / 100)
         durations_s.append(round(time.monotonic() - started_s, 2))
-    resident_mib = psutil.Process(cluster.get_processes()[follower.name].pid).memory_info().rss // MIB
-    print_record(node=follower.name, is_disk_emptied=is_disk_emptied, restart_s=durations_s, resident_mib=resident_mib)
+    peak_mib = read_peak_mib(cluster.get_processes()[follower.name].pid)
+    print_record(node=follower.name, is_disk_emptied=is_disk_emptied, restart_s=durations_s, peak_mib=peak_mib)
 
 
 async def expire_programs(session: aiohttp.ClientSession, cluster: ClusterHandle) -> None:
@@ -187,28 +255,47 @@ async def expire_programs(session: aiohttp.ClientSession, cluster: ClusterHandle
     print_record(expiry_s=round(time.monotonic() - started_s))
 
 
+async def archive_programs(session: aiohttp.ClientSession, cluster: ClusterHandle, archive_url: str) -> None:
+    """Archive every program, and wait until the archive has not grown for a minute."""
+    url, token, started_s = f"{cluster.urls[0]}/v1/archive", cluster.admin_token, time.monotonic()
+    await send_request(session, "PUT", url, token, json={"url": archive_url, "after_s": 0})
+    report, changed_s = None, started_s
+    while time.monotonic() - changed_s < 60:
+        await asyncio.sleep(5)
+        if report != (report := json.loads(await send_request(session, "GET", url, token))):
+            changed_s = time.monotonic()
+            print_record(elapsed_s=round(changed_s - started_s), **report)
+
+
 async def run_command(arguments: argparse.Namespace) -> None:
     cluster = open_cluster(arguments.data_directory)
+    if arguments.command == "multiply":
+        multiply_programs(cluster, arguments.count)
+        return
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
         if arguments.command == "fill":
             await fill_cluster(session, cluster, arguments.count, arguments.concurrency)
         elif arguments.command == "expire":
             await expire_programs(session, cluster)
+        elif arguments.command == "archive":
+            await archive_programs(session, cluster, arguments.url)
         else:
-            measure_memory(cluster)
             await measure_latencies(session, cluster)
     measure_disk(cluster)
     if arguments.command == "measure":
         for role in ("ledger", "catalog"):
             for is_disk_emptied in (False, True):
-                measure_restarts(cluster, role, is_disk_emptied)
+                measure_restarts(cluster, role, is_disk_emptied, arguments.restarts)
+    measure_memory(cluster)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("command", choices=["fill", "measure", "expire"])
+    parser.add_argument("command", choices=["fill", "multiply", "measure", "archive", "expire"])
     parser.add_argument("data_directory")
-    parser.add_argument("--count", type=int, default=1000, help="programs that `fill` adds")
+    parser.add_argument("--count", type=int, default=1000, help="programs that `fill` or `multiply` adds")
+    parser.add_argument("--restarts", type=int, default=3, help="of each kind, in `measure`")
+    parser.add_argument("--url", help="the archive, for `archive`")
     parser.add_argument("--concurrency", type=int, default=160, help="unfinished programs during `fill`")
     asyncio.run(run_command(parser.parse_args()))
 

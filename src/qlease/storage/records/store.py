@@ -38,7 +38,7 @@ class RecordStore:
         self._unwritten: dict[str, Row] = {}
         self._write_count = self._write_ns = 0
         # The table may still hold rows behind this horizon, whose tombstones it never received.
-        self.horizon = reader.get_horizon()
+        self._horizon = reader.get_horizon()
 
     def put(self, key: str, value: bytes, owner: str = "", order: int = 0) -> int:
         """Return the approximate size of the row on disk, in bytes."""
@@ -53,13 +53,17 @@ class RecordStore:
         """Store rows that the state machine wrote, here or on the leader."""
         for row in rows:
             self._replace_unwritten(row.key, row)
-        self.horizon = find_horizon(rows, self.horizon)
+        self._horizon = find_horizon(rows, self._horizon)
         if self.captured_rows is not None:
             self.captured_rows += rows
 
     def get(self, key: str) -> bytes | None:
         row = self._unwritten.get(key) or self.reader.get_row(key)
         return None if row is None or self._is_purged(row) else self._read_value(row)
+
+    def get_horizon(self) -> int:
+        """A transfer may have moved the table's."""
+        return max(self._horizon, self.reader.get_horizon())
 
     def find_written_version(self) -> int:
         """Return the version up to which the table has every row that is still current."""
@@ -78,7 +82,8 @@ class RecordStore:
         if is_indexed := is_category(prefix):
             stored = self.reader.list_category(prefix, owner, before_order, limit + len(unwritten), oldest_first)
         else:
-            stored = self.reader.iterate_rows()
+            horizon = self.get_horizon()
+            stored = (row for row in self.reader.iterate_rows() if not row.is_behind(horizon))
         matches = [
             row
             for row in [*(row for row in stored if row.key not in unwritten), *unwritten.values()]
@@ -134,10 +139,10 @@ class RecordStore:
         self._jobs.submit(try_packing)
 
     def _is_purged(self, row: Row) -> bool:
-        return row.is_behind(self.horizon) and row.key not in self._unwritten
+        return row.is_behind(self._horizon) and row.key not in self._unwritten
 
     def _read_value(self, row: Row) -> bytes | None:
-        if self._is_purged(row) and not row.is_packable():
+        if self._is_purged(row):
             raise UnavailableError(f"record {row.key!r} was deleted and is being purged", retry_after_s=1.0)
         if row.key not in self._unwritten and not self.verify_row(row):
             raise UnavailableError(f"record {row.key!r} failed its checksum and is being repaired", retry_after_s=1.0)
