@@ -125,7 +125,9 @@ def copy_program(program: ClosedProgram, rows: dict[str, bytes], index: int, tim
     old_id, new_id, user = program.status.id, os.urandom(12).hex(), f"storage-{random.randrange(USER_COUNT)}"
     numbers = {stored.number: 10**9 + 10 * index + offset for offset, stored in enumerate(program.blobs.values())}
     blobs = {name: replace(stored, number=numbers[stored.number]) for name, stored in program.blobs.items()}
-    copy = replace(program, status=replace(program.status, id=new_id, user=user, submitted_at=time_us / 1e6), blobs=blobs)
+    copy = replace(
+        program, status=replace(program.status, id=new_id, user=user, submitted_at=time_us / 1e6), blobs=blobs
+    )
     copied_rows = [build_row(f"program/{new_id}", user, time_us, version, msgspec.msgpack.encode(copy))]
     for key, value in rows.items():
         kind, name, *suffix = key.split("/")

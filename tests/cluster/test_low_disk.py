@@ -67,6 +67,7 @@ def test_status_says_how_long_the_shared_disk_lasts_at_the_present_and_the_peak_
         with connect(cluster) as client:
             client.submit(CIRCUIT, shots=20_000, executions=20_000, ideal=True)
         for forecast in wait_until(fetch_forecasts).values():
-            assert forecast["bytes_per_hour"] == pytest.approx(3 * 45 * 3600 * forecast["goodput"], abs=3 * 45 * 1800)
+            bytes_per_s = 3 * forecast["cost"]["bytes_per_remote_operation"] * forecast["goodput"]
+            assert forecast["bytes_per_hour"] == pytest.approx(3600 * bytes_per_s, abs=1)
             usable_bytes = forecast["free_bytes"] - (512 << 20)
             assert forecast["duration_s"] == pytest.approx(3600 * usable_bytes / forecast["bytes_per_hour"], abs=2)

@@ -5,7 +5,7 @@ import pytest
 from qlease.cluster.config import AddressBook, list_node_names, read_config
 from qlease.cluster.deployment.capacity import assess_capacity
 from qlease.cluster.deployment.cost_model import MAX_UTILIZATION, Cost, compute_max_goodput
-from qlease.cluster.deployment.disk_forecast import forecast_disk
+from qlease.cluster.deployment.disk_forecast import BYTES_PER_ARCHIVED_PROGRAM, forecast_disk, measure_storage_cost
 from qlease.cluster.deployment.files import replace_host, write_deployment
 from qlease.cluster.deployment.inventory import Host, load_inventory
 from qlease.cluster.deployment.planner import plan_deployment
@@ -13,6 +13,7 @@ from qlease.cluster.options import ClusterOptions
 from qlease.model.errors import InvalidInputError
 from qlease.model.settings import Settings
 from qlease.model.testbed import BUILT_IN_TESTBEDS
+from qlease.protocol.archive import ArchivePolicy
 from qlease.protocol.layout import DEVICE_ROLES, get_coordinator, get_role
 from tests.cluster.harness import run_qlease
 
@@ -127,30 +128,44 @@ def test_verdict_names_the_exhausted_resource():
 def test_disks_last_until_the_first_host_reaches_the_minimum(load_text):
     hosts = load_text('hosts = ["a[0-1]"]\ncores = 32\ndisk_gib = 500\n[[groups]]\nhosts = ["b"]\ndisk_gib = 100.5')
     disk = assess_capacity(build_plan(hosts), hosts, 50_000).disk
-    assert (disk.host, disk.bytes_per_hour) == ("b", 8_100_000_000)
+    assert (disk.host, disk.bytes_per_hour) == ("b", 6_840_000_000)
     assert disk.duration_s == round(3600 * 100 * 2**30 / disk.bytes_per_hour)
-    assert "the 100.5 GiB free on b last about 13 hours" in disk.describe()
+    assert "the 100.5 GiB free on b last about 15 hours without an archive" in disk.describe()
+    assert "and 8 years with an archive after 60 min" in disk.describe()
+
+
+def test_forecast_uses_the_measured_bytes_and_the_time_before_archiving():
+    config = build_plan(hosts := build_hosts(3, 32))
+    free_bytes = {host.name: 36_000_000 + (512 << 20) for host in hosts}
+    cost = measure_storage_cost({"stored_bytes": 2_000_000, "stored_remote_operations": 2000, "stored_programs": 400})
+
+    def forecast_durations_s(after_s):
+        disk = forecast_disk(config, free_bytes, 10, cost, ArchivePolicy("s3://bucket", after_s))
+        return disk.duration_s, disk.archived_duration_s
+
+    assert forecast_durations_s(7200) == (3600, 3600)
+    assert forecast_durations_s(2000) == (3600, 2100 + 1500 * 5000 // BYTES_PER_ARCHIVED_PROGRAM)
 
 
 @pytest.mark.parametrize("goodput", [0.01, 0.7, 33.333, 49_999.6])
 def test_figures_of_a_disk_forecast_follow_from_each_other(goodput):
     config = build_plan(hosts := build_hosts(3, 32))
     disk = forecast_disk(config, {host.name: (1 << 44) + (512 << 20) for host in hosts}, goodput)
-    assert disk.bytes_per_hour == 45 * 3600 * disk.goodput > 0
+    assert disk.bytes_per_hour == 38 * 3600 * disk.goodput > 0
     assert disk.duration_s == round(3600 * (1 << 44) / disk.bytes_per_hour)
 
 
-@pytest.mark.parametrize(("line", "expected"), [("", "set disk_gib"), ("disk_gib = 1000", "last about 5 days")])
+@pytest.mark.parametrize(("line", "expected"), [("", "set disk_gib"), ("disk_gib = 1000", "last about 6 days")])
 def test_plan_command_prints_the_disk_forecast(tmp_path, line, expected):
     (path := tmp_path / "hosts.toml").write_text(f'hosts = ["a[0-2]"]\ncores = 32\n{line}')
     output = run_qlease("cluster", "plan", "--inventory", path, "--output", tmp_path / "plan", "--goodput", 50_000)
-    assert "7.5 GiB per hour at 50,000" in output.stdout and expected in output.stdout
+    assert "6.4 GiB per hour at 50,000" in output.stdout and expected in output.stdout
 
 
 def test_shards_on_separate_hosts_divide_the_growth_of_their_coordinator():
     config = build_plan(hosts := build_hosts(60))
     disk = assess_capacity(config, hosts, 50_000).disk
-    assert 8.1e9 / config.layout.shard_count <= disk.bytes_per_hour < 8.1e9 / 2
+    assert 6.84e9 / config.layout.shard_count <= disk.bytes_per_hour < 6.84e9 / 2
     assert disk.duration_s is None
 
 

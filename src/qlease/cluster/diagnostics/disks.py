@@ -4,11 +4,12 @@ import contextlib
 from collections.abc import Sequence
 
 from qlease.catalog.status import ClusterStatus
-from qlease.cluster.deployment.disk_forecast import DiskForecast, forecast_disk
+from qlease.cluster.deployment.disk_forecast import DiskForecast, StorageCost, forecast_disk, measure_storage_cost
 from qlease.cluster.deployment.planner import compute_default_goodput
 from qlease.cluster.handle import QUERY_TIMEOUT_S, ClusterHandle, NodeStatus
 from qlease.cluster.queries import query_leader
 from qlease.model.errors import QleaseError
+from qlease.protocol.archive import ArchivePolicy
 from qlease.protocol.catalog_api import GetClusterStatus
 from qlease.protocol.low_disk import collect_free_bytes
 
@@ -18,12 +19,13 @@ def forecast_cluster_disks(cluster: ClusterHandle, nodes: Sequence[NodeStatus]) 
     sizes = sorted(collect_free_bytes(nodes).items(), key=lambda item: -item[1])
     free_bytes_by_host = {cluster.config.addresses[name].host: free_bytes for name, free_bytes in sizes}
     goodputs = {"present": 0.0, "peak": compute_default_goodput(cluster.layout.testbed)}
+    cost, policy = StorageCost(), ArchivePolicy()
     if leaders := [node.name for node in nodes if node.role == "catalog" and node.is_leader]:
         with contextlib.suppress(QleaseError):
             status = query_leader(cluster.directory, leaders, GetClusterStatus(), ClusterStatus, QUERY_TIMEOUT_S)
-            goodputs["present"] = status.goodput
+            goodputs["present"], cost = status.goodput, measure_storage_cost(status.counters)
     return {
-        load: forecast_disk(cluster.config, free_bytes_by_host, goodput)
+        load: forecast_disk(cluster.config, free_bytes_by_host, goodput, cost, policy)
         for load, goodput in goodputs.items()
         if goodput >= 1
     }
