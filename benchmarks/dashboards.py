@@ -1,9 +1,10 @@
 """Prints what open dashboards cost a running cluster, in phases without and with them.
 
-    python benchmarks/dashboards.py DATA_DIR [--dashboards 300] [--concurrency 4] [--seconds 8] [--repeats 3]
+    python benchmarks/dashboards.py DATA_DIR [--dashboards 300] [--concurrency 4] [--gates 1] [--seconds 8] [--repeats 3]
 
 Each dashboard has its own user, and sends the requests of the real page. A closed loop of Bell circuits runs beside
-them, for users that are drawn by Zipf's law. The CPU time is that of the cluster's nodes without their process pools.
+them, for users that are drawn by Zipf's law. Each has an odd number of remote `--gates`. The CPU time is that of the
+cluster's nodes without their process pools.
 """
 
 import argparse
@@ -25,15 +26,15 @@ from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.handle import ClusterHandle
 from qlease.model.program import ProgramStatus, Submission
 
-BELL = Submission("H 0\nCX 0 1\nM 0 1", partition=(0, 1), ideal=True)
 WARM_UP_S = 3
 
 
-async def run_programs(gateways: GatewayGroup, tokens: list[str], finished_ids: list[str]) -> None:
+async def run_programs(gateways: GatewayGroup, tokens: list[str], gate_count: int, finished_ids: list[str]) -> None:
+    bell = Submission("H 0\n" + "CX 0 1\n" * gate_count + "M 0 1", partition=(0, 1), ideal=True)
     random, weights = Random(), list(itertools.accumulate(1 / rank for rank in range(1, len(tokens) + 1)))
     while True:
         (token,) = random.choices(tokens, cum_weights=weights)
-        status = await gateways.call("POST", "/v1/programs", token, ProgramStatus, BELL)
+        status = await gateways.call("POST", "/v1/programs", token, ProgramStatus, bell)
         status = await gateways.call("GET", f"/v1/programs/{status.id}?wait_s=60", token, ProgramStatus)
         assert set(status.counts or ()) == {"00", "11"}, status
         finished_ids.append(status.id)
@@ -54,7 +55,8 @@ async def measure_phases(cluster: ClusterHandle, arguments: argparse.Namespace) 
             (await gateways.call("POST", "/v1/users", cluster.admin_token, dict, body))["token"] for body in bodies
         ]
         finished_ids: list[str] = []
-        load = [asyncio.create_task(run_programs(gateways, tokens, finished_ids)) for _ in range(arguments.concurrency)]
+        loops = (run_programs(gateways, tokens, arguments.gates, finished_ids) for _ in range(arguments.concurrency))
+        load = list(map(asyncio.create_task, loops))
         for count in (0, arguments.dashboards) * arguments.repeats:
             refreshes_s: list[float] = []
             polls = (poll_dashboard(gateways, tokens[i], i / count, refreshes_s.append) for i in range(count))
@@ -78,7 +80,7 @@ async def measure_phases(cluster: ClusterHandle, arguments: argparse.Namespace) 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("data_directory", type=Path)
-    for name, default in (("dashboards", 300), ("concurrency", 4), ("seconds", 8), ("repeats", 3)):
+    for name, default in (("dashboards", 300), ("concurrency", 4), ("gates", 1), ("seconds", 8), ("repeats", 3)):
         parser.add_argument(f"--{name}", type=int, default=default)
     arguments = parser.parse_args()
     uvloop.run(measure_phases(ClusterHandle(ClusterDirectory(arguments.data_directory)), arguments))
