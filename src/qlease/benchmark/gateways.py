@@ -84,7 +84,8 @@ class GatewayGroup:
         url, request = self._choose_url("download") + path, RetriedRequest("GET", path, token, None, None, False)
         byte_count = line_count = 0
         with suppress(aiohttp.ClientError, TimeoutError):
-            async with asyncio.timeout(_ATTEMPT_TIMEOUT_S), self._session.get(url, headers=request.headers) as response:
+            exchange = self._session.get(url, headers=request.headers, auto_decompress=False)
+            async with asyncio.timeout(_ATTEMPT_TIMEOUT_S), exchange as response:
                 async for chunk in response.content.iter_any():
                     byte_count, line_count = byte_count + len(chunk), line_count + chunk.count(b"\n")
                 if response.ok:

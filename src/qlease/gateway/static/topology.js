@@ -7,6 +7,8 @@ const GRID_SPACING = 60;
 const GRAPH_SPACING = 80;
 const RADIUS = 14;
 const STUB_LENGTH = 34;
+// Above this many processors, labels are too small to read and thin lines to see.
+const MAX_LABELED_COUNT = 400;
 const MINIMUM_SIZE = [380, 220];
 
 const getTone = (device) => (device.is_down ? "bad" : device.is_drained ? "warning" : "");
@@ -20,6 +22,7 @@ export class Topology {
     const positions = points.map((point) => point.map((coordinate) => coordinate * spacing));
     this.links = links.map((ends) => createLink(ends, positions, isWrapAround(ends, columnCount)));
     this.processors = positions.map(createProcessor);
+    svg.classList.toggle("dense", positions.length > MAX_LABELED_COUNT);
     svg.setAttribute("viewBox", computeViewBox(positions));
     svg.replaceChildren(...this.links, ...this.processors);
   }
