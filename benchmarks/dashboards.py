@@ -1,6 +1,6 @@
 """Prints what open dashboards cost a running cluster, in phases without and with them.
 
-    python benchmarks/dashboards.py DATA_DIR [--dashboards 300] [--concurrency 4] [--gates 1] [--seconds 8] [--repeats 3]
+    python benchmarks/dashboards.py DATA_DIR [--dashboards 300] [--concurrency 4] [--gates 1] [--seconds 8]
 
 Each dashboard has its own user, and sends the requests of the real page. A closed loop of Bell circuits runs beside
 them, for users that are drawn by Zipf's law. Each has an odd number of remote `--gates`. The CPU time is that of the
