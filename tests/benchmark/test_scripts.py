@@ -45,7 +45,8 @@ SCRIPTS_WITH_GIVEN_CLUSTER = {
     "storage": ("fill {directory} --count 2 --concurrency 2", "file_mib"),
 }
 # The first two run for minutes, so their test ends at the first line. `heavy_users` is a module of `isolation`.
-OTHER_SCRIPTS = {"memory", "operations", "heavy_users"}
+# `online_changes` runs for minutes too, and `next_release` is its module.
+OTHER_SCRIPTS = {"memory", "operations", "heavy_users", "online_changes", "next_release"}
 
 
 def start_script(name, arguments, environment=None):

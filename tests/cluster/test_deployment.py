@@ -7,13 +7,13 @@ import re
 import shutil
 import socket
 import subprocess
+import sys
 from unittest.mock import patch
 
 import msgspec
 import pytest
 
 from qlease.cli.cluster import print_cluster_status
-from qlease.cluster import handle
 from qlease.cluster.backup import replica_copy
 from qlease.cluster.backup.backups import create_backup, restore_backup
 from qlease.cluster.backup.forced_recovery import force_recovery
@@ -30,7 +30,6 @@ from qlease.cluster.node.host_epochs import EPOCHS_FILE, MEMORY_COPY_SUFFIX
 from qlease.cluster.voter_records import get_record_path
 from qlease.model.errors import QleaseError
 from qlease.model.testbed_file import write_testbed
-from qlease.runtime.network import handshake
 from qlease.storage.superblock import SUPERBLOCK_FILES, Status
 from qlease.verify.audit.directory_audit import audit_cluster
 from tests.cluster.harness import (
@@ -507,7 +506,7 @@ def test_nodes_of_another_release_are_not_reported_as_an_outage(tmp_path):
         for host in hosts:
             stack.enter_context(run_host(tmp_path, host))
         open_cluster(tmp_path / "plan").wait_until_ready(["gateway-0-c0"])
-        with patch.object(handshake, "PROTOCOL_VERSION", 99), patch.object(handle, "PROTOCOL_VERSION", 99):
+        with patch.multiple("qlease.protocol.versions", MIN_PROTOCOL_VERSION=99, MAX_PROTOCOL_VERSION=99):
             for name, message in (("plan", "the cluster serves"), (hosts[0], "the installed release uses 99")):
                 with pytest.raises(QleaseError, match=message):
                     print_cluster_status(tmp_path / name)
@@ -517,11 +516,12 @@ def test_node_of_a_replaced_host_does_not_restart_with_the_new_epoch(tmp_path):
     write_plan(tmp_path, "--no-tls")
     cluster = open_cluster(tmp_path / "plan")
     old_host = cluster.config.addresses["worker-0"].host
-    with (log_path := tmp_path / "old.log").open("wb") as log, run_host(tmp_path, old_host, log):
+    with run_host(tmp_path, old_host):
         wait_until(lambda: cluster.query_statistics(["worker-0"]))
         run_qlease("cluster", "replace-host", old_host, HOSTS[4], "--data-dir", tmp_path / "plan")
-        open_cluster(tmp_path / old_host).restart_node("worker-0")
-        wait_until(lambda: "worker-0 has moved" in log_path.read_text() or cluster.query_statistics(["worker-0"]))
+        wait_until(lambda: not open_cluster(tmp_path / old_host).get_processes())
+        command = [sys.executable, "-m", "qlease.cluster.node", "worker-0", tmp_path / old_host, old_host]
+        assert b"worker-0 has moved" in subprocess.run(command, capture_output=True, timeout=120).stderr
         assert not cluster.query_statistics(["worker-0"])
 
 

@@ -82,7 +82,10 @@ def test_programs_survive_a_crash_a_rolling_restart_and_a_restore(tmp_path):
         wait_until(lambda: cluster.get_processes()["worker-1"].crash_count)
         cluster.wait_until_ready()
         old_pids = {process.pid for process in cluster.get_processes().values()}
-        with patch("qlease.cluster.handle.PROTOCOL_VERSION", 99), pytest.raises(ConflictError, match="uses 99"):
+        with (
+            patch.multiple("qlease.protocol.versions", MIN_PROTOCOL_VERSION=99, MAX_PROTOCOL_VERSION=99),
+            pytest.raises(ConflictError, match="uses 99"),
+        ):
             restart_cluster(cluster)
         assert {process.pid for process in cluster.get_processes().values()} == old_pids
         with connect(cluster) as client:

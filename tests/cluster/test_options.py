@@ -87,12 +87,12 @@ def test_reopening_refuses_a_contradiction(fields, message):
 def test_only_a_taken_port_is_chosen_again():
     layout = build_local_config(ClusterOptions(), 2).layout
     first, second = PortBindings(), PortBindings()
-    previous = first.reserve_addresses(layout, {})
+    previous = first.reserve_addresses(layout.list_node_names(), {})
     with socket.create_server(("127.0.0.1", previous["worker-0"].port)):
         # Only the locks are released, so that no parallel test is given one of the ports.
         for lock in first.sockets[1::2]:
             lock.close()
-        addresses = second.reserve_addresses(layout, previous)
+        addresses = second.reserve_addresses(layout.list_node_names(), previous)
     first.close()
     second.close()
     assert [name for name in addresses if addresses[name] != previous[name]] == ["worker-0"]
@@ -101,8 +101,8 @@ def test_only_a_taken_port_is_chosen_again():
 def test_reserved_ports_are_taken_although_no_node_listens():
     layout = build_local_config(ClusterOptions(), 2).layout
     with contextlib.closing(PortBindings()) as first, contextlib.closing(PortBindings()) as second:
-        previous = first.reserve_addresses(layout, {})
-        addresses = second.reserve_addresses(layout, previous)
+        previous = first.reserve_addresses(layout.list_node_names(), {})
+        addresses = second.reserve_addresses(layout.list_node_names(), previous)
     ports = [port for item in (*previous.values(), *addresses.values()) for port in (item.port, item.http_port) if port]
     assert len(set(ports)) == len(ports)
 

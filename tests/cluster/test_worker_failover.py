@@ -14,6 +14,7 @@ from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.node import Kind
+from qlease.runtime.worker_host import compute_start_delay_ns
 from qlease.verify.audit.directory_audit import audit_cluster
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.audit import SimulatedAuditor
@@ -88,9 +89,8 @@ def test_new_owner_waits_until_the_old_leases_and_pairs_have_expired():
 @pytest.mark.parametrize("time_scale", [0.1, 1, 5])
 def test_new_owner_waits_for_the_shards_lease_at_every_time_scale(time_scale):
     layout = build_layout(msgspec.structs.replace(build_line_testbed(4), time_scale=time_scale), 4, spare_count=1)
-    cluster = SimulatedCluster(layout, 0)
-    host, testbed = cluster.simulator.hosts["spare-0"].process.node, Testbed(layout.testbed)
-    assert host._start_delay_ns > compute_timeouts(testbed, layout.settings).lease_ns + testbed.lifetime_ns
+    testbed = Testbed(layout.testbed)
+    assert compute_start_delay_ns(layout) > compute_timeouts(testbed, layout.settings).lease_ns + testbed.lifetime_ns
 
 
 def test_idle_worker_moves_and_survives_the_loss_of_its_adopter_and_of_every_table():

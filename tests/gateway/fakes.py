@@ -15,7 +15,7 @@ from qlease.ledger.stored.pages import PAGE_ROW_COUNT
 from qlease.model.errors import ConflictError, NotFoundError, UnavailableError
 from qlease.model.program import FINAL_STATES, Placement, PointRange, ProgramStatus
 from qlease.model.testbed import BUILT_IN_TESTBEDS
-from qlease.protocol.catalog_api import Credentials, Retention, User
+from qlease.protocol.catalog_api import Credentials, MapProgress, Retention, User
 from qlease.protocol.estimates import AdmissionEstimate, RunForecast, RuntimeCosts
 from qlease.protocol.ledger_api import LATENCY_BUCKETS_MS, StoredRefusal
 from qlease.protocol.program_codec import decode_summary
@@ -272,7 +272,7 @@ def build_cluster_status(layout):
     slots = {"slot_count": 8, "occupied_slot_count": 0, "data_qubit_count": 256, "used_data_qubit_count": 0}
     in_service = {"is_down": False, "is_drained": False}
     shard_load = {"program_count": 0, "counters": {}, "commit_latency_ms": 3.0, "free_disk_bytes": 1 << 30}
-    empty_values = {"counters": {}, "rates": {}, "refusal_counts": {}, "retention_s": None}
+    empty_values = {"counters": {}, "rates": {}, "refusal_counts": {}, "retention_s": None, "map": MapProgress()}
     for field in msgspec.structs.fields(ClusterStatus):
         empty_values.setdefault(field.name, 0 if field.type in (int, float) else [])
     values = {

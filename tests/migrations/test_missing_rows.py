@@ -174,7 +174,10 @@ def run_as_deployment(history):
     create_cluster_secret(open_cluster(history.directory).directory)
     config = read_config(path := history.directory / "cluster.json")
     with contextlib.closing(PortBindings()) as bindings:
-        write_config(replace(config, is_local=False, addresses=bindings.reserve_addresses(config.layout, {})), path)
+        write_config(
+            replace(config, is_local=False, addresses=bindings.reserve_addresses(config.layout.list_node_names(), {})),
+            path,
+        )
         arguments = ["--config-dir", history.directory, "--data-dir", history.directory, "--host", LOOPBACK_HOST]
         with subprocess.Popen([*QLEASE_COMMAND, "node", *arguments]) as process:
             try:

@@ -95,7 +95,7 @@ def assert_no_violation(report):
 def write_data_directory(cluster, path):
     directory = ClusterDirectory(path)
     with contextlib.closing(PortBindings()) as bindings:
-        addresses = bindings.reserve_addresses(cluster.layout, {})
+        addresses = bindings.reserve_addresses(cluster.layout.list_node_names(), {})
     config = ClusterConfig(
         is_local=True,
         use_tls=False,

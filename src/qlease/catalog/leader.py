@@ -328,7 +328,7 @@ class CatalogLeader:
             list_down_devices = functools.cache(workers.list_down_devices)
 
             def can_continue(program_id: str, footprint: Footprint) -> bool:
-                shard_processors, shard_links = list_down_devices(self._layout.get_shard(program_id))
+                shard_processors, shard_links = list_down_devices(self.keeper.get_shard_index(program_id))
                 has_processors = (shard_processors | state.drained_processors).isdisjoint(footprint.processors.tolist())
                 return has_processors and (shard_links | drained_indexes).isdisjoint(footprint.resources.tolist())
 

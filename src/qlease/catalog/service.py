@@ -7,6 +7,7 @@ from typing import Any
 
 import msgspec
 
+from qlease.catalog.controllers.map_changes import MapController
 from qlease.catalog.controllers.retention import compute_applied_period
 from qlease.catalog.leader import CatalogLeader, compute_election_timeout_ms, has_many_shards
 from qlease.catalog.messages import (
@@ -32,12 +33,15 @@ from qlease.model.time_units import MICROSECOND, MILLISECOND
 from qlease.protocol.catalog_api import (
     AdmitBatch,
     AdmitProgram,
+    ChangeMap,
     CheckAdmission,
     CreateUser,
     Credentials,
     EstimateProgram,
     GetClusterStatus,
     GetCredentials,
+    GetMap,
+    GetMapProgress,
     GetMemoryLimit,
     GetRetention,
     GetTestbed,
@@ -50,12 +54,15 @@ from qlease.protocol.catalog_api import (
     SetToken,
     UpdateUser,
 )
+from qlease.protocol.cluster_map import ClusterMap, encode_map
 from qlease.protocol.layout import Layout
 from qlease.protocol.layout_history import AdoptLayout, LayoutGuard, TestbedVersion, fix_layout
 from qlease.protocol.ledger_api import GetWorkerStatus, PlaceProgram
 from qlease.protocol.node import Environment, Kind
 from qlease.protocol.ordering import GetChangeCount
 from qlease.raft.service import GetReplicaStatus, ReplicatedService, fail_on_error
+from qlease.raft.timeouts import set_election_timeout
+from qlease.runtime.map_follower import MapFollower
 from qlease.runtime.rpc.requests import Reply
 from qlease.scheduler.performance.network import Network
 from qlease.scheduler.performance.route_model import RouteModel
@@ -83,6 +90,9 @@ _Request = (
     | SetRetentionPeriod
     | GetRetention
     | GetTestbed
+    | GetMap
+    | ChangeMap
+    | GetMapProgress
     | GetClusterStatus
     | GetChangeCount
 )
@@ -104,14 +114,11 @@ class CatalogService(ReplicatedService):
         has_real_hosts: bool = False,
     ) -> None:
         self.state = CatalogState()
-        self._layout = layout
         self._layout_guard = LayoutGuard(layout)
         self._admin_token_hash = admin_token_hash
         self._initial_running_limit = initial_running_limit
-        testbed = Testbed(layout.testbed)
-        failover_ns = compute_failover_ns(testbed, layout)
-        self._model = RouteModel(testbed, layout.settings, layout.worker_count, failover_ns, has_real_hosts)
-        self._policy = load_policy(layout.settings.placement)
+        self._has_real_hosts = has_real_hosts
+        self._load_layout(layout)
         self._leader: CatalogLeader | None = None
         self._upgrade: UpgradeCoordinator | None = None
         self._status_builder = StatusBuilder()
@@ -127,9 +134,7 @@ class CatalogService(ReplicatedService):
             storage,
             self.state,
             _Request,
-            election_timeout_ns=self._model.testbed.scale_host_duration(
-                compute_election_timeout_ms(layout) * MILLISECOND
-            ),
+            election_timeout_ns=self._compute_election_timeout_ns(),
             # Shard i prefers coordinator i, so the last coordinator has the fewest leaders. With many shards that
             # is not worth the pause of a handover.
             preferred_leader=None if has_many_shards(layout) else replicas[-1],
@@ -139,6 +144,34 @@ class CatalogService(ReplicatedService):
         self._layout_guard.check_history(self.state.layouts)
         self.request_slice_ns = _REQUEST_SLICE_NS
         self._standby = Standby(self.replica, self.state, layout, Network(self._model), self._policy)
+        self.follow_maps(MapFollower(environment, layout))
+
+    def follow_maps(self, maps: MapFollower) -> None:
+        """Use the copy of the cluster map that receives this node's messages."""
+        self.map_controller = MapController(maps, self.replica, self.state, lambda: self._leader)
+        maps.subscribe(self.apply_map)
+
+    def apply_map(self, cluster_map: ClusterMap) -> None:
+        """A leader restores its table as after an election, once the records that it has proposed are applied."""
+        if (layout := cluster_map.layout) == self._layout:
+            return
+        self._load_layout(layout)
+        set_election_timeout(self.replica, self._compute_election_timeout_ns())
+        refusal_log = self._standby.refusal_log
+        self._standby = Standby(self.replica, self.state, layout, Network(self._model), self._policy)
+        self._standby.refusal_log = refusal_log
+        if self._leader is not None:
+            self.handle_leadership_change(False)
+            self.replica.read(lambda: self.handle_leadership_change(True))
+
+    def _compute_election_timeout_ns(self) -> int:
+        return self._model.testbed.scale_host_duration(compute_election_timeout_ms(self._layout) * MILLISECOND)
+
+    def _load_layout(self, layout: Layout) -> None:
+        self._layout, testbed = layout, Testbed(layout.testbed)
+        failover_ns = compute_failover_ns(testbed, layout)
+        self._model = RouteModel(testbed, layout.settings, layout.worker_count, failover_ns, self._has_real_hosts)
+        self._policy = load_policy(layout.settings.placement)
 
     @property
     def leader(self) -> CatalogLeader | None:
@@ -185,7 +218,7 @@ class CatalogService(ReplicatedService):
 
     def advance(self) -> int:
         has_work = self._standby.run_step()
-        due_ns = super().advance()
+        due_ns = min(super().advance(), self.map_controller.advance(), self.replica.flush())
         self._layout_guard.check_history(self.state.layouts)
         return self.environment.read_clock() + MICROSECOND if has_work else due_ns
 
@@ -225,6 +258,13 @@ class CatalogService(ReplicatedService):
                 self.read(reply, lambda: self._get_retention(leader))
             case GetTestbed(version):
                 self.read(reply, lambda: self._get_testbed(version))
+            case GetMap():
+                self.read(reply, lambda: encode_map(self.map_controller.maps.current))
+            case GetMapProgress():
+                self.read(reply, self.map_controller.build_progress)
+            case ChangeMap():
+                self.map_controller.begin_change(request)
+                self.read(reply, lambda: None)
             case ListUsers():
                 self.read(reply, lambda: sorted(self.state.users.values(), key=lambda user: user.name))
             case ListUnreachableShards(include_congested):
@@ -247,7 +287,11 @@ class CatalogService(ReplicatedService):
             case GetClusterStatus() if leader.is_awaiting_shards:
                 self.redirect(reply)
             case GetClusterStatus(known_devices_version):
-                reply.send(self._status_builder.build_status(leader, known_devices_version))
+                reply.send(
+                    self._status_builder.build_status(
+                        leader, self.map_controller.build_progress(), known_devices_version
+                    )
+                )
 
     def _handle_peer_message(self, sender: str, message: Message) -> None:
         match message:

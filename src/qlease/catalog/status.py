@@ -2,6 +2,8 @@
 
 import msgspec
 
+from qlease.protocol.catalog_api import MapProgress
+
 
 class ShardSummary(msgspec.Struct, frozen=True, kw_only=True):
     """One ledger shard. While `is_reachable` is false the other fields hold its last known values.
@@ -120,3 +122,4 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     users: list[UserSummary]
     refusal_counts: dict[str, int]
     recent_refusals: list[Refusal]
+    map: MapProgress = MapProgress()

@@ -10,6 +10,7 @@ from qlease.catalog.controllers.shards import ShardFollower
 from qlease.catalog.leader import CatalogLeader
 from qlease.catalog.status import ClusterStatus, LinkSummary, ProcessorSummary, ShardSummary, UserSummary, WorkerSummary
 from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.catalog_api import MapProgress
 from qlease.scheduler.performance.network import Network
 
 # Summaries of devices are reused for this long per device, so that their share of the leader's CPU time is constant.
@@ -31,7 +32,9 @@ class StatusBuilder:
     def __init__(self) -> None:
         self._devices: _DeviceSummaries | None = None
 
-    def build_status(self, leader: CatalogLeader, known_devices_version: str | None) -> ClusterStatus:
+    def build_status(
+        self, leader: CatalogLeader, progress: MapProgress, known_devices_version: str | None
+    ) -> ClusterStatus:
         network, now_ns, devices = leader.keeper.dispatcher.network, leader.environment.read_clock(), self._devices
         if (
             devices is None
@@ -42,12 +45,12 @@ class StatusBuilder:
             links = _summarize_links(leader)
             processors = _summarize_processors(leader, links)
             devices = self._devices = _DeviceSummaries(network, now_ns, links, processors, _summarize_workers(leader))
-        status = _build_status(leader, devices)
+        status = _build_status(leader, devices, progress)
         is_known = status.devices_version == known_devices_version
         return msgspec.structs.replace(status, links=[], processors=[]) if is_known else status
 
 
-def _build_status(leader: CatalogLeader, devices: _DeviceSummaries) -> ClusterStatus:
+def _build_status(leader: CatalogLeader, devices: _DeviceSummaries, progress: MapProgress) -> ClusterStatus:
     keeper, workers, table = leader.keeper, leader.workers, leader.keeper.table
     shards = [_summarize_shard(shard) for shard in keeper.shards]
     counters: Counter[str] = Counter()
@@ -58,6 +61,7 @@ def _build_status(leader: CatalogLeader, devices: _DeviceSummaries) -> ClusterSt
     return ClusterStatus(
         leader=leader.environment.name,
         time=keeper.read_time_s(),
+        map=progress,
         shards=shards,
         counters=dict(counters),
         rates=rates,

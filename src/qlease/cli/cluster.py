@@ -1,11 +1,12 @@
 """The `cluster` commands for one machine."""
 
+import contextlib
 import sys
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from qlease.cli import deployment, maintenance
+from qlease.cli import changes, deployment, maintenance
 from qlease.cli.cluster_options import (
     CompilersOption,
     CoordinatorsOption,
@@ -23,6 +24,7 @@ from qlease.cli.cluster_options import (
 )
 from qlease.cli.options import JsonOption
 from qlease.cli.output import print_json, print_table
+from qlease.model.errors import QleaseError
 from qlease.protocol.low_disk import describe_low_disks
 from qlease.protocol.outage import describe_unwritable_disks, is_unwritable
 
@@ -84,17 +86,25 @@ def start_local_cluster(
 
 def print_cluster_status(data_directory: DataDirectoryOption, as_json: JsonOption = False) -> None:
     """Print the gateway URLs, every node, and how long the disks last."""
+    from qlease.cluster.changes import fetch_map, fetch_progress
     from qlease.cluster.diagnostics.disks import forecast_cluster_disks
+    from qlease.cluster.handle import QUERY_TIMEOUT_S
 
     cluster = open_handle(data_directory)
     cluster.check_connection()
+    progress = None
+    with contextlib.suppress(QleaseError):
+        fetch_map(cluster, QUERY_TIMEOUT_S)
+        progress = fetch_progress(cluster, QUERY_TIMEOUT_S)
     nodes = cluster.list_nodes()
     outages = cluster.list_outages(nodes)
     low_disk, forecasts = describe_low_disks(nodes, cluster.layout.settings), forecast_cluster_disks(cluster, nodes)
     if as_json:
         ca_file = cluster.ca_file and str(cluster.ca_file)
         disks = {"low_disk": low_disk, "disk_forecasts": forecasts}
-        print_json({"urls": cluster.urls, "ca_file": ca_file, "nodes": nodes, "outages": outages, **disks})
+        print_json(
+            {"urls": cluster.urls, "ca_file": ca_file, "nodes": nodes, "outages": outages, "map": progress, **disks}
+        )
         return
     print(f"URLs: {','.join(cluster.urls)}\n")
     is_local = cluster.config.is_local
@@ -104,6 +114,9 @@ def print_cluster_status(data_directory: DataDirectoryOption, as_json: JsonOptio
         print(f"\nLow disk: {low_disk}.")
     else:
         print(*(f"\nDisk at the {load} load: {forecast.describe()}." for load, forecast in forecasts.items()), sep="")
+    print(f"Map version {cluster.config.cluster_map.version}, protocol version {cluster.layout.protocol_version}.")
+    if progress is not None and progress.change is not None:
+        print(f"{changes.describe_progress(progress)}.")
     for outage in outages:
         print(f"\n{outage}.")
     for node in nodes:
@@ -151,6 +164,7 @@ def register_commands(app: typer.Typer) -> None:
     group.command("start-node")(start_cluster_node)
     group.command("stop-node")(stop_cluster_node)
     group.command("down")(stop_local_cluster)
+    changes.register_commands(group)
     group.command("restart")(maintenance.restart_cluster_nodes)
     group.command("backup")(maintenance.back_up_cluster)
     group.command("restore")(maintenance.restore_cluster)

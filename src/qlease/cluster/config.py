@@ -49,15 +49,21 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def cluster_map(self) -> ClusterMap:
-        """The map with this configuration's layout and addresses."""
-        cluster_map = self.cached_map or ClusterMap(0, self.layout)
-        return replace(cluster_map, layout=self.layout, addresses={} if self.is_local else self.addresses)
+        """The map with this configuration's addresses."""
+        return replace(self.cached_map or ClusterMap(0, self.layout), addresses={} if self.is_local else self.addresses)
 
     def with_map(self, cluster_map: ClusterMap) -> "ClusterConfig":
         """The layout's `origin` stays that of this file, so that the checks of the file see an edit."""
         layout = replace(cluster_map.layout, origin=self.layout.origin or self.layout)
         addresses = merge_addresses(self.addresses, cluster_map.addresses)
         return replace(self, layout=layout, addresses=addresses, cached_map=cluster_map)
+
+    def with_layout_of(self, name: str) -> "ClusterConfig":
+        return replace(self, layout=replace(self.cluster_map.get_node_layout(name), origin=self.layout.origin))
+
+    def list_added_shards(self) -> range:
+        """Return the shards that `cluster resize` has added and put into service."""
+        return range((self.layout.origin or self.layout).shard_count, self.cluster_map.layout.shard_count)
 
     def list_urls(self) -> list[str]:
         scheme = "https" if self.use_tls else "http"
@@ -170,6 +176,10 @@ class AddressBook:
     def adopt_map(self, cluster_map: ClusterMap) -> None:
         if cluster_map.version >= self.config.cluster_map.version:
             self.config = self.config.with_map(cluster_map)
+
+    def list_urls(self) -> list[str]:
+        self.reload_addresses()
+        return self.config.list_urls()
 
     def resolve_address(self, node_name: str) -> tuple[str, int] | None:
         self.reload_addresses()

@@ -11,7 +11,7 @@ from typing import Final
 from qlease.cluster.config import ClusterConfig
 from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.identity import get_cluster_id
-from qlease.protocol.layout import get_group_name
+from qlease.protocol.layout import get_group_name, get_node_index, get_role
 from qlease.storage.file_system import DiskFileSystem, sync_path
 from qlease.storage.log_reader import SNAPSHOT_FILE, list_segments
 
@@ -39,8 +39,10 @@ def mark_group(directory: ClusterDirectory, config: ClusterConfig, replica_name:
 def is_group_marked(directory: ClusterDirectory, config: ClusterConfig, replica_name: str) -> bool:
     """Markers that another user has made unreadable count as present."""
     path = _get_marker_path(directory, config, replica_name)
+    planned_count = (config.layout.origin or config.layout).shard_count
+    is_planned = get_role(replica_name) == "catalog" or get_node_index(replica_name) < planned_count
     with contextlib.suppress(PermissionError):
-        return path.exists() or path.with_name(ALL_GROUPS_MARKER).exists()
+        return path.exists() or (is_planned and path.with_name(ALL_GROUPS_MARKER).exists())
     return True
 
 

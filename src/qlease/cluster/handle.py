@@ -17,6 +17,7 @@ from qlease.cluster.identity import IdentityChecker
 from qlease.cluster.queries import is_gateway_ready, query_nodes
 from qlease.cluster.supervisor.control import ControlCommand, NotRunningError, ProcessStatus, send_command
 from qlease.model.errors import ConflictError, QleaseError
+from qlease.protocol import versions
 from qlease.protocol.layout import get_coordinator, get_group_name, get_role
 from qlease.protocol.ledger_api import GetWorkerStatus, WorkerStatus
 from qlease.protocol.outage import (
@@ -30,7 +31,6 @@ from qlease.protocol.ownership import Owner, merge_owners
 from qlease.raft.inspection import needs_migration
 from qlease.raft.messages import RecoveryStatus
 from qlease.raft.service import GetRecoveryStatus, GetReplicaStatus, ReplicaStatus
-from qlease.runtime.network.handshake import PROTOCOL_VERSION
 from qlease.runtime.processes.controls import read_process_state
 from qlease.runtime.runner import PROBE_PREFIX
 
@@ -75,12 +75,16 @@ class ClusterHandle:
     def __init__(self, directory: ClusterDirectory, supervisor: subprocess.Popen[bytes] | None = None) -> None:
         self.directory = directory
         self.data_directory = directory.path
-        self.config = read_config(directory.cluster_file)
-        self.layout = self.config.layout
-        self.urls = self.config.list_urls()
+        self.reload_config()
         self.ca_file = directory.ca_certificate_file if self.config.use_tls else None
         self._supervisor = supervisor
         self._directory_argument = shlex.quote(str(self.data_directory)) if self.config.is_local else "DIR"
+
+    def reload_config(self) -> None:
+        """Read the cluster file and the cached map again, after a change."""
+        self.config = read_config(self.directory.cluster_file)
+        self.layout = self.config.layout
+        self.urls = self.config.list_urls()
 
     def __enter__(self) -> Self:
         return self
@@ -99,10 +103,11 @@ class ClusterHandle:
     def check_protocol_version(self) -> None:
         """Raise `ConflictError` if this release cannot connect to this machine's nodes, or `NotRunningError`."""
         running_version = send_command(self.directory, ControlCommand("status")).protocol_version
-        if running_version != PROTOCOL_VERSION:
+        if not versions.is_supported(running_version, running_version):
             raise ConflictError(
                 f"the running nodes use protocol version {running_version} and the installed release uses "
-                f"{PROTOCOL_VERSION}; stop every node and then start them all (`cluster down`, then `cluster up`)"
+                f"{versions.describe_range()}; stop every node and then start them all "
+                "(`cluster down`, then `cluster up`)"
             )
 
     def check_connection(self) -> None:
@@ -119,7 +124,8 @@ class ClusterHandle:
             if any(is_gateway_ready(self.directory, self.config, name, QUERY_TIMEOUT_S) for name in gateways):
                 raise ConflictError(
                     f"the cluster serves, but its nodes do not answer this command: they run a release without "
-                    f"protocol version {PROTOCOL_VERSION}, have other credentials, or a firewall blocks their ports"
+                    f"protocol version {versions.describe_range()}, have other credentials, or a firewall blocks "
+                    "their ports"
                 ) from None
 
     def query_replicas(self, names: Collection[str], timeout_s: float = QUERY_TIMEOUT_S) -> dict[str, ReplicaStatus]:
@@ -303,7 +309,8 @@ class ClusterHandle:
                 return
             raise QleaseError(f"the supervisor is not running: {self._read_last_error('supervisor')}") from None
         for name in names:
-            process = processes[name]
+            # The supervisor may not have read the map that adds the node.
+            process = processes.get(name, ProcessStatus(None, 0, True))
             crash_count = process.crash_count - first_crash_counts.setdefault(name, process.crash_count)
             if crash_count >= MAX_CRASH_COUNT or (process.pid is None and not process.is_restarting):
                 raise QleaseError(f"node {name} exited: {self._read_last_error(name)}")

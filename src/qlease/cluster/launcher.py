@@ -14,6 +14,7 @@ from qlease.cluster.config import (
     ClusterConfig,
     list_replica_groups,
     read_config,
+    store_cached_map,
     write_config,
 )
 from qlease.cluster.credentials import create_cluster_secret, create_secrets
@@ -28,6 +29,8 @@ from qlease.cluster.voter_records import remove_local_records
 from qlease.migrations.cluster.conversion_space import check_conversion_space
 from qlease.migrations.cluster.row_comparison import request_rebuild_of_incomplete_replicas
 from qlease.model.errors import InvalidInputError
+from qlease.protocol.cluster_map import ClusterMap
+from qlease.protocol.layout import Layout
 from qlease.runtime.processes.controls import build_child_environment
 
 __all__ = ["ClusterHandle", "ClusterOptions", "NodeStatus", "open_cluster", "start_cluster"]
@@ -76,7 +79,9 @@ def _start_supervisor(directory: ClusterDirectory, options: ClusterOptions) -> s
         _make_room_to_start(directory)
         check_conversion_space(directory.nodes.glob("*"))
         config = _load_or_create_config(directory, options)
-        config = msgspec.structs.replace(config, addresses=bindings.reserve_addresses(config.layout, config.addresses))
+        names = [*config.cluster_map.list_node_names(), *(config.layout.origin or config.layout).list_node_names()]
+        addresses = bindings.reserve_addresses(list(dict.fromkeys(names)), config.addresses)
+        config = msgspec.structs.replace(config, addresses=addresses)
         if not directory.cluster_file.exists():
             # `record_start` creates the replicas' directories, which are refused without a cluster file.
             write_config(config, directory.cluster_file)
@@ -118,6 +123,8 @@ def _load_or_create_config(directory: ClusterDirectory, options: ClusterOptions)
     if directory.cluster_file.exists():
         check_seal(stored := read_config(directory.cluster_file), directory.cluster_file, directory)
         config = update_local_config(stored, options)
+        if stored.cached_map is not None and config.layout != stored.layout:
+            config = config.with_map(_store_offline_change(directory, stored.cached_map, config.layout))
     elif directory.nodes.exists():
         raise InvalidInputError(f"{directory.nodes} exists without {directory.cluster_file.name}; restore that file")
     else:
@@ -125,6 +132,18 @@ def _load_or_create_config(directory: ClusterDirectory, options: ClusterOptions)
         config = msgspec.structs.replace(config, admin_token_hash=create_secrets(directory))
         directory.start_history_file.unlink(missing_ok=True)
     return config
+
+
+def _store_offline_change(directory: ClusterDirectory, cluster_map: ClusterMap, layout: Layout) -> ClusterMap:
+    """Cache a map with `layout`. The catalog commits it, even if its log has one version that no node has received."""
+    if cluster_map.change is not None:
+        raise InvalidInputError(
+            f"the change `{cluster_map.change.description}` is in progress; start the cluster without options first"
+        )
+    store_cached_map(
+        directory, cluster_map := msgspec.structs.replace(cluster_map, version=cluster_map.version + 2, layout=layout)
+    )
+    return cluster_map
 
 
 def _renew_credentials(directory: ClusterDirectory, config: ClusterConfig) -> None:

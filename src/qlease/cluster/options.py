@@ -19,6 +19,7 @@ from qlease.model.testbed_file import validate_testbed
 from qlease.protocol.assignment import assign_devices
 from qlease.protocol.layout import Layout
 from qlease.protocol.layout_history import MUTABLE_SETTINGS
+from qlease.protocol.versions import MAX_PROTOCOL_VERSION
 
 PER_DEVICE: Final = "per-device"
 COORDINATOR_COUNTS: Final = (3, 5, 7)
@@ -72,17 +73,24 @@ class ClusterOptions:
     def resolve_settings(self, base: Settings) -> Settings:
         if not isinstance(self.settings, Settings | None):
             raise InvalidInputError(f"settings must be a qlease.Settings, not {type(self.settings).__name__}")
-        values = msgspec.structs.asdict(self.settings or base) | dict(self.setting_overrides)
-        settings = convert_document(values, Settings, "settings", strict=False)
-        # Text such as "inf" has become a number only now.
-        convert_document(msgspec.structs.asdict(settings), Settings, "settings")
-        if settings != base:
-            check_consistency(settings)
+        settings = apply_setting_overrides(self.settings or base, self.setting_overrides, base)
         if settings.placement != Settings().placement:
             from qlease.scheduler.placement.planner import load_policy
 
             load_policy(settings.placement)
         return settings
+
+
+def apply_setting_overrides(
+    settings: Settings, overrides: Mapping[str, object], checked: Settings | None = None
+) -> Settings:
+    """Return `settings` with `overrides`, which may be text. A result that equals `checked` needs no consistency."""
+    result = convert_document(msgspec.structs.asdict(settings) | dict(overrides), Settings, "settings", strict=False)
+    # Text such as "inf" has become a number only now.
+    convert_document(msgspec.structs.asdict(result), Settings, "settings")
+    if result != checked:
+        check_consistency(result)
+    return result
 
 
 def build_default_settings(spec: TestbedSpec) -> Settings:
@@ -131,6 +139,7 @@ def build_local_config(options: ClusterOptions, core_count: int) -> ClusterConfi
         gateway_count=options.gateway_count or 1,
         relay_count=options.relay_count or 1,
         settings=settings,
+        protocol_version=MAX_PROTOCOL_VERSION,
         # A supervisor restarts a worker sooner than a spare could adopt it.
         spare_count=options.resolve_spare_count(int(options.restart is False)),
     )
@@ -193,5 +202,5 @@ def _check_unchanged(description: str, stored: object, requested: object) -> Non
     if requested is not None and requested != stored:
         raise InvalidInputError(
             f"the existing cluster's {description} is {stored!s:.60}, not {requested!s:.60}; "
-            "omit the option or use a new data directory"
+            "omit the option, and see `cluster resize`, `cluster set` and `testbed update`, or use a new data directory"
         )

@@ -10,7 +10,7 @@ from aiohttp import hdrs, web
 
 from qlease.gateway.context import Call, Gateway, Handler, convert_uncommitted_refusal
 from qlease.gateway.middleware.connection import HttpConnection
-from qlease.gateway.middleware.headers import ResponseHeaders, answer_preflight
+from qlease.gateway.middleware.headers import answer_preflight
 from qlease.gateway.middleware.responses import build_error_response
 from qlease.gateway.routes import batch_routes, cluster_routes, pair_routes, program_routes, stream_routes, user_routes
 from qlease.gateway.routes.public_routes import PublicRoutes
@@ -33,7 +33,7 @@ def build_application(gateway: Gateway) -> web.Application:
     for module in (program_routes, batch_routes, stream_routes, pair_routes, user_routes, cluster_routes):
         for method, path, handler in module.ROUTES:
             application.router.add_route(method, path, _require_token(gateway, handler))
-    application.on_response_prepare.append(ResponseHeaders(gateway.options.urls).add_headers)
+    application.on_response_prepare.append(lambda request, response: gateway.headers.add_headers(request, response))
     return application
 
 

@@ -12,6 +12,7 @@ from qlease.gateway.backend import Backend
 from qlease.gateway.listing import ProgramLister
 from qlease.gateway.middleware.authentication import Authenticator, Identity
 from qlease.gateway.middleware.bodies import decode_body, read_body
+from qlease.gateway.middleware.headers import ResponseHeaders
 from qlease.gateway.middleware.quotas import Quota, RateLimiter
 from qlease.gateway.middleware.stalls import StallMonitor
 from qlease.gateway.middleware.turns import ContentCache, TurnQueue
@@ -35,6 +36,7 @@ from qlease.model.errors import (
 )
 from qlease.model.program import FIRST_ATTEMPT_HEADER
 from qlease.protocol.catalog_api import User
+from qlease.protocol.cluster_map import ClusterMap
 from qlease.protocol.layout import Layout
 from qlease.runtime.processes.pool import JobTimeoutError, ProcessPool
 from qlease.runtime.rpc.client import AsyncRequestClient
@@ -52,6 +54,7 @@ class Gateway:
 
     def __init__(self, layout: Layout, client: AsyncRequestClient, pool: ProcessPool, options: GatewayOptions) -> None:
         self.options = options
+        self.urls, self.headers = options.urls, ResponseHeaders(options.urls)
         limits = self.limits = options.limits
         self.backend = Backend(layout, client, limits.backend_timeout_s)
         self.authenticator = Authenticator(self.backend, limits)
@@ -73,6 +76,12 @@ class Gateway:
         self.turns, self.contents = TurnQueue(), ContentCache()
         self._has_started_compilers = False
         self._pool = pool
+
+    def apply_map(self, cluster_map: ClusterMap, urls: tuple[str, ...]) -> None:
+        self.backend.apply_map(cluster_map)
+        self.urls, self.headers = urls, ResponseHeaders(urls)
+        self.steps = StepCollector(cluster_map.layout, self.options.probe_client)
+        self.nodes = NodeMonitor(cluster_map.layout, self.health, self.options.probe_client)
 
     @property
     def has_compilers(self) -> bool:

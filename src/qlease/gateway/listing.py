@@ -32,7 +32,7 @@ class ProgramLister:
         all_shards = range(len(self._backend.shard_replicas))
         shards, limit, before = list(all_shards), request.limit, request.before
         while (count := min(limit - len(programs), MAX_LISTED_PROGRAMS)) > 0:
-            page_request = msgspec.structs.replace(request, limit=count, before=before)
+            page_request = msgspec.structs.replace(request, shard_count=len(all_shards), limit=count, before=before)
             lists = await self._fetch_lists(shards, page_request, allows_partial)
             shards = list(lists)
             merged = heapq.merge(*lists.values(), key=lambda status: status.submitted_at, reverse=True)

@@ -180,7 +180,7 @@ class ProgramIndex:
         groups, idle_at = self._backend.shard_replicas, self._sent_at - USER_IDLE_TIMEOUT_S
         self._users = {user: index for user, index in self._users.items() if index.used_at > idle_at}
         cursors = self._cursors if len(self._cursors) == len(groups) else [ListingCursor()] * len(groups)
-        requests = (ListChanges(cursor, list(self._users), list(listing_users)) for cursor in cursors)
+        requests = (ListChanges(cursor, list(self._users), list(listing_users), len(groups)) for cursor in cursors)
         calls = (self._backend.call(*item, ListingChanges) for item in zip(groups, requests, strict=True))
         responses: list[ListingChanges] = await asyncio.gather(*calls)
         self._cursors = [response.cursor for response in responses]

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 
 # NumPy would import this in the event loop, when the first results are formatted.
@@ -14,7 +14,7 @@ from qlease.gateway.application import build_application
 from qlease.gateway.context import Gateway
 from qlease.gateway.middleware.connection import HttpConnection
 from qlease.gateway.options import GatewayOptions
-from qlease.protocol.layout import Layout
+from qlease.runtime.map_follower import MapFollower
 from qlease.runtime.processes.pool import ProcessPool
 from qlease.runtime.rpc.client import AsyncRequestClient
 
@@ -30,12 +30,16 @@ SHUTDOWN_TIMEOUT_S = 0.25
 COMPILER_NICENESS = 1
 
 
-async def run_gateway(layout: Layout, client: AsyncRequestClient, options: GatewayOptions) -> None:
+async def run_gateway(
+    maps: MapFollower, client: AsyncRequestClient, options: GatewayOptions, list_urls: Callable[[], list[str]]
+) -> None:
     """Serve the HTTP API until cancelled. Reads are served while the compiler processes are still starting."""
     pool = ProcessPool(
         COMPILE_TARGET, options.compiler_process_count, options.limits.compiler_memory_bytes, COMPILER_NICENESS
     )
-    gateway = Gateway(layout, client, pool, options)
+    gateway = Gateway(maps.current.layout, client, pool, options)
+    gateway.apply_map(maps.current, tuple(list_urls()))
+    maps.subscribe(lambda cluster_map: gateway.apply_map(cluster_map, tuple(list_urls())))
     try:
         async with serve_http(gateway) as port:
             await gateway.start_compilers()

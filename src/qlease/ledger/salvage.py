@@ -149,8 +149,10 @@ class _StateBuilder:
             self._lost_users[program_id] = user
 
     def _add_program(self, program_id: str, row: Row) -> None:
-        if (shard := self._layout.get_shard(program_id)) != self._shard:
-            raise StorageError(f"the records hold program {program_id} of shard {shard}, expected shard {self._shard}")
+        if self._shard not in (owners := self._layout.list_owners(program_id)):
+            raise StorageError(
+                f"the records hold program {program_id} of shard {owners[-1]}, expected shard {self._shard}"
+            )
         if row.compressed_value is None:
             self._add_tombstone(program_id, DELETED_TOMBSTONE)
             return

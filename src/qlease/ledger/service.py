@@ -19,6 +19,7 @@ from qlease.ledger.leader.refusal_shares import RefusalShares
 from qlease.ledger.leader.sampling_claims import SamplingClaims, SamplingEntry
 from qlease.ledger.state import commands
 from qlease.ledger.state.commands import encode_command
+from qlease.ledger.state.losses import build_awaiting_error
 from qlease.ledger.state.machine import LedgerState
 from qlease.ledger.state.program import Program
 from qlease.ledger.stored.programs import ClosedProgram
@@ -33,13 +34,16 @@ from qlease.model.errors import (
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol import ledger_api as api
 from qlease.protocol.blobs import MAX_BATCH_COST, PackedBlob
+from qlease.protocol.cluster_map import ClusterMap
 from qlease.protocol.forwarding import Forwarder
 from qlease.protocol.herald_copies import HeraldStore
 from qlease.protocol.layout import Layout, get_node_index, get_worker_name
-from qlease.protocol.layout_history import AddTestbed, AdoptLayout, LayoutGuard, fix_layout
+from qlease.protocol.layout_history import AddTestbed, AdoptLayout, LayoutGuard, extract_shard_map, fix_layout
 from qlease.protocol.node import Environment, Kind
 from qlease.protocol.sampling_filter import SamplingFilter
 from qlease.raft.service import ReplicatedService, fail_on_error
+from qlease.raft.timeouts import set_election_timeout
+from qlease.runtime.map_follower import MapFollower
 from qlease.runtime.rpc.requests import Reply
 from qlease.storage.job_queue import NEVER
 from qlease.storage.replica_storage import Storage
@@ -132,6 +136,32 @@ class LedgerService(ReplicatedService):
         self.replica.replay_log()
         self._layout_guard = LayoutGuard(layout)
         self._layout_guard.check_history(self.state.layouts.history)
+        self._map = ClusterMap(0, layout.origin or layout)
+
+    def follow_maps(self, maps: MapFollower) -> None:
+        maps.subscribe(self.apply_map)
+        maps.is_committed = lambda: self._leases is not None and not self._has_uncommitted_map()
+
+    def apply_map(self, cluster_map: ClusterMap) -> None:
+        self._map, self.state.layouts.local = cluster_map, cluster_map.layout
+        self.state.layouts.remove_outdated_views()
+        timeouts = compute_timeouts(self.state.testbed, self.state.layout.settings)
+        set_election_timeout(self.replica, timeouts.election_ns)
+        self.replica.max_load_grace_ns = timeouts.max_grace_ns
+        if self._leases is not None:
+            self._propose_map()
+
+    def _has_uncommitted_map(self) -> bool:
+        layout, history = self._map.layout, self.state.layouts.history
+        committed = history.shard_map or extract_shard_map(layout.origin or layout)
+        return extract_shard_map(layout, self._map.credential_version).is_later(committed)
+
+    def _propose_map(self) -> None:
+        assert self._leases is not None
+        self._leases.recovery.layouts = self._map.list_layouts() if self._map.version else [self.state.layout]
+        if self._has_uncommitted_map():
+            self._leases.batcher.propose_reports()
+            self.replica.propose(encode_command(extract_shard_map(self._map.layout, self._map.credential_version)))
 
     def handle_leadership_change(self, is_leader: bool) -> None:
         self._layout_guard.check_history(history := self.state.layouts.history)
@@ -147,6 +177,8 @@ class LedgerService(ReplicatedService):
         self._writes = WriteQueue(self.replica.read)
         self._listing_feed = self.state.program_store.handle_change = None
         self._claims = SamplingClaims(compute_failover_ns(self.state.testbed, self.state.layout))
+        if is_leader:
+            self._propose_map()
         if is_leader and self.state.layout.settings.is_pooling:
             self._commit_latency.start_measurement()
 
@@ -215,6 +247,8 @@ class LedgerService(ReplicatedService):
 
     def handle_request(self, request: Request, reply: Reply) -> None:
         queries = self.queries
+        if self.state.layout.former_shard_counts:
+            self._check_ownership(request)
         match request:
             case api.CreateProgram():
                 cost = _check_batch(request.program)
@@ -309,6 +343,18 @@ class LedgerService(ReplicatedService):
     def _list_changes(self, request: api.ListChanges) -> api.ListingChanges:
         self._listing_feed = self._listing_feed or ListingFeed(self.state, self.replica.term)
         return self._listing_feed.list_changes(request)
+
+    def _check_ownership(self, request: Request) -> None:
+        """A seal is final, so no read barrier is needed. The state machine repeats the check for a creation."""
+        state, store = self.state, self.state.program_store
+        if isinstance(request, api.ListPrograms | api.ListChanges | api.RevokeCredentials):
+            if (request.shard_count or state.layout.shard_count) < state.layout.shard_count:
+                raise UnavailableError("the gateway has not received the cluster map with the added shards yet")
+        elif (program_id := getattr(request, "program_id", None)) and (error := state.find_move_error(program_id)):
+            if state.record.is_awaiting_losses:
+                raise build_awaiting_error()
+            if store.find_program(program_id) is None and not store.is_deleted(program_id):
+                raise error
 
     def _after_barrier(self, reply: Reply, action: Callable[[], None]) -> None:
         started_ns = self.environment.read_clock()
@@ -480,6 +526,8 @@ class LedgerService(ReplicatedService):
             memory=self.queries.measure_memory(),
             retention_version=state.record.retention_version,
             credential_version=max(state.record.min_credential_versions.values(), default=0),
+            generation=state.layout.generation,
+            next_run=state.next_run,
             last_testbed_version=state.layouts.history.last_version,
             recovery_age_ns=now_ns - 1000 * state.record.recovered_us if state.record.is_awaiting_losses else None,
         )

@@ -134,6 +134,12 @@ class SupersededError(UnavailableError):
     code = "superseded"
 
 
+class ProgramMovedError(QleaseError):
+    """The shard has given the request's ID to a later owner, and will never store it. Gateways handle this error."""
+
+    code = "moved"
+
+
 def _list_subclasses(base: type[QleaseError]) -> list[type[QleaseError]]:
     return [base, *(error for child in base.__subclasses__() for error in _list_subclasses(child))]
 

@@ -177,6 +177,34 @@ class GetTestbed(CatalogRequest, frozen=True):
     version: int | None = None
 
 
+class GetMap(CatalogRequest, frozen=True):
+    """-> bytes, the encoded `ClusterMap`."""
+
+
+class ChangeMap(CatalogRequest, frozen=True):
+    """Begin the change to the layout, addresses and hosts of `encoded_map` -> None.
+
+    It fails with `SupersededError` unless the version of `encoded_map` is the present one.
+    """
+
+    description: str
+    encoded_map: bytes
+    caller_token_hash: bytes | None = None
+
+
+class GetMapProgress(CatalogRequest, frozen=True):
+    """-> MapProgress."""
+
+
+class MapProgress(msgspec.Struct, frozen=True):
+    """`change` describes the change in progress, and `blockers` what its `phase` still waits for."""
+
+    version: int = 0
+    change: str | None = None
+    phase: str | None = None
+    blockers: list[str] = []
+
+
 class GetRetention(CatalogRequest, frozen=True):
     """-> Retention."""
 

@@ -10,7 +10,8 @@ from typing import Any, Literal
 import msgspec
 
 from qlease.model.settings import Settings
-from qlease.protocol.layout import Layout, get_coordinator
+from qlease.protocol.layout import Layout, get_coordinator, get_role
+from qlease.protocol.versions import FIRST_GATED_VERSION
 
 
 class Address(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -57,6 +58,12 @@ class ClusterMap(msgspec.Struct, frozen=True):
     def list_layouts(self) -> list[Layout]:
         return [self.layout] if self.change is None else [self.layout, self.change.other_layout]
 
+    def get_node_layout(self, name: str) -> Layout:
+        """Return the layout to build a node from. For a replica that a change adds or removes, that is the other."""
+        if self.change and get_role(name) in ("catalog", "ledger") and name not in self.layout.list_node_names():
+            return self.change.other_layout
+        return self.layout
+
     def list_node_names(self) -> list[str]:
         """Return the nodes that must run."""
         return list(dict.fromkeys(name for layout in self.list_layouts() for name in layout.list_node_names()))
@@ -90,10 +97,14 @@ class MapStatus(msgspec.Struct, frozen=True, tag=True):
 
 
 class CommitMap(msgspec.Struct, frozen=True, tag=True):
-    """A command of the catalog. It has no effect unless `version` exceeds that of the stored map."""
+    """A command of the catalog. It has no effect unless `version` exceeds that of the stored map.
+
+    `protocol_version` is that of the map, and applies to the later commands.
+    """
 
     version: int
     encoded_map: bytes
+    protocol_version: int = FIRST_GATED_VERSION
 
 
 def merge_addresses(preferred: Mapping[str, Address], others: Mapping[str, Address]) -> dict[str, Address]:

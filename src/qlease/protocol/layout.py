@@ -8,7 +8,7 @@ import msgspec
 
 from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec
-from qlease.protocol.versions import MIN_PROTOCOL_VERSION
+from qlease.protocol.versions import FIRST_GATED_VERSION
 
 # The roles whose nodes can run workers.
 DEVICE_ROLES: Final = ("worker", "spare")
@@ -34,7 +34,7 @@ class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     sampler_count: int = 1
     settings: Settings = Settings()
     spare_count: int = 0
-    protocol_version: int = MIN_PROTOCOL_VERSION
+    protocol_version: int = FIRST_GATED_VERSION
     testbed_version: int = 1
     former_shard_counts: tuple[int, ...] = ()
     generation: int = 0

@@ -13,6 +13,7 @@ from msgspec.structs import asdict, replace
 from qlease.model.errors import InvalidInputError, NotFoundError
 from qlease.model.testbed import TestbedSpec
 from qlease.protocol.layout import Layout
+from qlease.protocol.versions import check_protocol_version
 
 # Replicas replay their logs with the other settings, or the audit and saved records interpret results with them.
 MUTABLE_SETTINGS: Final = frozenset(
@@ -80,19 +81,58 @@ class AddTestbed(msgspec.Struct, frozen=True, tag=True):
     testbed: TestbedVersion
 
 
+class ShardMap(msgspec.Struct, frozen=True, tag=True):
+    """A shard's command, with the values of the cluster map on which its other commands depend. See `Layout`.
+
+    A higher `shard_count` seals the IDs that move: from then on, the shard creates none of them.
+    """
+
+    shard_count: int
+    former_shard_counts: tuple[int, ...]
+    processor_workers: tuple[int, ...]
+    link_workers: tuple[int, ...]
+    generation: int
+    first_run: int
+    protocol_version: int
+    credential_version: int
+
+    def is_later(self, other: "ShardMap") -> bool:
+        """Return whether this is of a later cluster map than `other`. None of the compared values ever falls."""
+        keys = [(item.generation, item.protocol_version, item.credential_version) for item in (self, other)]
+        return keys[0] > keys[1]
+
+    def apply_to_layout(self, layout: Layout) -> Layout:
+        return replace(layout, **{key: getattr(self, key) for key in _SHARD_LAYOUT_KEYS})
+
+
+_SHARD_LAYOUT_KEYS: Final = tuple(key for key in ShardMap.__struct_fields__ if key in Layout.__struct_fields__)
+
+
+def extract_shard_map(layout: Layout, credential_version: int = 0) -> ShardMap:
+    return ShardMap(**{key: getattr(layout, key) for key in _SHARD_LAYOUT_KEYS}, credential_version=credential_version)
+
+
 class LayoutHistory(msgspec.Struct):
-    """`fixed` is None in a new group, and in the data of releases up to 0.6.0. `later_versions` begins with 2."""
+    """`fixed` is None in a new group, and in the data of releases up to 0.6.0. `later_versions` begins with 2.
+
+    `shard_map` is None until a shard has committed one.
+    """
 
     fixed: FixedLayout | None = None
     later_versions: list[TestbedVersion] = []
+    shard_map: ShardMap | None = None
 
     @property
     def last_version(self) -> int:
         return 1 + len(self.later_versions)
 
-    def apply_command(self, command: AdoptLayout | AddTestbed) -> InvalidInputError | None:
+    def apply_command(self, command: AdoptLayout | AddTestbed | ShardMap) -> InvalidInputError | None:
         if isinstance(command, AdoptLayout):
             self.fixed = self.fixed or command.fixed
+        elif isinstance(command, ShardMap):
+            check_protocol_version(command.protocol_version)
+            if self.shard_map is None or command.is_later(self.shard_map):
+                self.shard_map = command
         elif self.fixed is not None and command.testbed.version == self.last_version + 1:
             # Every timeout of a cluster is a multiple of `time_scale`.
             if command.testbed.testbed.time_scale != self.fixed.first_version.testbed.time_scale:
@@ -110,14 +150,14 @@ class LayoutHistory(msgspec.Struct):
         """Return `local` with the stored values, and the testbed of `version`."""
         stored, fixed = self.get_testbed(version, local), self.fixed or fix_layout(local)
         settings = {key: fixed.settings.get(key, value) for key, value in asdict(local.settings).items()}
-        return replace(
-            local,
-            testbed=stored.testbed,
+        first_layout = replace(
+            local.origin or local,
             processor_workers=stored.processor_workers,
             link_workers=stored.link_workers,
             shard_count=fixed.shard_count,
-            settings=replace(local.settings, **settings),
         )
+        layout = replace(local, testbed=stored.testbed, settings=replace(local.settings, **settings))
+        return (self.shard_map or extract_shard_map(first_layout)).apply_to_layout(layout)
 
 
 class LayoutGuard:

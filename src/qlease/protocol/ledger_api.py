@@ -28,11 +28,19 @@ class Caller(msgspec.Struct, frozen=True):
     credential_version: int
 
 
+# As the `user` of a revocation. An added shard lacks the earlier ones, and rejects all credentials from before it.
+ALL_USERS = ""
+
+
 class RevokeCredentials(LedgerRequest, frozen=True):
-    """From now on, reject the changes of `user` with a `Caller.credential_version` below `version` -> None."""
+    """From now on, reject the changes of `user` with a `Caller.credential_version` below `version` -> None.
+
+    `shard_count` is as in `ListPrograms`.
+    """
 
     user: str
     version: int
+    shard_count: int | None = None
 
 
 class GetMinCredentialVersions(LedgerRequest, frozen=True):
@@ -131,12 +139,14 @@ class ListPrograms(LedgerRequest, frozen=True):
     """-> list[ProgramStatus] without counts, newest first, submitted before `before` (Unix seconds).
 
     `limit` counts up to `MAX_LISTED_PROGRAMS`. With `is_unfinished`, no final program is listed.
+    The request fails if the cluster has more shards than the `shard_count` that the caller asks.
     """
 
     user: str | None
     limit: int
     before: float | None = None
     is_unfinished: bool = False
+    shard_count: int | None = None
 
 
 class ListingCursor(msgspec.Struct, frozen=True, array_like=True):
@@ -147,11 +157,12 @@ class ListingCursor(msgspec.Struct, frozen=True, array_like=True):
 
 
 class ListChanges(LedgerRequest, frozen=True):
-    """-> ListingChanges. The user None stands for all users."""
+    """-> ListingChanges. The user None stands for all users. `shard_count` is as in `ListPrograms`."""
 
     cursor: ListingCursor
     indexed_users: list[str | None]
     listing_users: list[str | None]
+    shard_count: int | None = None
 
 
 class ListingChanges(msgspec.Struct):
@@ -420,6 +431,8 @@ class ShardStatus(msgspec.Struct, frozen=True):
     retention_s: float | None
     finished_ids: list[str] = []
     memory: MemoryStatus = MemoryStatus()
+    generation: int = 0
+    next_run: int = 0
     retention_version: int = 0
     # The highest `RevokeCredentials.version` that the shard has applied.
     credential_version: int = 0

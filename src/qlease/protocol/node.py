@@ -30,6 +30,7 @@ class Kind:
     HERALD_DETOUR: Final = 26
     REPORT: Final = 32
     MAP: Final = 40
+    GENERATION: Final = 41
 
 
 _encoder = msgspec.msgpack.Encoder()
@@ -39,6 +40,11 @@ _PREFIXES = [bytes([kind]) for kind in range(256)]
 def encode_payload(kind: int, message: object) -> bytes:
     """Return `kind` followed by `message` in MessagePack."""
     return _PREFIXES[kind] + _encoder.encode(message)
+
+
+def encode_generation(generation: int) -> bytes:
+    """Return the prefix of grants and of payloads between workers, which only a worker of `generation` accepts."""
+    return _PREFIXES[Kind.GENERATION] + generation.to_bytes(4) if generation else b""
 
 
 class Environment(Protocol):

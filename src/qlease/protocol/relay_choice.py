@@ -33,7 +33,7 @@ def list_neighbors(layout: Layout, worker: int) -> Sequence[int]:
     return _analyze_workers(layout.processor_workers, layout.testbed.links)[0].get(worker, ())
 
 
-@functools.lru_cache(maxsize=1)
+@functools.lru_cache(maxsize=2)
 def _analyze_workers(
     processor_workers: tuple[int, ...], links: tuple[tuple[int, int], ...]
 ) -> tuple[_Neighbors, list[int]]:

@@ -9,14 +9,25 @@ from typing import Final
 
 from qlease.model.errors import InvalidInputError
 
+# The active version of a cluster that release 0.6.0 or an earlier one has created.
+FIRST_GATED_VERSION: Final = 9
 MIN_PROTOCOL_VERSION: Final = 9
 MAX_PROTOCOL_VERSION: Final = 9
 
 
+def is_supported(min_version: int, max_version: int) -> bool:
+    """Return whether this release has a version in that range."""
+    return min_version <= MAX_PROTOCOL_VERSION and max_version >= MIN_PROTOCOL_VERSION
+
+
+def describe_range() -> str:
+    return " to ".join(map(str, dict.fromkeys((MIN_PROTOCOL_VERSION, MAX_PROTOCOL_VERSION))))
+
+
 def check_protocol_version(active_version: int) -> None:
     """Raise `InvalidInputError` unless this release can take part in a cluster with `active_version`."""
-    if not MIN_PROTOCOL_VERSION <= active_version <= MAX_PROTOCOL_VERSION:
+    if not is_supported(active_version, active_version):
         raise InvalidInputError(
             f"the cluster has activated protocol version {active_version}, and this release supports "
-            f"{MIN_PROTOCOL_VERSION} to {MAX_PROTOCOL_VERSION}; install a release that supports {active_version}"
+            f"{describe_range()}; install a release that supports {active_version}"
         )

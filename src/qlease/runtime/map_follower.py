@@ -1,6 +1,7 @@
 """A node's copy of the cluster map. The catalog sends each version, so a node whose map never changes sends nothing."""
 
 from collections.abc import Callable
+from typing import Any
 
 import msgspec
 
@@ -48,8 +49,10 @@ class MapFollower:
             status = MapStatus(self.current.version, MAX_PROTOCOL_VERSION, self.is_committed(), encoded_map)
             self._environment.send(sender, encode_payload(Kind.MAP, status))
 
-    def intercept_messages(self, handle_message: Callable[[str, bytes], None]) -> Callable[[str, bytes], None]:
-        """Return a handler that passes every other kind of payload to `handle_message`."""
-        return lambda sender, payload: (self.handle_message if payload[0] == Kind.MAP else handle_message)(
-            sender, payload
-        )
+    def intercept_messages(self, node: Any) -> None:
+        """Take the map's messages from a gateway or a sampler, which has no `Router`."""
+
+        def handle_any_message(sender: str, payload: bytes) -> None:
+            (self.handle_message if payload[0] == Kind.MAP else handle_other_message)(sender, payload)
+
+        handle_other_message, node.handle_message = node.handle_message, handle_any_message

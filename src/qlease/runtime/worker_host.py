@@ -8,15 +8,16 @@ from typing import Final, NamedTuple
 
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import CLOCK_DRIFT_DIVISOR, SECOND
+from qlease.protocol.cluster_map import ClusterMap
 from qlease.protocol.layout import Layout, get_role
-from qlease.protocol.node import Environment, Node
-from qlease.protocol.ownership import Owner, compute_lease_duration_ns
+from qlease.protocol.node import Environment, Kind, Node, encode_generation
+from qlease.protocol.ownership import Owner, compute_lease_duration_ns, get_owner
 from qlease.runtime.router import Router
 
 _IDLE_WAKE_NS: Final = 60 * SECOND
 
 # Builds the worker that its environment names, and registers what must happen when that worker stops.
-WorkerFactory = Callable[[Environment, contextlib.ExitStack], Node]
+WorkerFactory = Callable[[Environment, Layout, contextlib.ExitStack], Node]
 
 logger = logging.getLogger(__name__)
 
@@ -26,13 +27,28 @@ class _RunningWorker(NamedTuple):
     cleanup: contextlib.ExitStack
 
 
-class _GuestEnvironment:
-    def __init__(self, host: Router, name: str, epoch: int) -> None:
+class _WorkerEnvironment:
+    """Separates the workers of different generations, whose devices and run numbers do not match."""
+
+    def __init__(self, host: Router, name: str, generation: int) -> None:
         self.name = name
         self.random = host.random
         self.read_clock = host.read_clock
         self.read_wall_clock = host.read_wall_clock
-        self.send = partial(host.send_as, name, epoch)
+        self._transmit = host.send if name == host.name else partial(host.send_as, name, host.owners[name].epoch)
+        self._prefix = encode_generation(generation)
+
+    def send(self, destination: str, payload: bytes) -> None:
+        self._transmit(
+            destination, self._prefix + payload if self._prefix and get_role(destination) == "worker" else payload
+        )
+
+    def deliver_payload(self, node: Node, sender: str, payload: bytes) -> None:
+        if payload[0] == Kind.GENERATION:
+            if self._prefix and payload.startswith(self._prefix):
+                node.handle_message(sender, payload[len(self._prefix) :])
+        elif not (self._prefix and (payload[0] == Kind.GRANT or get_role(sender) == "worker")):
+            node.handle_message(sender, payload)
 
 
 class WorkerHost(Router):
@@ -41,13 +57,12 @@ class WorkerHost(Router):
     def __init__(self, environment: Environment, layout: Layout, create_worker: WorkerFactory) -> None:
         super().__init__(environment, layout)
         self._create_worker = create_worker
-        testbed = Testbed(layout.testbed)
-        wait_ns = compute_lease_duration_ns(testbed, layout.settings) + testbed.lifetime_ns
-        self._start_delay_ns = wait_ns + wait_ns // CLOCK_DRIFT_DIVISOR
+        self._layout = layout
         self._workers: dict[str, _RunningWorker] = {}
         self._start_times_ns: dict[str, int] = {}
-        if get_role(self.name) == "worker":
+        if self.name in layout.list_workers():
             self._start_worker(self.name)
+        self.maps.subscribe(self._apply_map)
 
     @property
     def node(self) -> Node | None:
@@ -81,22 +96,54 @@ class WorkerHost(Router):
             self._start_times_ns.pop(name, None)
             if name in self._workers:
                 logger.warning("%s stops %s, which runs on %s in epoch %d", self.name, name, owner.node, owner.epoch)
-                # The end of its turn sends the copies of the turn's heralds.
-                self._workers[name].node.advance()
+                self._finish_turn(name)
                 self._stop_worker(name)
-            if owner.node == self.name:
-                self._start_times_ns[name] = self.read_clock() + self._start_delay_ns
+            if owner.node == self.name and name in self._layout.list_workers():
+                self._start_times_ns[name] = self.read_clock() + compute_start_delay_ns(self._layout)
 
     def close(self) -> None:
         for name in list(self._workers):
             self._stop_worker(name)
 
+    def _apply_map(self, cluster_map: ClusterMap) -> None:
+        """A worker is built from its layout, so it starts again with another. The shards roll back its programs."""
+        previous, self._layout = self._layout, cluster_map.layout
+        if _list_worker_inputs(previous) == _list_worker_inputs(self._layout):
+            return
+        for name in list(self._workers):
+            self._finish_turn(name)
+            self._stop_worker(name)
+        names = [name for name in self._layout.list_workers() if get_owner(self.owners, name).node == self.name]
+        self._start_times_ns = {name: self._start_times_ns[name] for name in names if name in self._start_times_ns}
+        for name in names:
+            if name not in self._start_times_ns:
+                self._start_worker(name)
+
+    def _finish_turn(self, name: str) -> None:
+        """The end of a turn sends the copies of its heralds."""
+        self._workers[name].node.advance()
+
     def _start_worker(self, name: str) -> None:
-        environment = self if name == self.name else _GuestEnvironment(self, name, self.owners[name].epoch)
-        cleanup = contextlib.ExitStack()
-        node = self._create_worker(environment, cleanup)
-        self._workers[name], self._receivers[name] = _RunningWorker(node, cleanup), node.handle_message
+        environment, cleanup = _WorkerEnvironment(self, name, self._layout.generation), contextlib.ExitStack()
+        node = self._create_worker(environment, self._layout, cleanup)
+        self._workers[name], self._receivers[name] = (
+            _RunningWorker(node, cleanup),
+            partial(environment.deliver_payload, node),
+        )
 
     def _stop_worker(self, name: str) -> None:
         del self._receivers[name]
         self._workers.pop(name).cleanup.close()
+
+
+def compute_start_delay_ns(layout: Layout) -> int:
+    testbed = Testbed(layout.testbed)
+    wait_ns = compute_lease_duration_ns(testbed, layout.settings) + testbed.lifetime_ns
+    return wait_ns + wait_ns // CLOCK_DRIFT_DIVISOR
+
+
+def _list_worker_inputs(layout: Layout) -> list[object]:
+    """Return the values of `layout` that can change, and that a worker reads."""
+    settings, groups = layout.settings, [*map(layout.list_ledger_replicas, range(layout.shard_count))]
+    timing = (settings.lookahead_ms, settings.worker_tick_us, settings.election_timeout_ms)
+    return [layout.generation, layout.protocol_version, layout.list_relays(), groups, settings.relay_copy_count, timing]

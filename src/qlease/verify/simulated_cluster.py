@@ -7,13 +7,14 @@ from collections.abc import Callable
 from contextlib import ExitStack
 from functools import partial
 from random import Random
-from typing import Any, Final, NamedTuple
+from typing import Any, Final, NamedTuple, cast
 
 import msgspec
 
 from qlease.catalog.controllers.failover import CatalogNode
 from qlease.catalog.service import CatalogService
 from qlease.catalog.status import ClusterStatus
+from qlease.cluster.config import list_replica_groups
 from qlease.compiler.pipeline import compile_submission
 from qlease.devices.engines import create_worker
 from qlease.devices.relay import Relay
@@ -25,11 +26,14 @@ from qlease.model.testbed import Testbed, TestbedSpec
 from qlease.model.time_units import MICROSECOND, MILLISECOND, SECOND
 from qlease.protocol.assignment import assign_devices
 from qlease.protocol.catalog_api import CreateUser, GetClusterStatus, User
+from qlease.protocol.cluster_map import ClusterMap
 from qlease.protocol.layout import DEVICE_ROLES, Layout, get_role
 from qlease.protocol.ledger_api import ClaimSamplingJob, SamplingClaim
 from qlease.protocol.node import Environment, Node
 from qlease.protocol.tokens import hash_token
-from qlease.runtime.router import RoutedNode
+from qlease.runtime.map_follower import MapFollower
+from qlease.runtime.router import RoutedNode, Router
+from qlease.runtime.rpc.client import RequestClient
 from qlease.runtime.worker_host import WorkerHost
 from qlease.sampler.outputs import decode_job, sample_outputs
 from qlease.sampler.service.job_source import commit_outputs, fetch_job
@@ -45,10 +49,14 @@ READ_TIMEOUT_NS: Final = 30 * SECOND
 MAX_HEALTHY_DELAY_NS: Final = 50 * MILLISECOND
 
 
+# The time from a new map until the supervisors start and stop nodes.
+SUPERVISOR_DELAY_NS: Final = 50 * MILLISECOND
+
+
 class NodeTypes(NamedTuple):
     """The constructors of the nodes. Replace one to try a variant."""
 
-    ledger: Callable[..., Node] = LedgerService
+    ledger: Callable[..., LedgerService] = LedgerService
     catalog: Callable[..., CatalogService] = CatalogService
     worker: Callable[..., Node] = create_worker
     relay: Callable[..., Node] = Relay
@@ -65,7 +73,8 @@ class NodeTraffic(NamedTuple):
 class WorkerProcess:
     """One incarnation of a worker. It ends with the process of its `host`, or at `closed_ns` if it loses its state."""
 
-    def __init__(self, name: str, host: Process) -> None:
+    def __init__(self, name: str, host: Process, layout: Layout) -> None:
+        self.layout = layout
         self.name = name
         self.host = host
         self.convert_to_simulator_time = host.convert_to_simulator_time
@@ -117,7 +126,14 @@ class SimulatedCluster:
         self.simulator = Simulator(seed, latency_ns, jitter_ns)
         self.jobs: list[SimulatedJob] = []
         self.traces: list[TracedRecord] = []
-        self.groups = [layout.list_catalog_replicas(), *map(layout.list_ledger_replicas, range(layout.shard_count))]
+        # The latest map that any node has, and by node the one that its next process reads.
+        self.cluster_map = ClusterMap(0, layout)
+        self.cached_maps: dict[str, ClusterMap] = {}
+        self.groups = list_replica_groups(layout)
+        # Gets the index of each shard that is added.
+        self.handle_new_shard: Callable[[int], None] = lambda shard: None
+        self._create_gateway = create_gateway
+        self._removed_names: set[str] = set()
         # The disk that each replica's next process opens.
         self.disks = {name: MemoryDisk() for group in self.groups for name in group}
         # By replica: the time that each disk job takes beyond `sync_ns`, and when its last stalled job ends.
@@ -134,11 +150,7 @@ class SimulatedCluster:
         self._created_users: set[str] = set()
         for name in [*self.disks, *layout.list_relays(), *layout.list_workers(), *layout.list_spares()]:
             self.simulator.add_node(name, self._create_node)
-        self.client = SimulatedClient(
-            self.simulator,
-            layout.list_gateways(),
-            create_gateway=(lambda process: create_gateway(process, layout)) if create_gateway else None,
-        )
+        self.client = SimulatedClient(self.simulator, layout.list_gateways(), create_gateway=self._create_node)
         self._has_gateways = create_gateway is not None
         for shard in range(layout.shard_count):
             self.client.start_task(self._run_sampler(layout.list_ledger_replicas(shard)))
@@ -168,7 +180,7 @@ class SimulatedCluster:
         key = str(len(self.jobs))
         program_id = derive_program_id(user, key)
         request = (msgspec.json.encode(program), key) if self._has_gateways else None
-        job = SimulatedJob(self.client, self.layout, program_id, user, compiled, expected)
+        job = SimulatedJob(self.client, lambda: self.layout, program_id, user, compiled, expected)
         self.jobs.append(job)
 
         async def run_job() -> None:
@@ -276,11 +288,56 @@ class SimulatedCluster:
 
     def start_node(self, name: str) -> None:
         """Start a node that is down. A replica opens `disks[name]`, which may have been replaced meanwhile."""
-        self.simulator.start_node(name)
+        if name not in self._removed_names:
+            self.simulator.start_node(name)
+
+    def _store_map(self, name: str, cluster_map: ClusterMap) -> None:
+        self.cached_maps[name] = cluster_map
+        if cluster_map.version <= self.cluster_map.version:
+            return
+        self.cluster_map, self.layout, shard_count = cluster_map, cluster_map.layout, self.layout.shard_count
+        self.groups = list_replica_groups(self.layout)
+        self.client.gateways = self.layout.list_gateways()
+        self.simulator.schedule(self.time_ns + SUPERVISOR_DELAY_NS, self._supervise_nodes)
+        for shard in range(shard_count, self.layout.shard_count):
+            self.handle_new_shard(shard)
+            self.client.start_task(self._run_sampler(self.groups[1 + shard]))
+
+    def _supervise_nodes(self) -> None:
+        """Start the nodes that the map adds, and stop those that it removes. A sampler's node only follows maps."""
+        names = self.cluster_map.list_node_names()
+        for name in names:
+            if name not in self.simulator.hosts or name in self._removed_names:
+                self._removed_names.discard(name)
+                self.cached_maps[name] = self.cluster_map
+                if get_role(name) in ("catalog", "ledger"):
+                    self.disks.setdefault(name, MemoryDisk())
+                    self._voter_records.setdefault(name, VoterRecord(bytearray(RECORD_BYTES)))
+                self.simulator.start_node(name) if name in self.simulator.hosts else self.simulator.add_node(
+                    name, self._create_node
+                )
+        for name in sorted(self.simulator.hosts.keys() - names - self._removed_names):
+            self._removed_names.add(name)
+            self.kill_node(name)
 
     def _create_node(self, process: Process) -> Node:
+        cluster_map = self.cached_maps.get(process.name) or ClusterMap(0, self.layout.origin or self.layout)
+        layout = cluster_map.get_node_layout(process.name)
+        node: Any
+        if (role := get_role(process.name)) in ("gateway", "sampler"):
+            create_gateway = self._create_gateway if role == "gateway" else None
+            node = create_gateway(process, layout) if create_gateway else RequestClient(process)
+            (maps := MapFollower(process, layout)).intercept_messages(node)
+            if hasattr(node, "apply_map"):
+                maps.subscribe(node.apply_map)
+        else:
+            maps = (node := self._create_router(process, layout)).maps
+        maps.adopt_map(cluster_map)
+        maps.subscribe(partial(self._store_map, process.name))
+        return cast(Node, node)
+
+    def _create_router(self, process: Process, layout: Layout) -> Router:
         role, types = get_role(process.name), self._node_types
-        layout = self.layout
         if role == "relay":
             return RoutedNode(process, layout, lambda environment: types.relay(environment, layout))
         if role in DEVICE_ROLES:
@@ -292,7 +349,9 @@ class SimulatedCluster:
             limits=self._storage_limits,
         )
         if role == "ledger":
-            return RoutedNode(process, layout, lambda environment: types.ledger(environment, layout, storage))
+            router = RoutedNode(process, layout, lambda environment: types.ledger(environment, layout, storage))
+            router.node.follow_maps(router.maps)
+            return router
         arguments = (layout, storage, hash_token("admin"))
         return CatalogNode(process, layout, lambda environment: types.catalog(environment, *arguments))
 
@@ -304,8 +363,8 @@ class SimulatedCluster:
             self._stall_ends_ns[process.name] = max(self._stall_ends_ns.get(process.name, 0), self.time_ns + delay_ns)
         process.call_later(self._disk_random.randint(*self._sync_ns) + delay_ns, callback)
 
-    def _create_worker(self, process: Process, environment: Environment, cleanup: ExitStack) -> Node:
-        worker = WorkerProcess(environment.name, process)
+    def _create_worker(self, process: Process, environment: Environment, layout: Layout, cleanup: ExitStack) -> Node:
+        worker = WorkerProcess(environment.name, process, layout)
         cleanup.callback(lambda: worker.close())
 
         def store_trace(record: bytes) -> None:
@@ -315,11 +374,11 @@ class SimulatedCluster:
             nonlocal worker
             del self.traces[len(self.traces) - count :]
             worker.close()
-            worker = WorkerProcess(environment.name, process)
+            worker = WorkerProcess(environment.name, process, layout)
 
         trace = store_trace if self.layout.settings.trace else None
         return self._node_types.worker(
-            environment, self.layout, trace, set_coalescing=process.set_coalescing, discard_traces=discard_traces
+            environment, layout, trace, set_coalescing=process.set_coalescing, discard_traces=discard_traces
         )
 
     async def _run_sampler(self, replicas: list[str]) -> None:

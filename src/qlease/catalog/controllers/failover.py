@@ -45,7 +45,7 @@ class CatalogNode(RoutedNode[CatalogService]):
         self, environment: Environment, layout: Layout, create_service: Callable[[Environment], CatalogService]
     ) -> None:
         super().__init__(environment, layout, create_service)
-        self._layout = layout
+        self.node.follow_maps(self.maps)
         self._tick_ns = round(_TICK_NS * max(layout.testbed.time_scale, 1.0))
         self._next_tick_ns = self.read_clock()
         self._committed_owners: Mapping[str, Owner] = {}
@@ -59,7 +59,7 @@ class CatalogNode(RoutedNode[CatalogService]):
             self._next_tick_ns = now_ns + self._tick_ns
             if self._mover is None:
                 grace_ticks = _START_TICKS - leader.uptime_ns // self._tick_ns
-                self._mover = _WorkerMover(self, self._layout, grace_ticks, leader.avoided_node_ticks)
+                self._mover = _WorkerMover(self, self.maps.current.layout, grace_ticks, leader.avoided_node_ticks)
             shard_leaders = [shard.get_leader() for shard in leader.keeper.shards]
             statuses = leader.workers.list_statuses(only_fresh=True)
             self._mover.record_silences(leader.workers.silence_reporters)
@@ -139,7 +139,8 @@ class _WorkerMover:
         router = self._router
         self._tick += 1
         self._update_disconnections(set(map(get_worker_name, disconnected_workers)))
-        away = {worker: owner for worker, owner in router.owners.items() if owner.node != worker}
+        owners = {worker: router.owners[worker] for worker in router.owners if worker in self._heard_ticks}
+        away = {worker: owner for worker, owner in owners.items() if owner.node != worker}
         # These nodes are always probed, because a probe also restores the table of a restarted one.
         involved = {*away, *(owner.node for owner in away.values())}
         # A worker that misses its neighbors or its relays may receive nothing, and still send its status.
@@ -159,7 +160,9 @@ class _WorkerMover:
                 router.send_table(node)
         avoided = {worker for worker in away if self._tick < self._avoided_until_ticks.get(worker, 0)}
         self._return_workers({worker: owner for worker, owner in away.items() if worker not in avoided})
-        if any(map(self._is_dead, self._probe_ticks)) or any(map(self._is_disconnected, self._disconnected_ticks)):
+        if any(map(self._is_dead, {*self._probe_ticks, *involved})) or any(
+            map(self._is_disconnected, self._disconnected_ticks)
+        ):
             self._move_dead_workers(busy_fractions, shard_leaders)
             # A worker without an adopter returns even to an avoided home.
             self._return_workers({worker: away[worker] for worker in sorted(avoided - self._proposed_workers.keys())})
@@ -281,6 +284,9 @@ class _WorkerMover:
         return self._is_alive(worker) and self._home_epochs.get(worker) == get_owner(self._router.owners, worker).epoch
 
     def _is_dead(self, node: str) -> bool:
+        """A node that the map has removed counts as dead."""
+        if node not in self._heard_ticks:
+            return True
         is_starting = self._heard_ticks[node] is None and self._tick < self._grace_ticks
         return self._count_silent_ticks(node) >= _DEAD_TICKS and not is_starting
 

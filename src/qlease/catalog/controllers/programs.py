@@ -54,7 +54,7 @@ class ProgramKeeper:
         policy: PlacementPolicy,
     ) -> None:
         self.table = ProgramTable(network, state.users)
-        self.memory = MemoryBudget(self.table, layout.get_shard)
+        self.memory = MemoryBudget(self.table, self.get_shard_index)
         self._homes = ShardHomes(network, layout.shard_count)
         self.dispatcher = Dispatcher(network, policy, self.table, self._handle_placement_change, self._get_home)
         reported_workers: set[int] = set()
@@ -72,6 +72,12 @@ class ProgramKeeper:
         self._lapse_s = ADMISSION_LAPSE_S * max(layout.testbed.time_scale, 1.0)
         self._versions: dict[str, int] = {}
         self._shard_ids: list[set[str]] = [set() for _ in self.shards]
+        # The admitted programs that a former owner of their ID stores.
+        self._former_owners: dict[str, int] = {}
+
+    def get_shard_index(self, program_id: str) -> int:
+        owner = self._former_owners.get(program_id)
+        return self._layout.get_shard(program_id) if owner is None else owner
 
     @property
     def is_fetching_sampling_programs(self) -> bool:
@@ -105,6 +111,10 @@ class ProgramKeeper:
                 program.is_running = True
             self.dispatcher.add_program(program)
             self.dispatcher.quota_gate.add_program(program)
+            if self._layout.former_shard_counts:
+                self._former_owners[program.id] = (
+                    self._layout.list_owners(program.id)[0] if record.shard is None else record.shard
+                )
             self._track_program(program.id, record.version)
             if index % 16 == 15:
                 yield
@@ -131,6 +141,8 @@ class ProgramKeeper:
         return record if record is not None and record.version == self._versions.get(program_id) else None
 
     def handle_status(self, shard: ShardFollower) -> None:
+        if self._layout.former_shard_counts:
+            self._locate_programs(shard)
         lapsed_before_s = self.read_time_s() - self._lapse_s
         # A gateway may still be retrying the creation of a program that it could not store during an outage.
         can_lapse = not shard.has_returned_within(self._lapse_s)
@@ -163,7 +175,7 @@ class ProgramKeeper:
         programs = {
             program_id: (program.user, self.read_time_s() - program.age_s, program.demand)
             for program_id, program in self.sampling.list_programs()
-            if self._layout.get_shard(program_id) == shard
+            if program_id in self.shards[shard].programs
         }
         for program_id in sorted(self._shard_ids[shard]):
             if (admitted := self.table.programs[program_id]).admitted_at_s <= self.read_time_s() - min_age_s:
@@ -178,6 +190,7 @@ class ProgramKeeper:
         if known is not None and (known.user, known.demand) == (demand.user, demand.demand):
             return
         _logger.info("adopting program %s", progress.program_id)
+        self._set_owner(progress.program_id, next(item for item in self.shards if progress.program_id in item.programs))
         # The version exceeds all earlier ones, so a record of the other demand can never be delivered.
         version = max(progress.placement_version, self._versions.get(progress.program_id, 0))
         if known is not None:
@@ -188,6 +201,17 @@ class ProgramKeeper:
         self.dispatcher.quota_gate.add_program(program)
         self._commit_program(program, self._choose_version(version) if version else 0)
         self.needs_dispatch = True
+
+    def _locate_programs(self, shard: ShardFollower) -> None:
+        """A program that is submitted while shards are added can be created by either owner of its ID."""
+        for program_id in sorted({*shard.programs, *shard.departed_ids} - self._shard_ids[shard.index]):
+            if program_id in self._versions:
+                self._set_owner(program_id, shard)
+                self._commit_program(self.table.programs[program_id], self._versions[program_id])
+
+    def _set_owner(self, program_id: str, shard: ShardFollower) -> None:
+        self._shard_ids[self.get_shard_index(program_id)].discard(program_id)
+        self._former_owners[program_id] = shard.index
 
     def _add_sampling_program(self, program_id: str, program: ProgramDemand) -> None:
         self.sampling.add_program(program_id, program)
@@ -216,6 +240,7 @@ class ProgramKeeper:
             self.dispatcher.remove_program(program)
             del self._versions[program.id]
             self._shard_ids[shard.index].discard(program.id)
+            self._former_owners.pop(program.id, None)
             shard.forget_program(program.id)
         self._replica.propose(encode_command(RemovePrograms([program.id for program in programs])))
         self.needs_dispatch = True
@@ -241,17 +266,18 @@ class ProgramKeeper:
             version,
             placement,
             program.delay_allowance_ns,
+            self.get_shard_index(program.id),
         )
         shard = self._get_shard(program.id)
         self._replica.propose(encode_command(PutProgram(record)), lambda _: shard.reconcile_program(record.program_id))
 
     def _track_program(self, program_id: str, version: int) -> None:
         self._versions[program_id] = version
-        self._shard_ids[self._layout.get_shard(program_id)].add(program_id)
+        self._shard_ids[self.get_shard_index(program_id)].add(program_id)
 
     def _get_home(self, program_id: str) -> IntArray | None:
         """Return the distances from the home of the program's shard. The program of an estimate has no ID."""
         return self._homes.get_hop_counts(self._layout.get_shard(program_id)) if program_id else None
 
     def _get_shard(self, program_id: str) -> ShardFollower:
-        return self.shards[self._layout.get_shard(program_id)]
+        return self.shards[self.get_shard_index(program_id)]

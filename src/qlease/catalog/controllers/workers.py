@@ -134,7 +134,10 @@ class WorkerMonitor:
         self.silence_reporters = {}
         reported: set[int] = set()
         for shard, (received_at_ns, shard_status) in shard_statuses.items():
-            for worker in shard_status.silent_workers:
+            if shard_status.generation != self._layout.generation:
+                continue
+            # The last run of a program may still wait for a removed worker.
+            for worker in filter(range(self._worker_count).__contains__, shard_status.silent_workers):
                 self.silence_reporters.setdefault(worker, set()).add(shard)
             reported.update(shard_status.workers)
             if received_at_ns >= self._updated_at_ns:

@@ -22,7 +22,10 @@ SNAPSHOT_VERSION = 4
 
 
 class CatalogEntry(msgspec.Struct, frozen=True):
-    """An admitted program. `placement` is None while it waits, and `version` is 0 until it first starts."""
+    """An admitted program. `placement` is None while it waits, and `version` is 0 until it first starts.
+
+    `shard` stores it. None is the first owner of its ID.
+    """
 
     program_id: str
     user: str
@@ -31,6 +34,7 @@ class CatalogEntry(msgspec.Struct, frozen=True):
     version: int = 0
     placement: Placement | None = None
     delay_allowance_ns: int = 0
+    shard: int | None = None
 
     def build_request(self) -> PlaceProgram:
         return PlaceProgram(self.program_id, self.version, self.placement, self.delay_allowance_ns)

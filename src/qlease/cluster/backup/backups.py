@@ -64,7 +64,7 @@ def create_backup(cluster: ClusterHandle, output_path: Path) -> list[str]:
             if cluster.directory.lock_file.exists() or os.access(cluster.data_directory, os.W_OK):
                 stack.enter_context(lock_directory(cluster.directory))
             supervised_names = None
-        names = []
+        names, cluster = [], ClusterHandle(cluster.directory)
         # The catalog is last, so it knows the owner of every program in the shards.
         for group in reversed(list_replica_groups(cluster.layout)):
             if supervised_names is None:
@@ -74,6 +74,7 @@ def create_backup(cluster: ClusterHandle, output_path: Path) -> list[str]:
         if not names:
             raise InvalidInputError(f"{cluster.data_directory} holds no replica; back up a coordinator's hosts")
         _copy_cluster_files(cluster.directory, backup)
+        _check_map_is_unchanged(cluster, read_config(backup.cluster_file))
         if cluster.config.is_local:
             _copy_node_logs(cluster, backup)
         else:
@@ -130,6 +131,13 @@ def restore_backup(backup_path: Path, data_directory: Path, host: str | None = N
     return []
 
 
+def _check_map_is_unchanged(cluster: ClusterHandle, copied: ClusterConfig) -> None:
+    """The copied groups are those of `cluster.layout`, and a restored catalog would continue a change without them."""
+    groups = [list_replica_groups(layout) for layout in (cluster.layout, *copied.cluster_map.list_layouts())]
+    if any(item != groups[0] for item in groups):
+        raise ConflictError("the shards or their replicas are changing; repeat the backup when the change has finished")
+
+
 def _mark_restored(directory: Path, history_id: int | None) -> None:
     fields = list_restored_fields(load_replica_superblock(directory), draw_id(), history_id)
     update_replica_superblock(directory, **fields)
@@ -160,6 +168,8 @@ def _check_restore_host(config: ClusterConfig, sources: list[str], host: str | N
 
 def _copy_cluster_files(source: ClusterDirectory, destination: ClusterDirectory) -> None:
     shutil.copy(source.cluster_file, destination.cluster_file)
+    if source.map_file.exists():
+        shutil.copy(source.map_file, destination.map_file)
     if source.admin_token_file.exists():
         shutil.copy(source.admin_token_file, destination.admin_token_file)
         destination.admin_token_file.chmod(0o600)

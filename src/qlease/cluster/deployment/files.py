@@ -14,6 +14,7 @@ from qlease.cluster.checked_records import load_replica_superblock
 from qlease.cluster.config import ClusterConfig, list_peers, list_replicas, read_config, write_config
 from qlease.cluster.credentials import create_secrets, load_credentials
 from qlease.cluster.deployment.inventory import match_host_name, normalize_host_name
+from qlease.cluster.deployment.placement import list_gateway_hosts
 from qlease.cluster.directory import (
     ClusterDirectory,
     check_file_access,
@@ -53,9 +54,14 @@ def write_deployment(config: ClusterConfig, output_directory: Path) -> None:
         template = resources.files("qlease.cluster.deployment") / "templates" / name
         write_file_atomically(directory.path / name, template.read_bytes())
     write_file_atomically(directory.marker_support_file, b"")
-    issue_certificates(directory, _list_gateway_hosts(config))
+    issue_certificates(directory, list_gateway_hosts(config.cluster_map))
     write_file_atomically(directory.path / ANSIBLE_INVENTORY_NAME, _build_ansible_inventory(config))
     write_config(seal_config(config), directory.cluster_file)
+
+
+def check_plan_directory(directory: ClusterDirectory, config: ClusterConfig) -> None:
+    if config.is_local or not directory.ca_key_file.exists():
+        raise InvalidInputError(f"{directory.path} is not the output directory of `qlease cluster plan`")
 
 
 def replace_host(plan_directory: Path, old_host: str, new_host: str) -> tuple[list[str], list[str]]:
@@ -69,8 +75,7 @@ def replace_host(plan_directory: Path, old_host: str, new_host: str) -> tuple[li
     config = read_config(directory.cluster_file)
     old_host, new_host = normalize_host_name(old_host), normalize_host_name(new_host)
     nodes_by_host = config.group_nodes_by_host()
-    if config.is_local or not directory.ca_key_file.exists():
-        raise InvalidInputError(f"{directory.path} is not the output directory of `qlease cluster plan`")
+    check_plan_directory(directory, config)
     if old_host not in nodes_by_host:
         raise InvalidInputError(f"host {old_host} has no node in this plan")
     if new_host in nodes_by_host:
@@ -82,7 +87,7 @@ def replace_host(plan_directory: Path, old_host: str, new_host: str) -> tuple[li
     }
     steps = _check_majorities_remain(ClusterHandle(directory), old_host)
     new_config = msgspec.structs.replace(config, addresses=config.addresses | moved)
-    old_gateways, new_gateways = _list_gateway_hosts(config), _list_gateway_hosts(new_config)
+    old_gateways, new_gateways = list_gateway_hosts(config.cluster_map), list_gateway_hosts(new_config.cluster_map)
     if old_gateways != new_gateways and not update_gateway_certificate(directory, old_gateways, new_gateways):
         steps.append(f"{directory.gateway_key_file} is your own and is unchanged; it must be valid for {new_host}")
     inventory_path = directory.path / ANSIBLE_INVENTORY_NAME
@@ -172,10 +177,6 @@ def _check_replicas_are_assigned(
                 f"{path} holds the data of a replica that the plan runs on {address.host}, not on {host}. Move this "
                 "data directory there, or to the host that `cluster replace-host` puts in its place"
             )
-
-
-def _list_gateway_hosts(config: ClusterConfig) -> set[str]:
-    return {config.addresses[name].host for name in config.layout.list_gateways()}
 
 
 def _build_ansible_inventory(config: ClusterConfig) -> bytes:

@@ -27,6 +27,7 @@ from qlease.cluster.options import (
 from qlease.model.errors import InvalidInputError
 from qlease.model.testbed import TestbedSpec
 from qlease.protocol.layout import Layout, get_coordinator, get_role
+from qlease.protocol.versions import MAX_PROTOCOL_VERSION
 
 DEFAULT_BASE_PORT: Final = 7400
 MAX_PORT: Final = 16383
@@ -77,7 +78,7 @@ def plan_deployment(
     processor_workers, link_workers = assign_workers(spec, options.worker_count or worker_count, layout.settings)
     layout = msgspec.structs.replace(layout, processor_workers=processor_workers, link_workers=link_workers)
     spare_count = options.resolve_spare_count(_count_spares(_assign_hosts(layout, hosts, groups, demand), core_counts))
-    layout = msgspec.structs.replace(layout, spare_count=spare_count)
+    layout = msgspec.structs.replace(layout, spare_count=spare_count, protocol_version=MAX_PROTOCOL_VERSION)
     assignment = _assign_hosts(layout, hosts, groups, demand)
     pool_size = min(MAX_POOL_SIZE, *(host.core_count for group in groups for host in group))
     goodput = find_host_limit(layout, assignment, core_counts).goodput

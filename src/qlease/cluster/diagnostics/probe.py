@@ -17,6 +17,7 @@ from qlease.migrations.cluster.row_exchange import GetRowListing, GetStoredRow, 
 from qlease.model.errors import QleaseError
 from qlease.model.time_units import MILLISECOND
 from qlease.protocol.ownership import Owner
+from qlease.protocol.versions import MAX_PROTOCOL_VERSION
 from qlease.runtime.network.peers import AddressResolver, NodeCredentials
 from qlease.runtime.router import Router
 from qlease.runtime.rpc.client import AsyncRequestClient
@@ -70,6 +71,7 @@ class NodeStatistics(msgspec.Struct, frozen=True):
     dropped_write_count: int
     wake_count: int
     owners: dict[str, Owner] = {}
+    max_protocol_version: int = MAX_PROTOCOL_VERSION
 
 
 class Latency(msgspec.Struct, frozen=True):

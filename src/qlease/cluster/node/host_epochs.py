@@ -27,7 +27,9 @@ class HostEpochs:
         self._addresses = addresses
         self._name = name
         self._directory = directory
-        self._group = next((group for group in list_replica_groups(addresses.config.layout) if name in group), [])
+        self._group = next(
+            (group for group in list_replica_groups(addresses.config.with_layout_of(name).layout) if name in group), []
+        )
         self.get_epoch = addresses.build_epoch_getter(name)
         self._disk_path = directory.get_node_directory(name) / EPOCHS_FILE
         self._record_path = get_record_path(directory, addresses.config, name)

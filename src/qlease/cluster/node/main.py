@@ -34,6 +34,7 @@ from qlease.cluster.layout_seal import check_seal
 from qlease.cluster.node import priorities
 from qlease.cluster.node.garbage import collect_garbage_when_idle
 from qlease.cluster.node.host_epochs import HostEpochs
+from qlease.cluster.node.map_cache import attach_map_cache
 from qlease.cluster.node.process_events import record_process_start
 from qlease.cluster.node.trace_file import TraceWriter
 from qlease.cluster.node.waiting import WaitingNode
@@ -45,7 +46,9 @@ from qlease.model.errors import InvalidInputError
 from qlease.protocol.layout import DEVICE_ROLES, Layout, get_node_index, get_role
 from qlease.protocol.layout_history import compute_fingerprints
 from qlease.protocol.node import Environment, Node
+from qlease.protocol.versions import check_protocol_version
 from qlease.runtime.logs import configure_logging
+from qlease.runtime.map_follower import MapFollower
 from qlease.runtime.network.peers import NodeCredentials, PeerNetwork
 from qlease.runtime.processes.controls import release_free_memory
 from qlease.runtime.router import RoutedNode
@@ -118,7 +121,7 @@ def _build_worker_host(runner: SocketRunner, layout: Layout, directory: ClusterD
         for writer in trace_writers:
             writer.flush()
 
-    def create_worker(environment: Environment, cleanup: contextlib.ExitStack) -> Node:
+    def create_worker(environment: Environment, layout: Layout, cleanup: contextlib.ExitStack) -> Node:
         if not layout.settings.trace:
             return worker_type(environment, layout, None, partial(_set_coalescing, runner))
         create_directory(trace_directory := directory.get_node_directory(environment.name))
@@ -154,6 +157,7 @@ def _build_replica(runner: SocketRunner, config: ClusterConfig, directory: Clust
         limit_bytes = find_replica_memory_limit(config, runner.name)
         PROCESS_MEMORY.set_limit(limit_bytes, directory.get_node_directory(runner.name))
         router = RoutedNode(runner, layout, lambda environment: LedgerService(environment, layout, storage))
+        router.node.follow_maps(router.maps)
         router.node.set_coalescing = partial(_set_coalescing, runner)
         return router
 
@@ -186,13 +190,18 @@ def estimate_running_limit(config: ClusterConfig) -> int | None:
 
 
 def build_service(
-    client: AsyncRequestClient, probe_client: AsyncRequestClient, config: ClusterConfig, directory: ClusterDirectory
+    client: AsyncRequestClient,
+    probe_client: AsyncRequestClient,
+    addresses: AddressBook,
+    maps: MapFollower,
+    directory: ClusterDirectory,
 ) -> Coroutine[Any, Any, None]:
     """Return the main coroutine of a sampler or gateway node."""
+    config = addresses.config
     if get_role(client.name) == "sampler":
         from qlease.sampler.service.node import run_sampler
 
-        return run_sampler(config.layout, client, config.sampler_process_count)
+        return run_sampler(config.layout, client, config.sampler_process_count, maps=maps)
 
     from qlease.gateway.server import GatewayOptions, run_gateway
 
@@ -204,10 +213,9 @@ def build_service(
         port=http_port,
         ssl_context=load_server_context(directory.gateway_key_file) if config.use_tls else None,
         compiler_process_count=config.compiler_process_count,
-        urls=tuple(config.list_urls()),
         probe_client=probe_client,
     )
-    return run_gateway(config.layout, client, options)
+    return run_gateway(maps, client, options, addresses.list_urls)
 
 
 async def serve_node(
@@ -219,7 +227,8 @@ async def serve_node(
 ) -> None:
     """Run the node until SIGTERM or SIGINT, or raise the exception that stopped it."""
     addresses = AddressBook(directory.cluster_file)
-    config = addresses.config
+    check_protocol_version(addresses.config.layout.protocol_version)
+    cached_map, config = addresses.config.cluster_map, addresses.config.with_layout_of(name)
     if host not in (None, config.addresses[name].host):
         raise InvalidInputError(f"{name} has moved to {config.addresses[name].host}; stop the replaced host {host}")
     check_seal(config, directory.cluster_file.resolve(), directory)
@@ -240,15 +249,19 @@ async def serve_node(
     if get_role(name) in ("gateway", "sampler"):
         probe_interval_ns = compute_probe_interval_ns(config.layout.settings.election_timeout_ms)
         client = AsyncRequestClient(runner, runner.wake, probe_interval_ns)
+        maps = MapFollower(runner, config.layout)
+        maps.intercept_messages(client)
         runner.start(client)
         probe_runner, probe_client = start_client(credentials, addresses.resolve_address, PROBE_PREFIX)
         cleanup.callback(probe_runner.close)
-        coroutines += (build_service(client, probe_client, config, directory), runner.step_meter.run_ticker())
+        coroutines += (build_service(client, probe_client, addresses, maps, directory), runner.step_meter.run_ticker())
     else:
         probes.router = node = build_protocol_node(runner, config, directory, cleanup)
         if config.layout.settings.real_time_priority:
             _add_step_hook(runner, priorities.build_core_yielder())
+        maps = node.maps
         runner.start(node)
+    attach_map_cache(maps, cached_map, addresses, directory)
     if is_replica:
         assert isinstance(probes.router, RoutedNode)
         storage = probes.router.node.storage
@@ -309,14 +322,16 @@ def _has_had_data(directory: ClusterDirectory, config: ClusterConfig, name: str)
     group = [name, *list_peers(config.layout, name)]
     is_replaced = 2 * sum(config.addresses[member].epoch > 0 for member in group) > len(group)
     is_marked = not config.is_local and is_group_marked(directory, config, name)
-    return is_replaced or is_marked or has_voted_before(directory, config, name)
+    # A map lists an added shard only once it has had a leader.
+    is_added = get_role(name) == "ledger" and get_node_index(name) in config.list_added_shards()
+    return is_replaced or is_added or is_marked or has_voted_before(directory, config, name)
 
 
 async def _wait_until_verified(
     name: str, addresses: AddressBook, credentials: NodeCredentials, directory: ClusterDirectory
 ) -> None:
     """Keep replica `name` out of its group while it has data without a superblock, and no peer shows whose that is."""
-    data_directory, layout = directory.get_node_directory(name), addresses.config.layout
+    data_directory, layout = directory.get_node_directory(name), addresses.config.with_layout_of(name).layout
     (checker := IdentityChecker(directory, addresses.config)).check_replica(name)
     if not checker.needs_verdict(name) or load_replica_superblock(data_directory).status == Status.RESTORED:
         return

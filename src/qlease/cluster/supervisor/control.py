@@ -48,7 +48,7 @@ class ProcessStatus(msgspec.Struct, frozen=True):
 
 
 class SupervisorStatus(msgspec.Struct, frozen=True):
-    """`protocol_version` is that of the release that started the nodes. A supervisor of version 1 omits it."""
+    """`protocol_version` is the cluster's active one. A supervisor of version 1 omits it."""
 
     pid: int
     nodes: dict[str, ProcessStatus]

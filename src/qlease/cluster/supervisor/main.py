@@ -22,7 +22,7 @@ from typing import Final, NoReturn
 
 import msgspec
 
-from qlease.cluster.config import AddressBook, list_node_names, read_config
+from qlease.cluster.config import AddressBook, read_config, write_config
 from qlease.cluster.directory import UNWRITABLE_ERROR_NUMBERS, ClusterDirectory
 from qlease.cluster.node.main import REBUILD_EXIT_STATUS, RESTART_EXIT_STATUS, run_node
 from qlease.cluster.node.priorities import request_cluster_share
@@ -37,12 +37,12 @@ from qlease.cluster.supervisor.control import (
     read_message,
     write_message,
 )
+from qlease.cluster.supervisor.ports import PortBindings
 from qlease.cluster.supervisor.shard_drain import drain_shards
 from qlease.cluster.voter_records import scope_local_records
 from qlease.model.errors import InvalidInputError, QleaseError
 from qlease.protocol.layout import DEVICE_ROLES, get_role
 from qlease.runtime.logs import configure_logging
-from qlease.runtime.network.handshake import PROTOCOL_VERSION
 from qlease.runtime.processes.controls import adopt_orphans, exit_with_parent
 
 STOP_TIMEOUT_S: Final = 3.0
@@ -61,6 +61,7 @@ logger = logging.getLogger("qlease.cluster.supervisor")
 @dataclass
 class NodeProcess:
     name: str
+    epoch: int
     pid: int | None = None
     crash_count: int = 0
     is_stopping: bool = False
@@ -76,8 +77,8 @@ class Supervisor:
         self._addresses = AddressBook(self._directory.cluster_file)
         self._config = config = self._addresses.config
         self._has_node_sessions = request_cluster_share(config)
-        names = config.group_nodes_by_host()[options.host] if options.host else list_node_names(config.layout)
-        self._nodes = {name: NodeProcess(name) for name in names}
+        self._nodes = {name: NodeProcess(name, epoch) for name, epoch in self._list_epochs().items()}
+        self._port_bindings = PortBindings()
         self._is_stop_requested = False
         self._signal_reader, self._signal_writer = socket.socketpair()
         self._listener = socket.socket(socket.AF_UNIX)
@@ -98,8 +99,7 @@ class Supervisor:
                 self._handle_events()
                 if not self._is_listening:
                     self._bind_control_socket()
-                if self._options.host:
-                    self._follow_cluster_file(self._options.host)
+                self._follow_map()
         finally:
             # Workers need the shards to list their last pairs.
             self._stop_nodes(node for node in self._nodes.values() if get_role(node.name) in DEVICE_ROLES)
@@ -130,20 +130,38 @@ class Supervisor:
             gc.freeze()
             self._start_node(node, is_first_start=True)
 
-    def _follow_cluster_file(self, host: str) -> None:
-        """Run the nodes that `replace-host` has moved to `host`, if it was replaced earlier and never stopped."""
+    def _list_epochs(self) -> dict[str, int]:
+        """Return the nodes that this machine must run, with the epoch of each."""
+        if (host := self._options.host) is None:
+            return dict.fromkeys(self._config.cluster_map.list_node_names(), 0)
+        return {name: self._config.addresses[name].epoch for name in self._config.group_nodes_by_host().get(host, [])}
+
+    def _follow_map(self) -> None:
+        """Start and stop nodes when the cached map or the cluster file changes."""
         self._addresses.reload_addresses()
-        old_config, config = self._config, self._addresses.config
-        if config is old_config:
+        if self._addresses.config is self._config:
             return
-        self._config, names = config, config.group_nodes_by_host().get(host, [])
-        if all(
-            name in self._nodes and config.addresses[name].epoch == old_config.addresses[name].epoch for name in names
-        ):
+        previous, self._config = self._config, self._addresses.config
+        epochs = self._list_epochs()
+        try:
+            self._assign_ports([name for name in epochs if name not in self._nodes and self._config.is_local])
+        except OSError:
+            logger.exception("cannot store the ports of new nodes")
+            self._config = previous
             return
-        logger.warning("the cluster file has new nodes or epochs for this host, so its nodes restart")
-        self._stop_nodes(self._nodes.values())
-        self._nodes = {name: NodeProcess(name, restart_at=time.monotonic()) for name in names}
+        outdated = [node for name, node in self._nodes.items() if epochs.get(name) != node.epoch]
+        self._stop_nodes(outdated)
+        self._nodes = {
+            name: node
+            if (node := self._nodes.get(name)) and node not in outdated
+            else NodeProcess(name, epoch, restart_at=0.0)
+            for name, epoch in epochs.items()
+        }
+
+    def _assign_ports(self, names: list[str]) -> None:
+        if names:
+            addresses = self._config.addresses | self._port_bindings.reserve_addresses(names, {})
+            write_config(msgspec.structs.replace(self._config, addresses=addresses), self._directory.cluster_file)
 
     def _should_stop(self) -> bool:
         # Without its data directory, no command could reach the supervisor to stop it.
@@ -211,7 +229,7 @@ class Supervisor:
                 name: ProcessStatus(node.pid, node.crash_count, node.restart_at is not None)
                 for name, node in self._nodes.items()
             }
-            write_message(connection, SupervisorStatus(os.getpid(), nodes, error, PROTOCOL_VERSION))
+            write_message(connection, SupervisorStatus(os.getpid(), nodes, error, self._config.layout.protocol_version))
 
     def _execute_command(self, command: ControlCommand) -> None:
         if command.action == "stop":

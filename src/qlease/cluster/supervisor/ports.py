@@ -3,11 +3,11 @@
 import contextlib
 import resource
 import socket
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Final
 
-from qlease.cluster.config import LOOPBACK_HOST, Address, list_node_names
-from qlease.protocol.layout import Layout, get_role
+from qlease.cluster.config import LOOPBACK_HOST, Address
+from qlease.protocol.layout import get_role
 
 MAX_ATTEMPT_COUNT: Final = 10
 
@@ -23,9 +23,8 @@ class PortBindings:
     def __init__(self) -> None:
         self.sockets: list[socket.socket] = []
 
-    def reserve_addresses(self, layout: Layout, previous: Mapping[str, Address]) -> dict[str, Address]:
-        """Return an address for every node. A node keeps its `previous` ports unless they are taken."""
-        names = list_node_names(layout)
+    def reserve_addresses(self, names: Sequence[str], previous: Mapping[str, Address]) -> dict[str, Address]:
+        """Return an address for each of `names`. A node keeps its `previous` ports unless they are taken."""
         _raise_open_file_limit(4 * len(names) + 256)
         # Every free previous port is reserved first, so that the kernel cannot choose one of them for another node.
         previous_ports = [port for address in previous.values() for port in (address.port, address.http_port) if port]

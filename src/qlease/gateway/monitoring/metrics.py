@@ -86,6 +86,9 @@ class _ClusterCollector(Collector):
         delays_s = {role: step.delay_s for role, step in self._steps.items()}
         yield _build_gauge("longest_delay_seconds", "Most lateness of an event loop in 60 s.", "role", delays_s)
         if self._status is not None:
+            yield GaugeMetricFamily("qlease_map_version", "Version of the cluster map.", self._status.map.version)
+            phases = {phase: self._status.map.phase == phase for phase in ("starting", "switching")}
+            yield _build_gauge("map_change", "1 while a change of the cluster map is in this phase.", "phase", phases)
             yield from _collect_throughput(self._status)
             yield from _collect_resources(self._status)
 

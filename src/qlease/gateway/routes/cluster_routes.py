@@ -75,7 +75,7 @@ async def get_cluster(call: Call) -> web.Response:
         )
     additions: dict[str, object] = {
         "gateway": call.gateway.options.node_name,
-        "urls": call.gateway.options.urls,
+        "urls": call.gateway.urls,
         "replicas": replicas,
         "services": services,
         "latency_buckets_ms": LATENCY_BUCKETS_MS,

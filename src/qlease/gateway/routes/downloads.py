@@ -63,7 +63,7 @@ async def send_chunks(call: Call, chunks: Chunks, response: web.StreamResponse) 
 async def read_output(call: Call, program_id: str, name: str) -> Chunks:
     backend = call.gateway.backend
     request = ReadBlob(program_id, call.owner_filter, name)
-    async for batch in iterate_batches(backend, backend.get_replicas(program_id), request):
+    async for batch in iterate_batches(backend, await backend.locate_program(program_id, call.owner_filter), request):
         for index, piece in enumerate(batch.pieces, batch.first_index):
             yield Chunk(b"%b/%d" % (batch.blob.digest, index), partial(expand_piece, piece))
 

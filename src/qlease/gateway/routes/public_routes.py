@@ -62,7 +62,9 @@ class PublicRoutes:
         options = self._gateway.options
         nodes = await self._gateway.nodes.list_nodes()
         problems = await self._describe_problems(await self._gateway.health.list_leaderless_groups())
-        return msgspec.json.encode({"gateway": options.node_name, "urls": options.urls, "nodes": nodes, **problems})
+        return msgspec.json.encode(
+            {"gateway": options.node_name, "urls": self._gateway.urls, "nodes": nodes, **problems}
+        )
 
     async def _describe_problems(self, groups: Mapping[str, Sequence[str]]) -> dict[str, object]:
         outages = [

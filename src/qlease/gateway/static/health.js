@@ -36,6 +36,8 @@ export function listProblems({ nodes, outages, low_disk: lowDisk }, cluster) {
   add("warning", `${countNouns(devices.length, "device")} down`, devices);
   const recovering = nodes.filter((node) => node.state === "recovering");
   add("warning", `${countNouns(recovering.length, "replica")} recovering`, listNames(recovering));
+  const { change, phase, blockers } = cluster?.map ?? {};
+  if (change) problems.push({ tone: "warning", title: "Change in progress", detail: [`${change}: ${phase}`, ...blockers].join("; ") });
   return problems;
 }
 

@@ -263,7 +263,16 @@ class Submitter:
         self, attempt: SubmissionAttempt, program: PackedBlob, admission: Admission | None = None
     ) -> ProgramStatus:
         """Store an admitted program in its shard. The first of a submission needs its `admission` to hold."""
-        identity, replicas = attempt.request.identity, self._backend.get_replicas(attempt.program_id)
+        if not attempt.request.may_be_retry:
+            self._backend.skip_former_owners(attempt.program_id, attempt.request.arrived_at)
+        return await self._backend.call_owner(
+            attempt.program_id, partial(self._store_program, attempt, program, admission)
+        )
+
+    async def _store_program(
+        self, attempt: SubmissionAttempt, program: PackedBlob, admission: Admission | None, replicas: list[str]
+    ) -> ProgramStatus:
+        identity = attempt.request.identity
         program = await upload_program(self._backend, replicas, attempt.program_id, identity.user.name, program)
         lapse_s = ADMISSION_LAPSE_S * max(self._backend.layout.testbed.time_scale, 1.0)
         if admission is not None and self._read_clock() - admission.requested_at > lapse_s:
@@ -271,10 +280,10 @@ class Submitter:
             admission = await self._request_admission(admission.request)
         placement = admission.placement if admission else None
         try:
-            return await self._send_creation(attempt, identity, program, placement)
+            return await self._send_creation(replicas, attempt, identity, program, placement)
         except StaleCredentialsError:
             identity = await self._authenticator.verify_token(identity.token_hash)
-            return await self._send_creation(attempt, identity, program, placement)
+            return await self._send_creation(replicas, attempt, identity, program, placement)
 
     async def _choose_key(self, request: SubmissionRequest) -> str:
         """Return a key whose shard is reachable and, unless it may be a retry, not congested."""
@@ -340,7 +349,12 @@ class Submitter:
         return Admission(request, requested_at, await self._backend.call_catalog(request, PlaceProgram | None))
 
     async def _send_creation(
-        self, attempt: SubmissionAttempt, identity: Identity, program: PackedBlob, placement: PlaceProgram | None
+        self,
+        replicas: list[str],
+        attempt: SubmissionAttempt,
+        identity: Identity,
+        program: PackedBlob,
+        placement: PlaceProgram | None,
     ) -> ProgramStatus:
         if (age_s := self._read_clock() - attempt.request.arrived_at) > MAX_REQUEST_AGE_S:
             raise UnavailableError(f"the request may have waited for {age_s:.0f} s in this gateway")
@@ -356,7 +370,8 @@ class Submitter:
         )
         # A refusal may answer a retransmission whose first copy committed.
         with convert_refusal():
-            return await self._backend.call_shard(request.program_id, request, ProgramStatus)
+            status: ProgramStatus = await self._backend.call(replicas, request, ProgramStatus)
+        return status
 
     async def compile_body(self, body: bytes) -> CompileResponse:
         payload = await self._encode_request(body)

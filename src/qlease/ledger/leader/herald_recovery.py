@@ -1,8 +1,7 @@
 """Fetches from the relays the heralds that a worker is late to report, so that they are listed within P5's limit."""
 
-from collections import defaultdict, deque
+from collections import defaultdict
 from collections.abc import Callable, Set
-from itertools import islice
 from typing import Final
 
 import numpy as np
@@ -21,7 +20,7 @@ from qlease.protocol.herald_copies import (
     encode_detour,
     take_new_rows,
 )
-from qlease.protocol.layout import get_worker_name
+from qlease.protocol.layout import Layout, get_worker_name
 from qlease.protocol.node import Environment, Kind, encode_payload
 from qlease.protocol.relay_choice import list_candidates, list_neighbors
 from qlease.protocol.report_codec import decode_report
@@ -42,36 +41,30 @@ class HeraldRecovery:
         store: HeraldStore,
         propose: Callable[[bytes], None],
         term: LeaderTerm,
-        sweep_ns: int,
     ) -> None:
         self._environment = environment
         self._state = state
         self._store = store
         self._propose = propose
         self._term = term
-        self._min_age_us = (sweep_ns - QUERY_LEAD_NS) // 1000
         self._retention_us = compute_retention_ns(state.layout.testbed) // 1000
         self._query_due_us = 0
         # The log time since which this leader has queried without interruption.
         self._active_since_us = term.time_ns // 1000
-        self._shard = state.next_run % state.layout.shard_count
-        self._replicas = state.layout.list_ledger_replicas(self._shard)
-        # By worker, the workers of the ends of its links.
-        self._end_workers: defaultdict[int, set[int]] = defaultdict(set)
-        for link, worker in zip(state.testbed.links, state.layout.link_workers, strict=True):
-            self._end_workers[worker].update(state.layout.processor_workers[end] for end in link.ends)
-        self._followers = deque(name for name in self._replicas if name != environment.name)
-        self._relays = deque(state.layout.list_relays())
+        self._shard = state.shard
+        # During a change of the cluster map, the copies may be where either layout sends them.
+        self.layouts = [state.layout]
+        self._query_count = 0
         # By incarnation, the numbers of the heralds that are listed or that this term has queued.
         self._known_numbers: defaultdict[int, list[int]] = defaultdict(list)
 
-    def send_queries(self, now_us: int, silent_workers: Set[int]) -> None:
+    def send_queries(self, now_us: int, sweep_ns: int, silent_workers: Set[int]) -> None:
         """Ask for the overdue heralds, if a query is due at log time `now_us`."""
         if now_us >= self._query_due_us:
             if now_us - self._query_due_us > QUERY_LEAD_NS // 1000:
                 self._active_since_us = now_us
             self._query_due_us = now_us + QUERY_INTERVAL_NS // 1000
-            self.query_holders(now_us, self._min_age_us, silent_workers)
+            self.query_holders(now_us, (sweep_ns - QUERY_LEAD_NS) // 1000, silent_workers)
 
     def query_holders(self, now_us: int, min_age_us: int, silent_workers: Set[int]) -> bool:
         """Ask the late workers' relays and the shard's replicas. Return whether any worker is late.
@@ -82,18 +75,15 @@ class HeraldRecovery:
         the relays take turns to forward a third query, in case no replica reaches a holder.
         """
         state, name, before_us = self._state, self._environment.name, now_us - min_age_us
+        replicas = state.layout.list_ledger_replicas(self._shard)
         numbers_by_holder: defaultdict[str, dict[int, list[int]]] = defaultdict(dict)
         for worker in sorted(self._find_late_workers(now_us, before_us)):
             numbers = {item: self._merge_numbers(worker, item) for item in state.record.workers[worker].sequences}
-            # The remote end of an offer sends the copy of its pair.
-            senders = {worker, *list_neighbors(state.layout, worker)}
-            holders = set(self._replicas).union(*(list_candidates(state.layout, item) for item in senders))
-            holders.update(map(get_worker_name, silent_workers & (senders | self._end_workers[worker])))
-            for holder in holders:
+            for holder in set(replicas).union(*(_list_holders(item, worker, silent_workers) for item in self.layouts)):
                 numbers_by_holder[holder] |= numbers
-        self._followers.rotate()
-        self._relays.rotate()
-        forwarders = [*islice(self._followers, 1), *islice(self._relays, bool(silent_workers))]
+        self._query_count += 1
+        groups = [[item for item in replicas if item != name], state.layout.list_relays() if silent_workers else []]
+        forwarders = [group[-self._query_count % len(group)] for group in groups if group]
         for holder, numbers in sorted(numbers_by_holder.items()):
             query = HeraldQuery(self._shard, before_us, numbers, name)
             if holder == name:
@@ -163,3 +153,15 @@ class HeraldRecovery:
         for start, stop in zip(listed[::2], listed[1::2], strict=True):
             add_range(numbers, start, stop)
         return numbers
+
+
+def _list_holders(layout: Layout, worker: int, silent_workers: Set[int]) -> set[str]:
+    """Return the relays that have copies of the heralds of `worker`, and the silent workers that have."""
+    if worker >= layout.worker_count:
+        return set(layout.list_relays())
+    # The remote end of an offer sends the copy of its pair.
+    senders = {worker, *list_neighbors(layout, worker)}
+    links = zip(layout.testbed.links, layout.link_workers, strict=True) if silent_workers else ()
+    end_workers = {layout.processor_workers[end] for ends, host in links if host == worker for end in ends}
+    holders = set(map(get_worker_name, silent_workers & (senders | end_workers)))
+    return holders.union(*(list_candidates(layout, sender) for sender in senders))

@@ -29,7 +29,7 @@ from qlease.model.time_units import CLOCK_DRIFT_DIVISOR, MILLISECOND
 from qlease.protocol.herald_copies import HeraldStore, count_leading_heralds
 from qlease.protocol.layout import Layout, get_worker_name
 from qlease.protocol.ledger_api import WorkerStatus
-from qlease.protocol.node import Environment, Kind, encode_payload
+from qlease.protocol.node import Environment, Kind, encode_generation, encode_payload
 from qlease.protocol.pacing import MAX_REPORT_INTERVAL_NS, compute_renewal_interval_ns
 from qlease.protocol.report_codec import ReportHeader, read_report_header
 from qlease.protocol.reports import Grant, Heartbeat, LeaderTerm, PieceRequest
@@ -95,40 +95,47 @@ class LeaseService:
         self._environment = environment
         self._replica = replica
         self._state = state
-        settings = state.layout.settings
-        self._timeouts = timeouts = compute_timeouts(state.testbed, settings)
-        self._lease_duration_ns, self._worker_timeout_ns = timeouts.lease_ns, timeouts.worker_ns
-        self._sweep_timeout_ns = timeouts.sweep_ns
         self._plans = PlanBuilder(state)
         self._contacts: dict[int, _Contact] = {}
         self._programs_by_worker: dict[int, list[Program]] = {}
-        self._heralding_neighbors = _list_heralding_neighbors(state.layout, state.testbed)
         self._ticked_ns = environment.read_clock()
         self._stall_check_ns = self._ticked_ns
-        self._stall_guard = StallGuard(state.testbed, self._count_link_heralds)
         self._network_lag = NetworkLag()
         self._extended_ns: dict[int, int] = {}
-        replica.propose(encode_command(StartTerm(timeouts.report_ns // 1000, has_herald_numbers=True)))
+        self._load_layout()
         self.batcher = ReportBatcher(environment, replica, state)
         self.window = CongestionWindow(state.testbed)
-        replica.propose(encode_command(Sweep(timeouts.report_ns // 1000, self.window.run_limit)))
+        replica.propose(encode_command(Sweep(self._timeouts.report_ns // 1000, self.window.run_limit)))
         self._started_ns = self._caught_up_ns = self._ticked_ns
         self._first_run = state.next_run
         self._term = LeaderTerm(replica.applied_index, replica.read_log_time())
-        self.recovery = HeraldRecovery(environment, state, heralds, replica.propose, self._term, timeouts.sweep_ns)
-        self._reservations: ReservationSender | None = None
-        if settings.is_pooling:
-            self._reservations = ReservationSender(
-                environment, state.layout, state.record.programs, state.new_reservations
-            )
+        self.recovery = HeraldRecovery(environment, state, heralds, replica.propose, self._term)
         state.changed_workers.update(worker for program in state.programs.values() for worker in program.workers)
 
+    def _load_layout(self) -> None:
+        state = self._state
+        self._layout = layout = state.layout
+        self._timeouts = timeouts = compute_timeouts(state.testbed, layout.settings)
+        self._lease_duration_ns, self._worker_timeout_ns = timeouts.lease_ns, timeouts.worker_ns
+        self._sweep_timeout_ns = timeouts.sweep_ns
+        self._heralding_neighbors = _list_heralding_neighbors(layout, state.testbed)
+        self._stall_guard = StallGuard(state.testbed, self._count_link_heralds)
+        self._replica.propose(encode_command(StartTerm(timeouts.report_ns // 1000, has_herald_numbers=True)))
+        self._reservations: ReservationSender | None = None
+        if layout.settings.is_pooling:
+            self._reservations = ReservationSender(
+                self._environment, layout, state.record.programs, state.new_reservations
+            )
+
     def list_statuses(self, omitted_workers: frozenset[int]) -> dict[int, WorkerStatus]:
-        contacts = self._contacts.items()
+        contacts, worker_count = self._contacts.items(), self._state.layout.worker_count
         return {
             worker: contact.status
             for worker, contact in contacts
-            if contact.status and worker in self._programs_by_worker and worker not in omitted_workers
+            if contact.status
+            and worker < worker_count
+            and worker in self._programs_by_worker
+            and worker not in omitted_workers
         }
 
     def list_silent_workers(self) -> list[int]:
@@ -196,6 +203,8 @@ class LeaseService:
 
     def advance(self) -> int:
         state, now_ns = self._state, self._environment.read_clock()
+        if state.layout is not self._layout:
+            self._load_layout()
         if self._reservations is not None:
             self._reservations.send_reservations(now_ns)
         self._plans.scan_chunk()
@@ -299,7 +308,7 @@ class LeaseService:
                     self._propose_incarnation(worker, contact, 0)
             if now_ns >= contact.renewal_due_ns:
                 self._send_grant(worker, now_ns)
-        self.recovery.send_queries(self._replica.read_log_time() // 1000, silent_workers)
+        self.recovery.send_queries(self._replica.read_log_time() // 1000, self._sweep_timeout_ns, silent_workers)
         if now_ns >= self._stall_check_ns:
             self._stall_check_ns = now_ns + STALL_CHECK_INTERVAL_NS
             self._update_pacing()
@@ -399,7 +408,8 @@ class LeaseService:
             self._term,
             contact.obsolete_incarnation,
         )
-        self._environment.send(get_worker_name(worker), encode_payload(Kind.GRANT, grant))
+        payload = encode_generation(state.layout.generation) + encode_payload(Kind.GRANT, grant)
+        self._environment.send(get_worker_name(worker), payload)
 
     def _collect_neighbor_herald_counts(self, worker: int) -> dict[int, int]:
         counts: dict[int, int] = {}

@@ -15,7 +15,8 @@ def revoke_credentials(record: ShardRecord, command: ledger_api.RevokeCredential
 
 
 def find_caller_error(record: ShardRecord, caller: ledger_api.Caller | None) -> QleaseError | None:
-    if caller is not None and caller.credential_version < record.min_credential_versions.get(caller.name, 0):
+    versions = record.min_credential_versions
+    if caller and caller.credential_version < max(versions.get(caller.name, 0), versions.get(ledger_api.ALL_USERS, 0)):
         return StaleCredentialsError(f"the token or the role of user {caller.name} changed after the request arrived")
     return None
 

@@ -4,7 +4,7 @@ import msgspec
 
 from qlease.ledger.stored.blob_store import StoredBlob
 from qlease.protocol import ledger_api
-from qlease.protocol.layout_history import AddTestbed, AdoptLayout
+from qlease.protocol.layout_history import AddTestbed, AdoptLayout, ShardMap
 from qlease.protocol.node import Kind, encode_payload
 
 
@@ -126,6 +126,7 @@ Command = (
     | PostponeStall
     | AdoptLayout
     | AddTestbed
+    | ShardMap
     | ledger_api.RevokeCredentials
     | ledger_api.RefuseProgram
     | ledger_api.CancelProgram

@@ -17,19 +17,19 @@ class ShardLayouts:
 
     def __init__(self, history: LayoutHistory, local: Layout) -> None:
         self.history = history
-        self._local = local
+        self.local = local
         self._views: dict[int, VersionView] = {}
 
     def get_view(self, version: int) -> VersionView:
         if version not in self._views:
-            layout = self.history.build_layout(version, self._local)
+            layout = self.history.build_layout(version, self.local)
             self._views[version] = VersionView(layout, Testbed(layout.testbed))
         return self._views[version]
 
     def remove_outdated_views(self) -> bool:
         """Return whether a view differed from `history`, as one of a wrong `local` does."""
         is_outdated = any(
-            version > self.history.last_version or view.layout != self.history.build_layout(version, self._local)
+            version > self.history.last_version or view.layout != self.history.build_layout(version, self.local)
             for version, view in self._views.items()
         )
         if is_outdated:

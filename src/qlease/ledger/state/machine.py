@@ -24,10 +24,11 @@ from qlease.ledger.stored.blob_store import BlobStore
 from qlease.ledger.stored.programs import ProgramStore
 from qlease.migrations.ledger import format1, format2
 from qlease.model.errors import QleaseError, UnavailableError
+from qlease.model.testbed import Testbed
 from qlease.protocol import ledger_api
 from qlease.protocol.blobs import PackedBlob
 from qlease.protocol.layout import Layout
-from qlease.protocol.layout_history import AddTestbed, AdoptLayout, LayoutHistory
+from qlease.protocol.layout_history import AddTestbed, AdoptLayout, LayoutHistory, ShardMap
 from qlease.protocol.node import Kind
 from qlease.protocol.pooling import Reservation
 from qlease.protocol.report_codec import decode_report
@@ -54,7 +55,7 @@ class LedgerState:
         self.layouts = ShardLayouts(LayoutHistory(), layout)
         self.program_store = ProgramStore(records)
         self._records = records
-        self._shard = shard
+        self.shard = shard
         self.changed_workers: set[int] = set()
         self.extended_runs: set[int] = set()
         self.new_reservations: deque[Reservation] = deque(maxlen=MAX_NEW_RESERVATIONS)
@@ -63,6 +64,14 @@ class LedgerState:
         self._delta_writer: DeltaWriter | None = None
         record = ShardRecord()
         self._load_record(record, BlobStore(record.blobs, records))
+
+    @property
+    def layout(self) -> Layout:
+        return self.layouts.get_view(1).layout
+
+    @property
+    def testbed(self) -> Testbed:
+        return self.layouts.get_view(1).testbed
 
     @property
     def record(self) -> ShardRecord:
@@ -86,6 +95,11 @@ class LedgerState:
     def get_incarnation(self, worker: int) -> int:
         self._leave_mirror()
         return self._runs.get_incarnation(worker)
+
+    def find_move_error(self, program_id: str) -> QleaseError | None:
+        """Like `ProgramRegistry.find_move_error`."""
+        self._leave_mirror()
+        return self._registry.find_move_error(program_id)
 
     def is_deferred(self, program: Program) -> bool:
         return self._runs.is_deferred(program)
@@ -158,7 +172,7 @@ class LedgerState:
                 format2.migrate_program(program_id, encoded, self.blobs)
             case ledger_api.WriteBlob(program_id, _, batch, True):
                 self.blobs.cache_batch(program_id, batch)
-            case AdoptLayout() | AddTestbed() as change:
+            case AdoptLayout() | AddTestbed() | ShardMap() as change:
                 self.layouts.history.apply_command(change)
                 self.layouts.remove_outdated_views()
 
@@ -190,17 +204,18 @@ class LedgerState:
 
     def _load_record(self, record: ShardRecord, blobs: BlobStore) -> None:
         self._record, self.blobs = record, blobs
-        self.layout, self.testbed = self.layouts.get_view(1)
         self._mirror = self._delta_writer = None
         self.extended_runs.clear()
         self._joiner: ReportJoiner = ReportJoiner(record.joining, self.layouts)
         self.live_runs = self._joiner.live_runs
         self._intake = self.intake_type(record, self._joiner, self.layout.settings.is_pooling, self.new_reservations)
-        self._registry: ProgramRegistry = ProgramRegistry(record, self.layouts, blobs, self.program_store, self._joiner)
+        self._registry: ProgramRegistry = ProgramRegistry(
+            record, self.layouts, self.shard, blobs, self.program_store, self._joiner
+        )
         self._runs: RunController = RunController(
             record,
             self.layouts,
-            self._shard,
+            self.shard,
             self._registry,
             self._joiner,
             self.changed_workers,
@@ -218,6 +233,8 @@ class LedgerState:
                 self._runs.start_term(command.report_timeout_us)
             case AdoptLayout() | AddTestbed():
                 return self._change_layouts(command)
+            case ShardMap():
+                self._adopt_shard_map(command)
             case commands.ListHeralds():
                 self._intake.list_heralds(command)
             case commands.PostponeStall():
@@ -225,7 +242,8 @@ class LedgerState:
             case ledger_api.RevokeCredentials():
                 access.revoke_credentials(self.record, command)
             case ledger_api.RefuseProgram():
-                return access.record_refusal(self.record, command.program_id)
+                error = self._registry.find_move_error(command.program_id)
+                return error or access.record_refusal(self.record, command.program_id)
             case commands.Create():
                 return self._create_program(command)
             case commands.Abandon():
@@ -263,6 +281,18 @@ class LedgerState:
             self._joiner.update_record()
             self._load_record(self._record, self.blobs)
         return error
+
+    def _adopt_shard_map(self, command: ShardMap) -> None:
+        generation = self.layout.generation
+        self._runs.join_reports()
+        self.layouts.history.apply_command(command)
+        self.layouts.remove_outdated_views()
+        if self.layout.former_shard_counts and self.shard >= self.layout.former_shard_counts[-1]:
+            access.revoke_credentials(
+                self.record, ledger_api.RevokeCredentials(ledger_api.ALL_USERS, command.credential_version)
+            )
+        if self.layout.generation != generation:
+            self._runs.begin_generation()
 
     def _change_program(self, program: Program, command: commands.Command) -> None:
         if getattr(command, "submitted_us", None) not in (None, program.record.submitted_us):

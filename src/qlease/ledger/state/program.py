@@ -75,6 +75,12 @@ class Program:
             record.processors, record.state = placement.processors, "running"
             record.started_us = record.started_us or now_us
 
+    def set_layout(self, layout: Layout) -> None:
+        """Use another assignment of the devices to workers. The program must have no run."""
+        self._layout = layout
+        self.pool = self.pool and PoolLedger(self.record.pool, self._attempts, self._testbed, layout)
+        self.workers = self._list_workers()
+
     def start_run(self, run: int, now_us: int, window: int) -> None:
         record = self.record
         record.run, record.progress_us = run, now_us

@@ -11,7 +11,7 @@ from qlease.ledger.state.records import HistoryRecord, LiveProgramRecord, Progre
 from qlease.ledger.stored.blob_store import PROGRAM_BLOB, BlobStore, StoredBlob
 from qlease.ledger.stored.programs import ClosedProgram, ProgramStore
 from qlease.migrations.ledger import format2
-from qlease.model.errors import QleaseError, UnavailableError
+from qlease.model.errors import ProgramMovedError, QleaseError, UnavailableError
 from qlease.model.time_units import SECOND
 from qlease.protocol import ledger_api
 from qlease.protocol.program_codec import SOURCE_SECTION
@@ -29,14 +29,16 @@ class ProgramRegistry:
         self,
         record: ShardRecord,
         layouts: ShardLayouts,
+        shard: int,
         blobs: BlobStore,
         program_store: ProgramStore,
         joiner: ReportJoiner,
     ) -> None:
         self._record = record
         self._layouts = layouts
-        # The shard count and `time_scale` are equal in all versions.
-        self._layout, self._testbed = layouts.get_view(1)
+        self._shard = shard
+        # `time_scale` is equal in all versions.
+        self._testbed = layouts.get_view(1).testbed
         self._blobs = blobs
         self._program_store = program_store
         self._joiner = joiner
@@ -49,6 +51,19 @@ class ProgramRegistry:
 
     def count_events(self) -> dict[str, int]:
         return _add_events(self._record.counters, self.programs.values())
+
+    def find_move_error(self, program_id: str) -> QleaseError | None:
+        """Return an error if a later shard owns `program_id`. The caller has ruled out a closed program or tombstone.
+
+        An ID with a refusal stays, because its next owner would accept the refused requests.
+        """
+        layout, is_known = (
+            self._layouts.get_view(1).layout,
+            program_id in self.programs or program_id in self._record.refusals,
+        )
+        if is_known or not layout.former_shard_counts or (owner := layout.get_shard(program_id)) <= self._shard:
+            return None
+        return ProgramMovedError(f"program {program_id} belongs to ledger-{owner}")
 
     def create_program(self, command: commands.Create) -> Program | QleaseError:
         """Add the program of `command`, whose ID must not be in `programs`."""
@@ -63,7 +78,7 @@ class ProgramRegistry:
         if (stored := self._store_program(request)) is None:
             return UnavailableError(f"the upload of program {request.program_id} was interrupted for too long")
         self._blobs.finish_deletions(request.program_id)
-        submitted_us = self._allocate_submission_time(request.program_id, record.time_us, command.time_stride)
+        submitted_us = self._allocate_submission_time(record.time_us, command.time_stride)
         record.programs[request.program_id] = program_record = LiveProgramRecord(
             request.program_id,
             request.user,
@@ -100,7 +115,7 @@ class ProgramRegistry:
         programs = {lost.program_id: lost for lost in (*record.lost_programs, *command.programs)}
         for lost in sorted(programs.values(), key=attrgetter("admitted_us")):
             time_us = min(lost.admitted_us, record.time_us)
-            submitted_us = self._allocate_submission_time(lost.program_id, time_us, self._layout.shard_count)
+            submitted_us = self._allocate_submission_time(time_us, self._layouts.get_view(1).layout.shard_count)
             program = losses.build_lost_program(lost, submitted_us, max(record.time_us, submitted_us))
             self._program_store.put_lost_program(program, submitted_us)
             self._record_closing(lost.program_id)
@@ -157,10 +172,10 @@ class ProgramRegistry:
         for stored in command.blobs.values():
             self._blobs.delete_blob(stored)
 
-    def _allocate_submission_time(self, program_id: str, time_us: int, time_stride: int) -> int:
+    def _allocate_submission_time(self, time_us: int, time_stride: int) -> int:
         """Distinct times let a listing resume exactly. Each shard has its own residue modulo `time_stride`."""
         earliest_us = max(time_us - time_stride + 1, self._record.last_submitted_us + 1)
-        offset_us = (self._layout.get_shard(program_id) - earliest_us) % time_stride
+        offset_us = (self._shard - earliest_us) % time_stride
         self._record.last_submitted_us = earliest_us + offset_us
         return self._record.last_submitted_us
 
@@ -178,7 +193,7 @@ class ProgramRegistry:
         count = self._record.closed_count - seen_closed_count
         if count and (count > REMEMBERED_CLOSED_COUNT or program_id in self._record.recently_closed[-count:]):
             return UnavailableError(f"program {program_id} may have been closed since the request arrived")
-        return None
+        return self.find_move_error(program_id)
 
     def _build_program(self, record: LiveProgramRecord) -> Program:
         layout, testbed = self._layouts.get_view(record.testbed_version)

@@ -77,7 +77,20 @@ class RunController:
     def is_deferred(self, program: Program) -> bool:
         """Return whether `program` has no run, although it is placed and all of its workers are present."""
         is_waiting = program.record.run is None and program.is_executing and bool(program.workers)
-        return is_waiting and all(map(self.get_incarnation, program.workers))
+        # An added shard has no run numbers of its own until it has committed the map.
+        return is_waiting and self._shard < self._layout.shard_count and all(map(self.get_incarnation, program.workers))
+
+    def begin_generation(self) -> None:
+        """Revoke every run. Each worker starts again with the new layout, and its programs resume once all have."""
+        record, self._layout = self._record, self._layouts.get_view(1).layout
+        record.run_count = max(record.run_count, -(-self._layout.first_run // self._layout.shard_count))
+        record.revision += 1
+        for worker in record.workers.values():
+            worker.incarnation = 0
+        for program in self._registry.programs.values():
+            self._roll_back(program, should_defer=True)
+            program.set_layout(self._layouts.get_view(program.record.testbed_version).layout)
+            self._start_run(program)
 
     def start_term(self, report_timeout_us: int) -> None:
         self._record.report_timeout_us = report_timeout_us

@@ -11,10 +11,9 @@ from typing import Annotated, Final
 
 import msgspec
 
+from qlease.protocol import versions
 from qlease.runtime.network.framing import ProtocolError
 
-# Raise it in every release that changes a message between nodes or a logged command.
-PROTOCOL_VERSION: Final = 9
 MAX_HANDSHAKE_BYTES: Final = 1024
 NONCE_BYTES: Final = 16
 
@@ -22,12 +21,15 @@ NodeName = Annotated[str, msgspec.Meta(pattern=r"^[a-z0-9-]{1,100}\Z")]
 
 
 class Hello(msgspec.Struct, frozen=True, array_like=True):
+    """The dialer supports the protocol versions from `min_version` to `version`. Up to release 0.6.0 it had one."""
+
     version: int
     source: NodeName
     destination: NodeName
     nonce: bytes
     epoch: int = 0
     shared_epochs: dict[str, int] = {}
+    min_version: int | None = None
 
 
 class Challenge(msgspec.Struct, frozen=True, array_like=True):
@@ -73,12 +75,13 @@ class Handshake:
     def create_hello(self) -> bytes:
         """Return the dialer's first payload."""
         hello = Hello(
-            PROTOCOL_VERSION,
+            versions.MAX_PROTOCOL_VERSION,
             self._local_name,
             self.peer_name,
             self._nonce,
             self._get_epoch(self._local_name),
             self.shared_epochs,
+            versions.MIN_PROTOCOL_VERSION,
         )
         self._transcript = msgspec.msgpack.encode(hello)
         return self._transcript
@@ -98,8 +101,8 @@ class Handshake:
             self._verify_proof(b"dialer", payload)
             return None
         hello = msgspec.msgpack.decode(payload, type=Hello)
-        if hello.version != PROTOCOL_VERSION:
-            raise ProtocolError(f"protocol version {hello.version} is not {PROTOCOL_VERSION}")
+        if not versions.is_supported(hello.min_version or hello.version, hello.version):
+            raise ProtocolError(f"protocol version {hello.version} is not {versions.describe_range()}")
         if hello.destination != self._local_name:
             raise ProtocolError(f"the connection is addressed to {hello.destination}")
         self._check_epoch(hello.source, hello.epoch)

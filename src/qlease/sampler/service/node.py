@@ -17,6 +17,7 @@ from qlease.model.errors import NotFoundError, QleaseError, UnavailableError
 from qlease.protocol.layout import Layout
 from qlease.protocol.ledger_api import ClaimSamplingJob, FailProgram, RenewSamplingClaim, SamplingClaim
 from qlease.protocol.sampling_filter import SamplingClass, SamplingFilter, classify_sampling
+from qlease.runtime.map_follower import MapFollower
 from qlease.runtime.processes.pool import ChildExitedError, ForkServer, PoolProcess
 from qlease.runtime.rpc.client import AsyncRequestClient
 from qlease.sampler.service.claim_limits import ClaimLimits, HeldClaim, build_held_claim
@@ -54,16 +55,19 @@ async def run_sampler(
     client: AsyncRequestClient,
     core_count: int,
     create_process: Callable[[], PoolProcess] | None = None,
+    maps: MapFollower | None = None,
 ) -> None:
-    """Serve sampling jobs on `core_count` cores until cancelled."""
+    """Serve sampling jobs on `core_count` cores until cancelled. `maps` replaces `layout` with later ones."""
     limits, server = ClaimLimits(core_count), ForkServer(SAMPLING_TARGET, MEMORY_LIMIT_BYTES, PROCESS_NICENESS)
     pool = TimeSharingPool(create_process or partial(PoolProcess, server), core_count)
     try:
         await pool.start()
         async with asyncio.TaskGroup() as tasks:
             node = _SamplerNode(client, pool, limits, tasks)
-            for shard in assign_shards(layout, client.name):
-                tasks.create_task(node.poll_shard(layout.list_ledger_replicas(shard)))
+            node.assign_groups(layout if maps is None else maps.current.layout)
+            if maps is not None:
+                maps.subscribe(lambda cluster_map: node.assign_groups(cluster_map.layout))
+                await asyncio.Event().wait()
     finally:
         await pool.close()
         await server.close()
@@ -76,9 +80,20 @@ class _SamplerNode:
         self._client, self._pool, self._limits, self._tasks = client, pool, limits, tasks
         self._claim_ended = asyncio.Event()
         self._loop = asyncio.get_running_loop()
+        self._groups: list[list[str]] = []
+        self._polled_groups: list[list[str]] = []
 
-    async def poll_shard(self, replicas: list[str]) -> None:
-        while True:
+    def assign_groups(self, layout: Layout) -> None:
+        """Poll this sampler's shards. The poll of another group ends after its present request."""
+        shards = assign_shards(layout, self._client.name) if self._client.name in layout.list_samplers() else []
+        self._groups = [layout.list_ledger_replicas(shard) for shard in shards]
+        for replicas in self._groups:
+            if replicas not in self._polled_groups:
+                self._polled_groups.append(replicas)
+                self._tasks.create_task(self._poll_shard(replicas))
+
+    async def _poll_shard(self, replicas: list[str]) -> None:
+        while replicas in self._groups:
             accepted, claim_ended = self._limits.build_filter(self._loop.time()), self._claim_ended
             is_filtered = accepted != SamplingFilter()
             request = ClaimSamplingJob(0 if is_filtered else CLAIM_WAIT_MS, accepted)
@@ -96,6 +111,7 @@ class _SamplerNode:
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(FILTERED_POLL_INTERVAL_S):
                         await claim_ended.wait()
+        self._polled_groups.remove(replicas)
 
     async def _start_claim(self, replicas: list[str], claim: SamplingClaim) -> None:
         """Another shard may have used up a limit since the request. A program that is not short is then released."""

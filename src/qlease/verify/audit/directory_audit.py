@@ -11,7 +11,7 @@ import os
 import tempfile
 import time
 from collections import defaultdict
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from concurrent.futures import Executor
 from pathlib import Path
 from typing import Any, Final, NamedTuple
@@ -143,6 +143,9 @@ class _Auditor:
         self._trace_sources: defaultdict[str, list[_TraceSource]] = defaultdict(list)
         self._trace_extents: list[TraceExtent] = []
         self._intact_catalog_count = 0
+        # By program or tombstone, the audited shard that has it.
+        self._stored_shards: dict[str, int] = {}
+        self._audited_shards: set[int] = set()
         self._has_stopped = not running_nodes and all(
             has_node_stopped(cluster.directory, name) for name in self._layout.list_workers()
         )
@@ -160,6 +163,7 @@ class _Auditor:
         exports = self._export_replicas(names, committed_only=False)
         if has_catalog:
             self._check_majority("catalog", self._layout.list_catalog_replicas(), self._intact_catalog_count)
+        self._locate_programs(groups, exports)
         self._split_traces(started_ns, has_complete_traces)
         tasks = [
             task
@@ -170,15 +174,30 @@ class _Auditor:
         for task, report in zip(tasks, self._executor.map(_audit_task, tasks), strict=True):
             self._report.merge(report)
             if "P5" in report.violation_counts:
-                late_shards.add(self._layout.get_shard(task.program_id))
+                late_shards.add(self._get_shard(task.program_id))
         for shard in sorted(late_shards):
             self._add_late_intervals(shard, tasks)
         self._report.add_count("replicas", len(exports))
         self._report.add_count("unreadable_replicas", sum(map(len, groups.values())) - len(exports))
         return self._report
 
+    def _locate_programs(self, groups: Mapping[int, list[str]], exports: Mapping[str, ReplicaExport]) -> None:
+        """Once shards were added, any owner of an ID may have it. One that is not audited counts as having the rest."""
+        for shard, group in groups.items() if self._layout.former_shard_counts else ():
+            stored = [exports[name] for name in group if name in exports]
+            for program_id in sorted({key for export in stored for key in (*export.programs, *export.deleted_ids)}):
+                if (other := self._stored_shards.setdefault(program_id, shard)) != shard:
+                    self._report.add_violation(
+                        Violation("P3", f"program {program_id}", f"shards {other} and {shard} both have it")
+                    )
+        self._audited_shards = set(groups)
+
+    def _get_shard(self, program_id: str) -> int:
+        owners = self._layout.list_owners(program_id)
+        return self._stored_shards.get(program_id, min(set(owners) - self._audited_shards, default=owners[-1]))
+
     def _add_late_intervals(self, shard: int, tasks: list[_ProgramTask]) -> None:
-        shard_tasks = [task for task in tasks if self._layout.get_shard(task.program_id) == shard]
+        shard_tasks = [task for task in tasks if self._get_shard(task.program_id) == shard]
         programs = list(self._executor.map(_read_final_times, shard_tasks))
         directory, replicas = self._cluster.directory, self._layout.list_ledger_replicas(shard)
         events = read_consensus_events(directory, replicas)
@@ -212,7 +231,10 @@ class _Auditor:
 
     def _split_traces(self, started_ns: int, has_complete_traces: bool) -> None:
         sources: list[_TraceSource] = []
-        for worker in self._layout.list_workers():
+        # A worker that `cluster resize` has removed leaves its traces.
+        for worker in sorted(
+            (path.name for path in self._cluster.directory.nodes.glob("worker-*")), key=get_node_index
+        ):
             paths = list_trace_files(self._cluster.directory.get_node_directory(worker))
             for path in paths:
                 is_running = path == paths[-1] and worker in self._running_nodes and self._cluster.config.is_local
@@ -240,7 +262,7 @@ class _Auditor:
             for program_id, times_ns in ranges_ns.items():
                 self._trace_sources[program_id].append(source)
                 if times_ns is not None:
-                    _extend_range(extent.times_ns, self._layout.get_shard(program_id), times_ns)
+                    _extend_range(extent.times_ns, self._get_shard(program_id), times_ns)
         self._find_isolations(sources)
 
     def _find_isolations(self, sources: list[_TraceSource]) -> None:
@@ -301,7 +323,7 @@ class _Auditor:
                 context,
             )
             for program_id in sorted({*newest.programs, *self._client_records, *self._trace_sources})
-            if self._layout.get_shard(program_id) == shard
+            if self._get_shard(program_id) == shard
             and (program_id in newest.programs or program_id not in newest.deleted_ids)
         ]
 

@@ -40,6 +40,6 @@ def list_pair_isolations(path: Path, faults: Sequence[InjectedIsolation], layout
             # A worker that moves because of the fault keeps no state.
             end = math.inf if fault.end is None or closed_ns <= fault.last_ns + limit_ns else fault.end
             for record in map(decode_trace, records):
-                if is_herald_record(record) and layout.get_shard(get_program_id(record.pair_id)) == fault.shard:
+                if is_herald_record(record) and fault.shard in layout.list_owners(get_program_id(record.pair_id)):
                     isolations[record.pair_id].append(Outage(fault.start, end))
     return isolations

@@ -36,6 +36,7 @@ class SimulatedAuditor:
         self._state_type = state_type
         self._cluster = cluster
         self._monitors = [OutageMonitor(cluster, shard) for shard in range(cluster.layout.shard_count)]
+        cluster.handle_new_shard = lambda shard: self._monitors.append(OutageMonitor(cluster, shard))
         self._isolations = IsolationMonitor(cluster)
 
     def audit_after_recovery(self) -> AuditReport:
@@ -54,6 +55,7 @@ class SimulatedAuditor:
         local_traces = group_local_traces(self._cluster.traces)
         for violation in check_processors(self._cluster.testbed, self._cluster.traces):
             report.add_violation(violation)
+        homes: dict[str, int] = {}
         for shard, monitor in enumerate(self._monitors):
             replicas = {
                 name: export_simulated_replica(self._cluster.disks[name], layout, shard, self._state_type)
@@ -75,7 +77,12 @@ class SimulatedAuditor:
             for violation in check_program_presence(prefixes):
                 report.add_violation(violation)
             for job in self._cluster.jobs:
-                if layout.get_shard(job.id) == shard:
+                is_stored = job.id in replicas[newest].programs and shard in layout.list_owners(job.id)
+                if is_stored and (other := homes.setdefault(job.id, shard)) != shard:
+                    report.add_violation(
+                        Violation("P3", f"program {job.id}", f"shards {other} and {shard} both have it")
+                    )
+                if is_stored or (job.id not in homes and layout.get_shard(job.id) == shard):
                     encoded = {name: replica.programs.get(job.id) for name, replica in replicas.items()}
                     decoded = {copy: decode_program(copy) if copy else None for copy in set(encoded.values())}
                     copies = {name: decoded[copy] for name, copy in encoded.items()}

@@ -46,7 +46,7 @@ class SimulatedClient:
     ) -> None:
         self._timeout_ns = timeout_ns
         self._simulator = simulator
-        self._gateways = gateways
+        self.gateways = gateways
         self._random = Random(f"{simulator.seed}/client")
         for name in gateways:
             simulator.add_node(name, create_gateway or (lambda process: RequestClient(process, probe_interval_ns)))
@@ -99,7 +99,7 @@ class SimulatedClient:
         )
 
     async def _call_gateway(self, send_request: Callable[[Any, Resume], None], timeout_ns: int) -> Any:
-        process = self._simulator.hosts[self._random.choice(self._gateways)].process
+        process = self._simulator.hosts[self._random.choice(self.gateways)].process
         if process is None:
             raise UnavailableError("the gateway is down")
 

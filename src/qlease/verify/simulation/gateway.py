@@ -31,7 +31,8 @@ class SimulatedGateway(AsyncRequestClient):
         self._random = process.random
         self._loop = loop = SimulatedLoop(process)  # type: ignore[abstract]
         limits = GatewayLimits()
-        backend = Backend(layout, self, limits.backend_timeout_s)
+        backend = Backend(layout, self, limits.backend_timeout_s, loop.time)
+        self.apply_map = backend.apply_map
         self._authenticator = Authenticator(backend, limits, loop.time)
         queue = CompileQueue(2, limits, lambda _: None, loop.time)
         health = HealthMonitor(backend)

@@ -15,7 +15,7 @@ import msgspec
 from qlease.devices.messages import Frame, Herald
 from qlease.protocol.herald_copies import decode_copies
 from qlease.protocol.layout import get_node_index
-from qlease.protocol.node import Kind
+from qlease.protocol.node import Kind, encode_generation
 from qlease.protocol.relay_choice import list_candidates
 from qlease.protocol.report_codec import ROW, read_herald
 from qlease.protocol.reports import Grant, HeraldReport, RunPlan, format_pair_id
@@ -78,6 +78,8 @@ class IsolationMonitor:
     def _record_delivery(self, process: Process, payload: bytes) -> None:
         if payload[0] == Kind.ENVELOPE:
             payload = decode_envelope(payload).payload
+        if payload[0] == Kind.GENERATION:
+            payload = payload[len(encode_generation(1)) :]
         if payload[0] in _RECORDED_KINDS:
             self._deliveries.append((process, self._cluster.time_ns, payload))
 
@@ -92,7 +94,7 @@ class IsolationMonitor:
                 self._holders[format_pair_id(*fields)].append(_Holder(process, time_ns))
         for encoded, worker, time_ns in cluster.traces[self._trace_count :]:
             if is_herald_record(record := decode_trace(encoded)):
-                relays = tuple(list_candidates(cluster.layout, get_node_index(worker.name)))
+                relays = tuple(list_candidates(worker.layout, get_node_index(worker.name)))
                 self._holders[record.pair_id].append(_Holder(worker.host, time_ns, worker.closed_ns, relays))
         self._trace_count = len(cluster.traces)
 

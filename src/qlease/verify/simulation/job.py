@@ -1,10 +1,11 @@
 """One submission to a simulated cluster, and what its user observes."""
 
-from typing import Final
+from collections.abc import Callable
+from typing import Any, Final
 
 from qlease.ledger.blob_client import iterate_batches, upload_program
 from qlease.ledger.stored.pages import PairPage, ResultPage, format_pairs, format_results
-from qlease.model.errors import OverloadedError, ProgramRefusedError, UnavailableError
+from qlease.model.errors import OverloadedError, ProgramMovedError, ProgramRefusedError, UnavailableError
 from qlease.model.program import FINAL_STATES, CompiledProgram, ProgramStatus
 from qlease.model.results import OperationResult, PairRecord
 from qlease.model.time_units import SECOND
@@ -15,6 +16,7 @@ from qlease.protocol.ledger_api import (
     CancelProgram,
     CreateProgram,
     GetProgram,
+    HasTombstone,
     PlaceProgram,
     ReadBlob,
     ReadPairs,
@@ -40,7 +42,7 @@ class SimulatedJob:
     def __init__(
         self,
         client: SimulatedClient,
-        layout: Layout,
+        get_layout: Callable[[], Layout],
         program_id: str,
         user: str,
         program: CompiledProgram,
@@ -58,8 +60,9 @@ class SimulatedJob:
         self.records: list[ClientRecord] = []
         self.read_times_ns: list[int] = []
         self._client = client
-        self._catalog = layout.list_catalog_replicas()
-        self._shard = layout.list_ledger_replicas(layout.get_shard(program_id))
+        self._get_layout = get_layout
+        # The first owner of the ID that has not answered with `ProgramMovedError`.
+        self.shard = get_layout().list_owners(program_id)[0]
         self._acknowledged_count = 0
 
     async def run(self, retry_overload: bool, follow_results: bool, request: tuple[bytes, str] | None = None) -> None:
@@ -88,7 +91,7 @@ class SimulatedJob:
         results: list[OperationResult] = []
         while True:
             request = ReadResults(self.id, self.user, len(results), wait_ms=LONG_POLL_MS if follow else 0)
-            page = await self._client.call(self._shard, request, ResultPage)
+            page = await self._call_shard(request, ResultPage)
             if lines := decode_results(format_results(page)):
                 self.records.append(record_results(self.id, len(results), lines))
                 results += lines
@@ -101,7 +104,7 @@ class SimulatedJob:
         pairs: list[PairRecord] = []
         start = 0
         while True:
-            page = await self._client.call(self._shard, ReadPairs(self.id, self.user, start), PairPage)
+            page = await self._call_shard(ReadPairs(self.id, self.user, start), PairPage)
             pairs += decode_pairs(format_pairs(page))
             start = page.next_start
             if page.is_last:
@@ -109,7 +112,7 @@ class SimulatedJob:
                 return pairs
 
     async def fetch_output(self, name: str) -> bytes:
-        batches = iterate_batches(self._client, self._shard, ReadBlob(self.id, self.user, name))
+        batches = iterate_batches(self._client, self._list_replicas(), ReadBlob(self.id, self.user, name))
         return b"".join([expand_piece(piece) async for batch in batches for piece in batch.pieces])
 
     async def _submit_program(self, retry_overload: bool, request: tuple[bytes, str] | None) -> bool:
@@ -135,9 +138,11 @@ class SimulatedJob:
     async def _create_program(self) -> None:
         """Admit and store the compiled program without a gateway."""
         admission = AdmitProgram(self.id, self.user, self.program.demand)
-        placement = await self._client.call(self._catalog, admission, PlaceProgram | None)
+        placement = await self._client.call(self._get_layout().list_catalog_replicas(), admission, PlaceProgram | None)
         encoded = encode_program(self.program)
-        last_batch = await upload_program(self._client, self._shard, self.id, self.user, encoded)
+        if len(self._get_layout().list_owners(self.id)) > 1:
+            await self._call_shard(HasTombstone(self.id), bool)
+        last_batch = await upload_program(self._client, self._list_replicas(), self.id, self.user, encoded)
         creation = CreateProgram(self.id, self.user, encoded.blob.digest, last_batch, placement)
         while self.status is None:
             try:
@@ -146,9 +151,22 @@ class SimulatedJob:
                 # As in the gateway, the outcome is unknown: an earlier copy of the request may have committed.
                 await self._client.sleep(5 * RETRY_DELAY_NS)
 
+    def _list_replicas(self) -> list[str]:
+        return self._get_layout().list_ledger_replicas(self.shard)
+
+    async def _call_shard(self, request: object, response_type: Any) -> Any:
+        while True:
+            shard = self.shard
+            try:
+                return await self._client.call(self._list_replicas(), request, response_type)
+            except ProgramMovedError:
+                self.shard = max(
+                    self.shard, next(item for item in self._get_layout().list_owners(self.id) if item > shard)
+                )
+
     async def _request_status(self, request: CreateProgram | GetProgram | CancelProgram) -> ProgramStatus:
         known_count = self._acknowledged_count
-        return self._record_status(await self._client.call(self._shard, request, ProgramStatus), known_count)
+        return self._record_status(await self._call_shard(request, ProgramStatus), known_count)
 
     def _record_status(self, status: ProgramStatus, known_count: int) -> ProgramStatus:
         self.records.append(StatusRead(self.id, status, known_count))

@@ -3,7 +3,7 @@
 import contextlib
 import traceback
 from random import Random
-from typing import Final
+from typing import Any, Final
 
 import msgspec
 
@@ -20,6 +20,7 @@ from qlease.verify.simulation.audit import SimulatedAuditor
 from qlease.verify.simulation.faults import FaultInjector
 from qlease.verify.simulation.gateway import SimulatedGateway
 from qlease.verify.simulation.lasting_faults import LASTING_KINDS, LastingFault
+from qlease.verify.simulation.map_changes import SimulatedOperator, draw_change
 
 FAULT_PERIOD_NS: Final = 2 * SECOND
 MAX_FAULT_DURATION_NS: Final = 2 * SECOND
@@ -40,6 +41,9 @@ SLOW_LATENCIES_US: Final = (50, 400, 800, 1200, 2200)
 MEASURED_START_NS: Final = 6 * SECOND
 # From this seed on, seeds draw like the first ones, but also slow disks and partial partitions, of which one lasts.
 FIRST_LASTING_FAULT_SEED: Final = 3_000_000
+# From this seed on, seeds have every kind of fault, none of which lasts, and an operator changes the cluster map.
+FIRST_MAP_CHANGE_SEED: Final = 100_000_000
+MAP_CHANGE_TIMEOUT_NS: Final = 60 * SECOND
 # Small limits make short runs split commands, roll segments, compact the log and transfer snapshots.
 SMALL_LIMITS: Final = Limits(
     message_bytes=4096, window_bytes=32_768, segment_bytes=8192, snapshot_interval_bytes=16_384
@@ -64,7 +68,7 @@ def run_seed(
     """Run the scenario of `seed`. An exception of a node is reported as a violation."""
     random = Random(seed)
     layout = _draw_layout(random)
-    has_lasting_fault = seed >= FIRST_LASTING_FAULT_SEED
+    has_lasting_fault = FIRST_LASTING_FAULT_SEED <= seed < FIRST_MAP_CHANGE_SEED
     if has_slow_network := FIRST_SLOW_NETWORK_SEED <= seed < FIRST_LASTING_FAULT_SEED:
         layout = _draw_slow_host_settings(layout, random)
         is_pooling = is_pooling or random.random() < 0.15
@@ -92,6 +96,12 @@ def run_seed(
         cluster.run_until(MEASURED_START_NS)
     submissions_ns = _submit_programs(cluster, random)
     kinds = [*injector.all_kinds, *LASTING_KINDS * 3] if has_lasting_fault else injector.kinds
+    operator = SimulatedOperator(cluster)
+    if seed >= FIRST_MAP_CHANGE_SEED:
+        kinds, submissions_ns = (
+            injector.all_kinds,
+            _schedule_changes(cluster, injector, operator, random, submissions_ns),
+        )
     end_ns, lasting_fault = _schedule_faults(cluster, injector, random, submissions_ns, kinds), None
     if has_lasting_fault:
         start_ns = random.choice(submissions_ns) + random.randrange(PROGRAM_DURATION_NS)
@@ -101,6 +111,10 @@ def run_seed(
         cluster.run_until(end_ns)
         for violation in lasting_fault.check_progress() if lasting_fault else ():
             report.add_violation(violation)
+        if not cluster.simulator.wait_until(lambda: not operator.pending_count, MAP_CHANGE_TIMEOUT_NS):
+            report.add_violation(
+                Violation("liveness", "cluster map", f"the change has not finished: {cluster.cluster_map.change}")
+            )
         report.merge(auditor.audit_after_recovery())
     except Exception:
         report.add_violation(Violation("liveness", f"at {cluster.time_ns / SECOND:.6f} s", traceback.format_exc()))
@@ -204,7 +218,35 @@ def _describe_cluster(cluster: SimulatedCluster) -> str:
     )
 
 
-def _submit_programs(cluster: SimulatedCluster, random: Random) -> list[int]:
+def _schedule_changes(
+    cluster: SimulatedCluster,
+    injector: FaultInjector,
+    operator: SimulatedOperator,
+    random: Random,
+    submissions_ns: list[int],
+) -> list[int]:
+    """Begin changes near submissions, and submit more programs after them. Return the times of all submissions."""
+
+    def choose_fields(layout: Layout) -> dict[str, Any]:
+        fields = draw_change(random, layout)
+        injector.counts.update(f"changed {key}" for key in fields)
+        injector.log.append(f"{cluster.time_ns / SECOND:.4f} s: change, {fields}")
+        return fields
+
+    for _ in range(random.randint(1, 3)):
+        time_ns = max(
+            random.choice(submissions_ns) + random.randrange(-2 * PROGRAM_DURATION_NS, PROGRAM_DURATION_NS),
+            cluster.time_ns,
+        )
+        cluster.simulator.schedule(time_ns, operator.start_change, choose_fields)
+    return (
+        submissions_ns
+        + _submit_programs(cluster, random, FAULT_PERIOD_NS // 2)
+        + _submit_programs(cluster, random, 2 * FAULT_PERIOD_NS)
+    )
+
+
+def _submit_programs(cluster: SimulatedCluster, random: Random, delay_ns: int = 0) -> list[int]:
     """Return the times of the submissions."""
     processor_count, times_ns = cluster.layout.testbed.processor_count, []
     for index in range(random.randint(2, 5)):
@@ -218,7 +260,7 @@ def _submit_programs(cluster: SimulatedCluster, random: Random) -> list[int]:
             condition_count=random.choice((0, 3)),
             is_clifford=random.random() < 0.6,
         )
-        at_ns = cluster.time_ns + (random.randrange(FAULT_PERIOD_NS * 3 // 4) if index else 0)
+        at_ns = cluster.time_ns + delay_ns + (random.randrange(FAULT_PERIOD_NS * 3 // 4) if index else 0)
         job = cluster.submit(
             program.submission,
             f"user-{random.randrange(2)}",

@@ -1,0 +1,225 @@
+"""Changes a cluster of real processes under recorded load, and prints the longest pause during each change.
+
+Clients submit Bell circuits in a closed loop, and one follows the results of long programs. A pause is the longest time
+that any of them has waited for a program or a result. The script fails if a program fails or has a wrong outcome, if an
+earlier result or idempotency key changes, or if the audit finds a violation.
+
+Usage: python benchmarks/online_changes.py local|deployment|upgrade [--testbed small] [--set KEY=VALUE]
+"""
+
+import argparse
+import contextlib
+import itertools
+import os
+import secrets
+import shutil
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from random import Random
+
+from qlease.client.client import Client
+from qlease.cluster.launcher import open_cluster
+from qlease.verify.circuits import generate_mirror_program
+
+BELL = 'OPENQASM 2.0; include "qelib1.inc"; qreg q[2]; creg c[2]; x q[0]; cx q[0], q[1]; measure q -> c;'
+CLIENT_COUNT = 3
+SETTLING_S = 1.5
+HOSTS = [f"127.0.0.{number}" for number in range(21, 28)]
+
+
+class Session:
+    """`build_directory` is first on the import path of every process, so its `sitecustomize` selects the release."""
+
+    def __init__(self, root, data_directory):
+        self.root, self.data_directory, self.build_directory = root, data_directory, root / "build"
+        self.build_directory.mkdir()
+        self.environment = os.environ | {"PYTHONPATH": os.pathsep.join([str(self.build_directory), *sys.path[1:]])}
+        self.waits, self.keys, self.is_stopped = [], [], threading.Event()
+
+    def start_command(self, *arguments, **options):
+        return subprocess.Popen([sys.executable, "-m", "qlease", *map(str, arguments)], env=self.environment, **options)
+
+    def run_command(self, *arguments, expected_status=0):
+        process = self.start_command(*arguments, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+        output = process.communicate()[0]
+        assert process.returncode == expected_status, output
+        return output
+
+    def connect(self):
+        cluster = open_cluster(self.data_directory)
+        return Client(cluster.urls, token=cluster.admin_token, ca_file=cluster.ca_file)
+
+    def submit_bell_circuits(self):
+        with self.connect() as client:
+            while not self.is_stopped.is_set():
+                started_at, key = time.monotonic(), secrets.token_hex(8) if len(self.waits) % 2 else None
+                status = client.submit(BELL, shots=10, ideal=True, partition=[0, 1], idempotency_key=key).result()
+                assert status.counts == {"11": 10}, status
+                self.waits.append((started_at, time.monotonic()))
+                self.keys += [(key, status.id)] if key else []
+
+    def follow_long_programs(self):
+        with self.connect() as client:
+            for seed in itertools.takewhile(lambda _: not self.is_stopped.is_set(), itertools.count()):
+                program = generate_mirror_program(Random(seed), [0, 1, 2], 100, executions=20)
+                job, last_at = client.submit(program.submission), time.monotonic()
+                for _ in job.stream_results():
+                    if (now := time.monotonic()) > last_at + 0.01:
+                        self.waits.append((last_at, now))
+                    last_at = now
+                assert list(job.result().counts) == [program.expected]
+
+    def read_results(self, keys):
+        """Resubmit `keys`, and return the bytes of their programs, results and pairs."""
+        cluster, bodies = open_cluster(self.data_directory), []
+        with self.connect() as client:
+            for key, program_id in keys:
+                assert client.submit(BELL, shots=10, ideal=True, partition=[0, 1], idempotency_key=key).id == program_id
+                for path in ("", "/results", "/pairs"):
+                    headers = {"Authorization": f"Bearer {cluster.admin_token}"}
+                    request = urllib.request.Request(f"{cluster.urls[0]}/v1/programs/{program_id}{path}", None, headers)
+                    with urllib.request.urlopen(request) as response:
+                        bodies.append(response.read())
+        return bodies
+
+    @contextlib.contextmanager
+    def measure_step(self, name):
+        started_at = time.monotonic()
+        yield
+        duration_s = time.monotonic() - started_at
+        time.sleep(SETTLING_S)
+        waits_s = [end - start for start, end in self.waits if end > started_at]
+        print(f"| {name} | {duration_s:.1f} | {max(waits_s, default=float('inf')):.2f} |", flush=True)
+
+    def change(self, *arguments, expected_status=0):
+        with self.measure_step(" ".join(map(str, arguments)) + " (refused)" * bool(expected_status)):
+            return self.run_command(
+                "cluster", *arguments, "--data-dir", self.data_directory, expected_status=expected_status
+            )
+
+    @contextlib.contextmanager
+    def run_load(self):
+        print("| Change | Duration (s) | Longest pause (s) |\n|---|---|---|")
+        with ThreadPoolExecutor(CLIENT_COUNT + 1) as executor:
+            tasks = [executor.submit(self.submit_bell_circuits) for _ in range(CLIENT_COUNT)]
+            tasks.append(executor.submit(self.follow_long_programs))
+            try:
+                while len(self.keys) < 20 and not any(task.done() for task in tasks):
+                    time.sleep(0.1)
+                with self.measure_step("none"):
+                    # The last pairs of a program are final within 2 s.
+                    keys = self.keys[:20]
+                    time.sleep(3)
+                expected_bodies = self.read_results(keys)
+                yield
+            finally:
+                self.is_stopped.set()
+        for task in tasks:
+            task.result()
+        assert self.read_results(keys) == expected_bodies
+        self.read_results(self.keys[:: len(self.keys) // 100 + 1])
+        print(f"No program failed, and {len(keys)} earlier programs are byte-identical.")
+
+
+@contextlib.contextmanager
+def run_local_cluster(root, options):
+    session = Session(root, root / "data")
+    session.run_command(
+        "cluster", "up", "--data-dir", session.data_directory, "--shards", 1, "--set", "trace=true", *options
+    )
+    try:
+        with session.run_load():
+            yield session
+    finally:
+        session.run_command("cluster", "down", "--data-dir", session.data_directory)
+    print(session.run_command("audit", "--data-dir", session.data_directory).splitlines()[-1])
+
+
+def change_local_cluster(root, options):
+    with run_local_cluster(root, options) as session:
+        session.change("set", "max_running_programs=100", "min_free_disk_mib=100")
+        session.change("set", "lookahead_ms=50", "election_timeout_ms=300")
+        for option, counts in (
+            ("--shards", (2, 4)),
+            ("--workers", (4, 2)),
+            ("--relays", (2, 1)),
+            ("--gateways", (2, 1)),
+        ):
+            for count in counts:
+                session.change("resize", option, count)
+
+
+def upgrade_local_cluster(root, options):
+    with run_local_cluster(root, options) as session, session.connect() as client:
+        later_release = session.build_directory / "sitecustomize.py"
+        for is_later in (True, False, True):
+            shutil.copy(
+                Path(__file__).with_name("next_release.py"), later_release
+            ) if is_later else later_release.unlink()
+            if is_later:
+                assert "lack protocol version" in session.change("upgrade", expected_status=1)
+            session.change("restart")
+            assert "gated_creations" not in client.get_cluster_status()["counters"]
+        session.change("upgrade")
+        assert client.get_cluster_status()["counters"]["gated_creations"] > 0
+        later_release.rename(hidden_release := root / "next_release.py")
+        assert "protocol version" in session.change("restart", expected_status=1)
+        hidden_release.rename(later_release)
+
+
+def change_deployment(root, options):
+    session = Session(root, root / "plan")
+    (root / "hosts.toml").write_text('hosts = ["127.0.0.[21-25]"]\ncores = 2\nmemory_gib = 8\n')
+    options += [
+        "--inventory",
+        root / "hosts.toml",
+        "--output",
+        session.data_directory,
+        "--no-tls",
+        "--base-port",
+        16200,
+    ]
+    session.run_command("cluster", "plan", "--shards", 1, "--spares", 0, "--compilers", 1, *options)
+    with contextlib.ExitStack() as stack:
+
+        def start_hosts(hosts):
+            for host in hosts:
+                log = stack.enter_context((root / f"{host}.log").open("w"))
+                arguments = ["--config-dir", session.data_directory, "--data-dir", root / host, "--host", host]
+                stack.callback(stack.enter_context(session.start_command("node", *arguments, stderr=log)).terminate)
+            open_cluster(session.data_directory).wait_until_ready()
+
+        start_hosts(open_cluster(session.data_directory).config.group_nodes_by_host())
+        with session.run_load():
+            session.change("set", "max_running_programs=100")
+            session.change("add-host", HOSTS[5])
+            session.change("add-host", HOSTS[6], "--coordinator", 1)
+            start_hosts(HOSTS[5:])
+            session.change("resize", "--shards", 2, "--gateways", 2, "--workers", 4)
+            session.change("remove-host", open_cluster(session.data_directory).config.addresses["worker-0"].host)
+            session.change("resize", "--gateways", 1, "--workers", 2)
+
+
+def main():
+    scenarios = {"local": change_local_cluster, "deployment": change_deployment, "upgrade": upgrade_local_cluster}
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenario", choices=scenarios)
+    parser.add_argument("--testbed", default="small")
+    parser.add_argument("--set", action="append", default=[])
+    parser.add_argument("--output", type=Path, help="keep the data and the logs in this new directory")
+    arguments = parser.parse_args()
+    options = ["--testbed", arguments.testbed, "--coordinators", 3, "--workers", 3]
+    options += [item for assignment in arguments.set for item in ("--set", assignment)]
+    with tempfile.TemporaryDirectory() as name:
+        (root := arguments.output or Path(name)).mkdir(exist_ok=True)
+        scenarios[arguments.scenario](root, options)
+
+
+if __name__ == "__main__":
+    main()

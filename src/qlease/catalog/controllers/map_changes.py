@@ -1,0 +1,205 @@
+"""Sends the cluster map to every node, and takes a change through its phases. See journal/cluster-map.md.
+
+A change is stored in the map, so any leader continues it.
+"""
+
+import logging
+from collections.abc import Callable, Iterator
+from typing import Final
+
+from msgspec.structs import replace
+
+from qlease.catalog.leader import CatalogLeader
+from qlease.catalog.state.machine import CatalogState, encode_command
+from qlease.model.errors import ConflictError, SupersededError
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.catalog_api import ChangeMap, MapProgress
+from qlease.protocol.cluster_map import ClusterMap, CommitMap, MapChange, MapProbe, MapStatus, decode_map, encode_map
+from qlease.protocol.layout import Layout, get_node_index, get_role
+from qlease.protocol.layout_changes import derive_next_layout
+from qlease.protocol.node import Kind, encode_payload
+from qlease.raft.replica import Replica
+from qlease.runtime.map_follower import MapFollower
+from qlease.scheduler.placement.planner import load_policy
+
+# The durations are in ticks, which stretch with `time_scale`.
+_TICK_NS: Final = 100 * MILLISECOND
+# A node that has the map, or is silent, is probed this often, in case it has restarted without its cache.
+_CYCLE_TICKS: Final = 10
+_MAX_ROUTINE_PROBES_PER_TICK: Final = 16
+# A change does not wait longer for a node that may be dead. The node gets the map when it answers again.
+_SILENT_TICKS: Final = 20
+# The shards fetch the heralds of the replaced workers from the old relays within this time.
+_HERALD_FETCH_TICKS: Final = 20
+# The run numbers that the shards may still assign before they commit the next generation.
+_RUN_MARGIN: Final = 1 << 16
+_MAX_LISTED_NODE_COUNT: Final = 10
+
+_logger = logging.getLogger(__name__)
+
+
+class MapController:
+    """Runs in every catalog replica. One without a leader sends its map too, because its peers may wait for that."""
+
+    def __init__(
+        self, maps: MapFollower, replica: Replica, state: CatalogState, get_leader: Callable[[], CatalogLeader | None]
+    ) -> None:
+        self.maps = maps
+        self.statuses: dict[str, MapStatus] = {}
+        self._replica = replica
+        self._environment = replica.environment
+        self._state = state
+        self._get_leader = get_leader
+        self._tick_ns = round(_TICK_NS * max(maps.current.layout.testbed.time_scale, 1.0))
+        self._next_tick_ns = self._environment.read_clock()
+        self._tick = self._ready_tick_count = 0
+        self._is_proposing = False
+        self._names = maps.current.list_node_names()
+        self._encoded_map = b""
+        # By node, the tick of the first unanswered probe.
+        self._probe_ticks: dict[str, int] = {}
+        maps.handle_status = self._handle_status
+        maps.subscribe(self._handle_map)
+
+    def advance(self) -> int:
+        now_ns, stored = self._environment.read_clock(), self._state.stored_map
+        if stored.version > self.maps.current.version:
+            self.maps.adopt_map(decode_map(stored.encoded_map))
+        if not self.maps.current.version or self._replica.leader not in (None, self._environment.name):
+            self.statuses.clear()
+            self._probe_ticks.clear()
+            self._ready_tick_count = 0
+            return now_ns + 60 * SECOND
+        if now_ns >= self._next_tick_ns:
+            self._next_tick_ns, self._tick = now_ns + self._tick_ns, self._tick + 1
+            self._probe_nodes()
+            if (leader := self._get_leader()) is not None and not self._is_proposing:
+                self._continue_change(leader)
+        return self._next_tick_ns
+
+    def is_silent(self, name: str) -> bool:
+        return self._tick - self._probe_ticks.get(name, self._tick) >= _SILENT_TICKS
+
+    def build_progress(self) -> MapProgress:
+        if (change := (current := self.maps.current).change) is None:
+            return MapProgress(current.version)
+        return MapProgress(current.version, change.description, change.phase, [*self._list_blockers(current, change)])
+
+    def begin_change(self, request: ChangeMap) -> None:
+        """Propose the first map of `request`. It replaces a change that is still `starting`."""
+        current, desired = self.maps.current, decode_map(request.encoded_map)
+        self._state.authorize_caller(request.caller_token_hash)
+        if self._is_proposing or desired.version != current.version:
+            raise SupersededError(f"the cluster map is no longer at version {desired.version}")
+        if current.change is not None and current.change.phase != "starting":
+            raise ConflictError(f"the change `{current.change.description}` is in progress; wait until it has finished")
+        load_policy(desired.layout.settings.placement)
+        layout = derive_next_layout(current.layout, desired.layout)
+        change = None if layout == current.layout else MapChange(request.description, "starting", layout)
+        self.propose_map(replace(current, addresses=desired.addresses, hosts=desired.hosts, change=change))
+
+    def propose_map(self, cluster_map: ClusterMap) -> None:
+        """Commit `cluster_map` as the version after its own, unless another one has that version by then."""
+        self._propose_exact_map(replace(cluster_map, version=cluster_map.version + 1))
+
+    def _propose_exact_map(self, cluster_map: ClusterMap) -> None:
+        def finish(_: object = None) -> None:
+            self._is_proposing, self._next_tick_ns = False, self._environment.read_clock()
+
+        self._is_proposing = True
+        command = CommitMap(cluster_map.version, encode_map(cluster_map), cluster_map.layout.protocol_version)
+        self._replica.propose(encode_command(command), finish, finish)
+
+    def _handle_map(self, cluster_map: ClusterMap) -> None:
+        names, self._names = self._names, cluster_map.list_node_names()
+        self._encoded_map, self._ready_tick_count = encode_map(cluster_map), 0
+        if self._replica.is_leader:
+            # A removed node passes the map to its supervisor.
+            for name in dict.fromkeys(names + self._names):
+                self._send_probe(name, has_map=True)
+        self.statuses = {name: self.statuses[name] for name in self._names if name in self.statuses}
+        self._probe_ticks = {name: self._probe_ticks[name] for name in self._names if name in self._probe_ticks}
+
+    def _handle_status(self, sender: str, status: MapStatus) -> None:
+        self.statuses[sender] = status
+        self._probe_ticks.pop(sender, None)
+
+    def _probe_nodes(self) -> None:
+        current = self.maps.current
+        cycle = max(_CYCLE_TICKS, len(self._names) // _MAX_ROUTINE_PROBES_PER_TICK)
+        for index, name in enumerate(self._names):
+            is_behind = name in self.statuses and self.statuses[name].version < current.version
+            is_awaited = (is_behind or current.change is not None) and not self.is_silent(name)
+            if is_awaited or index % cycle == self._tick % cycle:
+                self._send_probe(name, is_behind)
+
+    def _send_probe(self, name: str, has_map: bool) -> None:
+        self._probe_ticks.setdefault(name, self._tick)
+        probe = MapProbe(self.maps.current.version, self._encoded_map if has_map else None)
+        self._environment.send(name, encode_payload(Kind.MAP, probe))
+
+    def _continue_change(self, leader: CatalogLeader) -> None:
+        change = (current := self.maps.current).change
+        if self._state.stored_map.version < current.version:
+            # `cluster up` has written this map, or the log has lost it in a forced recovery.
+            self._propose_exact_map(current)
+        if change is None or self._is_proposing:
+            return
+        self._ready_tick_count = 0 if any(self._list_blockers(current, change)) else self._ready_tick_count + 1
+        has_old_heralds = change.phase == "switching" and _moves_heralds(current.layout, change.other_layout)
+        if self._ready_tick_count <= _HERALD_FETCH_TICKS * has_old_heralds:
+            return
+        if current.layout.shard_count != change.other_layout.shard_count:
+            current = replace(current, credential_version=self._state.get_credentials().version)
+        if change.phase == "switching":
+            _logger.info("finished the change `%s`", change.description)
+            self.propose_map(replace(current, change=None))
+            return
+        layout = change.other_layout
+        if layout.generation != current.layout.generation:
+            next_runs = [shard.status.next_run for shard in leader.keeper.shards if shard.status]
+            layout = replace(layout, first_run=max(current.layout.first_run, *next_runs) + _RUN_MARGIN)
+        _logger.info("switching to the layout of the change `%s`", change.description)
+        switching = replace(change, phase="switching", other_layout=current.layout)
+        self.propose_map(replace(current, layout=layout, change=switching))
+
+    def _list_blockers(self, current: ClusterMap, change: MapChange) -> Iterator[str]:
+        """Describe each condition of the next phase that does not hold yet."""
+        layout, other = current.layout, change.other_layout
+        statuses = {name: item for name, item in self.statuses.items() if item.version == current.version}
+        if change.phase == "starting":
+            # A spare may be on a host that is not deployed yet.
+            new_names = {name for name in self._names if get_role(name) != "spare"} - set(layout.list_node_names())
+            yield from _describe_nodes("no answer from the new nodes", new_names - statuses.keys())
+            if other.protocol_version != layout.protocol_version:
+                able_names = {
+                    name for name, item in statuses.items() if item.max_protocol_version >= other.protocol_version
+                }
+                yield from _describe_nodes(
+                    f"no support for version {other.protocol_version} from", {*self._names} - able_names
+                )
+            if other.generation != layout.generation:
+                leader = self._get_leader()
+                reachable = {shard.index for shard in leader.keeper.shards if shard.is_reachable} if leader else set()
+                yield from _describe_nodes(
+                    "no status from", {f"ledger-{i}" for i in {*range(layout.shard_count)} - reachable}
+                )
+        else:
+            names = {name for name in layout.list_node_names() if not self.is_silent(name)}
+            yield from _describe_nodes("the map has not reached", names - statuses.keys())
+        if _moves_heralds(layout, other):
+            shards = {get_node_index(name) for name, status in statuses.items() if status.is_committed}
+            missing = {f"ledger-{shard}" for shard in range(current.target_layout.shard_count) if shard not in shards}
+            yield from _describe_nodes("no leader has committed the map in", missing)
+
+
+def _moves_heralds(layout: Layout, other: Layout) -> bool:
+    """Return whether the workers start again between the two layouts, with other devices, relays or messages."""
+    keys = [(item.generation, item.list_relays(), item.protocol_version) for item in (layout, other)]
+    return keys[0] != keys[1]
+
+
+def _describe_nodes(condition: str, names: set[str]) -> Iterator[str]:
+    if names:
+        rest = f" and {len(names) - _MAX_LISTED_NODE_COUNT} more" if len(names) > _MAX_LISTED_NODE_COUNT else ""
+        yield f"{condition} {', '.join(sorted(names)[:_MAX_LISTED_NODE_COUNT])}{rest}"

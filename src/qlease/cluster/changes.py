@@ -1,0 +1,183 @@
+"""An operator's changes of a running cluster. The catalog carries them out, so they continue if the command ends."""
+
+import contextlib
+import time
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from types import NoneType
+from typing import Final
+
+from msgspec.structs import replace
+
+from qlease.cluster.config import store_cached_map
+from qlease.cluster.deployment.placement import place_new_nodes
+from qlease.cluster.handle import ClusterHandle
+from qlease.cluster.options import ClusterOptions, apply_setting_overrides, assign_workers
+from qlease.cluster.queries import query_leader
+from qlease.model.errors import ConflictError, InvalidInputError, QleaseError, UnavailableError
+from qlease.protocol.catalog_api import ChangeMap, GetMap, GetMapProgress, MapProgress
+from qlease.protocol.cluster_map import ClusterMap, decode_map, encode_map, merge_addresses
+from qlease.protocol.layout import Layout
+from qlease.protocol.layout_changes import derive_next_layout
+from qlease.protocol.versions import MAX_PROTOCOL_VERSION
+
+REQUEST_TIMEOUT_S: Final = 10.0
+NODE_TIMEOUT_S: Final = 5.0
+POLL_INTERVAL_S: Final = 0.1
+
+
+@dataclass(frozen=True)
+class ChangeWait:
+    """How long a command waits for its change, and where it reports each step."""
+
+    timeout_s: float = 600.0
+    report_progress: Callable[[MapProgress], None] = lambda progress: None
+
+
+DEFAULT_WAIT: Final = ChangeWait()
+
+
+def fetch_map(cluster: ClusterHandle, timeout_s: float = REQUEST_TIMEOUT_S) -> ClusterMap:
+    """Return the catalog's map with the addresses of the cluster file, and make it that of `cluster`."""
+    catalog = cluster.layout.list_catalog_replicas()
+    cluster_map = decode_map(query_leader(cluster.directory, catalog, GetMap(), bytes, timeout_s))
+    if cluster_map.version != cluster.config.cluster_map.version:
+        # No node reads the cache of a plan, which may be that of a deployment from before its restore.
+        with contextlib.suppress(OSError):
+            store_cached_map(cluster.directory, cluster_map, replaces_later=not cluster.directory.nodes.exists())
+    cluster.reload_config()
+    return replace(cluster_map, addresses=merge_addresses(cluster.config.cluster_map.addresses, cluster_map.addresses))
+
+
+def fetch_progress(cluster: ClusterHandle, timeout_s: float = REQUEST_TIMEOUT_S) -> MapProgress:
+    catalog = cluster.layout.list_catalog_replicas()
+    return query_leader(cluster.directory, catalog, GetMapProgress(), MapProgress, timeout_s)
+
+
+def request_change(
+    cluster: ClusterHandle,
+    description: str,
+    edit_map: Callable[[ClusterMap], ClusterMap],
+    wait: ChangeWait = DEFAULT_WAIT,
+) -> ClusterMap:
+    """Return the map once `edit_map` no longer changes it. A repeated call waits for the same change."""
+    cluster.check_connection()
+    current, progress, deadline = fetch_map(cluster), MapProgress(), time.monotonic() + wait.timeout_s
+    while current.change is not None or (desired := edit_map(current)) != current:
+        if current.change and current.change.phase == "starting" and current.change.description != description:
+            raise ConflictError(
+                f"the change `{current.change.description}` is in progress; wait until `cluster status` no longer "
+                "shows it, or run `cluster resize --abort`"
+            )
+        with contextlib.suppress(UnavailableError):
+            if current.change is None:
+                derive_next_layout(current.layout, desired.layout)
+                _send_change(cluster, description, _assign_addresses(cluster, current, desired))
+            previous, progress = progress, fetch_progress(cluster)
+            if progress.change is not None and progress != previous:
+                wait.report_progress(progress)
+            time.sleep(POLL_INTERVAL_S)
+            current = fetch_map(cluster)
+        if time.monotonic() > deadline:
+            raise QleaseError(
+                f"the change `{description}` has not finished after {wait.timeout_s:g} s, and continues: "
+                f"{'; '.join(progress.blockers) or 'the catalog has not answered'}"
+            )
+    return current
+
+
+def abort_change(cluster: ClusterHandle) -> str:
+    """Stop the nodes of the change that is still starting them, and return its description."""
+    if (current := fetch_map(cluster)).change is None:
+        raise ConflictError("no change is in progress")
+    _send_change(cluster, current.change.description, current)
+    fetch_map(cluster)
+    return current.change.description
+
+
+def set_settings(cluster: ClusterHandle, overrides: Mapping[str, object], wait: ChangeWait = DEFAULT_WAIT) -> None:
+    def edit_map(current: ClusterMap) -> ClusterMap:
+        settings = apply_setting_overrides(current.layout.settings, overrides)
+        return replace(current, layout=replace(current.layout, settings=settings))
+
+    request_change(cluster, "set " + " ".join(f"{key}={value}" for key, value in overrides.items()), edit_map, wait)
+
+
+def resize_cluster(cluster: ClusterHandle, options: ClusterOptions, wait: ChangeWait = DEFAULT_WAIT) -> None:
+    """Change the numbers of nodes that `options` has, and return when the new gateways serve."""
+    counts = {
+        "coordinators": options.coordinator_count,
+        "shards": options.shard_count,
+        "workers": options.worker_count,
+        "spares": options.spare_count,
+        "relays": options.relay_count,
+        "gateways": options.gateway_count,
+    }
+    if not (arguments := [f"--{name} {count}" for name, count in counts.items() if count is not None]):
+        raise InvalidInputError(f"give at least one of {', '.join(f'--{name}' for name in counts)}")
+    old_gateways = cluster.layout.list_gateways()
+    request_change(
+        cluster,
+        f"resize {' '.join(arguments)}",
+        lambda current: replace(current, layout=resize_layout(current.layout, options)),
+        wait,
+    )
+    cluster.wait_until_ready(
+        [name for name in cluster.layout.list_gateways() if name not in old_gateways], wait.timeout_s
+    )
+
+
+def resize_layout(layout: Layout, options: ClusterOptions) -> Layout:
+    if options.coordinator_count not in (None, layout.coordinator_count):
+        raise InvalidInputError("the number of coordinators cannot change")
+    if options.worker_count not in (None, layout.worker_count):
+        processor_workers, link_workers = assign_workers(layout.testbed, options.worker_count, layout.settings)
+        layout = replace(layout, processor_workers=processor_workers, link_workers=link_workers)
+    return replace(
+        layout,
+        shard_count=options.shard_count or layout.shard_count,
+        gateway_count=options.gateway_count or layout.gateway_count,
+        relay_count=options.relay_count or layout.relay_count,
+        spare_count=options.resolve_spare_count(layout.spare_count),
+    )
+
+
+def activate_release(cluster: ClusterHandle, wait: ChangeWait = DEFAULT_WAIT) -> None:
+    """Make this release's protocol version the active one. No earlier release can run a node afterwards."""
+
+    def edit_map(current: ClusterMap) -> ClusterMap:
+        if current.layout.protocol_version < MAX_PROTOCOL_VERSION:
+            statistics = cluster.query_statistics(names := current.list_node_names(), NODE_TIMEOUT_S)
+            versions = {name: item.max_protocol_version for name, item in statistics.items()}
+            if old_names := [name for name in names if versions.get(name, 0) < MAX_PROTOCOL_VERSION]:
+                raise ConflictError(
+                    f"{len(old_names)} nodes are down or lack protocol version {MAX_PROTOCOL_VERSION}, among them "
+                    f"{', '.join(old_names[:10])}; install this release on every host, and run `cluster restart`"
+                )
+        return replace(current, layout=replace(current.layout, protocol_version=MAX_PROTOCOL_VERSION))
+
+    request_change(cluster, f"upgrade to protocol version {MAX_PROTOCOL_VERSION}", edit_map, wait)
+
+
+def _assign_addresses(cluster: ClusterHandle, current: ClusterMap, desired: ClusterMap) -> ClusterMap:
+    """Place the new nodes of a deployment. Refuse a change that would wait for a host that does not answer."""
+    if cluster.config.is_local:
+        return desired
+    desired, nodes_by_host = place_new_nodes(current, desired), cluster.config.group_nodes_by_host()
+    moved_names = [
+        name
+        for name in desired.layout.list_node_names()
+        if name not in nodes_by_host.get(desired.addresses[name].host, ())
+    ]
+    hosts = sorted({desired.addresses[name].host for name in moved_names} & nodes_by_host.keys())
+    answers = cluster.query_statistics([name for host in hosts for name in nodes_by_host[host]], NODE_TIMEOUT_S)
+    if silent_hosts := [host for host in hosts if answers.keys().isdisjoint(nodes_by_host[host])]:
+        raise ConflictError(
+            f"the change needs {', '.join(silent_hosts)}, where no node answers; start or remove those hosts"
+        )
+    return desired
+
+
+def _send_change(cluster: ClusterHandle, description: str, desired: ClusterMap) -> None:
+    request = ChangeMap(description, encode_map(desired))
+    query_leader(cluster.directory, cluster.layout.list_catalog_replicas(), request, NoneType, REQUEST_TIMEOUT_S)

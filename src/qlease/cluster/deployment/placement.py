@@ -1,0 +1,59 @@
+"""Chooses the hosts and ports of the nodes that a change of a deployment adds or moves."""
+
+from collections import Counter
+from collections.abc import Mapping, Set
+
+from msgspec.structs import replace
+
+from qlease.cluster.deployment.planner import MAX_PORT
+from qlease.model.errors import ConflictError
+from qlease.protocol.cluster_map import Address, ClusterMap
+from qlease.protocol.layout import get_coordinator, get_role
+
+
+def list_gateway_hosts(cluster_map: ClusterMap) -> set[str]:
+    """Return the hosts that have the gateways' certificate, and that it names."""
+    hosts = {address.host for name, address in cluster_map.addresses.items() if get_role(name) == "gateway"}
+    return hosts | {host for host, coordinator in cluster_map.hosts.items() if coordinator is not None}
+
+
+def allocate_address(addresses: Mapping[str, Address], name: str, host: str) -> Address:
+    """Return unused ports on `host`, in an epoch that fences any earlier process of the node."""
+    ports = [port for address in addresses.values() for port in (address.port, address.http_port) if port]
+    port = max((address.port + 1 for address in addresses.values() if address.host == host), default=min(ports))
+    port = max(
+        [port, *(address.http_port + 1 for address in addresses.values() if address.host == host and address.http_port)]
+    )
+    if port >= MAX_PORT:
+        raise ConflictError(f"{name} needs port {port} on {host}, but ports must be below {MAX_PORT}")
+    epoch = addresses[name].epoch + 1 if name in addresses else 0
+    return Address(host, port + 1, port, epoch) if get_role(name) == "gateway" else Address(host, port, None, epoch)
+
+
+def place_new_nodes(current: ClusterMap, desired: ClusterMap, removed_hosts: Set[str] = frozenset()) -> ClusterMap:
+    """Return `desired` with an address for each node. One goes to the host of its failure domain with the fewest."""
+    hosts = {host: domain for host, domain in current.list_hosts().items() if host not in removed_hosts}
+    addresses, running_names = dict(desired.addresses), set(current.list_node_names())
+
+    def is_placed(name: str) -> bool:
+        is_chosen = name in addresses and (name in running_names or addresses[name] != current.addresses.get(name))
+        return is_chosen and addresses[name].host not in removed_hosts
+
+    names = desired.layout.list_node_names()
+    loads = Counter(addresses[name].host for name in filter(is_placed, names) if get_role(name) != "spare")
+    for name in [name for name in names if not is_placed(name)]:
+        coordinator = get_coordinator(name)
+        candidates = [host for host, domain in hosts.items() if domain == coordinator]
+        if get_role(name) == "gateway":
+            candidates = [host for host in candidates if host in list_gateway_hosts(current)]
+        elif coordinator is None:
+            candidates = candidates or list(hosts)
+        if not candidates:
+            raise ConflictError(
+                f"no host is left for {name}; run `cluster add-host NAME --coordinator {coordinator}` first"
+            )
+        host = min(candidates, key=loads.__getitem__)
+        loads[host] += 1
+        if name not in addresses or addresses[name].host != host:
+            addresses[name] = allocate_address(addresses, name, host)
+    return replace(desired, addresses=addresses)

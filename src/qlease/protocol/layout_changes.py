@@ -1,0 +1,47 @@
+"""Which changes of its layout a running cluster accepts."""
+
+from msgspec.structs import asdict, replace
+
+from qlease.model.errors import InvalidInputError
+from qlease.protocol.layout import Layout
+from qlease.protocol.layout_history import MUTABLE_SETTINGS
+from qlease.protocol.versions import check_protocol_version
+
+
+def derive_next_layout(current: Layout, desired: Layout) -> Layout:
+    """Return `desired` with the history of `current`, or raise `InvalidInputError` with the reason against it."""
+    _check_settings(current, desired)
+    if desired.shard_count < current.shard_count:
+        raise InvalidInputError(
+            f"the cluster has {current.shard_count} shards and cannot shrink to {desired.shard_count}, because a "
+            "stored program never leaves its shard"
+        )
+    if desired.protocol_version < current.protocol_version:
+        raise InvalidInputError(f"protocol version {current.protocol_version} is active, and the logs depend on it")
+    check_protocol_version(desired.protocol_version)
+    keys = [(item.shard_count, item.processor_workers, item.link_workers) for item in (current, desired)]
+    layout = replace(
+        desired,
+        former_shard_counts=current.former_shard_counts
+        + (current.shard_count,) * (desired.shard_count > current.shard_count),
+        generation=current.generation + (keys[0] != keys[1]),
+        first_run=current.first_run,
+        origin=current.origin,
+    )
+    return current if layout == current else replace(layout, origin=current.origin or current)
+
+
+def _check_settings(current: Layout, desired: Layout) -> None:
+    for key, value in asdict(desired.settings).items():
+        if value == (present_value := getattr(current.settings, key)):
+            continue
+        if key == "trace":
+            raise InvalidInputError(
+                "the setting trace cannot change while programs run, because the audit needs a program's whole trace; "
+                "stop the cluster, and pass it to `cluster up --set`"
+            )
+        if key not in MUTABLE_SETTINGS:
+            raise InvalidInputError(
+                f"the setting {key} stays {present_value}, because stored results and logs are interpreted with it; "
+                f"these can change: {', '.join(sorted(MUTABLE_SETTINGS - {'trace'}))}"
+            )

@@ -1,0 +1,72 @@
+"""An operator who changes the map of a simulated cluster while the faults go on."""
+
+import contextlib
+from collections.abc import Callable
+from random import Random
+from types import NoneType
+from typing import Any
+
+from msgspec.structs import replace
+
+from qlease.model.errors import ConflictError, UnavailableError
+from qlease.model.testbed import Testbed
+from qlease.protocol.assignment import assign_devices
+from qlease.protocol.catalog_api import ChangeMap, GetMap
+from qlease.protocol.cluster_map import decode_map, encode_map
+from qlease.protocol.layout import Layout
+from qlease.verify.simulated_cluster import SimulatedCluster
+from qlease.verify.simulation.client import RETRY_DELAY_NS
+
+
+class SimulatedOperator:
+    """Makes its changes one after another. `pending_count` of them have not finished."""
+
+    def __init__(self, cluster: SimulatedCluster) -> None:
+        self.pending_count = 0
+        self._cluster = cluster
+        self._is_busy = False
+
+    def start_change(self, choose_fields: Callable[[Layout], dict[str, Any]]) -> None:
+        """Give the layout the values that `choose_fields` returns for it, when the earlier changes have finished."""
+        self.pending_count += 1
+        self._cluster.client.start_task(self._run_change(choose_fields))
+
+    async def _run_change(self, choose_fields: Callable[[Layout], dict[str, Any]]) -> None:
+        cluster, client = self._cluster, self._cluster.client
+        while self._is_busy:
+            await client.sleep(RETRY_DELAY_NS)
+        self._is_busy, fields = True, choose_fields(cluster.layout)
+        while True:
+            current = decode_map(await client.call(cluster.groups[0], GetMap(), bytes))
+            if current.change is None:
+                if (layout := replace(current.layout, **fields)) == current.layout:
+                    break
+                request = ChangeMap(", ".join(fields), encode_map(replace(current, layout=layout)))
+                with contextlib.suppress(UnavailableError, ConflictError):
+                    await client.call_once(cluster.groups[0], request, NoneType)
+            await client.sleep(5 * RETRY_DELAY_NS)
+        self._is_busy = False
+        self.pending_count -= 1
+
+
+def draw_change(random: Random, layout: Layout) -> dict[str, Any]:
+    """Return new values for one to three aspects of `layout`."""
+    processor_workers, link_workers = assign_devices(Testbed(layout.testbed), random.randint(1, 4), layout.settings)
+    settings = replace(
+        layout.settings,
+        max_running_programs=random.choice((2, 400)),
+        lookahead_ms=random.choice((layout.settings.lookahead_ms, 20.0)),
+        lease_duration_ms=random.choice((1000.0, 1500.0)),
+        election_timeout_ms=random.choice((100.0, 150.0)),
+    )
+    shards = {"shard_count": layout.shard_count + random.randint(1, 2)}
+    aspects: list[dict[str, Any]] = [
+        shards,
+        shards,
+        {"processor_workers": processor_workers, "link_workers": link_workers},
+        {"relay_count": 3 - layout.relay_count},
+        {"gateway_count": 3 - layout.gateway_count},
+        {"spare_count": 1 - layout.spare_count},
+        {"settings": settings},
+    ]
+    return {key: value for aspect in random.sample(aspects, random.randint(1, 3)) for key, value in aspect.items()}

@@ -1,0 +1,96 @@
+"""The commands that change a running cluster of real processes."""
+
+import json
+
+import pytest
+from msgspec.structs import replace
+
+from qlease.cluster.backup.backups import create_backup, restore_backup
+from qlease.cluster.config import read_config, store_cached_map, write_config
+from qlease.cluster.deployment.hosts import _vacate_host
+from qlease.cluster.deployment.inventory import Host
+from qlease.cluster.deployment.placement import allocate_address, place_new_nodes
+from qlease.cluster.deployment.planner import plan_deployment
+from qlease.cluster.directory import ClusterDirectory
+from qlease.cluster.launcher import ClusterOptions, start_cluster
+from qlease.model.errors import ConflictError
+from qlease.verify.audit.directory_audit import audit_cluster
+from tests.cluster.harness import CIRCUIT, OPTIONS, SLOW_TESTBED, connect, run_qlease
+
+
+@pytest.fixture
+def plan():
+    options = ClusterOptions(testbed=SLOW_TESTBED, coordinator_count=3, worker_count=2, spare_count=0, shard_count=1)
+    return plan_deployment([Host(f"host-{index}", 2, 8) for index in range(5)], options, 100)
+
+
+def submit_keys(cluster, keys):
+    with connect(cluster) as client:
+        return [client.submit(CIRCUIT, shots=10, ideal=True, idempotency_key=key).result() for key in keys]
+
+
+def list_endpoints(cluster_map):
+    addresses = map(cluster_map.addresses.get, cluster_map.layout.list_node_names())
+    return [(item.host, port) for item in addresses for port in (item.port, item.http_port) if port]
+
+
+@pytest.mark.cluster
+def test_resized_cluster_keeps_its_keys_and_restores_into_its_shape(tmp_path):
+    with start_cluster(tmp_path / "data", OPTIONS) as cluster:
+        expected = submit_keys(cluster, "abcdef")
+        run_qlease("cluster", "resize", "--data-dir", tmp_path / "data", "--shards", 2, "--workers", 3)
+        run_qlease("cluster", "set", "max_queued_programs=7", "--data-dir", tmp_path / "data")
+        assert submit_keys(cluster, "abcdef") == expected
+        expected += submit_keys(cluster, "ghijkl")
+        status = json.loads(run_qlease("cluster", "status", "--data-dir", tmp_path / "data", "--json").stdout)
+        assert status["map"]["version"] == 6 and "worker-2" in {node["name"] for node in status["nodes"]}
+        create_backup(cluster, tmp_path / "backup")
+    restore_backup(tmp_path / "backup", tmp_path / "restored")
+    options = ClusterOptions(is_owned=True, setting_overrides={"max_running_programs": 5})
+    with start_cluster(tmp_path / "restored", options) as cluster, connect(cluster) as client:
+        assert submit_keys(cluster, "abcdefghijkl") == expected and len(client.list_programs()) == 12
+        assert all(shard["counters"]["programs_completed"] for shard in client.get_cluster_status()["shards"])
+        settings = client.get_configuration().settings
+        assert (cluster.layout.shard_count, settings["max_queued_programs"], settings["max_running_programs"]) == (
+            2,
+            7,
+            5,
+        )
+    report = audit_cluster(tmp_path / "restored")
+    assert report.is_clean and report.counts["programs"] == 12
+
+
+def test_new_nodes_get_unused_ports_in_their_failure_domains(plan):
+    current = plan.cluster_map
+    desired = place_new_nodes(current, replace(current, layout=replace(plan.layout, shard_count=3, gateway_count=2)))
+    assert desired.list_hosts() == current.list_hosts() and desired.addresses.items() > current.addresses.items()
+    assert len(set(endpoints := list_endpoints(desired))) == len(endpoints)
+    assert len({desired.addresses[name].host for name in desired.layout.list_ledger_replicas(2)}) == 3
+
+
+def test_removed_host_is_fenced_and_its_spare_is_renumbered(plan):
+    addresses, host = dict(plan.addresses), plan.addresses["worker-0"].host
+    for name, spare_host in (("spare-0", host), ("spare-1", "added")):
+        addresses[name] = allocate_address(addresses, name, spare_host)
+    current = replace(plan.cluster_map, layout=replace(plan.layout, spare_count=2), addresses=addresses)
+    desired = _vacate_host(current, host)
+    assert host not in desired.list_hosts() and desired.layout.list_spares() == ["spare-0"]
+    assert {(desired.addresses[name].host, desired.addresses[name].epoch) for name in ("spare-0", "worker-0")} == {
+        ("added", 1)
+    }
+    assert _vacate_host(desired, host) == desired
+    with pytest.raises(ConflictError, match="add-host NAME --coordinator 1"):
+        _vacate_host(current, plan.addresses["relay-0-c1"].host)
+
+
+def test_cache_keeps_the_latest_map_and_the_cluster_file_its_first_layout(plan, tmp_path):
+    write_config(plan, (directory := ClusterDirectory(tmp_path)).cluster_file)
+    for version in (5, 4):
+        store_cached_map(
+            directory, replace(plan.cluster_map, version=version, layout=replace(plan.layout, relay_count=version))
+        )
+    config = read_config(directory.cluster_file)
+    assert config.layout.relay_count == 5
+    write_config(config, directory.cluster_file)
+    directory.map_file.write_bytes(directory.map_file.read_bytes()[:-9])
+    assert read_config(directory.cluster_file) == plan

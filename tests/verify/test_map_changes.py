@@ -1,0 +1,262 @@
+"""Changes of the cluster map on a whole simulated cluster."""
+
+from types import NoneType
+
+import pytest
+from msgspec.structs import replace
+
+from qlease.model.errors import (
+    ConflictError,
+    InvalidInputError,
+    ProgramMovedError,
+    StaleCredentialsError,
+    SupersededError,
+    UnavailableError,
+)
+from qlease.model.program import derive_program_id
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol import ledger_api
+from qlease.protocol.assignment import assign_devices
+from qlease.protocol.catalog_api import ChangeMap, GetMapProgress, MapProgress
+from qlease.protocol.cluster_map import ClusterMap, decode_map, encode_map
+from qlease.protocol.node import Kind
+from qlease.verify.simulation.audit import SimulatedAuditor
+from qlease.verify.simulation.map_changes import SimulatedOperator
+from qlease.verify.simulation.scenario import FIRST_MAP_CHANGE_SEED, run_seed
+from tests.verify.harness import assert_no_violation, create_cluster, submit_mirror_program, wait_for_results
+
+TIMEOUT_NS = 30 * SECOND
+
+
+@pytest.fixture
+def cluster():
+    cluster = create_cluster()
+    assert cluster.wait_until_ready()
+    return cluster
+
+
+def start_change(cluster, **fields):
+    (operator := SimulatedOperator(cluster)).start_change(lambda layout: fields)
+    return operator
+
+
+def finish_change(cluster, operator):
+    assert cluster.simulator.wait_until(lambda: not operator.pending_count, TIMEOUT_NS)
+
+
+def change_layout(cluster, **fields):
+    finish_change(cluster, start_change(cluster, **fields))
+
+
+def send_change(cluster, **fields):
+    desired = replace(cluster.cluster_map, layout=replace(cluster.layout, **fields))
+    request = cluster.client.call_once(cluster.groups[0], ChangeMap("test", encode_map(desired)), NoneType)
+    cluster.client.run_task(request, TIMEOUT_NS)
+
+
+def get_progress(cluster):
+    return cluster.call(cluster.groups[0], GetMapProgress(), MapProgress)
+
+
+def find_moving_id(layout, shard_count):
+    grown = replace(layout, shard_count=shard_count, former_shard_counts=(layout.shard_count,))
+    return next(key for index in range(100) if grown.get_shard(key := derive_program_id("user", str(index))))
+
+
+def select_workers(cluster, count):
+    processor_workers, link_workers = assign_devices(cluster.testbed, count, cluster.layout.settings)
+    return {"processor_workers": processor_workers, "link_workers": link_workers}
+
+
+@pytest.mark.parametrize("first_seed", range(FIRST_MAP_CHANGE_SEED, FIRST_MAP_CHANGE_SEED + 8, 4))
+def test_promises_hold_under_random_changes_and_faults(first_seed):
+    for seed in range(first_seed, first_seed + 4):
+        result = run_seed(seed)
+        assert any(kind.startswith("changed") for kind in result.fault_counts)
+        assert result.report.violations == [], (seed, result.faults)
+
+
+def test_unchanged_map_causes_no_message(cluster):
+    kinds = set()
+    cluster.simulator.delivery_observers.append(lambda process, payload: kinds.add(payload[0]))
+    cluster.simulator.run_for(3 * SECOND)
+    assert kinds and Kind.MAP not in kinds
+
+
+@pytest.mark.parametrize("change", ["shards", "more workers", "fewer workers", "relays", "lookahead"])
+def test_running_program_resumes_within_a_second(cluster, change):
+    auditor, job = SimulatedAuditor(cluster), submit_mirror_program(cluster, executions=30)
+    wait_for_results(cluster, job, TIMEOUT_NS)
+    fields = {
+        "shards": {"shard_count": 3},
+        "more workers": select_workers(cluster, 4),
+        "fewer workers": select_workers(cluster, 1),
+        "relays": {"relay_count": 2},
+        "lookahead": {"settings": replace(cluster.layout.settings, lookahead_ms=20.0)},
+    }
+    change_layout(cluster, **fields[change])
+    assert_no_violation(auditor.audit_after_recovery())
+    assert job.status.rollback_count > 0 and job.shard == 0
+    assert (
+        max(later - earlier for earlier, later in zip(job.read_times_ns, job.read_times_ns[1:], strict=False)) < SECOND
+    )
+
+
+def test_admission_setting_applies_without_a_rollback(cluster):
+    job = submit_mirror_program(cluster, executions=30)
+    wait_for_results(cluster, job, TIMEOUT_NS)
+    change_layout(cluster, settings=replace(cluster.layout.settings, max_running_programs=1))
+    assert cluster.get_cluster_status().running_limit == 1
+    assert cluster.run_until_done() and job.status.rollback_count == 0
+
+
+def test_election_timeout_applies_to_every_replica(cluster):
+    change_layout(cluster, settings=replace(cluster.layout.settings, election_timeout_ms=400.0))
+    timeouts_ns = {cluster.simulator.get_node(name).replica.election_timeout_ns for name in cluster.disks}
+    assert timeouts_ns == {400 * MILLISECOND}
+
+
+def test_added_shards_take_an_equal_share_of_ids_and_only_from_former_owners(cluster):
+    layout = replace(cluster.layout, former_shard_counts=(2, 3), shard_count=6)
+    owners = [layout.list_owners(derive_program_id("user", str(index))) for index in range(6000)]
+    assert all(items == sorted(set(items)) for items in owners)
+    assert all(900 < sum(items[-1] == shard for items in owners) < 1100 for shard in range(6))
+
+
+def test_stored_programs_stay_and_new_ones_use_the_added_shards(cluster):
+    auditor, old_jobs = SimulatedAuditor(cluster), [submit_mirror_program(cluster, gate_count=10) for _ in range(6)]
+    assert cluster.run_until_done()
+    expected_results = list(map(cluster.read_results, old_jobs))
+    change_layout(cluster, shard_count=3)
+    new_jobs = [submit_mirror_program(cluster, gate_count=10) for _ in range(8)]
+    assert_no_violation(auditor.audit_after_recovery())
+    assert list(map(cluster.read_results, old_jobs)) == expected_results
+    assert {job.shard for job in old_jobs} == {0} != {cluster.layout.get_shard(job.id) for job in old_jobs}
+    assert [job.shard for job in new_jobs] == [cluster.layout.get_shard(job.id) for job in new_jobs]
+
+
+@pytest.mark.parametrize("state", ["unknown", "refused", "abandoned"])
+def test_former_owner_keeps_only_the_ids_that_it_has_decided(cluster, state):
+    program_id, shard = find_moving_id(cluster.layout, 2), cluster.groups[1]
+    requests = {
+        "refused": ledger_api.RefuseProgram(program_id, b""),
+        "abandoned": ledger_api.AbandonProgram(program_id),
+    }
+    if state in requests:
+        cluster.call(shard, requests[state], NoneType)
+    change_layout(cluster, shard_count=2)
+    if state in requests:
+        assert cluster.call(shard, ledger_api.HasTombstone(program_id), bool) == (state == "abandoned")
+        return
+    for request in requests.values():
+        with pytest.raises(ProgramMovedError):
+            cluster.call(shard, request, NoneType)
+
+
+def test_added_shard_rejects_credentials_from_before_it(cluster):
+    program_id = find_moving_id(cluster.layout, 2)
+    cluster.simulator.run_for(SECOND)
+    version = cluster.simulator.get_node(cluster.find_leader(cluster.groups[0])).state.get_credentials().version
+    change_layout(cluster, shard_count=2)
+    request = ledger_api.AbandonProgram(program_id, caller=ledger_api.Caller("user", version - 1))
+    with pytest.raises(StaleCredentialsError):
+        cluster.client.run_task(cluster.client.call_once(cluster.groups[2], request, NoneType), TIMEOUT_NS)
+    cluster.call(cluster.groups[2], replace(request, caller=ledger_api.Caller("user", version)), NoneType)
+
+
+@pytest.mark.parametrize("request_type", [ledger_api.ListPrograms, ledger_api.RevokeCredentials])
+def test_request_to_all_shards_fails_if_the_gateway_lacks_some(cluster, request_type):
+    change_layout(cluster, shard_count=2)
+    call = cluster.client.call_once(cluster.groups[1], request_type("user", 1, shard_count=1), object)
+    with pytest.raises(UnavailableError, match="added shards"):
+        cluster.client.run_task(call, TIMEOUT_NS)
+
+
+@pytest.mark.parametrize("phase", ["starting", "switching"])
+def test_change_resumes_after_a_power_failure(cluster, phase):
+    send_change(cluster, shard_count=2)
+    assert cluster.simulator.wait_until(lambda: cluster.cluster_map.change.phase == phase, TIMEOUT_NS)
+    for action in (cluster.crash_node, cluster.start_node):
+        for name in list(cluster.simulator.hosts):
+            action(name)
+    assert cluster.simulator.wait_until(lambda: cluster.cluster_map.change is None, TIMEOUT_NS)
+    assert cluster.layout.shard_count == 2 and len(cluster.get_cluster_status().shards) == 2
+
+
+def test_node_without_its_cache_gets_the_map_again(cluster):
+    cluster.crash_node("relay-0-c0")
+    change_layout(cluster, **select_workers(cluster, 3))
+    cluster.crash_node("worker-0")
+    del cluster.cached_maps["worker-0"]
+    for name in ("relay-0-c0", "worker-0"):
+        cluster.start_node(name)
+    job = submit_mirror_program(cluster)
+    assert cluster.run_until_done(TIMEOUT_NS) and job.status.state == "completed"
+    cluster.simulator.run_for(2 * SECOND)
+    assert cluster.cached_maps["relay-0-c0"] == cluster.cached_maps["worker-0"] == cluster.cluster_map
+
+
+def test_catalog_commits_a_map_that_only_another_node_has(cluster):
+    change_layout(cluster, spare_count=1)
+    later_map = replace(cluster.cluster_map, version=10, layout=replace(cluster.layout, spare_count=2))
+    cluster.simulator.hosts["relay-0-c1"].process.node.maps.adopt_map(later_map)
+    cluster.simulator.run_for(2 * SECOND)
+    assert {cluster.simulator.get_node(name).state.stored_map.version for name in cluster.groups[0]} == {10}
+
+
+def test_change_names_the_node_that_it_waits_for_and_can_be_aborted(cluster):
+    cluster.simulator.partition_network(["relay-1-c2"], cluster.groups[0])
+    send_change(cluster, relay_count=2)
+    cluster.simulator.run_for(3 * SECOND)
+    assert cluster.get_cluster_status().map == MapProgress(
+        1, "test", "starting", ["no answer from the new nodes relay-1-c2"]
+    )
+    send_change(cluster)
+    cluster.simulator.run_for(SECOND)
+    assert get_progress(cluster) == MapProgress(2) and not cluster.simulator.is_running("relay-1-c0")
+
+
+def test_unsafe_changes_are_refused_with_their_reasons(cluster):
+    stale_map = cluster.cluster_map
+    send_change(cluster, shard_count=2)
+    assert cluster.simulator.wait_until(lambda: cluster.layout.shard_count == 2, TIMEOUT_NS)
+    cluster.simulator.run_for(200 * MILLISECOND)
+    with pytest.raises(ConflictError, match="`test` is in progress"):
+        send_change(cluster, spare_count=1)
+    change_layout(cluster)
+    for fields, reason in (
+        ({"shard_count": 1}, "never leaves its shard"),
+        ({"settings": replace(cluster.layout.settings, lease_window=7)}, "lease_window stays 2048"),
+        ({"settings": replace(cluster.layout.settings, trace=False)}, "whole trace"),
+        ({"settings": replace(cluster.layout.settings, placement="missing:Policy")}, "missing"),
+        ({"protocol_version": cluster.layout.protocol_version - 1}, "logs depend on it"),
+        ({"protocol_version": 99}, "this release supports"),
+    ):
+        with pytest.raises(InvalidInputError, match=reason):
+            send_change(cluster, **fields)
+    call = cluster.client.call_once(cluster.groups[0], ChangeMap("test", encode_map(stale_map)), NoneType)
+    with pytest.raises(SupersededError):
+        cluster.client.run_task(call, TIMEOUT_NS)
+
+
+def test_protocol_version_is_activated_only_once_every_node_supports_it(cluster, monkeypatch):
+    version = cluster.layout.protocol_version + 1
+    monkeypatch.setattr("qlease.protocol.versions.MAX_PROTOCOL_VERSION", version)
+    operator = start_change(cluster, protocol_version=version)
+    cluster.simulator.run_for(3 * SECOND)
+    assert "no support for version" in get_progress(cluster).blockers[0] and cluster.layout.protocol_version < version
+    monkeypatch.setattr("qlease.runtime.map_follower.MAX_PROTOCOL_VERSION", version)
+    finish_change(cluster, operator)
+    catalog, shard = (cluster.simulator.get_node(group[1]).state for group in cluster.groups)
+    assert catalog.stored_map.protocol_version == shard.layout.protocol_version == version
+    monkeypatch.undo()
+    for name in ("worker-0", "ledger-0-c1"):
+        cluster.crash_node(name)
+        with pytest.raises(InvalidInputError, match=f"activated protocol version {version}"):
+            cluster.start_node(name)
+
+
+def test_map_of_a_later_release_is_read_without_its_new_fields(cluster):
+    cluster_map = ClusterMap(3, replace(cluster.layout, origin=cluster.layout))
+    encoded = encode_map(cluster_map).replace(b'"trace":', b'"new_setting":1,"trace":')
+    assert decode_map(encoded.replace(b'"generation":', b'"new_count":1,"generation":')) == cluster_map
