@@ -8,6 +8,7 @@ from qlease.model.testbed import BUILT_IN_TESTBEDS, TestbedSpec, build_grid_link
 from qlease.scheduler.performance.load import Load
 from qlease.scheduler.placement.affinity import MAX_HOME_HOP_COUNT, ShardHomes
 from qlease.scheduler.placement.planner import load_policy, plan_program
+from qlease.scheduler.placement.region import REGION_SIZE, select_region
 from qlease.workloads.topologies import apply_topology
 from tests.scheduler.demands import build_demand, build_network, list_chain_edges
 from tests.scheduler.steps import run_steps
@@ -68,3 +69,21 @@ def test_programs_run_elsewhere_while_their_home_is_down():
     excluded = set(np.flatnonzero(homes.get_hop_counts(5) <= 3).tolist())
     used = place_programs(build_network(LARGE, excluded_processors=excluded), homes, [5] * 10)
     assert used[5].isdisjoint(excluded)
+
+
+@pytest.mark.parametrize("side", [32, 64])
+def test_first_placement_searches_from_few_processors_at_any_size(side, monkeypatch):
+    network = build_network(TestbedSpec(processor_count=side * side, links=build_grid_links(side, side)))
+    searches, measure_hop_counts = [], network.measure_hop_counts
+    monkeypatch.setattr(
+        network, "measure_hop_counts", lambda items: searches.append(items) or measure_hop_counts(items)
+    )
+    assert len(place_programs(network, ShardHomes(network, 4), [0])[0]) == 4
+    assert len(searches) <= 10
+
+
+def test_region_grows_until_enough_processors_have_room():
+    network = build_network(LARGE)
+    fits = np.arange(network.processor_count) % 20 == 0
+    region = select_region(network, 8, fits, np.zeros(network.link_count), None)
+    assert fits[region.processors].sum() >= 8 and REGION_SIZE < len(region.processors) < network.processor_count

@@ -38,7 +38,8 @@ class PlacementRequest:
     @functools.cached_property
     def router(self) -> LoadAwareRouter:
         _, duration_s = estimate_nominal_times(self.network, self.demand)
-        return LoadAwareRouter(self.network, self.utilization, self.link_prices, duration_s)
+        get_link_prices = functools.partial(compute_link_prices, self.network, self.contention, self.demand)
+        return LoadAwareRouter(self.network, self.utilization, get_link_prices, duration_s)
 
 
 class PlacementPolicy(abc.ABC):

@@ -1,6 +1,7 @@
 """What a placed program needs from each resource."""
 
-from collections import Counter
+import operator
+from collections import Counter, defaultdict
 from dataclasses import dataclass
 
 import numpy as np
@@ -67,8 +68,8 @@ class FootprintBuilder:
         self._network = network
         self._demand = demand
         self._processors = processors
-        self._link_pair_counts = np.zeros(network.link_count)
-        self._half_waits_s = np.zeros(network.processor_count)
+        self._link_pair_counts: defaultdict[int, float] = defaultdict(float)
+        self._half_waits_s: defaultdict[int, float] = defaultdict(float)
         self._pair_s = self._correction_s = self._hop_count = self._pair_count = 0.0
         self._operation_count = 0
         self._has_alternative_routes = self._has_slot_claims = False
@@ -79,7 +80,7 @@ class FootprintBuilder:
         model = self._network.model
         self._operation_count += operation_count
         self._has_alternative_routes |= len(set(routes)) > 1
-        for route, repeat_count in Counter(routes).items():
+        for route, repeat_count in Counter(routes).items() if len(routes) > 1 else [(routes[0], 1)]:
             profile = model.get_profile(route)
             share = operation_count * repeat_count / len(routes)
             hop_count = len(profile.links)
@@ -101,30 +102,33 @@ class FootprintBuilder:
 
     def build_footprint(self) -> Footprint:
         network, demand = self._network, self._demand
-        pair_counts = self._link_pair_counts
-        slot_work_s = np.bincount(
-            network.link_ends.ravel(), (network.slot_work_s * pair_counts[:, None]).ravel(), network.processor_count
-        )
-        waits_s = self._half_waits_s / network.slot_counts
-        work_s = np.concatenate([pair_counts * network.generation_s, slot_work_s + waits_s], dtype=np.float64)
-        resources = np.flatnonzero(work_s)
+        works_s = {link: count * network.generation_s.item(link) for link, count in self._link_pair_counts.items()}
+        link_work_s, first_processor = sum(works_s.values(), 0.0), network.link_count
+        for processor, wait_s in self._half_waits_s.items():
+            works_s[first_processor + processor] = wait_s / network.slot_counts.item(processor)
+        for link, count in self._link_pair_counts.items():
+            for end in (0, 1):
+                resource = first_processor + network.link_ends.item(link, end)
+                works_s[resource] = works_s.get(resource, 0.0) + count * network.slot_work_s.item(link, end)
+        used = sorted(resource for resource, work_s in works_s.items() if work_s)
+        resources, work_s = np.array(used, np.intp), np.array([works_s[resource] for resource in used])
         divisor = max(self._operation_count, 1)
         local_s = _estimate_local_path_s(network, demand, self._processors)
         signal_counts = [count for _, _, count in demand.signal_edges]
-        delays_s = network.one_way_delay_s[list(self._processors)]
-        signal_times_s = [float(delays_s[first] + delays_s[second]) for first, second, _ in demand.signal_edges]
+        get_delay_s, processors = network.one_way_delay_s.item, self._processors
+        signal_times_s = [get_delay_s(processors[a]) + get_delay_s(processors[b]) for a, b, _ in demand.signal_edges]
         # The mean trip through a coordinator, of corrections and of measured bits.
-        trip_s = self._correction_s + float(np.dot(signal_counts, signal_times_s))
+        trip_s = self._correction_s + sum(map(operator.mul, signal_counts, signal_times_s))
         trip_s /= max(self._operation_count + sum(signal_counts), 1)
         chain_s = local_s + demand.remote_depth * self._pair_s / divisor + demand.correction_wait_count * trip_s
         return Footprint(
             processors=np.array(self._processors, dtype=np.intp),
             qubit_counts=np.array(demand.qubit_counts, dtype=np.intp),
             resources=resources,
-            work_s=work_s[resources],
-            link_work_s=float(work_s[: network.link_count].sum()),
+            work_s=work_s,
+            link_work_s=link_work_s,
             chain_s=chain_s,
-            duration_s=max(chain_s, float(work_s.max()), 1e-6),
+            duration_s=max(chain_s, *works_s.values(), 1e-6),
             mean_hop_count=self._hop_count / divisor,
             has_alternative_routes=self._has_alternative_routes,
             has_slot_claims=self._has_slot_claims,
@@ -132,7 +136,7 @@ class FootprintBuilder:
             min_window_ns=self._min_window_ns,
             max_step_s=max([self._max_latency_s, *signal_times_s]) + local_s,
             max_pair_s=self._max_pair_s,
-            visits=work_s[resources] / network.service_s[resources] / divisor,
+            visits=work_s / network.service_s[resources] / divisor,
             step_s=chain_s / max(demand.remote_depth, 1),
             parallelism=demand.parallelism,
         )

@@ -8,7 +8,7 @@ from qlease.scheduler.performance.queueing import Contention, QueueingModel
 from qlease.scheduler.placement.region import MAX_FULL_SEARCH_SIZE
 
 # Solving the queueing model takes time in proportion to the running programs. A large testbed therefore keeps a
-# solution until this share of them has started or ended.
+# solution until this share of their work on links has started or ended.
 MAX_CHANGED_SHARE = 0.03
 
 
@@ -20,34 +20,30 @@ class Load:
     """
 
     def __init__(self, network: Network) -> None:
-        self.utilization = np.zeros(network.resource_count)
-        self.backlog_s = np.zeros(network.resource_count)
-        self.queue_s = np.zeros(network.resource_count)
+        self._sums = np.zeros((3, network.resource_count))
+        self.utilization, self.backlog_s, self.queue_s = self._sums
         self.program_counts = np.zeros(network.resource_count, dtype=np.intp)
         self.data_qubits = np.zeros(network.processor_count, dtype=np.intp)
         self._queueing_model = QueueingModel(network)
         self._keeps_contention = network.processor_count > MAX_FULL_SEARCH_SIZE
         self._contention: Contention | None = None
-        self._footprint_count = self._change_count = 0
+        self._work_s = self._changed_work_s = 0.0
 
     def add_footprint(self, footprint: Footprint, remaining_fraction: float, sign: int = 1) -> None:
         """Add `footprint`, or remove it if `sign` is -1."""
         resources = footprint.resources
-        self.program_counts[resources] += sign
-        self.utilization[resources] += sign * footprint.utilization
-        self.backlog_s[resources] += sign * remaining_fraction * footprint.work_s
-        self.queue_s[resources] += sign * footprint.queue_s
         self.data_qubits[footprint.processors] += sign * footprint.qubit_counts
+        if not len(resources):
+            return
+        counts = self.program_counts[resources] = self.program_counts[resources] + sign
+        factors = np.array([sign / footprint.duration_s, sign * remaining_fraction, sign * footprint.queue_share])
         # An unused resource is reset to exactly 0, so rounding errors do not accumulate.
-        unused = resources[self.program_counts[resources] == 0]
-        self.utilization[unused] = self.backlog_s[unused] = self.queue_s[unused] = 0
-        if len(resources):
-            self._queueing_model.add_footprint(footprint, sign)
-            if sign > 0:
-                self._queueing_model.set_remaining_fraction(footprint, remaining_fraction)
-            self._footprint_count += sign
-            if self._contention is not None:
-                self._adjust_contention(self._contention, footprint, sign)
+        self._sums[:, resources] = (self._sums[:, resources] + factors[:, None] * footprint.work_s) * (counts > 0)
+        self._work_s += sign * footprint.link_work_s
+        self._queueing_model.set_remaining_fraction(footprint, remaining_fraction)
+        self._queueing_model.add_footprint(footprint, sign)
+        if self._contention is not None:
+            self._adjust_contention(self._contention, footprint, sign)
 
     def update_remaining_fraction(self, footprint: Footprint, old_fraction: float, new_fraction: float) -> None:
         self.backlog_s[footprint.resources] += (new_fraction - old_fraction) * footprint.work_s
@@ -57,7 +53,7 @@ class Load:
     def estimate_contention(self) -> Contention:
         if self._contention is None:
             self._contention = self._queueing_model.update_contention()
-            self._change_count = 0
+            self._changed_work_s = 0.0
         contention = self._contention
         if not self._keeps_contention:
             self._contention = None
@@ -65,8 +61,8 @@ class Load:
 
     def _adjust_contention(self, contention: Contention, footprint: Footprint, sign: int) -> None:
         """Apply one change to the queues of a kept solution, so that the next programs do not choose the same links."""
-        self._change_count += 1
-        if self._change_count > MAX_CHANGED_SHARE * self._footprint_count:
+        self._changed_work_s += footprint.link_work_s
+        if self._changed_work_s > MAX_CHANGED_SHARE * self._work_s:
             self._contention = None
             return
         queue_lengths = contention.queue_lengths.copy()

@@ -1,10 +1,12 @@
 """The part of a testbed that is in service, as the arrays and adjacency lists that the policies read."""
 
 import functools
-from collections.abc import Set
+from collections.abc import Sequence, Set
 
 import numpy as np
 from numpy.typing import NDArray
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import dijkstra
 
 from qlease.model.slots import count_dedicated_slots
 from qlease.model.time_units import MICROSECOND, SECOND
@@ -18,7 +20,7 @@ IntArray = NDArray[np.intp]
 BoolArray = NDArray[np.bool_]
 
 UNREACHABLE = 1_000_000
-_CACHED_SOURCE_COUNT = 512
+_CACHED_SOURCE_COUNT = 1024
 
 
 def compute_mean(values: FloatArray) -> float:
@@ -65,6 +67,8 @@ class Network:
         self.can_swap = [spec.communication_qubits >= 2 for spec in testbed.processors]
 
         self.link_ends: IntArray = np.array([link.ends for link in testbed.links], dtype=np.intp).reshape(-1, 2)
+        # Each link's column has its own resource, and those of its two ends.
+        self.link_resources: IntArray = np.vstack([np.arange(self.link_count), self.link_count + self.link_ends.T])
         self.is_link_available: BoolArray = np.logical_and(*self.is_processor_available[self.link_ends.T])
         self.is_link_available[list(excluded_links)] = False
         self.generation_s: FloatArray = np.array([link.mean_generation_ns for link in testbed.links]) / SECOND
@@ -107,15 +111,24 @@ class Network:
         factors += [compute_processor_factor(testbed, i) if is_booked else 1.0 for i in range(self.processor_count)]
         return np.array(factors)
 
+    def measure_hop_counts(self, sources: Sequence[int]) -> IntArray:
+        """Return the fewest hops from any of `sources` to each processor, or `UNREACHABLE`."""
+        neighbors = [end for source in sources for end in self.neighbors[source]]
+        hop_counts = np.full(self.processor_count, UNREACHABLE)
+        if neighbors:
+            distances = dijkstra(self._swap_graph, indices=np.unique(neighbors), unweighted=True, min_only=True)
+            hop_counts = np.minimum(distances + 1, UNREACHABLE).astype(np.intp)
+        hop_counts[list(sources)] = 0
+        return hop_counts
+
+    @functools.cached_property
+    def _swap_graph(self) -> csr_array:
+        """The links in service, as arcs that leave a processor which can swap."""
+        ends = self.link_ends[self.is_link_available].astype(np.int32)
+        arcs = np.concatenate([ends, ends[:, ::-1]])
+        arcs = arcs[np.array(self.can_swap)[arcs[:, 0]]]
+        return csr_array((np.ones(len(arcs)), tuple(arcs.T)), shape=(self.processor_count,) * 2)
+
     def _compute_hop_counts(self, source: int) -> list[int]:
-        """Return the fewest hops from `source` to each processor, or `UNREACHABLE`."""
-        hop_counts = [UNREACHABLE] * self.processor_count
-        hop_counts[source] = 0
-        queue = [source]
-        for processor in queue:
-            if processor == source or self.can_swap[processor]:
-                for neighbor in self.neighbors[processor]:
-                    if hop_counts[neighbor] == UNREACHABLE:
-                        hop_counts[neighbor] = hop_counts[processor] + 1
-                        queue.append(neighbor)
+        hop_counts: list[int] = self.measure_hop_counts([source]).tolist()
         return hop_counts

@@ -36,14 +36,17 @@ class PlacementNoise:
             [noise.relaxation_rate / 4 + noise.decoherence_rate / 2 for noise in noises]
         )
 
-    def compute_part_excess(self, demand: Demand, duration_s: float) -> NDArray[np.float64]:
-        """Return, by part and processor, the excess per remote operation. Gates are taken as even over the qubits."""
+    def compute_part_excess(
+        self, demand: Demand, duration_s: float, processors: NDArray[np.intp]
+    ) -> NDArray[np.float64]:
+        """Return the excess per remote operation of each part on each of `processors`. All qubits get equal gates."""
         qubit_counts = np.array(demand.qubit_counts)
         remote_counts = np.zeros(len(qubit_counts))
         for first, second, count in demand.edges:
             remote_counts[[first, second]] += count
         gate_counts = demand.operation_count * qubit_counts / max(qubit_counts.sum(), 1)
-        errors = np.outer(gate_counts, self._gate_errors) + np.outer(qubit_counts + remote_counts, self._readout_errors)
-        errors += np.outer(qubit_counts * duration_s, self._idle_rates)
+        errors = np.outer(gate_counts, self._gate_errors[processors])
+        errors += np.outer(qubit_counts + remote_counts, self._readout_errors[processors])
+        errors += np.outer(qubit_counts * duration_s, self._idle_rates[processors])
         excess: NDArray[np.float64] = errors - errors.min(axis=1, keepdims=True)
         return excess / (self._hop_error * max(demand.remote_operation_count, 1))

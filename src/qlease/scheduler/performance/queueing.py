@@ -48,37 +48,6 @@ class Contention(NamedTuple):
     step_s: float
 
 
-class _FootprintTable:
-    """Footprints as contiguous columns. `resources` and `visits` have `entry_counts[i]` rows for footprint i."""
-
-    def __init__(self) -> None:
-        self.footprints: list[Footprint] = []
-        self.entry_counts: IntArray = np.zeros(0, dtype=np.intp)
-        self.resources: IntArray = np.zeros(0, dtype=np.intp)
-        self.visits: FloatArray = np.zeros(0)
-        self.steps_s: FloatArray = np.zeros(0)
-        self.parallelisms: FloatArray = np.zeros(0)
-
-    def append(self, footprint: Footprint) -> None:
-        self.footprints.append(footprint)
-        self.entry_counts = np.append(self.entry_counts, len(footprint.resources))
-        self.resources = np.append(self.resources, footprint.resources)
-        self.visits = np.append(self.visits, footprint.visits)
-        self.steps_s = np.append(self.steps_s, footprint.step_s)
-        self.parallelisms = np.append(self.parallelisms, footprint.parallelism)
-
-    def remove(self, footprint: Footprint) -> None:
-        index = self.footprints.index(footprint)
-        del self.footprints[index]
-        start = int(self.entry_counts[:index].sum())
-        rows = slice(start, start + len(footprint.resources))
-        self.entry_counts = np.delete(self.entry_counts, index)
-        self.resources = np.delete(self.resources, rows)
-        self.visits = np.delete(self.visits, rows)
-        self.steps_s = np.delete(self.steps_s, index)
-        self.parallelisms = np.delete(self.parallelisms, index)
-
-
 class QueueingModel:
     """Keeps its solution between calls. Few programs change between two, so a few iterations follow them."""
 
@@ -88,9 +57,7 @@ class QueueingModel:
         self._exponents = np.where(is_link, 1.0, SLOT_LOAD_EXPONENT)
         self._service_s = network.service_s / np.where(is_link, LINK_CAPACITY, SLOT_CAPACITY)
         self._queue_lengths = np.zeros(network.resource_count)
-        self._table = _FootprintTable()
-        # What has been added and removed since the last update.
-        self._changes: Counter[Footprint] = Counter()
+        self._counts: Counter[Footprint] = Counter()
         self._remaining_s: dict[Footprint, float] = {}
 
     def set_remaining_fraction(self, footprint: Footprint, fraction: float) -> None:
@@ -98,36 +65,35 @@ class QueueingModel:
 
     def add_footprint(self, footprint: Footprint, sign: int) -> None:
         """Add a program that has remote operations, or remove it if `sign` is -1."""
-        self._remaining_s.pop(footprint, None)
-        self._changes[footprint] += sign
-        if not self._changes[footprint]:
-            del self._changes[footprint]
+        self._counts[footprint] += sign
+        if not self._counts[footprint]:
+            del self._counts[footprint], self._remaining_s[footprint]
 
     def update_contention(self) -> Contention:
-        count, table = self._network.resource_count, self._table
-        for footprint, change in self._changes.items():
-            for _ in range(abs(change)):
-                (table.append if change > 0 else table.remove)(footprint)
-        self._changes.clear()
-        if not len(table.entry_counts):
+        count, footprints = self._network.resource_count, list(self._counts.elements())
+        if not footprints:
             self._queue_lengths = np.zeros(count)
             return Contention(self._service_s, self._queue_lengths, np.zeros(count), self._network.nominal_pair_s)
-        resources, visits, idle_steps_s = table.resources, table.visits, table.steps_s
-        starts = table.entry_counts.cumsum() - table.entry_counts
-        entry_steps_s = idle_steps_s.repeat(table.entry_counts)
-        weights = self._compute_weights()
+        resources = np.concatenate([footprint.resources for footprint in footprints])
+        visits = np.concatenate([footprint.visits for footprint in footprints])
+        entry_counts = np.array([len(footprint.resources) for footprint in footprints])
+        idle_steps_s = np.array([footprint.step_s for footprint in footprints])
+        parallelisms = np.array([footprint.parallelism for footprint in footprints])
+        starts = entry_counts.cumsum() - entry_counts
+        entry_steps_s = idle_steps_s.repeat(entry_counts)
+        weights = self._compute_weights(footprints)
         for _ in range(_ITERATION_COUNT):
             waits_s = (CRITICAL_WAIT_SHARE * self._queue_lengths * self._service_s)[resources]
             # A step is the root mean square of the operations' latencies, because the slowest edges set the pace.
             squares = idle_steps_s**2 + np.add.reduceat(visits * waits_s * (waits_s + 2 * entry_steps_s), starts)
             steps_s = np.sqrt(squares)
-            rates = (weights * table.parallelisms / steps_s).repeat(table.entry_counts)
+            rates = (weights * parallelisms / steps_s).repeat(entry_counts)
             loads = np.bincount(resources, visits * rates, count) * self._service_s
             self._queue_lengths = np.minimum(loads**self._exponents, _MAX_QUEUE_GROWTH) * (1 + self._queue_lengths)
-        entry_slopes = visits * (entry_steps_s + waits_s) * (weights / squares).repeat(table.entry_counts)
+        entry_slopes = visits * (entry_steps_s + waits_s) * (weights / squares).repeat(entry_counts)
         slopes = np.bincount(resources, entry_slopes, count)
         sensitivities = np.multiply(CRITICAL_WAIT_SHARE, slopes, dtype=np.float64)
-        resource_weights = np.bincount(resources, weights.repeat(table.entry_counts), count).astype(np.float64)
+        resource_weights = np.bincount(resources, weights.repeat(entry_counts), count).astype(np.float64)
         self._blend_with_mean(sensitivities, resource_weights)
         return Contention(
             self._service_s, self._queue_lengths, sensitivities, float(np.sort(steps_s)[len(steps_s) // 2])
@@ -143,9 +109,9 @@ class QueueingModel:
         means = mean_s / np.append(network.generation_s, np.full(network.processor_count, network.typical_generation_s))
         sensitivities += MEAN_SENSITIVITY_SHARE * (weights.clip(max=1) * means - sensitivities)
 
-    def _compute_weights(self) -> FloatArray:
+    def _compute_weights(self, footprints: list[Footprint]) -> FloatArray:
         """Return how much each program counts. The mean is 1, because others replace the programs that end."""
-        remaining_s = [self._remaining_s.get(footprint, footprint.duration_s) for footprint in self._table.footprints]
+        remaining_s = [self._remaining_s[footprint] for footprint in footprints]
         horizon_s = HORIZON_GENERATION_COUNT * self._network.typical_generation_s
         weights: FloatArray = _MIN_WEIGHT - np.expm1(-np.array(remaining_s) / horizon_s)
         return weights / compute_mean(weights)
@@ -167,20 +133,17 @@ class LinkPrices(NamedTuple):
     slot_external_s: FloatArray
 
 
-def compute_link_prices(network: Network, contention: Contention, demand: Demand) -> LinkPrices:
-    """Return the prices for `demand`, which queues behind its own operations too."""
-    link_count, service_s = network.link_count, contention.service_s
-    queue_lengths = contention.queue_lengths.copy()
-    queue_lengths[:link_count] += OWN_QUEUE_SHARE * demand.parallelism / max(len(demand.edges), 1)
+def compute_link_prices(
+    network: Network, contention: Contention, demand: Demand, links: IntArray | None = None
+) -> LinkPrices:
+    """Return the prices of `links`, or of all, for `demand`, which queues behind its own operations too."""
+    # The rows are a link, and the communication qubits at each of its ends.
+    resources = network.link_resources if links is None else network.link_resources.take(links, axis=1)
+    queue_lengths, service_s = contention.queue_lengths[resources], contention.service_s[resources]
+    queue_lengths[0] += OWN_QUEUE_SHARE * demand.parallelism / max(len(demand.edges), 1)
     wait_s = CRITICAL_WAIT_SHARE * queue_lengths * service_s
+    external_s = QUEUE_FACTOR * contention.sensitivities[resources] * service_s**2 * (1 + queue_lengths)
     # A queue length is u / (1 - u), where u is the load to the power of its exponent. This is the slope of u.
-    slot_queues = queue_lengths[link_count:]
-    slot_slopes = SLOT_LOAD_EXPONENT * (slot_queues / (1 + slot_queues)) ** (1 - 1 / SLOT_LOAD_EXPONENT)
-    external_s = QUEUE_FACTOR * contention.sensitivities * service_s**2 * (1 + queue_lengths)
-    slot_external_s = slot_slopes * external_s[link_count:]
-    firsts, seconds = network.link_ends.T
-    return LinkPrices(
-        wait_s[:link_count] + wait_s[link_count + firsts] + wait_s[link_count + seconds],
-        external_s[:link_count],
-        slot_external_s[firsts] + slot_external_s[seconds],
-    )
+    slot_slopes = SLOT_LOAD_EXPONENT * (queue_lengths[1:] / (1 + queue_lengths[1:])) ** (1 - 1 / SLOT_LOAD_EXPONENT)
+    slot_external_s = slot_slopes * external_s[1:]
+    return LinkPrices(wait_s[0] + wait_s[1] + wait_s[2], external_s[0], slot_external_s[0] + slot_external_s[1])

@@ -31,9 +31,7 @@ class ShardHomes:
             split = max(len(order) * middle // len(shards), 1)
             is_lower = shard < shards[middle]
             processors, shards = (order[:split], shards[:middle]) if is_lower else (order[split:], shards[middle:])
-        rows = [self._network.get_hop_counts(processor) for processor in processors]
-        hop_counts: IntArray = np.min(rows, axis=0, initial=MAX_HOME_HOP_COUNT)
-        return hop_counts
+        return np.minimum(self._network.measure_hop_counts(processors), MAX_HOME_HOP_COUNT)
 
     def _compute_order(self, processors: tuple[int, ...]) -> tuple[int, ...]:
         """Return `processors` ordered along the axis between two distant ones."""

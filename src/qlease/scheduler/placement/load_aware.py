@@ -5,7 +5,8 @@ from collections.abc import Sequence
 import numpy as np
 
 from qlease.scheduler.performance.footprint import estimate_nominal_times
-from qlease.scheduler.performance.network import FloatArray, Network, compute_mean
+from qlease.scheduler.performance.network import FloatArray, IntArray, Network, compute_mean
+from qlease.scheduler.performance.queueing import compute_link_prices
 from qlease.scheduler.placement.embedding import EmbeddingProblem, solve_embedding
 from qlease.scheduler.placement.region import Region, get_whole_region, select_region
 from qlease.scheduler.policy import PlacementPolicy, PlacementRequest
@@ -39,41 +40,74 @@ class LoadAwarePolicy(PlacementPolicy):
             region = get_whole_region(network)
         else:
             region = select_region(network, len(qubit_counts), fits, link_load, request.home_hop_counts)
+        part_costs = _compute_part_costs(request, region.processors)
+        if len(qubit_counts) == 1:
+            return [region.processors.item(part_costs.argmin())]
+        if len(qubit_counts) == 2 and (pair := self.choose_neighbors(request, region, part_costs)):
+            return pair
         distances, hop_price = self.compute_distances(request, region)
         distances.flat[region.unusable_pairs] += _UNUSABLE_PRICE * request.contention.step_s
         for pair in request.unusable_pairs:
             positions = np.flatnonzero(np.isin(region.processors, pair))
             distances[np.ix_(positions, positions)] += _REFUSED_PRICE * request.contention.step_s
         np.fill_diagonal(distances, 0)
-        part_costs = _compute_part_costs(request)[:, region.processors]
         problem = EmbeddingProblem(_build_weights(request), part_costs, distances, region.hop_counts, hop_price)
         processors: list[int] = region.processors[solve_embedding(problem)].tolist()
         return processors
 
+    def choose_neighbors(
+        self, request: PlacementRequest, region: Region, part_costs: FloatArray
+    ) -> Sequence[int] | None:
+        """Return the ends of the best link for two parts, if that is cheaper than any longer route can be."""
+        if not (request.demand.edges and len(region.links)) or request.unusable_pairs:
+            return None
+        ends, prices = region.link_ends, _EdgePrices(request, region)
+        totals = prices.one_hop_s + part_costs[0][ends] + part_costs[1][ends[::-1]]
+        totals[:, region.is_link_unusable] = np.inf
+        side, link = divmod(int(totals.argmin()), len(region.links))
+        if not totals[side, link] <= part_costs.min(axis=1).sum() + prices.bound_longer_route_s():
+            return None
+        return region.processors.item(ends[side, link]), region.processors.item(ends[1 - side, link])
+
     def compute_distances(self, request: PlacementRequest, region: Region) -> tuple[FloatArray, float]:
         """Return the price of an edge between each two processors of `region`, and the mean price of a further hop."""
-        network, prices = request.network, request.link_prices
-        external_s = request.demand.parallelism * (prices.link_external_s + prices.slot_external_s)
-        idle_penalty_s = _compute_idle_hop_price_s(network)
-        penalty_s = idle_penalty_s + HOP_EXTERNAL_PENALTY * compute_mean(external_s)
-        hop_prices_s = network.generation_s + HOP_WAIT_SHARE * prices.wait_s + HOP_EXTERNAL_FACTOR * external_s
-        noise_prices_s = idle_penalty_s * network.noise.link_excess
-        hop_prices_s += penalty_s + noise_prices_s
-        distances = region.compute_route_prices(hop_prices_s, len(request.demand.qubit_counts)) - penalty_s
+        prices, (firsts, seconds) = _EdgePrices(request, region), region.link_ends
+        distances = region.compute_route_prices(prices.hop_s, len(request.demand.qubit_counts)) - prices.penalty_s
+        distances += prices.latency_price * (prices.delays_s[:, None] + prices.delays_s + prices.mean_pair_s) ** 2
+        distances[firsts, seconds] = distances[seconds, firsts] = prices.one_hop_s
+        return distances, compute_mean(prices.hop_s)
+
+
+class _EdgePrices:
+    """By link of a region: `one_hop_s` prices an edge between its ends, and `hop_s` a hop of a longer route.
+
+    Each hop but one includes `penalty_s`. `delays_s` is what a step waits for each processor's coordinator path.
+    """
+
+    def __init__(self, request: PlacementRequest, region: Region) -> None:
+        network, demand, links = request.network, request.demand, region.links
+        prices = compute_link_prices(network, request.contention, demand, links)
+        external_s = demand.parallelism * (prices.link_external_s + prices.slot_external_s)
+        generation_s, idle_penalty_s = network.generation_s[links], _compute_idle_hop_price_s(network)
+        noise_s = idle_penalty_s * network.noise.link_excess[links]
+        self.penalty_s = idle_penalty_s + HOP_EXTERNAL_PENALTY * compute_mean(external_s)
+        self.hop_s = generation_s + HOP_WAIT_SHARE * prices.wait_s + HOP_EXTERNAL_FACTOR * external_s
+        self.hop_s += self.penalty_s + noise_s
         # A step is the root mean square of the latencies. The price is its tangent at the expected step.
-        pair_times_s = network.generation_s + prices.wait_s
-        mean_pair_time_s = compute_mean(pair_times_s)
+        pair_times_s = generation_s + prices.wait_s
+        self.mean_pair_s = compute_mean(pair_times_s)
         # Only this share of the steps waits for the coordinator path. A Clifford program waits once, at its end.
-        wait_share = request.demand.correction_wait_count / max(request.demand.remote_depth, 1)
-        own_step_s = mean_pair_time_s + wait_share * network.nominal_correction_s
-        latency_price = LATENCY_WEIGHT / (2 * max(request.contention.step_s, own_step_s))
-        delays_s = wait_share * network.one_way_delay_s[region.processors]
-        relays_s = delays_s[:, None] + delays_s
-        distances += latency_price * (relays_s + mean_pair_time_s) ** 2
-        links, (firsts, seconds) = region.links, region.link_ends
-        one_hop_prices = latency_price * (relays_s[firsts, seconds] + pair_times_s[links]) ** 2
-        distances[firsts, seconds] = distances[seconds, firsts] = one_hop_prices + (external_s + noise_prices_s)[links]
-        return distances, compute_mean(hop_prices_s)
+        wait_share = demand.correction_wait_count / max(demand.remote_depth, 1)
+        own_step_s = self.mean_pair_s + wait_share * network.nominal_correction_s
+        self.latency_price = LATENCY_WEIGHT / (2 * max(request.contention.step_s, own_step_s))
+        self.delays_s = wait_share * network.one_way_delay_s[region.processors]
+        relays_s = self.delays_s[region.link_ends[0]] + self.delays_s[region.link_ends[1]]
+        self.one_hop_s = self.latency_price * (relays_s + pair_times_s) ** 2 + external_s + noise_s
+
+    def bound_longer_route_s(self) -> float:
+        """Return a lower bound on the price of an edge with two or more hops."""
+        latency_s = 2 * self.delays_s.min() + self.mean_pair_s
+        return float(2 * self.hop_s.min() - self.penalty_s + self.latency_price * latency_s**2)
 
 
 def _compute_idle_hop_price_s(network: Network) -> float:
@@ -90,19 +124,19 @@ def _build_weights(request: PlacementRequest) -> FloatArray:
     return weights + weights.T
 
 
-def _compute_part_costs(request: PlacementRequest) -> FloatArray:
-    """Return the price of each part's data qubits and of their noise and speed, on each processor."""
-    qubit_counts = np.array(request.demand.qubit_counts)[:, None]
-    capacities = np.maximum(request.network.data_qubits, 1)
-    occupancies = 1 - (request.free_data_qubits - qubit_counts) / capacities
-    costs = DATA_QUBIT_PRICE * request.contention.step_s * qubit_counts / capacities * occupancies**DATA_QUBIT_EXPONENT
+def _compute_part_costs(request: PlacementRequest, processors: IntArray) -> FloatArray:
+    """Return the price of each part's data qubits and of their noise and speed, on each of `processors`."""
     network, demand = request.network, request.demand
+    qubit_counts, free = np.array(demand.qubit_counts)[:, None], request.free_data_qubits[processors]
+    capacities = np.maximum(network.data_qubits[processors], 1)
+    occupancies = 1 - (free - qubit_counts) / capacities
+    costs = DATA_QUBIT_PRICE * request.contention.step_s * qubit_counts / capacities * occupancies**DATA_QUBIT_EXPONENT
     if network.noise.has_uneven_processors:
-        excess = network.noise.compute_part_excess(demand, estimate_nominal_times(network, demand)[1])
+        excess = network.noise.compute_part_excess(demand, estimate_nominal_times(network, demand)[1], processors)
         costs += _compute_idle_hop_price_s(network) * excess
     if demand.part_depths:
         # A remote operation takes one gate and one measurement at each end.
         step_counts = np.array(demand.part_depths) / max(demand.remote_depth, 1) + bool(demand.remote_depth)
-        excess_s = step_counts @ network.excess_durations_s.T
+        excess_s = step_counts @ network.excess_durations_s[processors].T
         costs += LATENCY_WEIGHT * (excess_s - excess_s.min(axis=1, keepdims=True))
-    return np.where(qubit_counts <= request.free_data_qubits, costs, np.inf)
+    return np.where(qubit_counts <= free, costs, np.inf)

@@ -78,7 +78,7 @@ def plan_program(
     home_hop_counts: IntArray | None = None,
 ) -> Steps[Plan]:
     """Place and route `demand`, or raise `ProgramRefusedError` with the numbers."""
-    free = np.where(network.is_processor_available, free_data_qubits, -1)
+    free = free_data_qubits if network.is_complete else np.where(network.is_processor_available, free_data_qubits, -1)
     if shortage := describe_qubit_shortage(demand, free):
         raise ProgramRefusedError(shortage)
     request = PlacementRequest(demand, network, load.utilization, free, load.estimate_contention(), home_hop_counts)
@@ -118,6 +118,8 @@ def describe_qubit_shortage(demand: Demand, free_data_qubits: IntArray) -> str |
                 return f"pinned processor {processor} is down or drained"
             if qubit_count > free_data_qubits[processor]:
                 return f"pinned processor {processor} has {free_data_qubits[processor]} data qubits, not {qubit_count}"
+        return None
+    if np.count_nonzero(free_data_qubits >= max(demand.qubit_counts, default=0)) >= len(demand.qubit_counts):
         return None
     available = np.sort(free_data_qubits[free_data_qubits >= 0])[::-1].tolist()
     if len(demand.qubit_counts) > len(available):

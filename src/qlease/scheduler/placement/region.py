@@ -1,6 +1,7 @@
 """The processors that one placement search covers, with the tables that do not depend on load."""
 
 import functools
+import itertools
 from typing import NamedTuple
 
 import numpy as np
@@ -15,7 +16,10 @@ MAX_FULL_SEARCH_SIZE = 128
 REGION_SIZE = 40
 # A region moves one hop from its shard's home for this much less link utilization; see journal/connections.md.
 HOME_HOP_LOAD = 0.1
-_CACHED_REGION_COUNT = 512
+# Every processor is within this many hops of a neighborhood's center. Its load is that of those processors' links.
+_CENTER_RADIUS = 2
+# A link that is out of service counts with this load.
+_UNAVAILABLE_LOAD = 2.0
 _MIN_EXACT_HOP_COUNT = 3
 _MAX_EXACT_HOP_COUNT = 8
 # Keeps the weight of a link without delay positive.
@@ -25,7 +29,7 @@ _MIN_DELAY_S = 1e-15
 class _Layer(NamedTuple):
     """The last hops of all shortest routes of one length. Pairs are flat indices into a square matrix.
 
-    Candidate `i` extends the route of pair `prefixes[i]` over link `links[i]`, and joins pair `pairs[i]`.
+    Candidate `i` extends the route of pair `prefixes[i]` over the region's link `links[i]`, and joins pair `pairs[i]`.
     """
 
     pairs: IntArray
@@ -48,12 +52,14 @@ class Region:
         graph = csr_array((np.ones(len(self.links)), tuple(self.link_ends.astype(np.int32))), shape=(size, size))
         self.hop_counts: FloatArray = np.minimum(shortest_path(graph, directed=False, unweighted=True), UNREACHABLE)
         self.max_hop_count = int(self.hop_counts[self.hop_counts < UNREACHABLE].max())
-        self.unusable_pairs = np.flatnonzero(self._find_unusable_pairs())
+        is_unusable = self._find_unusable_pairs()
+        self.unusable_pairs, self.is_link_unusable = np.flatnonzero(is_unusable), is_unusable[tuple(self.link_ends)]
         self._get_layer = functools.cache(self._build_layer)
 
     def compute_route_prices(self, link_prices: FloatArray, part_count: int) -> FloatArray:
         """Return the price of the cheapest route with the fewest hops between each two processors.
 
+        `link_prices` has one for each of `links`.
         A good embedding of `part_count` parts has few long routes. Their price is an estimate: the highest exact one
         plus a mean link price for each further hop.
         """
@@ -65,7 +71,7 @@ class Region:
             np.minimum.at(prices, layer.pairs, prices[layer.prefixes] + link_prices[layer.links])
             max_price = float(prices[layer.pairs].max())
         further_counts = self.hop_counts - exact_hop_count
-        mean_price = compute_mean(link_prices[self.links])
+        mean_price = compute_mean(link_prices)
         return np.where(
             further_counts > 0, max_price + further_counts * mean_price, prices.reshape(further_counts.shape)
         )
@@ -75,7 +81,7 @@ class Region:
         tails, heads = np.concatenate([self.link_ends, self.link_ends[::-1]], axis=1)
         is_last_hop = (self.hop_counts[:, tails] == hop_count - 1) & (self.hop_counts[:, heads] == hop_count)
         sources, arcs = np.nonzero(is_last_hop)
-        return _Layer(sources * size + heads[arcs], sources * size + tails[arcs], self.links[arcs % len(self.links)])
+        return _Layer(sources * size + heads[arcs], sources * size + tails[arcs], arcs % len(self.links))
 
     def _find_unusable_pairs(self) -> BoolArray:
         """Estimate which pairs of processors no route joins within the pair lifetime. Routing decides exactly."""
@@ -105,46 +111,68 @@ class Region:
         return route_delays_s
 
 
+class _Neighborhoods:
+    """Overlapping sets of processors that cover a large testbed. Each `Region` is built when it is first needed."""
+
+    def __init__(self, network: Network) -> None:
+        self._network = network
+        centers, links, covered = [], [], set[int]()
+        for processor in np.flatnonzero(network.is_processor_available).tolist():
+            if processor in covered:
+                continue
+            members = {processor}
+            for _ in range(_CENTER_RADIUS):
+                members |= {end for member in members for end in network.neighbors[member]}
+            covered |= members
+            if own_links := {link for member in members for link in network.testbed.neighbors[member].values()}:
+                centers.append(processor)
+                links.append(sorted(own_links))
+        self.centers = np.array(centers, np.intp)
+        self._link_counts = np.array([len(items) for items in links], np.intp)
+        self._starts = self._link_counts.cumsum() - self._link_counts
+        self._links = np.fromiter(itertools.chain.from_iterable(links), np.intp)
+        self._fixed_loads = _UNAVAILABLE_LOAD * self._average_links((~network.is_link_available).astype(float))
+        self.get_small_region = functools.cache(functools.partial(self.build_region, size=REGION_SIZE))
+
+    def compute_loads(self, link_load: FloatArray) -> FloatArray:
+        """Return the mean load around each of `centers`."""
+        return self._average_links(link_load) + self._fixed_loads
+
+    def build_region(self, center: int, size: int) -> Region:
+        hop_counts = self._network.measure_hop_counts([center])
+        nearest = hop_counts.argsort(kind="stable")[:size]
+        return Region(self._network, np.sort(nearest[hop_counts[nearest] < UNREACHABLE]))
+
+    def _average_links(self, values: FloatArray) -> FloatArray:
+        means: FloatArray = np.add.reduceat(values[self._links], self._starts) / self._link_counts
+        return means
+
+
+_get_neighborhoods = functools.lru_cache(4)(_Neighborhoods)
+
+
 def select_region(
     network: Network, part_count: int, fits: BoolArray, link_load: FloatArray, home_hop_counts: IntArray | None
 ) -> Region:
     """Return all processors, or those nearest to the neighborhood with the least `link_load`.
 
     `fits` marks the processors that have enough free data qubits for any of the `part_count` parts. Each of a
-    neighborhood's `home_hop_counts` counts as `HOME_HOP_LOAD` more load.
+    neighborhood's `home_hop_counts` counts as `HOME_HOP_LOAD` more load. A region with too few that fit grows.
     """
     size = max(REGION_SIZE, min(4 * part_count, 96), part_count * 3 // 2)
-    if network.processor_count > max(MAX_FULL_SEARCH_SIZE, size * 4 // 3) and fits.sum() >= part_count:
-        loads = _compute_neighborhood_loads(network, link_load)
-        if home_hop_counts is not None:
-            loads += HOME_HOP_LOAD * home_hop_counts
-        center = int(np.where(fits & (network.degrees > 0), loads, np.inf).argmin())
+    if network.processor_count <= MAX_FULL_SEARCH_SIZE or not len((cover := _get_neighborhoods(network)).centers):
+        return get_whole_region(network)
+    loads = cover.compute_loads(link_load)
+    if home_hop_counts is not None:
+        loads += HOME_HOP_LOAD * home_hop_counts[cover.centers]
+    center = cover.centers.item(np.where(fits[cover.centers], loads, np.inf).argmin())
+    while size * 4 // 3 < network.processor_count:
         # Only small regions are worth their memory.
-        region = (_get_small_region if size == REGION_SIZE else _build_region)(network, center, size)
-        if fits[region.processors].sum() >= part_count:
+        region = cover.get_small_region(center) if size == REGION_SIZE else cover.build_region(center, size)
+        if np.count_nonzero(fits[region.processors]) >= part_count:
             return region
+        size *= 2
     return get_whole_region(network)
-
-
-def _compute_neighborhood_loads(network: Network, link_load: FloatArray) -> FloatArray:
-    """Return, by processor, a weighted mean of the loads of the links within three hops."""
-    firsts, seconds = network.link_ends.T
-    count = network.processor_count
-    link_load = np.where(network.is_link_available, link_load, 2.0)
-    divisors = np.maximum(network.degrees, 1)
-    for _ in range(3):
-        scores: FloatArray = (np.bincount(firsts, link_load, count) + np.bincount(seconds, link_load, count)) / divisors
-        link_load = (scores[firsts] + scores[seconds]) / 2
-    return scores
-
-
-def _build_region(network: Network, center: int, size: int) -> Region:
-    hop_counts = np.array(network.get_hop_counts(center))
-    nearest = hop_counts.argsort(kind="stable")[:size]
-    return Region(network, np.sort(nearest[hop_counts[nearest] < UNREACHABLE]))
-
-
-_get_small_region = functools.lru_cache(_CACHED_REGION_COUNT)(_build_region)
 
 
 @functools.lru_cache(4)

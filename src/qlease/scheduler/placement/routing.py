@@ -2,6 +2,7 @@
 
 import heapq
 import math
+from collections.abc import Callable
 
 from qlease.scheduler.performance.network import UNREACHABLE, FloatArray, Network, compute_mean
 from qlease.scheduler.performance.queueing import LinkPrices
@@ -99,29 +100,27 @@ class LoadAwareRouter:
     Links are priced by planned load, which spreads long routes better than the queueing model's prices do.
     """
 
-    def __init__(self, network: Network, utilization: FloatArray, prices: LinkPrices, duration_s: float) -> None:
+    def __init__(
+        self, network: Network, utilization: FloatArray, get_link_prices: Callable[[], LinkPrices], duration_s: float
+    ) -> None:
         self._network = network
-        typical_s = network.typical_generation_s
-        # On a saturated testbed only differences from the mean load matter.
-        load_unit = max(1.0, compute_mean(utilization[: network.link_count]))
-        link_load = utilization[: network.link_count] / load_unit
-        # On an idle testbed the program's own load only breaks ties, so it never pays for a detour with fidelity.
-        own_weight = min(1.0, 0.25 + compute_mean(link_load))
-        self._load_per_work_s = own_weight * network.model.settings.booked_work_factor / duration_s / load_unit
-        mean_price_s = max(compute_mean(prices.link_external_s), _MIN_EXTERNAL_PRICE * typical_s)
-        self._link_load = link_load
-        hop_prices = HOP_PENALTY * (1 + network.noise.link_excess)
-        self._fixed_prices = (hop_prices + SLOT_PRICE * prices.slot_external_s / mean_price_s) * typical_s
-        total_prices = self._fixed_prices + network.generation_s * compute_congestion(link_load)
-        self._prices: list[float] = total_prices.tolist()
-        self._min_price = float(total_prices.min(initial=math.inf))
+        self._utilization = utilization
+        self._get_link_prices = get_link_prices
+        self._duration_s = duration_s
+        # Most programs have only edges between neighbors. Those wait here until another edge needs prices.
+        self._direct_loads: list[tuple[Route, float]] = []
+        self._prices: list[float] = []
 
     def choose_routes(self, source: int, destination: int, operation_count: int) -> list[Route]:
         """Return usable routes that share `operation_count` operations equally; empty if none was found."""
         direct = (source, destination)
         if self._is_direct_link_adequate(direct):
-            self._add_load(direct, operation_count / self._network.model.settings.booked_work_factor)
+            self._direct_loads.append((direct, operation_count / self._network.model.settings.booked_work_factor))
             return [direct]
+        if not self._prices:
+            self._compute_prices()
+        while self._direct_loads:
+            self._add_load(*self._direct_loads.pop())
         route_count = min(MAX_ROUTE_COUNT, 1 + operation_count // OPERATIONS_PER_ROUTE)
         routes: list[Route] = []
         for _ in range(route_count):
@@ -136,6 +135,21 @@ class LoadAwareRouter:
             self._add_load(route, operation_count / route_count)
             routes.append(route)
         return routes[:1] if len(set(routes)) == 1 else routes
+
+    def _compute_prices(self) -> None:
+        network, prices, typical_s = self._network, self._get_link_prices(), self._network.typical_generation_s
+        # On a saturated testbed only differences from the mean load matter.
+        load_unit = max(1.0, compute_mean(self._utilization[: network.link_count]))
+        self._link_load = link_load = self._utilization[: network.link_count] / load_unit
+        # On an idle testbed the program's own load only breaks ties, so it never pays for a detour with fidelity.
+        own_weight = min(1.0, 0.25 + compute_mean(link_load))
+        self._load_per_work_s = own_weight * network.model.settings.booked_work_factor / self._duration_s / load_unit
+        mean_price_s = max(compute_mean(prices.link_external_s), _MIN_EXTERNAL_PRICE * typical_s)
+        hop_prices = HOP_PENALTY * (1 + network.noise.link_excess)
+        self._fixed_prices = (hop_prices + SLOT_PRICE * prices.slot_external_s / mean_price_s) * typical_s
+        total_prices = self._fixed_prices + network.generation_s * compute_congestion(link_load)
+        self._prices = total_prices.tolist()
+        self._min_price = float(total_prices.min(initial=math.inf))
 
     def _is_direct_link_adequate(self, route: Route) -> bool:
         """Neighbors keep their own link however loaded it is, since a detour takes several pairs from other links."""

@@ -19,9 +19,12 @@ class ShortestPathPolicy(LoadAwarePolicy):
     under load (journal/placement.md); select it to measure what load awareness gains.
     """
 
+    def choose_neighbors(self, request: PlacementRequest, region: Region, part_costs: FloatArray) -> None:
+        return None
+
     def compute_distances(self, request: PlacementRequest, region: Region) -> tuple[FloatArray, float]:
         hop_price = HOP_PRICE * request.contention.step_s
-        link_prices = hop_price * request.network.generation_s / request.network.typical_generation_s
+        link_prices = hop_price * request.network.generation_s[region.links] / request.network.typical_generation_s
         return region.compute_route_prices(link_prices, len(request.demand.qubit_counts)), hop_price
 
     def choose_routes(
