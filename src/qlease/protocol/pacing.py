@@ -41,7 +41,7 @@ _SLOWEST_LEASE_CYCLE_NS: Final = MAX_REPORT_INTERVAL_NS + 2 * MAX_HOLD_NS
 class ShardPacing(NamedTuple):
     """The leader holds reports for up to `hold_ns`, and proposes other commands at once.
 
-    `entry_interval_ns` is the shortest time between two log entries.
+    `entry_interval_ns` is the shortest time between two log entries, except for batches in `BUSIEST_PACING`.
     """
 
     report_interval_ns: int
@@ -49,6 +49,8 @@ class ShardPacing(NamedTuple):
     entry_interval_ns: int
 
 
+# Other commands wait for a batch of reports or for its sweep, because each entry costs every replica a write.
+BUSIEST_PACING: Final = ShardPacing(MAX_REPORT_INTERVAL_NS, MAX_HOLD_NS, MAX_HOLD_NS + MIN_REPORT_INTERVAL_NS)
 # Under `reserve-after-herald` every remote operation waits for a log entry.
 POOL_PACING: Final = ShardPacing(25 * MILLISECOND, 0, MILLISECOND // 2)
 
@@ -62,7 +64,7 @@ def choose_pacing(run_count: int, worker_count: int, commit_latency_ns: int) -> 
         4 * commit_latency_ns,
     )
     if interval_ns > MAX_UNALIGNED_INTERVAL_NS:
-        interval_ns = MAX_REPORT_INTERVAL_NS
+        return BUSIEST_PACING
     hold_ns = max(interval_ns // 2, MIN_REPORT_INTERVAL_NS)
     return ShardPacing(interval_ns, hold_ns, max(hold_ns - MIN_REPORT_INTERVAL_NS, MIN_ENTRY_INTERVAL_NS))
 

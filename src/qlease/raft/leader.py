@@ -172,6 +172,9 @@ class Leader:
         self._due_ns = max(due_ns, now_ns)
         return min(due_ns, self._snapshot_ns or NEVER, self._handover_deadline_ns)
 
+    def end_batch_interval(self, now_ns: int) -> None:
+        self._batch_ns = min(self._batch_ns, now_ns)
+
     def prepare_snapshot(self, now_ns: int) -> bool:
         """Warn the followers that creating a snapshot will stall this process. Return True once the warning is out."""
         if self._snapshot_ns is None:

@@ -147,6 +147,11 @@ class Replica(Member):
         if self._leader is not None:
             self._leader.batch_interval_ns = interval_ns
 
+    def end_batch_interval(self) -> None:
+        """Let the waiting proposals enter the log now. The next interval begins with their entry."""
+        if self._leader is not None:
+            self._leader.end_batch_interval(self.environment.read_clock())
+
     def transfer_leadership(self, peer: str | None = None) -> bool:
         """Start handing leadership to `peer`, by default to any other voter. Return whether one is eligible."""
         return self._leader is not None and self._leader.request_handover(self.environment.read_clock(), peer)

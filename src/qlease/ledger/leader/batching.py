@@ -14,7 +14,7 @@ from qlease.ledger.state.commands import ConfirmCommit, Sweep, encode_command
 from qlease.ledger.state.machine import LedgerState
 from qlease.model.time_units import MILLISECOND
 from qlease.protocol.node import Environment
-from qlease.protocol.pacing import MAX_REPORT_INTERVAL_NS, POOL_PACING, ShardPacing, choose_pacing
+from qlease.protocol.pacing import BUSIEST_PACING, POOL_PACING, ShardPacing, choose_pacing
 from qlease.raft.replica import Replica
 
 # A log entry takes at most this many bytes of uncompressed reports, which a fast core joins in about 10 ms.
@@ -58,7 +58,7 @@ class ReportBatcher:
         if self.has_backlog or self.queue.byte_count >= MAX_BATCH_BYTES:
             return self.proposed_ns
         due_ns, end_ns = self.proposed_ns + self.pacing.hold_ns, self.queue.round_end_ns
-        is_round_complete = self.pacing.report_interval_ns == MAX_REPORT_INTERVAL_NS and end_ns > self.proposed_ns
+        is_round_complete = self.pacing == BUSIEST_PACING and end_ns > self.proposed_ns
         return min(due_ns, end_ns + ROUND_MARGIN_NS) if is_round_complete else due_ns
 
     def update_pacing(self, run_count: int, worker_count: int) -> ShardPacing:
@@ -104,6 +104,8 @@ class ReportBatcher:
         self.proposed_ns = self._environment.read_clock()
         self.propose_reports()
         self._replica.propose(encode_command(sweep), self._record_latency)
+        if self.pacing == BUSIEST_PACING:
+            self._replica.end_batch_interval()
 
     def _has_room(self) -> bool:
         return self._proposed_bytes - self.applied_bytes <= min(
