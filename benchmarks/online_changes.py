@@ -24,6 +24,7 @@ from pathlib import Path
 from random import Random
 
 from qlease.client.client import Client
+from qlease.cluster.config import list_replica_groups
 from qlease.cluster.launcher import open_cluster
 from qlease.verify.circuits import generate_mirror_program
 
@@ -202,8 +203,25 @@ def change_deployment(root, options):
             session.change("add-host", HOSTS[6], "--coordinator", 1)
             start_hosts(HOSTS[5:])
             session.change("resize", "--shards", 2, "--gateways", 2, "--workers", 4)
-            session.change("remove-host", open_cluster(session.data_directory).config.addresses["worker-0"].host)
+            session.change("remove-host", HOSTS[5])
             session.change("resize", "--gateways", 1, "--workers", 2)
+        config, expected_bodies = (
+            open_cluster(session.data_directory).config,
+            session.read_results(session.keys[:: len(session.keys) // 20]),
+        )
+        backed_up_hosts = {config.addresses[group[0]].host for group in list_replica_groups(config.layout)}
+        for host in backed_up_hosts:
+            session.run_command("cluster", "backup", root / f"backup-{host}", "--data-dir", root / host)
+        stack.close()
+        for host in config.group_nodes_by_host():
+            shutil.rmtree(root / host)
+        for host in backed_up_hosts:
+            session.run_command(
+                "cluster", "restore", root / f"backup-{host}", "--data-dir", root / host, "--host", host
+            )
+        start_hosts(config.group_nodes_by_host())
+        assert session.read_results(session.keys[:: len(session.keys) // 20]) == expected_bodies
+        print("The backup of one coordinator has restored the resized deployment.")
 
 
 def main():
