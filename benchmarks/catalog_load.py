@@ -287,7 +287,6 @@ class ModelCluster:
         self.dead_workers = set()
         self._failed_ns = 0
         self._slowdown = slowdown
-        self._neighbors = Testbed(spec).neighbors
         self.catalog = self.layout.list_catalog_replicas()
         self.shards = [ModelShard(self, index) for index in range(shard_count)]
         for name in self.catalog:
@@ -320,7 +319,8 @@ class ModelCluster:
         count = self.simulator.time_ns // (100 * MILLISECOND) * 40
         links = dict.fromkeys([2 * worker % 600, (2 * worker + 1) % 600], count)
         histogram = [count] * len(ledger_api.LATENCY_BUCKETS_MS)
-        unreachable = sorted(self.get_silent_workers().intersection(self._neighbors[worker]))
+        peers = self.layout.processor_workers if worker == self.layout.controller else [self.layout.controller]
+        unreachable = sorted(self.get_silent_workers().intersection(peers))
         return ledger_api.WorkerStatus(
             1, 300_000, 0.5, 4_000_000, unreachable, count, 0, histogram, links, {worker: 2}, count
         )

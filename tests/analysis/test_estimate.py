@@ -1,13 +1,14 @@
+from functools import partial
+
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from qlease.analysis.virtual import start_simulation
 from qlease.compiler.pipeline import compile_submission
-from qlease.forecast.program_dataflow import build_dataflow
-from qlease.forecast.trials import Forecaster
+from qlease.forecast import runs, trials
 from qlease.model.program import Submission
 from qlease.model.settings import Settings
-from qlease.model.testbed import BUILT_IN_TESTBEDS, LinkOverride, Testbed
+from qlease.model.testbed import BUILT_IN_TESTBEDS, LinkOverride
 from qlease.model.time_units import SECOND
 from qlease.protocol.catalog_api import EstimateProgram
 from qlease.protocol.estimates import AdmissionEstimate
@@ -97,12 +98,11 @@ def test_running_programs_lengthen_the_estimate():
     assert estimate_program(cluster, program).duration_s == pytest.approx(2 * idle_s, rel=0.25)
 
 
-def test_forecast_beyond_its_event_limit_is_extrapolated():
-    testbed = Testbed(TESTBED)
-    graph = compile_submission(Submission(build_chain(3000), (0, 2), pinned=True), testbed).graph
-    dataflow = build_dataflow(graph.parts, graph.frame, [testbed.processors[0], testbed.processors[2]])
-    forecaster = Forecaster(testbed, Settings(), [[(0, 1, 2)]], 0)
-    whole = forecaster.forecast_run(dataflow)
-    assert forecaster.forecast_run(dataflow, max_event_count=5000) == pytest.approx(whole, rel=0.1)
-    repeated = forecaster.forecast_run(dataflow, 500, max_event_count=5000)
-    assert repeated.physical_time_s == pytest.approx(500 * whole.physical_time_s, rel=0.1)
+@pytest.mark.parametrize("executions", [1, 100])
+def test_forecast_beyond_its_event_limit_is_extrapolated(monkeypatch, executions):
+    cluster = start_simulation(TESTBED, Settings(), 1)
+    submission = Submission(build_chain(3000), (0, 2), pinned=True, shots=0, executions=executions)
+    program = compile_submission(submission, cluster.testbed)
+    whole = estimate_program(cluster, program)
+    monkeypatch.setattr(runs, "forecast_run", partial(trials.forecast_run, max_event_count=8000))
+    assert astuple(estimate_program(cluster, program)) == pytest.approx(astuple(whole), rel=0.1)

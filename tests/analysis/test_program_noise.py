@@ -19,7 +19,6 @@ from qlease.compiler.pipeline import compile_submission
 from qlease.compiler.submission import decode_submission
 from qlease.ledger.state.history import History
 from qlease.model.program import Submission
-from qlease.model.settings import Settings
 from qlease.model.testbed import LinkOverride, ProcessorOverride, ProgramNoise, Testbed
 from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.analysis.circuits import HEADER, TESTBED
@@ -37,15 +36,10 @@ NOISE = {
     "memory_coherence_ms": 5,
 }
 OPTIONS = {"partition": (0, 2), "pinned": True, "shots": 200, "seed": 1}
-ENGINES = ("messages", "kernel")
 
 
-def run_program(testbed, engine="kernel", **options):
-    record = (
-        qlease.VirtualCluster(testbed, settings=Settings(engine=engine))
-        .submit(CIRCUIT, **OPTIONS, **options)
-        .fetch_record()
-    )
+def run_program(testbed, **options):
+    record = qlease.VirtualCluster(testbed).submit(CIRCUIT, **OPTIONS, **options).fetch_record()
     return record.status.executions, record.status.counts, record.results["fidelity"].dropna().tolist()
 
 
@@ -64,17 +58,16 @@ def test_noise_replaces_the_overrides_of_devices():
     assert run_program(uneven, noise=NOISE) == run_program(replace(TESTBED, **NOISE))
 
 
-def run_side_by_side(engine, noise):
-    cluster = create_cluster(engine=engine)
+def run_side_by_side(noise):
+    cluster = create_cluster()
     submission = Submission(CIRCUIT, **OPTIONS, executions=20)
     jobs = [cluster.submit(replace(submission, noise=noise), "first"), cluster.submit(submission, "second")]
     assert cluster.run_until_done()
     return cluster, [(cluster.get_status(job), cluster.read_results(job)) for job in jobs]
 
 
-@pytest.mark.parametrize("engine", ENGINES)
-def test_noise_changes_no_other_program_and_passes_the_audit(engine):
-    cluster, ((noisy, _), (other, other_results)) = run_side_by_side(engine, ProgramNoise(**NOISE))
+def test_noise_changes_no_other_program_and_passes_the_audit():
+    cluster, ((noisy, _), (other, other_results)) = run_side_by_side(ProgramNoise(**NOISE))
     assert (noisy.noise, other.noise) == (ProgramNoise(**NOISE), None)
     assert noisy.estimated_fidelity < 0.4 < 0.9 < other.estimated_fidelity
     assert noisy.counts["11"] < 100 < 170 < other.counts["11"]
@@ -89,7 +82,7 @@ def test_audit_finds_a_ledger_that_ignores_the_noise(monkeypatch):
         return {link: (*history._testbed.links[link].ends, 0.99) for link in links.tolist()}
 
     monkeypatch.setattr(History, "_describe_links", describe_links)
-    cluster, _ = run_side_by_side("kernel", ProgramNoise(initial_fidelity=0.8))
+    cluster, _ = run_side_by_side(ProgramNoise(initial_fidelity=0.8))
     violations = SimulatedAuditor(cluster).audit_after_recovery().violations
     assert violations and all("its testbed version and noise give" in item.message for item in violations)
 

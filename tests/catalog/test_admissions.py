@@ -6,7 +6,7 @@ from qlease.catalog import leader
 from qlease.catalog.planning import decisions
 from qlease.catalog.planning.tasks import TaskQueue
 from qlease.model.errors import OverloadedError, ProgramRefusedError
-from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.model.time_units import SECOND
 from qlease.protocol.catalog_api import (
     AdmitBatch,
     AdmitProgram,
@@ -21,7 +21,7 @@ from qlease.protocol.estimates import AdmissionEstimate
 from qlease.protocol.ledger_api import MemoryStatus, PlaceProgram
 from tests.catalog.harness import CatalogCluster
 from tests.expected_failures import expect_failure
-from tests.scheduler.demands import build_demand, build_line_spec
+from tests.scheduler.demands import build_demand
 
 MEMBER_IDS = [f"{index:024x}" for index in range(100, 106)]
 
@@ -97,18 +97,6 @@ def test_first_admission_of_a_new_leader_counts_the_programs_that_wait_for_sampl
     cluster.simulator.schedule(cluster.simulator.time_ns + SECOND, cluster.simulator.start_node, cluster.shard_name)
     with pytest.raises(OverloadedError, match="has 1 unfinished"):
         cluster.admit_program()
-
-
-def test_commit_latency_is_refused_for_good_only_after_a_leader_has_measured_it_for_long():
-    cluster = CatalogCluster(build_line_spec(4, coordinator_round_trip_ms=(1, 10)), policy="reserve-after-herald")
-    for fields in cluster.worker_fields.values():
-        fields["relay_round_trip_ns"] = 10 * MILLISECOND
-    cluster.crash_replica(cluster.get_status().leader)
-    with pytest.raises(OverloadedError, match="commit latency"):
-        cluster.admit_program(build_demand(pinned=(0, 3)))
-    cluster.run_for(21)
-    with pytest.raises(ProgramRefusedError, match="commit latency: on an idle testbed"):
-        cluster.admit_program(build_demand(pinned=(0, 3)))
 
 
 def test_delayed_creation_does_not_exceed_the_quota():

@@ -31,8 +31,8 @@ def judge_equal_workers(config, measurement):
     [
         (0.1, 0.5, True, True),
         (4, 12, True, True),
-        (9.3, 12, True, False),
-        (20, 25, False, False),
+        (20, 25, True, True),
+        (200, 210, False, False),
         (1, 60, False, False),
     ],
 )
@@ -47,7 +47,7 @@ def test_routes_follow_from_the_measured_round_trips(config, p50_ms, p99_ms, is_
 def test_figures_never_contradict_the_verdict(config):
     random, verdicts = Random(1), set()
     for _ in range(12):
-        limit_ms = random.choice((5, 30, 45))
+        limit_ms = random.choice((5, 30, 60))
         measurements = {
             name: build_measurement(3 + random.uniform(0, limit_ms), p50_ms=random.uniform(0, 3))
             for name in config.layout.list_workers()

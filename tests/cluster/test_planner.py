@@ -82,7 +82,7 @@ def test_ample_one_core_hosts_run_one_node_each_with_the_default_settings():
 @pytest.mark.parametrize(("host_count", "worker_count"), [(30, None), (60, None), (330, "per-device")])
 def test_with_few_one_core_hosts_each_worker_still_has_its_own(host_count, worker_count):
     config = build_plan(build_hosts(host_count), worker_count=worker_count)
-    assert worker_count is None or config.layout.worker_count == 276
+    assert worker_count is None or config.layout.worker_count == 97
     for names in config.group_nodes_by_host().values():
         assert len(names) == 1 or all(get_role(name) not in DEVICE_ROLES for name in names)
 

@@ -1,14 +1,17 @@
 from random import Random
+from types import SimpleNamespace
 
 import msgspec
 import pytest
 
 from qlease.devices.channel import Channel
-from qlease.devices.events import EventQueue
-from qlease.devices.messages import Frame, Herald
+from qlease.devices.clock import NetworkClock
+from qlease.devices.latency import RoundTripEstimator
+from qlease.devices.messages import Frame, SchedulePart
 from qlease.devices.pacing import Pacing
 from qlease.devices.timeline import Timeline
 from qlease.model.settings import Settings
+from qlease.model.testbed import Testbed, TestbedSpec
 from qlease.model.time_units import MILLISECOND, SECOND
 
 
@@ -19,9 +22,13 @@ class Endpoint:
         self.offset_ns, self.rate = offset_ns, rate
         self.sent, self.delivered, self.reset_count = [], [], 0
         self.timeline = Timeline(lambda: offset_ns)
-        events, handlers = EventQueue(self.timeline, 0), {0: {Herald: self.delivered.append}}
-        pacing = Pacing(Settings(), SECOND, has_peers=True, runs_ahead=True)
-        self.channel = Channel(self, self.timeline, events, pacing, incarnation, "peer", handlers, self.count_reset)
+        host = SimpleNamespace(
+            timeline=self.timeline,
+            events=NetworkClock(self.timeline),
+            pacing=Pacing(Testbed(TestbedSpec(1, ())), Settings()),
+            relay=SimpleNamespace(latency=RoundTripEstimator()),
+        )
+        self.channel = Channel(self, host, incarnation, "peer", self.delivered.append, self.count_reset)
 
     def convert_time(self, true_ns):
         return self.offset_ns + round(self.rate * true_ns)
@@ -29,7 +36,7 @@ class Endpoint:
     def send(self, destination, payload):
         self.sent.append(payload)
 
-    def count_reset(self, _lost_messages):
+    def count_reset(self):
         self.reset_count += 1
 
     def receive(self, payload):
@@ -61,11 +68,11 @@ def test_messages_arrive_once_in_order_and_never_look_younger(seed):
         exchange_frames(sender, receiver, step * MILLISECOND, random if step < 3000 else None)
         if step < 3000 and step % 7 == 0:
             births_ns.append((step + random.choice((0, 40))) * MILLISECOND)
-            sender.channel.outbox.append(Herald(0, 0, 0, 0, len(births_ns), 0, sender.convert_time(births_ns[-1]), 0))
+            sender.channel.outbox.append(SchedulePart(len(births_ns), sender.convert_time(births_ns[-1]), b"", b""))
         if sender.channel.outbox:
             sender.channel.flush()
-    assert [herald.key for herald in receiver.delivered] == list(range(1, len(births_ns) + 1))
-    errors_ns = [receiver.convert_time(b) - h.birth_ns for b, h in zip(births_ns, receiver.delivered, strict=True)]
+    assert [part.time_ns for part in receiver.delivered] == list(range(1, len(births_ns) + 1))
+    errors_ns = [receiver.convert_time(b) - h.clock_ns for b, h in zip(births_ns, receiver.delivered, strict=True)]
     assert min(errors_ns) >= 0
     assert max(errors_ns) < 8 * MILLISECOND
 
@@ -74,7 +81,7 @@ def test_a_delayed_frame_of_a_dead_process_does_not_displace_its_successor():
     survivor, old, new = Endpoint(1, 0), Endpoint(2, SECOND), Endpoint(3, 9 * SECOND)
     for step in range(10):
         exchange_frames(survivor, old, step * MILLISECOND)
-    old.channel.outbox.append(Herald(0, 0, 0, 0, 7, 0, 0, 0))
+    old.channel.outbox.append(SchedulePart(7, 0, b"", b""))
     old.channel.flush()
     for step in range(10, 300):
         exchange_frames(survivor, new, step * MILLISECOND)

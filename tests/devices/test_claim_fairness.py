@@ -26,7 +26,7 @@ def start_star(success_probability, slot_count, worker_count, settings):
 def submit_parallel_gates(cluster, ends, gate_count, user):
     source = f'include "qelib1.inc"; qreg a[{gate_count}]; qreg b[{gate_count}]; cx a, b;'
     partition = [ends[0]] * gate_count + [ends[1]] * gate_count
-    return cluster.submit(Submission(source, partition=partition, pinned=True, optimize=False, shots=0), user)
+    return cluster.submit(Submission(source, partition=tuple(partition), pinned=True, optimize=False, shots=0), user)
 
 
 @pytest.mark.parametrize("settings", SETTINGS, ids=str)

@@ -2,7 +2,8 @@
 
 import pytest
 
-from qlease.devices.execution import PartExecution
+from qlease.devices.kernel.executor import Executor
+from qlease.devices.kernel.tables import FRAME_MESSAGE
 from qlease.model.program import Submission
 from qlease.model.time_units import SECOND
 from tests.verify.harness import build_line_testbed, create_cluster
@@ -29,13 +30,13 @@ def test_end_that_waits_for_a_delayed_peer_causes_no_rollback(corrections, gate)
 
 @pytest.mark.parametrize(("gate", "max_duration_s"), [("t q[1]; x q[1];", 1), (CONDITIONED_GATE, 7)])
 def test_lost_frame_value_causes_one_rollback(monkeypatch, gate, max_duration_s):
-    handle_frame_value = PartExecution.handle_frame_value
+    process_inputs = Executor.process_inputs
 
-    def drop_values_of_first_epoch(execution, message):
-        if execution.run.epoch:
-            handle_frame_value(execution, message)
+    def drop_values_of_first_run(executor, steps, messages, now_ns):
+        is_lost = (messages["kind"] == FRAME_MESSAGE) & (messages["run"] == 0)
+        return process_inputs(executor, steps, messages[~is_lost], now_ns)
 
-    monkeypatch.setattr(PartExecution, "handle_frame_value", drop_values_of_first_epoch)
+    monkeypatch.setattr(Executor, "process_inputs", drop_values_of_first_run)
     status = run_program("frame", f"cx q[2], q[1]; {gate}")
     assert (status.state, status.rollback_count, list(status.counts)) == ("completed", 1, ["1101 1"])
     assert status.operations_finished_at - status.submitted_at < max_duration_s

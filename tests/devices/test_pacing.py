@@ -1,5 +1,5 @@
-from qlease.devices.pacing import Pacing
-from qlease.ledger.finality import REPORT_MARGIN_NS, compute_timeouts
+from qlease.devices.pacing import LOADED_LOOKAHEAD_NS, Pacing
+from qlease.ledger.finality import MIN_REPORT_MARGIN_NS, compute_timeouts
 from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed, TestbedSpec
 from qlease.model.time_units import MILLISECOND, SECOND
@@ -8,11 +8,20 @@ from qlease.protocol.pacing import MAX_HOLD_NS, MAX_REPORT_INTERVAL_NS
 
 def test_lookahead_of_a_very_slow_host_leaves_reports_within_the_timeout_of_a_shard():
     testbed, settings = Testbed(TestbedSpec()), Settings()
-    pacing = Pacing(settings, testbed.lifetime_ns, has_peers=True, runs_ahead=True)
-    initial_ns = pacing.needed_lookahead_ns
-    for _ in range(1000):
-        pacing.stall_ns = SECOND
-        pacing.update_durations(80 * MILLISECOND, 10 * MILLISECOND)
-    assert pacing.needed_lookahead_ns > 3 * initial_ns
-    lag_ns = pacing.needed_lookahead_ns + MAX_REPORT_INTERVAL_NS + MAX_HOLD_NS + REPORT_MARGIN_NS
+    pacing = Pacing(testbed, settings)
+    initial_ns = pacing.lookahead_ns
+    pacing.record_stall(SECOND)
+    pacing.update_durations(240 * MILLISECOND, 0, MILLISECOND)
+    assert pacing.lookahead_ns > pacing.lead_ns > 3 * initial_ns
+    lag_ns = pacing.lookahead_ns + MAX_REPORT_INTERVAL_NS + MAX_HOLD_NS + MIN_REPORT_MARGIN_NS
     assert lag_ns + 25 * MILLISECOND <= compute_timeouts(testbed, settings).sweep_ns
+
+
+def test_lookahead_returns_to_its_setting_after_a_load_and_a_stall():
+    pacing = Pacing(Testbed(TestbedSpec()), Settings())
+    idle = pacing.lead_ns, pacing.lookahead_ns
+    pacing.update_durations(0, 100_000, SECOND)
+    assert pacing.lookahead_ns == LOADED_LOOKAHEAD_NS
+    pacing.record_stall(SECOND)
+    pacing.update_durations(0, 0, 60 * SECOND)
+    assert (pacing.lead_ns, pacing.lookahead_ns) == idle

@@ -2,12 +2,10 @@
 
 import pytest
 
-from qlease.devices.worker import Worker
-from qlease.model.errors import OverloadedError, ProgramRefusedError
+from qlease.model.errors import ProgramRefusedError
 from qlease.model.program import Submission
 from qlease.model.testbed import ProcessorOverride, TestbedSpec, build_grid_links
 from qlease.model.time_units import MILLISECOND, SECOND
-from qlease.protocol.node import Kind
 from qlease.verify.simulated_cluster import SimulatedCluster
 from qlease.verify.simulation.audit import SimulatedAuditor
 from qlease.verify.simulation.scenario import run_seed
@@ -50,9 +48,8 @@ def test_measurement_follows_a_declared_round_trip_and_a_commit():
     job = submit_mirror_program(cluster, partition=(0, 1))
     run_and_audit(cluster)
     results = [result for result in cluster.read_results(job) if result.pairs]
-    # The simulated disks take 1 ms.
-    assert min(result.measured_at - result.ready_at for result in results) > 0.011
-    assert min(result.pair_age_ms for result in results) > 21
+    assert min(result.measured_at - result.ready_at for result in results) > 0.014
+    assert min(result.pair_age_ms for result in results) > 24
 
 
 def test_route_without_time_for_two_trips_is_refused_with_the_numbers():
@@ -71,26 +68,6 @@ def test_placement_avoids_processors_without_time_for_two_trips():
     job = cluster.submit(Submission(source, partition=(0, 1), shots=0))
     run_and_audit(cluster)
     assert sorted(job.status.processors) == [2, 3]
-
-
-@pytest.mark.parametrize("copy_counts", [(0, 1), (2, 2)], ids=["lost", "duplicated"])
-def test_unreliable_reservations_cause_no_rollback(monkeypatch, copy_counts):
-    handle_message, reservations = Worker.handle_message, []
-
-    def handle_unreliably(worker, sender, payload):
-        copy_count = 1
-        if payload[0] == Kind.RESERVATION:
-            reservations.append(payload)
-            copy_count = copy_counts[len(reservations) % 7 > 0]
-        for _ in range(copy_count):
-            handle_message(worker, sender, payload)
-
-    monkeypatch.setattr(Worker, "handle_message", handle_unreliably)
-    cluster = create_pool_cluster()
-    job = submit_mirror_program(cluster, gate_count=20)
-    run_and_audit(cluster)
-    assert len(reservations) > 7
-    assert job.status.rollback_count == 0
 
 
 def test_slots_are_free_after_the_last_program():
@@ -115,32 +92,27 @@ def test_pool_hides_the_generation_time_of_slow_links():
     assert counts[1] > 1.2 * counts[0] > 0
 
 
-def test_program_is_refused_while_commits_take_longer_than_its_routes_allow():
-    cluster = SimulatedCluster(create_pool_cluster().layout, sync_ns=(40 * MILLISECOND, 40 * MILLISECOND))
-    cluster.run_until(30 * SECOND)
-    job = submit_mirror_program(cluster)
-    assert cluster.run_until_done()
-    assert isinstance(job.refusal, OverloadedError)
-    assert "ms to commit" in str(job.refusal)
+@pytest.mark.parametrize("delays", [{"sync_ns": (40 * MILLISECOND,) * 2}, {"latency_ns": 5 * MILLISECOND}], ids=str)
+def test_slow_disks_and_networks_change_no_storage_time(delays):
+    def list_storage_times_ms(**arguments):
+        cluster = SimulatedCluster(
+            create_pool_cluster(success_probability=1, memory_loss_probability=0).layout, **arguments
+        )
+        cluster.run_until(3 * SECOND)
+        job = submit_mirror_program(cluster, (0, 1))
+        run_and_audit(cluster)
+        return [result.storage_ms for result in cluster.read_results(job) if result.pairs]
+
+    assert list_storage_times_ms(**delays) == list_storage_times_ms()
 
 
-def test_program_is_refused_for_good_if_the_network_leaves_no_time_for_a_reservation():
-    cluster = SimulatedCluster(create_pool_cluster().layout, latency_ns=5 * MILLISECOND)
-    for wait_s, refusal_type in ((0, OverloadedError), (15, OverloadedError), (6, ProgramRefusedError)):
-        cluster.simulator.run_for(wait_s * SECOND)
-        job = submit_mirror_program(cluster)
-        assert cluster.run_until_done()
-        assert type(job.refusal) is refusal_type
-        assert "ms to commit and arrive" in str(job.refusal)
-
-
-def test_links_stop_generating_while_the_shard_is_down():
+def test_links_stop_generating_when_the_leases_of_a_shard_that_is_down_lapse():
     cluster = create_pool_cluster()
     submit_mirror_program(cluster, gate_count=400)
     wait_for_results(cluster, cluster.jobs[0], 10 * SECOND)
     for replica in cluster.groups[1]:
         cluster.crash_node(replica)
-    cluster.simulator.run_for(300 * MILLISECOND)
+    cluster.simulator.run_for(round(cluster.layout.settings.lease_duration_ms) * MILLISECOND + 50 * MILLISECOND)
     trace_count = len(cluster.traces)
     cluster.simulator.run_for(500 * MILLISECOND)
     assert len(cluster.traces) == trace_count > 0

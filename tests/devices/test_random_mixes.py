@@ -24,8 +24,6 @@ MAX_ESTIMATE_S = 1.5
 START_NS = 3 * SECOND
 # With a longer one-way delay a correction can be late.
 MAX_DELAY_MS = 10
-# A pool allows for no more than `latency_margin_ms`.
-MAX_POOL_DELAY_MS = 1
 
 
 def draw_mix_testbed(random):
@@ -47,7 +45,7 @@ def draw_mix_settings(random):
         swapping=random.choice(("parallel", "parallel", "sequential")),
         corrections=random.choice(("frame", "frame", "local", "wait")),
         policy=random.choice(("reserve-ahead",) * 4 + ("reserve-after-herald",)),
-        claim_protocol=random.choice(("calendar-release",) * 3 + ("calendar", "try-release", "wound-wait")),
+        claim_protocol=random.choice(("window", "window", "calendar-release", "calendar", "try-release", "wound-wait")),
         lookahead_ms=random.choice((40.0, 40.0, 40.0, 0.0, 200.0)),
     )
 
@@ -86,12 +84,10 @@ def draw_program(random, processor_count):
     )
 
 
-def start_mix(seed, time_scale=None, engine="messages"):
+def start_mix(seed, time_scale=None):
     """Return the cluster, its auditor, the paths' delays, and the sum of the submitted programs' estimates."""
     random = Random(seed)
     testbed, settings = draw_mix_testbed(random), draw_mix_settings(random)
-    if engine == "kernel":
-        settings = Settings(engine=engine, trace=True, unavailable_timeout_s=10, corrections=settings.corrections)
     testbed = replace(testbed, time_scale=time_scale or testbed.time_scale)
     worker_count = random.randint(1, min(testbed.processor_count, 5))
     if testbed.processor_count <= 5 and Random(f"{seed}/layout").random() < 0.4:
@@ -116,25 +112,23 @@ def start_mix(seed, time_scale=None, engine="messages"):
     return cluster, auditor, delays_ms, total_estimate_s
 
 
-def check_mix(seed, time_scale=None, engine="messages"):
+def check_mix(seed, time_scale=None):
     """Return the number of completed programs. One may fail only for latency, and not at the `time_scale` it names."""
-    cluster, auditor, delays_ms, estimate_s = start_mix(seed, time_scale, engine)
+    cluster, auditor, delays_ms, estimate_s = start_mix(seed, time_scale)
     cluster.run_until(START_NS)
     assert cluster.run_until_done(round((600 if delays_ms else 3 * estimate_s + 1) * SECOND))
     statuses = {job: cluster.get_status(job) for job in cluster.jobs if job.refusal is None}
     if errors := [status.error for status in statuses.values() if status.state != "completed"]:
         matches = [re.search(r"a time_scale of ([\d.]+) allows", error) for error in errors]
         assert delays_ms and time_scale is None and all(matches), errors
-        return check_mix(seed, max(float(match[1]) for match in matches), engine)
+        return check_mix(seed, max(float(match[1]) for match in matches))
     assert [list(status.counts) for status in statuses.values()] == [[job.expected] for job in statuses]
-    settings = cluster.layout.settings
-    if max(delays_ms.values(), default=0) <= (MAX_POOL_DELAY_MS if settings.is_pooling else MAX_DELAY_MS):
+    if max(delays_ms.values(), default=0) <= MAX_DELAY_MS:
         assert not any(status.rollback_count for status in statuses.values())
     assert auditor.audit_after_recovery().violations == []
     return len(statuses)
 
 
-@pytest.mark.parametrize("engine", ["messages", "kernel"])
-@pytest.mark.parametrize("first_seed", range(0, 60, 10))
-def test_programs_of_a_random_mix_are_refused_or_complete(first_seed, engine):
-    assert sum(check_mix(seed, engine=engine) for seed in range(first_seed, first_seed + 10)) >= 10
+@pytest.mark.parametrize("first_seed", range(0, 120, 10))
+def test_programs_of_a_random_mix_are_refused_or_complete(first_seed):
+    assert sum(check_mix(seed) for seed in range(first_seed, first_seed + 10)) >= 10

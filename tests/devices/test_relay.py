@@ -1,13 +1,11 @@
 import collections
-from random import Random
 
 import pytest
 
-from qlease.devices.relay_clock import RelayClock
 from qlease.devices.trace import CorrectionTrace, MeasurementTrace
 from qlease.model.settings import Settings
 from qlease.model.testbed import BUILT_IN_TESTBEDS
-from qlease.model.time_units import MICROSECOND, MILLISECOND, SECOND
+from qlease.model.time_units import MICROSECOND, SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.audit import group_events
 from qlease.workloads.generation import WorkloadOptions, generate_workload
@@ -59,25 +57,7 @@ def test_real_latency_counts_inside_the_declared_path_and_no_round_trip_is_short
     assert min(map(min, latencies_ns)) >= -2 * latency_us * MICROSECOND
 
 
-def test_bits_that_no_operation_waits_for_share_frames():
-    def count_relay_frames(corrections):
-        traffic = run_programs(300, None, corrections).get_traffic()
-        return sum(item.message_count for name, item in traffic.items() if name.startswith("relay"))
-
-    assert count_relay_frames("frame") < count_relay_frames("wait") / 2
-
-
-@pytest.mark.parametrize("seed", range(5))
-def test_bounds_on_a_relays_clock_hold_under_drift_and_any_latency(seed):
-    random = Random(seed)
-    offset_ns, rate = random.randrange(1000 * SECOND), random.uniform(0.9991, 1.0009)
-    clock, now_ns = RelayClock(1, 0), 0
-    for _ in range(500):
-        sent_ns = now_ns + random.randrange(SECOND)
-        arrival_ns = sent_ns + random.randrange(5 * MILLISECOND)
-        now_ns = arrival_ns + random.randrange(5 * MILLISECOND)
-        clock.record_frame(offset_ns + round(rate * arrival_ns), now_ns)
-        clock.record_ping(sent_ns, offset_ns + round(rate * arrival_ns))
-        later_ns = now_ns + random.randrange(SECOND // 2)
-        lower_ns, upper_ns = clock.get_lower_bound_ns(later_ns), clock.get_upper_bound_ns(later_ns)
-        assert lower_ns <= offset_ns + round(rate * later_ns) - later_ns <= upper_ns < lower_ns + 12 * MILLISECOND
+def test_corrections_share_their_frames():
+    cluster = run_programs(300, 3)
+    frame_count = sum(item.message_count for name, item in cluster.get_traffic().items() if name.startswith("relay"))
+    assert frame_count < sum(job.status.remote_operation_count for job in cluster.jobs)

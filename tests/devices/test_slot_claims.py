@@ -10,7 +10,7 @@ from qlease.model.testbed import LinkOverride, Testbed, TestbedSpec, build_grid_
 from qlease.model.time_units import SECOND
 from qlease.scheduler.performance.route_model import RouteModel
 from qlease.verify.simulation.audit import SimulatedAuditor
-from tests.devices.test_booking import PROTOCOLS, compute_consumed_share, list_processors
+from tests.devices.harness import PROTOCOLS, assert_testbed_is_idle, compute_consumed_share
 from tests.verify.harness import build_line_testbed
 from tests.verify.test_lone_programs import build_chains, draw_case, run_lone_program, run_random_case, start_cluster
 
@@ -19,7 +19,7 @@ from tests.verify.test_lone_programs import build_chains, draw_case, run_lone_pr
     ("settings", "min_consumed_share"),
     [
         *(({"claim_protocol": protocol}, 0.95) for protocol in PROTOCOLS),
-        *(({"claim_protocol": protocol, "swapping": "sequential"}, 0.8) for protocol in PROTOCOLS[1:]),
+        *(({"claim_protocol": protocol, "swapping": "sequential"}, 0.8) for protocol in PROTOCOLS),
         ({"policy": "reserve-after-herald"}, 0.9),
     ],
 )
@@ -33,7 +33,7 @@ def test_crossing_routes_with_two_slots_finish_and_consume_their_pairs(settings,
     assert {(job.status.state, job.status.rollback_count) for job in cluster.jobs} == {("completed", 0)}
     assert compute_consumed_share(cluster) >= min_consumed_share
     assert auditor.audit_after_recovery().violations == []
-    assert not any(item.source.claims.holders or item.source.claims.waiters for item in list_processors(cluster))
+    assert_testbed_is_idle(cluster)
 
 
 @pytest.mark.parametrize("seed", [2859, *range(5)])

@@ -4,14 +4,12 @@ import re
 
 import pytest
 
-from qlease.devices.open_attempts import OpenAttempts
 from qlease.model.errors import OverloadedError
 from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec, build_grid_links
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.audit import SimulatedAuditor
-from tests.expected_failures import expect_failure
 from tests.verify.harness import build_line_testbed, delay_paths, submit_mirror_program
 from tests.verify.test_lone_programs import build_chains
 
@@ -41,30 +39,15 @@ def start_with_stalling_worker(device):
     cluster = create_cluster(BRANCHED_LINE, None)
     layout = cluster.layout
     delay_paths(cluster, layout.list_workers(), layout.list_workers(), 3)
-    worker = {"neighbor": layout.processor_workers[5], "generator": layout.link_workers[1]}[device]
+    worker = {"neighbor": layout.processor_workers[5], "controller": layout.controller}[device]
     pause_periodically(cluster, f"worker-{worker}", 60, 700)
     return cluster
 
 
-@pytest.mark.parametrize("device", ["neighbor", "generator"])
+@pytest.mark.parametrize("device", ["neighbor", "controller"])
 def test_stalls_of_one_worker_time_out_no_route(device):
     status = run_program(start_with_stalling_worker(device), (0, 4), start_s=6)
     assert status.consumed_pair_count > 0.85 * status.heralded_pair_count
-
-
-def remove_lead_from_probes(monkeypatch):
-    add_latency = OpenAttempts.add_latency
-
-    def add_latency_without_lead(table, message):
-        add_latency(table, message)
-        message.lead_ns = 0
-
-    monkeypatch.setattr(OpenAttempts, "add_latency", add_latency_without_lead)
-
-
-def test_operation_finishes_although_its_probes_understate_the_lead(monkeypatch):
-    remove_lead_from_probes(monkeypatch)
-    run_program(start_with_stalling_worker("generator"), (0, 4), start_s=6, timeout_s=15)
 
 
 @pytest.mark.parametrize("ends", [(2, 3), (2, 4), (0, 5)])
@@ -131,14 +114,14 @@ def check_named_time_scale(error, policy, delay_ms):
     assert (status.state, status.rollback_count) == ("completed", 0)
 
 
-@pytest.mark.parametrize(("policy", "delay_ms"), [("reserve-ahead", 120), ("reserve-after-herald", 20)])
+@pytest.mark.parametrize(("policy", "delay_ms"), [("reserve-ahead", 200), ("reserve-after-herald", 200)])
 def test_program_on_an_unusable_path_is_refused_with_a_time_scale_that_works(policy, delay_ms):
     refusal = run_at_time_scale(policy, delay_ms, 1).refusal
     assert isinstance(refusal, OverloadedError)
     check_named_time_scale(str(refusal), policy, delay_ms)
 
 
-@pytest.mark.parametrize(("policy", "delay_ms"), [("reserve-ahead", 120), ("reserve-after-herald", 20)])
+@pytest.mark.parametrize(("policy", "delay_ms"), [("reserve-ahead", 200), ("reserve-after-herald", 200)])
 def test_program_on_an_unusable_path_fails_with_a_time_scale_that_works(policy, delay_ms, monkeypatch):
     """A path can become slow after the admission."""
     monkeypatch.setattr("qlease.scheduler.admission.decision.check_route_latency", lambda *_: None)
@@ -147,7 +130,7 @@ def test_program_on_an_unusable_path_fails_with_a_time_scale_that_works(policy, 
 
 def test_refusal_for_a_slow_path_covers_only_its_routes_and_ends_with_the_latency():
     cluster = create_cluster(build_line_testbed(6), 2)
-    delay_paths(cluster, ["worker-0"], ["worker-1"], 150)
+    delay_paths(cluster, ["worker-0"], ["worker-1"], 200)
     jobs = [
         cluster.submit(build_chains(ends, 4, shots=0), at_ns=time_s * SECOND)
         for ends, time_s in (((2, 4), 3), ((0, 2), 3), ((2, 4), 9))
@@ -159,11 +142,11 @@ def test_refusal_for_a_slow_path_covers_only_its_routes_and_ends_with_the_latenc
     assert [job.status.state for job in jobs[1:]] == ["completed"] * 2
 
 
-@expect_failure("admission only approximates the usable latency", 'state == "completed"')
-def test_program_just_below_the_refused_latency_finishes():
+@pytest.mark.parametrize("delay_ms", [66, 140, 150, 155, 160, 165, 170])
+def test_program_just_below_the_refused_latency_finishes(delay_ms):
     testbed = build_line_testbed(4, coordinator_round_trip_ms=(5, 5), communication_qubits=2)
     cluster = create_cluster(testbed, 4, unavailable_timeout_s=5)
-    delay_paths(cluster, cluster.layout.list_workers(), cluster.layout.list_workers(), 66)
+    delay_paths(cluster, cluster.layout.list_workers(), cluster.layout.list_workers(), delay_ms)
     job = cluster.submit(build_chains((1, 3), 4, shots=0), at_ns=3 * SECOND)
     assert cluster.run_until_done(15 * SECOND)
     assert job.refusal or job.status.state == "completed"
@@ -210,15 +193,7 @@ def test_lead_covers_every_hop_of_a_sequential_route(slot_count, attempt_period_
     assert status.consumed_pair_count > 0.7 * status.heralded_pair_count
 
 
-def test_route_that_also_fails_by_chance_learns_its_lead(monkeypatch):
-    remove_lead_from_probes(monkeypatch)
-    testbed = TestbedSpec(9, build_grid_links(3, 3), communication_qubits=2, attempt_period_us=400)
-    cluster = create_cluster(testbed, 5, swapping="sequential")
-    delay_paths(cluster, cluster.layout.list_workers(), cluster.layout.list_workers(), 20)
-    run_program(cluster, (0, 6), timeout_s=40)
-
-
-def test_reservation_that_overtakes_its_herald_waits_for_it():
+def test_pools_are_usable_on_slow_paths():
     testbed = build_line_testbed(3, coordinator_round_trip_ms=(2, 2), pair_lifetime_ms=200, communication_qubits=2)
     cluster = create_cluster(testbed, None, policy="reserve-after-herald")
     delay_paths(cluster, cluster.layout.list_workers(), cluster.layout.list_workers(), 10)
@@ -244,14 +219,12 @@ def test_contended_routes_with_one_slow_hop_cause_no_rollback():
     assert [count_rollbacks_of_contended_routes(testbed, ends, 18, seed) for seed in range(4)] == [0] * 4
 
 
-@expect_failure("a swap does not know of other hops' heralds in transit", "assert not any(count_rollbacks")
 def test_contended_routes_with_several_slow_hops_cause_no_rollback():
     testbed, ends = TestbedSpec(9, build_grid_links(3, 3)), [(0, 8), (5, 0), (6, 2), (8, 3)]
     assert not any(count_rollbacks_of_contended_routes(testbed, ends, 24, seed) for seed in range(1, 7))
 
 
-@expect_failure("the time limit of P5 bounds the lookahead", "job.refusal is None")
-def test_latency_between_workers_makes_no_route_unusable():
+def test_latency_of_several_pair_lifetimes_makes_no_route_unusable():
     job = run_at_time_scale("reserve-ahead", 130, 1)
     assert job.refusal is None
     assert job.status.state == "completed"

@@ -11,7 +11,7 @@ from qlease.model.testbed import Testbed
 from qlease.model.time_units import MILLISECOND
 from qlease.protocol.pooling import compute_pool_timing
 from qlease.protocol.report_codec import pack_heralds
-from qlease.protocol.reports import ATTEMPT_BITS, HeraldReport, ReadyReport, compute_pool_sequence
+from qlease.protocol.reports import ATTEMPT_BITS, SPARE_KEY, HeraldReport, ReadyReport, compute_pool_sequence
 from qlease.verify.simulated_cluster import build_layout
 from tests.verify.harness import build_line_testbed
 
@@ -101,8 +101,8 @@ def test_every_pair_leaves_the_pool_once(ledger, attempts):
     key = add_ready_ends(ledger, 0)
     ledger.reserve_pairs(2)
     assert [(pair.key, pair.sequence) for pair in attempts.list_live_pairs(0)] == [(key, reserved)]
-    assert ledger.remove_expired_pairs(40_001) == []
-    assert [pair.herald.sequence for pair in ledger.remove_expired_pairs(40_002)] == [expired]
+    assert ledger.remove_expired_pairs(40_001, 0) == []
+    assert [pair.herald.sequence for pair in ledger.remove_expired_pairs(40_002, 0)] == [expired]
     revoked = add_pair(ledger, 0, 40_003)
     assert [pair.herald.sequence for pair in ledger.remove_all_pairs()] == [revoked]
     assert ledger.remove_all_pairs() == []
@@ -118,3 +118,15 @@ def test_snapshot_keeps_the_pool_and_its_reservations(record, attempts, ledger):
     )
     add_ready_ends(restored, 1, end_count=1)
     assert reserve_sequences(restored, 2) == {key: [spare]}
+
+
+def test_pair_of_the_controller_waits_for_its_reservation_or_release(ledger, attempts):
+    reserved, released, forgotten = sequences = [compute_pool_sequence(0, count) for count in range(3)]
+    for sequence in sequences:
+        ledger.add_herald(HeraldReport(0, SPARE_KEY, 0, sequence, 0, 0, False))
+    ledger.add_ready(ReadyReport(0, SPARE_KEY, pair=(0, released)))
+    assert [pair.herald.sequence for pair in ledger.remove_expired_pairs(40_000, 600_000)] == [released]
+    for key in (5, 6):
+        ledger.add_ready(ReadyReport(0, key, pair=(1, reserved)))
+    assert [(pair.key, pair.hop, pair.sequence) for pair in attempts.list_live_pairs(0)] == [(5, 1, reserved)]
+    assert [pair.herald.sequence for pair in ledger.remove_expired_pairs(600_000, 600_000)] == [forgotten]

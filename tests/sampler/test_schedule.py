@@ -77,7 +77,7 @@ FAULTS = {
     "election": lambda cluster: cluster.crash_node(cluster.find_leader(cluster.groups[1])),
     "shard paused beyond its leases": lambda cluster: pause_nodes(cluster, cluster.groups[1], 3000),
     "suspension": suspend_program,
-    "clock step": lambda cluster: cluster.simulator.get_node("worker-0")._events.adopt_network_time(3600 * SECOND),
+    "clock step": lambda cluster: cluster.simulator.get_node("worker-0")._clock.adopt_network_time(3600 * SECOND),
 }
 
 

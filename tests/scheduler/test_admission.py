@@ -298,38 +298,6 @@ def test_measured_condition_refuses_and_names_the_resource(name, value, resource
     assert (programs, error.resource) == ([], resource)
 
 
-def build_pooling_scheduler(latencies_ms):
-    """Return a scheduler that has sampled one of `latencies_ms` per second. None is a second without a sample."""
-    scheduler = Scheduler(build_line_spec(4, coordinator_round_trip_ms=(1, 10)), policy="reserve-after-herald")
-    conditions = scheduler.admission.conditions
-    for index, latency_ms in enumerate(latencies_ms):
-        conditions.commit_latency_ns = (latency_ms or 15) * MILLISECOND
-        conditions.record_latencies(index * 1000 * MILLISECOND, is_valid=latency_ms is not None)
-    return scheduler
-
-
-@pytest.mark.parametrize("latencies_ms", [[15] * 21, [2] + [15] * 30], ids=["always high", "low 30 s ago"])
-def test_commit_latency_that_stays_too_high_gives_a_final_refusal(latencies_ms):
-    scheduler = build_pooling_scheduler(latencies_ms)
-    with pytest.raises(
-        ProgramRefusedError, match=r"^commit latency: on an idle testbed .* must leave 30\.0 ms"
-    ) as caught:
-        scheduler.admit_program("user", build_demand(pinned=(0, 3)))
-    assert caught.value.retry_after_s is None
-    assert scheduler.admit_program("user", build_demand(pinned=(0, 1))).is_running
-    assert scheduler.admit_until_refused("user", build_demand(pinned=(0, 3)))[1].resource == "commit latency"
-
-
-@pytest.mark.parametrize(
-    "latencies_ms",
-    [[None], [15] * 5, [15] * 30 + [2, 15], [15] * 30 + [None], [15] * 30 + [None, 15]],
-    ids=["no sample", "new leader", "recently low", "during an outage", "after an outage"],
-)
-def test_commit_latency_that_may_be_transient_gives_a_retryable_refusal(latencies_ms):
-    programs, error = build_pooling_scheduler(latencies_ms).admit_until_refused("user", build_demand(pinned=(0, 3)))
-    assert (programs, error.resource) == ([], "commit latency")
-
-
 def test_sampler_backlog_of_another_user_does_not_refuse():
     scheduler = Scheduler(SMALL)
     scheduler.admission.conditions.sampler_backlogs_s = {"flooder": 35.0, "light": 1.0}

@@ -4,11 +4,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from qlease.compiler import frame
-from qlease.devices.execution import PartExecution
-from qlease.devices.frame_tracker import FrameTracker
-from qlease.devices.generator import LinkGenerator
+from qlease.devices.kernel import hardware, loading, tables
+from qlease.devices.kernel.executor import Executor
+from qlease.devices.region.processing import StepProcessor
 from qlease.devices.shard_session import ShardSession
-from qlease.devices.teleportation import Teleporter
 from qlease.ledger.leader.leasing import LeaseService
 from qlease.ledger.state.attempts import AttemptTable
 from qlease.ledger.state.intake import ReportIntake
@@ -16,6 +15,35 @@ from qlease.ledger.state.progress import Progress
 from qlease.model.part_graph import Role, decode_part_graph
 from qlease.protocol.copies import DiskCopy
 from qlease.raft.replica import Replica
+
+
+def accept_late_steps(monkeypatch):
+    monkeypatch.setattr(StepProcessor, "_fault_late_runs", lambda *arguments: False)
+
+
+def change_executor_inputs(monkeypatch, change_inputs):
+    process_inputs = Executor.process_inputs
+
+    def process_changed_inputs(self, steps, messages, now_ns):
+        change_inputs(steps, messages)
+        return process_inputs(self, steps, messages, now_ns)
+
+    monkeypatch.setattr(Executor, "process_inputs", process_changed_inputs)
+
+
+def change_runs(monkeypatch, change_run):
+    monkeypatch.setattr(
+        "qlease.devices.region.control.load_plan", lambda *arguments: change_run(loading.load_plan(*arguments))
+    )
+
+
+def scale_processor_field(monkeypatch, name, factor):
+    def build_changed_processors(*arguments):
+        processors = hardware.build_processors(*arguments)
+        processors[name] = factor * processors[name]
+        return processors
+
+    monkeypatch.setattr("qlease.devices.kernel.memory.build_processors", build_changed_processors)
 
 
 def acknowledge_before_quorum(monkeypatch):
@@ -28,7 +56,7 @@ def vote_before_catch_up(monkeypatch):
 
 
 def skip_expiry_check(monkeypatch):
-    monkeypatch.setattr(Teleporter, "is_expired", lambda *arguments: False)
+    accept_late_steps(monkeypatch)
     monkeypatch.setattr(AttemptTable, "_is_on_time", lambda *arguments: True)
 
 
@@ -59,22 +87,22 @@ def commit_before_predecessors(monkeypatch):
 
 
 def drop_corrections(monkeypatch):
-    """The second end of every operation is sent 0 instead of the measured bit."""
-    send_bits = Teleporter._send_bits
-    monkeypatch.setattr(
-        Teleporter, "_send_bits", lambda self, attempt, value, ns: send_bits(self, attempt, value & 1, ns)
-    )
+    """Every processor but the first gets 0 instead of the measured bit."""
+
+    def clear_bits(_, messages):
+        messages["value"][(messages["kind"] == tables.CORRECTION_MESSAGE) & (messages["target"] > 0)] = 0
+
+    change_executor_inputs(monkeypatch, clear_bits)
 
 
 def swap_corrections(monkeypatch):
     """A swapping processor sends each of its two bits to the wrong end."""
-    send_bits = Teleporter._send_bits
 
-    def send_to_other_end(self, attempt, value, measured_ns):
-        is_swap = 0 < attempt.stop.position < attempt.stop.hop_count
-        send_bits(self, attempt, (value >> 1 | value << 1) & 3 if is_swap else value, measured_ns)
+    def exchange_ends(steps, _):
+        is_swap, first_ends = steps["kind"] == tables.SWAP_STEP, steps["first_end"].copy()
+        steps["first_end"][is_swap], steps["last_end"][is_swap] = steps["last_end"][is_swap], first_ends[is_swap]
 
-    monkeypatch.setattr(Teleporter, "_send_bits", send_to_other_end)
+    change_executor_inputs(monkeypatch, exchange_ends)
 
 
 def skip_frame_wait(monkeypatch):
@@ -84,7 +112,7 @@ def skip_frame_wait(monkeypatch):
         graph = decode_part_graph(encoded)
         return replace(graph, roles=memoryview(bytes(role & ~Role.APPLIES_FRAME for role in graph.roles)))
 
-    monkeypatch.setattr("qlease.devices.execution.decode_part_graph", decode_without_waits)
+    monkeypatch.setattr(loading, "decode_part_graph", decode_without_waits)
 
 
 def propagate_frame_wrongly(monkeypatch):
@@ -94,32 +122,32 @@ def propagate_frame_wrongly(monkeypatch):
 
 def drop_frame_bit(monkeypatch):
     """The ends get every bit, but the frame takes that of the first end for 0."""
-    add_bits = FrameTracker.add_bits
 
-    def add_without_first_bit(self, bits):
-        add_bits(self, bits if bits.position else replace(bits, value=0))
+    def clear_bit(_, messages):
+        messages["value"][messages["kind"] == tables.SOURCE_MESSAGE] &= 1
 
-    monkeypatch.setattr(FrameTracker, "add_bits", add_without_first_bit)
+    change_executor_inputs(monkeypatch, clear_bit)
 
 
 def apply_frame_early(monkeypatch):
-    """A gate applies the right frame, but starts without the delay from the coordinator."""
-    handle_frame_value = PartExecution.handle_frame_value
+    """A gate applies the right frame, but starts without waiting for it."""
 
-    def handle_without_delay(self, message):
-        handle_frame_value(self, replace(message, time_ns=message.time_ns - self._delay_ns))
+    def remove_frame(run):
+        run.rows["input_count"] -= run.rows["roles"] & Role.APPLIES_FRAME > 0
+        return run._replace(inputs=run.inputs[run.inputs[:, 1] >= 0], frame_nodes=run.frame_nodes[:0])
 
-    monkeypatch.setattr(PartExecution, "handle_frame_value", handle_without_delay)
+    accept_late_steps(monkeypatch)
+    change_runs(monkeypatch, remove_frame)
 
 
 def use_condition_early(monkeypatch):
     """A conditioned operation takes a bit from another processor for arrived when it is measured."""
-    handle_signal = PartExecution.handle_signal
-    monkeypatch.setattr(
-        PartExecution,
-        "handle_signal",
-        lambda self, signal: handle_signal(self, replace(signal, time_ns=signal.done_ns)),
-    )
+
+    def remove_signals(run):
+        run.edges["is_signal"] = 0
+        return run
+
+    change_runs(monkeypatch, remove_signals)
 
 
 def report_ahead_of_the_clock(monkeypatch):
@@ -134,23 +162,13 @@ def report_ahead_of_the_clock(monkeypatch):
 
 
 def shorten_coordinator_path(monkeypatch):
-    """An end takes the bits for arrived as soon as they reach a coordinator."""
-    measure_end = Teleporter.measure_end
-
-    def measure_with_early_bits(self, attempt, start_ns, bits_ns, oldest_ns):
-        measure_end(self, attempt, start_ns, bits_ns - self.delay_ns, oldest_ns)
-
-    monkeypatch.setattr(Teleporter, "measure_end", measure_with_early_bits)
+    """A bit takes half of the declared time through a coordinator."""
+    scale_processor_field(monkeypatch, "delay_ns", 0.5)
 
 
-def reuse_slot_at_birth(monkeypatch):
-    """A link generates in a slot whose half has not been measured."""
-    use_slot = LinkGenerator._use_slot
-
-    def use_without_waiting(self, side, birth_ns, is_one_hop):
-        return use_slot(self, side, birth_ns - self._reuse_ns[side], is_one_hop)
-
-    monkeypatch.setattr(LinkGenerator, "_use_slot", use_without_waiting)
+def exceed_slots(monkeypatch):
+    """Links generate in slots that their processors do not have."""
+    scale_processor_field(monkeypatch, "free_count", 2)
 
 
 PROMISES_BY_DEFECT = {
@@ -167,5 +185,5 @@ PROMISES_BY_DEFECT = {
     apply_frame_early: {"timing"},
     report_ahead_of_the_clock: {"timing"},
     shorten_coordinator_path: {"timing"},
-    reuse_slot_at_birth: {"timing"},
+    exceed_slots: {"timing"},
 }

@@ -115,7 +115,7 @@ def test_skew_of_network_time_causes_no_violation(tmp_path):
     # One worker at a time hears a network time that is ahead, as it does when a faster path opens.
     for step in range(80):
         cluster.simulator.run_for(20 * MILLISECOND)
-        events = cluster.simulator.get_node(f"worker-{step % 4}")._events
+        events = cluster.simulator.get_node(f"worker-{step % 4}")._clock
         events.adopt_network_time(events.real_ns + 3 * MILLISECOND)
     assert auditor.audit_after_recovery().is_clean
     directory = write_data_directory(cluster, tmp_path)

@@ -17,7 +17,6 @@ from qlease.verify.simulation.simulator import START_UNIX_NS, NetworkFaults
 from tests.expected_failures import expect_failure
 from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program, wait_for_results
 from tests.verify.test_lost_heralds import (
-    LINK,
     NETWORK_LATENCY_NS,
     crash_worker,
     isolate_worker,
@@ -26,7 +25,7 @@ from tests.verify.test_lost_heralds import (
     wait_for_herald,
 )
 
-# It hosts link 0 and both of its ends, so no other worker receives its heralds.
+# It is the controller and hosts both ends of link 0, so no other worker receives its heralds.
 WORKER = "worker-0"
 
 
@@ -125,9 +124,8 @@ def test_heralds_are_listed_within_the_limit_if_only_a_follower_is_reachable():
     assert_first_epoch_is_listed(cluster, job)
 
 
-@pytest.mark.parametrize("has_crashed", [False, True])
-def test_leader_that_reaches_no_worker_fetches_the_only_record_through_a_follower(monkeypatch, has_crashed):
-    """The record is in the generator's worker, or if that has crashed in the worker of an end."""
+def test_leader_that_reaches_no_worker_fetches_the_only_record_through_a_follower(monkeypatch):
+    """The record is in the controller."""
     monkeypatch.setattr(RelayClient, "send_herald_copies", lambda *_, **__: None)
     monkeypatch.setattr(HeraldCopier, "resend_copies", lambda *_: None)
     monkeypatch.setattr(LedgerService, "list_suspect_nodes", lambda _: [])
@@ -137,8 +135,6 @@ def test_leader_that_reaches_no_worker_fetches_the_only_record_through_a_followe
     wait_for_herald(cluster)
     sent_ns = cluster.time_ns - NETWORK_LATENCY_NS
     cluster.simulator.partition_network([cluster.find_leader(cluster.groups[1])], cluster.layout.list_workers())
-    if has_crashed:
-        crash_worker(cluster, f"worker-{cluster.layout.link_workers[LINK]}")
     cluster.simulator.run_for(900 * MILLISECOND)
     expected_ids = {record.pair_id for record, time_ns in list_heralds(cluster) if time_ns <= sent_ns}
     assert expected_ids <= {pair.id for pair in cluster.read_pairs(job) if pair.state != "live"}
@@ -184,14 +180,15 @@ def test_heralds_of_a_restarted_worker_are_listed_after_a_long_outage(is_cancell
 
 def test_turn_that_is_paused_after_a_herald_has_no_effect(monkeypatch):
     cluster, auditor, job = start_program()
-    host = cluster.simulator.get_node(WORKER)._host
+    copier = cluster.simulator.get_node(WORKER)._host.copier
+    add_herald = copier.add_herald
 
     def pause_at_herald(*arguments):
         monkeypatch.undo()
         cluster.simulator.pause_node(WORKER, 1800 * MILLISECOND, after_clock_reads=1)
-        return host.copy_herald(*arguments)
+        return add_herald(*arguments)
 
-    monkeypatch.setattr(host, "copy_herald", pause_at_herald)
+    monkeypatch.setattr(copier, "add_herald", pause_at_herald)
     assert auditor.audit_after_recovery().violations == []
     assert job.status.rollback_count
     assert_first_epoch_is_listed(cluster, job)

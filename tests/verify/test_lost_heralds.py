@@ -74,18 +74,6 @@ def test_every_herald_that_reached_an_end_is_final_in_time(inject_fault, worker_
     assert all(final_pairs[pair_id] == pairs[pair_id] for pair_id in expected_ids)
 
 
-def test_ends_report_no_herald_without_a_fault(monkeypatch):
-    witnessed = []
-    monkeypatch.setattr("qlease.devices.witness.WitnessReport", lambda *fields: witnessed.append(fields))
-    cluster = create_cluster(worker_count=None)
-    job = submit_mirror_program(cluster)
-    assert cluster.run_until_done()
-    cluster.simulator.run_for(SECOND)
-    assert (job.status.state, witnessed) == ("completed", [])
-    for name in cluster.layout.list_workers():
-        assert not any(shard.batches for shard in cluster.simulator.get_node(name)._witness._shards.values())
-
-
 @pytest.mark.parametrize("settings", [WAITING_SETTINGS, {}])
 def test_end_dates_a_herald_correctly_after_log_time_stood_still(settings):
     cluster = create_cluster(worker_count=4, **settings)

@@ -2,10 +2,11 @@
 
 import pytest
 
-from qlease.devices import teleportation
+from qlease.devices.region import reporting
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.node import Kind
 from qlease.verify.simulation.audit import SimulatedAuditor
+from tests.verify import defects
 from tests.verify.harness import WAITING_SETTINGS, create_cluster, submit_mirror_program, wait_for_results
 
 
@@ -46,9 +47,14 @@ def test_no_result_is_dated_after_its_expiry_when_the_generator_lags():
 def test_late_use_stays_visible_when_a_processor_understates_the_age(
     settings, gate_count, paused, pause_ms, monkeypatch
 ):
-    bound_age_ns = teleportation.bound_age_ns
-    monkeypatch.setattr(teleportation.Teleporter, "is_expired", lambda *arguments: False)
-    monkeypatch.setattr(teleportation, "bound_age_ns", lambda *ages_ns: min(bound_age_ns(*ages_ns), 39 * MILLISECOND))
+    report_steps = reporting.report_steps
+
+    def report_understated_ages(host, steps):
+        steps["age_ns"] = steps["age_ns"].clip(max=39 * MILLISECOND)
+        report_steps(host, steps)
+
+    defects.accept_late_steps(monkeypatch)
+    monkeypatch.setattr(reporting, "report_steps", report_understated_ages)
     cluster = create_cluster(**settings)
     auditor, job = SimulatedAuditor(cluster), submit_mirror_program(cluster, gate_count=gate_count)
     wait_for_results(cluster, job, 5 * SECOND)

@@ -1,7 +1,7 @@
 """How much of a run was spent waiting for other programs.
 
-Lines do not record whom a link served between two heralds of a program. So the recorded operations are replayed on a
-model of the idle testbed, on their recorded routes, and with every wait but that for pairs as it was recorded.
+Lines do not record whom a link served between two heralds of a program. So the recorded operations are replayed on an
+idle testbed, on their recorded routes, and with every wait but that for pairs as it was recorded.
 """
 
 from collections import Counter
@@ -11,12 +11,14 @@ from scipy.special import gammainccinv
 
 from qlease.analysis.columns import Floats, Integers, ResultColumns
 from qlease.client.records.record import ProgramRecord
-from qlease.forecast.dataflow import Dataflow, Edges, RemoteOperation
-from qlease.forecast.trials import MAX_EVENT_COUNT, Forecaster
+from qlease.devices.kernel import tables
+from qlease.devices.kernel.loading import RunTables, build_routes, list_first_inputs
+from qlease.forecast.trials import MAX_EVENT_COUNT, forecast_run
+from qlease.model.part_graph import REMOTE
+from qlease.model.sequential_swapping import has_sequential_hops
 from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import SECOND
-from qlease.protocol.pooling import compute_margin_ns
 
 # An excess is no contention if chance gives it with this probability, beside the model's own error.
 _CHANCE_PROBABILITY = 1e-3
@@ -42,12 +44,12 @@ def measure_contention_s(
     routes = record.result_table["route"].take(remote_rows).to_pylist()
     route_indexes = [indexes.setdefault(tuple(route), len(indexes)) for route in routes]
     starts_s = np.where(results.is_remote, results.ready_s, results.executed_s)
-    dataflow = _build_dataflow(results, starts_s, dependencies, route_indexes)
-    # The margin is meant to be twice the commit latency.
-    commit_ns = compute_margin_ns(testbed, settings) // 2
-    forecast = Forecaster(testbed, settings, [[route] for route in indexes], commit_ns).forecast_run(
-        dataflow, max_event_count=MAX_EVENT_COUNT + _MAX_EVENTS_PER_PAIR * record.pair_table.num_rows
-    )
+    rows, edges = _build_graph(results, starts_s, dependencies, routes, route_indexes)
+    is_sequential = has_sequential_hops(settings)
+    graph = (rows, edges, *build_routes(testbed, indexes, is_sequential), list_first_inputs(rows, edges))
+    run = RunTables(len(starts_s) + len(remote_rows), 1, 0, True, is_sequential, *graph)
+    event_count = MAX_EVENT_COUNT + _MAX_EVENTS_PER_PAIR * record.pair_table.num_rows
+    forecast = forecast_run(testbed, settings, run, max_event_count=event_count)
     end_s = max(results.finished_s[remote_rows].max(), results.executed_s.max())
     excess_s = min(float(end_s - starts_s.min()) - forecast.physical_time_s, path_wait_s)
     # The wait is a sum of at least this many generation times, which has a gamma distribution.
@@ -56,26 +58,34 @@ def measure_contention_s(
     return excess_s if excess_s > (chance_share + _MODEL_ERROR_SHARE) * (path_wait_s - excess_s) else 0.0
 
 
-def _build_dataflow(
-    results: ResultColumns, starts_s: Floats, dependencies: tuple[Integers, Integers], route_indexes: list[int]
-) -> Dataflow:
-    """The nodes are the rows, then the program's start, then the second ends of the remote rows."""
-    row_count, (remote_rows,) = len(starts_s), results.is_remote.nonzero()
-    seconds = np.full(row_count + 1 + len(remote_rows), -1)
-    seconds[remote_rows] = row_count + 1 + np.arange(len(remote_rows))
-    roots = np.setdiff1d(np.arange(row_count), dependencies[1])
-    sources, targets = np.append(dependencies[0], np.full(len(roots), row_count)), np.append(dependencies[1], roots)
-    released_s = np.full(row_count, starts_s.min())
+def _build_graph(
+    results: ResultColumns,
+    starts_s: Floats,
+    dependencies: tuple[Integers, Integers],
+    routes: list[list[int]],
+    route_indexes: list[int],
+) -> tuple[tables.Records, tables.Records]:
+    """Return a row for each result, which lasts from its last predecessor to its start, and then the remote ends."""
+    count, (remote_rows,) = len(starts_s), results.is_remote.nonzero()
+    released_s = np.full(count, starts_s.min())
     np.maximum.at(released_s, dependencies[1], results.executed_s[dependencies[0]])
-    delays_ns = SECOND * (starts_s - released_s).clip(min=0)[targets]
-    # A line has the times of the later end, so each edge is repeated for the second ends of its source and its target.
-    edges: list[Edges] = []
-    for first in (sources, seconds[sources]):
-        for last in (targets, seconds[targets]):
-            exists = (first >= 0) & (last >= 0)
-            edges.append((first[exists], last[exists], delays_ns[exists]))
-    operations = [
-        RemoteOperation((row, int(seconds[row])), route_index, False, -1, False, remaining_path_ns=-row)
-        for row, route_index in zip(remote_rows.tolist(), route_indexes, strict=True)
-    ]
-    return Dataflow(np.zeros(len(seconds)), edges, operations)
+    rows = np.zeros(count + 2 * len(remote_rows), tables.ROW)
+    rows["operation"][:count], rows["duration_ns"][:count] = range(count), SECOND * (starts_s - released_s).clip(min=0)
+    sources, targets = [], []
+    for side in (0, 1):
+        indices, lasts = count + 2 * np.arange(len(remote_rows)) + side, np.arange(count)
+        ends, lasts[remote_rows] = rows[count + side :: 2], indices
+        ends["operation"], ends["kind"], ends["path_ns"] = count + np.arange(len(ends)), REMOTE + side, -remote_rows
+        ends["processor"], ends["first_route"], ends["route_count"] = (
+            [route[-side] for route in routes],
+            route_indexes,
+            1,
+        )
+        sources += [remote_rows, lasts[dependencies[0]]]
+        targets += [indices, dependencies[1]]
+    edges = np.zeros(sum(map(len, sources)), tables.EDGE)
+    edges["target"] = np.concatenate(targets)[np.concatenate(sources).argsort()]
+    rows["edge_count"] = np.bincount(np.concatenate(sources), minlength=len(rows))
+    rows["first_edge"] = rows["edge_count"].cumsum() - rows["edge_count"]
+    rows["input_count"] = np.bincount(edges["target"], minlength=len(rows)).clip(min=1)
+    return rows, edges

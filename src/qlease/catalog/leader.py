@@ -106,7 +106,6 @@ class CatalogLeader:
         self._restoration.add_task(self._restore_programs(standby))
         self._exclusions: tuple[set[int], set[int], set[tuple[int, int]]] = (set(), set(), set())
         self._partial_outages: dict[int, set[int]] = {}
-        self._measured_shards: set[int] = set()
         self._tick_ns = round(TICK_NS * max(layout.testbed.time_scale, 1.0))
         self._elected_at_ns = environment.read_clock()
         self._next_tick_ns = self._next_hints_ns = self._tick_count = 0
@@ -156,10 +155,7 @@ class CatalogLeader:
             return True
         shards = {self._layout.get_shard(program.id) for program in programs}
         is_large = sum(program.memory_bytes for program in programs) > _MAX_UNMEASURED_BYTES
-        if is_large and any(self.keeper.shards[shard].status is None for shard in shards):
-            return True
-        is_measured = shards <= self._measured_shards
-        return self._layout.settings.is_pooling and not (is_measured and self.admission.conditions.round_trip_ns)
+        return is_large and any(self.keeper.shards[shard].status is None for shard in shards)
 
     @property
     def status_delay_ns(self) -> int:
@@ -264,12 +260,6 @@ class CatalogLeader:
             user: cost_s / sampler_count for user, cost_s in keeper.sampling.sum_costs_s().items()
         }
         conditions.commit_latency_ns = max((status.commit_latency_ns for status in statuses), default=0)
-        conditions.round_trip_ns = self.workers.median_round_trip_ns
-        # A shard's first status may rest on one commit.
-        self._measured_shards = {s.index for s in keeper.shards if s.is_reachable and s.status_count > 1}
-        is_measured = len(self._measured_shards) == len(keeper.shards) and conditions.round_trip_ns > 0
-        is_idle = not keeper.table.running_count
-        conditions.record_latencies(self.environment.read_clock(), is_valid=is_measured and is_idle)
         conditions.capacity = self._measure_capacity() if len(statuses) == len(keeper.shards) else None
 
     def _update_running_limit(self, statuses: list[tuple[int, ShardStatus]]) -> None:

@@ -131,7 +131,7 @@ def resize_layout(layout: Layout, options: ClusterOptions) -> Layout:
     if options.coordinator_count not in (None, layout.coordinator_count):
         raise InvalidInputError("the number of coordinators cannot change")
     if options.worker_count not in (None, layout.worker_count):
-        processor_workers, link_workers = assign_workers(layout.testbed, options.worker_count, layout.settings)
+        processor_workers, link_workers = assign_workers(layout.testbed, options.worker_count)
         layout = replace(layout, processor_workers=processor_workers, link_workers=link_workers)
     return replace(
         layout,

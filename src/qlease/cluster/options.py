@@ -24,6 +24,9 @@ from qlease.protocol.versions import MAX_PROTOCOL_VERSION
 PER_DEVICE: Final = "per-device"
 COORDINATOR_COUNTS: Final = (3, 5, 7)
 MAX_ROLE_COUNT: Final = 256
+# With fewer of either, one worker is both the controller and the executor.
+CORES_PER_EXECUTOR: Final = 4
+PROCESSORS_PER_EXECUTOR: Final = 48
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -127,13 +130,12 @@ def build_local_config(options: ClusterOptions, core_count: int) -> ClusterConfi
     spec = options.testbed or TestbedSpec()
     if options.is_embedded:
         core_count = min(core_count, 11)
-    # The other roles need half of the cores, but no more than 12.
-    worker_core_count = max(core_count // 2, core_count - 12)
-    worker_count = options.worker_count or max(1, min(worker_core_count, math.ceil(spec.processor_count / 4)))
+    executor_count = min(core_count // CORES_PER_EXECUTOR, spec.processor_count // PROCESSORS_PER_EXECUTOR)
+    worker_count = options.worker_count or 1 + executor_count * (not options.is_embedded)
     settings = options.resolve_settings(build_default_settings(spec))
     layout = Layout(
         spec,
-        *assign_workers(spec, worker_count, settings),
+        *assign_workers(spec, worker_count),
         coordinator_count=options.coordinator_count or (3 if options.is_embedded else 5),
         shard_count=options.shard_count or max(1, min(core_count // 6, len(spec.links) // 36)),
         gateway_count=options.gateway_count or 1,
@@ -166,7 +168,7 @@ def update_local_config(stored: ClusterConfig, options: ClusterOptions) -> Clust
     _check_unchanged("coordinator count", layout.coordinator_count, options.coordinator_count)
     _check_unchanged("shard count", layout.shard_count, options.shard_count)
     if options.worker_count is not None:
-        processor_workers, link_workers = assign_workers(layout.testbed, options.worker_count, layout.settings)
+        processor_workers, link_workers = assign_workers(layout.testbed, options.worker_count)
         _check_unchanged("worker count", layout.worker_count, 1 + max(processor_workers + link_workers))
     settings = options.resolve_settings(layout.settings)
     for key, value in msgspec.structs.asdict(settings).items():
@@ -187,11 +189,9 @@ def update_local_config(stored: ClusterConfig, options: ClusterOptions) -> Clust
     )
 
 
-def assign_workers(
-    spec: TestbedSpec, worker_count: int | str, settings: Settings | None = None
-) -> tuple[tuple[int, ...], tuple[int, ...]]:
+def assign_workers(spec: TestbedSpec, worker_count: int | str) -> tuple[tuple[int, ...], tuple[int, ...]]:
     """Return each processor's and each link's worker for a count or for `per-device`."""
-    return assign_devices(Testbed(spec), worker_count if isinstance(worker_count, int) else None, settings)
+    return assign_devices(Testbed(spec), worker_count if isinstance(worker_count, int) else None)
 
 
 def _is_in_range(count: object, maximum: float) -> bool:

@@ -1,16 +1,12 @@
-"""Reliable, ordered delivery of link-layer messages between two workers, with a bound on their clock offset."""
+"""Reliable, ordered delivery of messages between the controller and an executor, with a bound on their clock offset."""
 
-from collections import defaultdict, deque
-from collections.abc import Callable, Mapping
+from collections import deque
+from collections.abc import Callable
 from itertools import islice
-from struct import Struct
-from typing import Any
 
-from qlease.devices.events import EventQueue
+from qlease.devices.host import DeviceHost
 from qlease.devices.latency import RoundTripEstimator
-from qlease.devices.messages import Frame, Herald, LinkMessage, SchedulePart
-from qlease.devices.pacing import Pacing
-from qlease.devices.timeline import Timeline
+from qlease.devices.messages import ChannelMessage, Frame, SchedulePart
 from qlease.model.time_units import CLOCK_DRIFT_DIVISOR, MILLISECOND
 from qlease.protocol.node import Environment, Kind, encode_payload
 
@@ -20,70 +16,49 @@ RESEND_TIMEOUT_NS = 80 * MILLISECOND
 MAX_RESENT_FRAMES = 256
 LATENCY_SAMPLE_INTERVAL_NS = 20 * MILLISECOND
 
-# A herald's run, key, hop, sequence, link, `birth_ns` and `herald_number`.
-RECEIVED_HERALD = Struct("7q")
-
-_DATED_TYPES = (Herald, SchedulePart)
-
-Handlers = dict[type[LinkMessage], Callable[[Any], None]]
-
 
 class Channel:
-    """One end of the channel to worker `peer`. Devices append to `outbox`.
+    """One end of the channel to the worker `peer`. Senders append to `outbox`.
 
-    `handlers[2 * link + side]` gets each message by its type. When the peer restarts, messages in flight are lost and
-    passed to `handle_reset`, which first contact calls too. The `peer_` durations are from the peer's `Pacing`.
+    When the peer restarts, messages in flight are lost. That and the first contact call `handle_reset`.
     Frames have arrived in both directions since `contact_ns`.
     """
 
     def __init__(
         self,
         environment: Environment,
-        timeline: Timeline,
-        events: EventQueue,
-        pacing: Pacing,
+        host: DeviceHost,
         incarnation: int,
         peer: str,
-        handlers: Mapping[int, Handlers],
-        handle_reset: Callable[[list[LinkMessage]], None],
-        shard_count: int = 1,
+        handle_message: Callable[[ChannelMessage], None],
+        handle_reset: Callable[[], None],
     ) -> None:
-        self._shard_count = shard_count
         self._environment = environment
-        self._timeline = timeline
-        self._events = events
-        self._pacing = pacing
+        self._host = host
+        self._timeline = timeline = host.timeline
         self._incarnation = incarnation
         self._peer = peer
-        self._handlers = handlers
+        self._handle_message = handle_message
         self._handle_reset = handle_reset
-        self.outbox: list[Any] = []
-        # For the `HeraldWitness`, by the peer's incarnation and shard.
-        self.received_heralds: defaultdict[tuple[int, int], bytearray] = defaultdict(bytearray)
+        self.outbox: list[ChannelMessage] = []
         self.heard_ns = self.contact_ns = self._resend_ns = self._next_sample_ns = timeline.now_ns
-        self.flushed_ns = self._sent_ns = timeline.now_ns - KEEPALIVE_INTERVAL_NS
+        self._sent_ns = timeline.now_ns - KEEPALIVE_INTERVAL_NS
         self.sent_frame_count = 0
         self.latency = RoundTripEstimator()
-        self._peer_incarnation = self.peer_lead_ns = self.peer_path_ns = self.peer_relay_round_trip_ns = 0
+        self._peer_incarnation = self.peer_relay_round_trip_ns = 0
         self._reset_sequences()
 
     def _reset_sequences(self) -> None:
-        self._unacknowledged: deque[tuple[int, list[Any]]] = deque()
+        self._unacknowledged: deque[tuple[int, list[ChannelMessage]]] = deque()
         self._early_frames: dict[int, Frame] = {}
         self._sent_sequence = self._received_sequence = 0
         self._is_acknowledgement_due = False
         # A lower bound on the peer's clock minus ours, as of `heard_ns`.
         self._peer_offset_ns = -(1 << 62)
 
-    @property
-    def hop_ns(self) -> int:
-        """The real time of a message to or from the peer."""
-        return self._pacing.compute_hop_ns(self.latency.round_trip_ns)
-
     def flush(self) -> None:
         """Send the outbox as one frame. Before first contact it keeps the messages."""
         if self._peer_incarnation:
-            self.flushed_ns = self._timeline.now_ns
             self._sent_sequence += 1
             messages = self.outbox.copy()
             self.outbox.clear()
@@ -108,23 +83,18 @@ class Channel:
         is_new_peer = frame.incarnation != self._peer_incarnation
         # A process that ended before the known one started cannot have seen our clock reach `heard_ns`.
         if frame.receiver_incarnation != self._incarnation or (is_new_peer and frame.echo_ns < self.heard_ns):
-            self._send(Frame(self._incarnation, frame.incarnation, now_ns, frame.sent_ns, 0, 0, 0, []))
+            self._send(Frame(self._incarnation, frame.incarnation, now_ns, frame.sent_ns))
             return
-        self._events.adopt_lookahead(frame.lookahead_ns)
-        self._events.adopt_network_time(frame.network_time_ns)
+        self._host.events.adopt_network_time(frame.network_time_ns)
         if is_new_peer:
             self._adopt_peer(frame.incarnation)
         self._peer_offset_ns -= (now_ns - self.heard_ns) // CLOCK_DRIFT_DIVISOR + 1
         if frame.sent_ns - now_ns > self._peer_offset_ns:
             self._peer_offset_ns = frame.sent_ns - now_ns
-        self.heard_ns, pacing = now_ns, self._pacing
+        self.heard_ns = now_ns
         self.contact_ns = max(self.contact_ns, now_ns - frame.silence_ns)
-        self.peer_lead_ns, self.peer_path_ns = frame.min_lead_ns, frame.path_ns
         self.peer_relay_round_trip_ns = frame.relay_round_trip_ns
-        if (delay_ns := now_ns + self._peer_offset_ns - frame.sent_ns) > pacing.stall_ns:
-            pacing.stall_ns = delay_ns
-        if frame.stall_ns > pacing.peer_stall_ns:
-            pacing.peer_stall_ns = frame.stall_ns
+        self._host.pacing.record_stall(max(now_ns + self._peer_offset_ns - frame.sent_ns, frame.stall_ns))
         if now_ns >= self._next_sample_ns:
             self._next_sample_ns = now_ns + LATENCY_SAMPLE_INTERVAL_NS
             # The echo lags by a round trip, and by the drift that the peer allowed for since our last frame.
@@ -145,34 +115,21 @@ class Channel:
             self._send_frame(0, [])
 
     def _adopt_peer(self, incarnation: int) -> None:
-        lost_messages = [message for _, messages in self._unacknowledged for message in messages]
         if self._peer_incarnation:
-            lost_messages += self.outbox
             self.outbox.clear()
         self._peer_incarnation = incarnation
         self._reset_sequences()
-        self._handle_reset(lost_messages)
+        self._handle_reset()
 
     def _deliver_frame(self, frame: Frame) -> None:
         self._received_sequence = frame.sequence
-        handlers = self._handlers
         for message in frame.messages:
-            if isinstance(message, _DATED_TYPES):
-                age_ns = frame.sent_ns - message.birth_ns
-                message.birth_ns = frame.echo_ns - age_ns - abs(age_ns) // CLOCK_DRIFT_DIVISOR
-                if isinstance(message, Herald) and message.herald_number:
-                    self.received_heralds[frame.incarnation, message.run % self._shard_count] += RECEIVED_HERALD.pack(
-                        message.run,
-                        message.key,
-                        message.hop,
-                        message.sequence,
-                        message.link,
-                        message.birth_ns,
-                        message.herald_number,
-                    )
-            handlers[2 * message.link + message.side][type(message)](message)
+            if isinstance(message, SchedulePart):
+                age_ns = frame.sent_ns - message.clock_ns
+                message.clock_ns = frame.echo_ns - age_ns - abs(age_ns) // CLOCK_DRIFT_DIVISOR
+            self._handle_message(message)
 
-    def _send_frame(self, sequence: int, messages: list[Any]) -> None:
+    def _send_frame(self, sequence: int, messages: list[ChannelMessage]) -> None:
         self._sent_ns = now_ns = self._timeline.now_ns
         self._is_acknowledgement_due = False
         echo_ns = now_ns + self._peer_offset_ns - (now_ns - self.heard_ns) // CLOCK_DRIFT_DIVISOR
@@ -182,15 +139,12 @@ class Channel:
                 self._peer_incarnation,
                 now_ns,
                 echo_ns,
-                now_ns + self._events.offset_ns,
+                now_ns + self._host.events.offset_ns,
                 self._received_sequence,
                 sequence,
                 messages,
-                self._pacing.stall_ns,
-                self._events.lookahead_ns,
-                self._pacing.min_lead_ns,
-                self._pacing.path_ns,
-                self._pacing.relay_round_trip_ns,
+                self._host.pacing.stall_ns,
+                self._host.relay.latency.round_trip_ns,
                 now_ns - self.heard_ns,
             )
         )

@@ -1,19 +1,17 @@
 """The timers of one worker, on its real clock."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from heapq import heappop, heappush
 from itertools import count
 from typing import Any, TypeVar
 
 Argument = TypeVar("Argument")
 
-CHUNK_LENGTH = 128
-
 
 class Timeline:
     """Runs each timer once its time has passed. `now_ns` is the clock at the start of the present timer or message.
 
-    Adding `network_offset_ns`, which the `EventQueue` maintains, gives network time.
+    Adding `network_offset_ns`, which the `NetworkClock` maintains, gives network time.
     """
 
     __slots__ = ("_counter", "_timers", "network_offset_ns", "now_ns", "read_clock")
@@ -27,19 +25,6 @@ class Timeline:
 
     def schedule(self, due_ns: int, handler: Callable[[Argument], None], argument: Argument) -> None:
         heappush(self._timers, (due_ns, next(self._counter), handler, argument))
-
-    def run_in_chunks(self, handler: Callable[[Sequence[Argument]], None], items: Sequence[Argument]) -> None:
-        """Call `handler` with the first `CHUNK_LENGTH` items now, and with each later chunk in a timer of its own."""
-        if len(items) <= CHUNK_LENGTH:
-            handler(items)
-        else:
-            self._run_chunk((handler, items, 0))
-
-    def _run_chunk(self, task: tuple[Callable[[Sequence[Argument]], None], Sequence[Argument], int]) -> None:
-        handler, items, start = task
-        handler(items[start : start + CHUNK_LENGTH])
-        if start + CHUNK_LENGTH < len(items):
-            self.schedule(self.read_clock() + 1, self._run_chunk, (handler, items, start + CHUNK_LENGTH))
 
     def get_next_due_ns(self) -> int:
         """Return the time of the earliest timer. There must be one."""

@@ -1,112 +1,357 @@
-"""The worker of `engine=messages`, whose processors and link generators negotiate each pair with each other."""
+"""The node of a worker. It holds leases, keeps time and reports for its controller, its executor, or both.
 
-from collections.abc import Collection, Sequence
+The controller has a channel to each executor, and executors have no other.
+"""
+
+import logging
+from collections.abc import Callable
+from functools import partial
 
 import msgspec
 
-from qlease.devices.backpressure import MAX_RANGE_NS
 from qlease.devices.channel import Channel
-from qlease.devices.feed_forward import FeedForward
-from qlease.devices.frame_tracker import FrameTracker
-from qlease.devices.host import Run
-from qlease.devices.messages import RelayMessage
-from qlease.devices.pooling.source import PoolSource
-from qlease.devices.turns import compute_turn_interval_ns
-from qlease.devices.wiring import Wiring
-from qlease.devices.witness import HeraldWitness
-from qlease.devices.worker_shell import MAX_TURN_NS, WorkerShell
-from qlease.protocol.herald_copies import HeraldCopy
-from qlease.protocol.node import Kind
-from qlease.protocol.pooling import Reservation
-from qlease.protocol.reports import RunPlan
+from qlease.devices.clock import NetworkClock
+from qlease.devices.host import DeviceHost, Run
+from qlease.devices.kernel.compilation import compile_kernels
+from qlease.devices.kernel.tables import NEVER_NS
+from qlease.devices.messages import ChannelMessage, Frame, RunReady, SchedulePart
+from qlease.devices.region.control import Controller
+from qlease.devices.region.processing import StepProcessor
+from qlease.devices.relay_client import RelayClient
+from qlease.devices.shard_session import ShardSession
+from qlease.devices.timeline import Timeline
+from qlease.ledger.finality import compute_timeouts
+from qlease.model.testbed import Testbed
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.herald_copies import HeraldStore
+from qlease.protocol.layout import Layout, get_node_index, get_worker_name
+from qlease.protocol.ledger_api import GetWorkerStatus, WorkerStatus
+from qlease.protocol.node import Environment, Kind
+from qlease.protocol.pacing import compute_path_ns
+from qlease.protocol.reports import Grant, Lease, RunPlan
+from qlease.runtime.rpc.requests import decode_request
 
-_reservation_decoder = msgspec.msgpack.Decoder(list[Reservation])
+TIMER_INTERVAL_NS = 25 * MILLISECOND
+IDLE_TIMER_INTERVAL_NS = 125 * MILLISECOND
+UNREACHABLE_TIMEOUT_NS = SECOND
+# The last leases of two workers from one leader expire within this time of each other.
+LEASE_SPREAD_NS = 500 * MILLISECOND
+# A long turn is cut here so that its messages leave and new ones are read.
+MAX_TURN_NS = 2 * MILLISECOND
+MAX_LAG_SAMPLE_NS = 40 * MILLISECOND
+LOAD_WINDOW_NS = 500 * MILLISECOND
+
+_frame_decoder = msgspec.msgpack.Decoder(Frame)
+_grant_decoder = msgspec.msgpack.Decoder(Grant)
+_request_decoder = msgspec.msgpack.Decoder(GetWorkerStatus)
+
+logger = logging.getLogger(__name__)
 
 
-class Worker(WorkerShell):
+class Worker:
+    """Keeps nothing on disk. After a restart it has a new incarnation, and the shards roll back its programs.
+
+    `set_coalescing` is told the longest sleep that arriving messages should not interrupt.
+    `discard_traces` removes the given number of the latest records of `trace`, all of the present turn.
+    """
+
+    def __init__(
+        self,
+        environment: Environment,
+        layout: Layout,
+        trace: Callable[[bytes], None] | None = None,
+        set_coalescing: Callable[[int], None] | None = None,
+        discard_traces: Callable[[int], None] | None = None,
+    ) -> None:
+        compile_kernels()
+        self._discard_traces = discard_traces
+        self._environment = environment
+        self._layout = layout
+        self._trace = trace
+        self._index = get_node_index(environment.name)
+        # From `begin_shutdown` on, the runs that it has stopped.
+        self._shutdown_runs: list[Run] | None = None
+        self._start_incarnation()
+        if set_coalescing is not None:
+            set_coalescing(self._host.pacing.min_tick_ns)
+
+    def _start_incarnation(self) -> None:
+        """Build the devices with no state, as a new process does."""
+        environment, layout, trace = self._environment, self._layout, self._trace
+        self._incarnation = environment.random.getrandbits(62) + 1
+        testbed = Testbed(layout.testbed)
+        self._max_turn_ns = compute_timeouts(testbed, layout.settings).sweep_ns
+        self._timeline = timeline = Timeline(environment.read_clock)
+        self._clock = clock = NetworkClock(timeline)
+        self._relay = relay = RelayClient(environment, timeline, clock, layout, (self._index, self._incarnation))
+        self._host = host = DeviceHost(
+            layout, testbed, (timeline, clock), environment.random, relay, trace, self._fault_run
+        )
+        processors = [index for index, worker in enumerate(layout.processor_workers) if worker == self._index]
+        self._processor = StepProcessor(host, self._index) if processors else None
+        self._controller = Controller(host, self._send_message) if self._index == layout.controller else None
+        peers = set(layout.processor_workers) if self._controller else {layout.controller} if processors else set()
+        self._channels = {peer: self._build_channel(peer) for peer in sorted(peers - {self._index})}
+        # One batch serves all devices here, so it takes the longest of their declared coordinator delays.
+        specs = testbed.processors if self._controller else [testbed.processors[index] for index in processors]
+        self._coordinator_delay_ns = max((spec.one_way_delay_ns for spec in specs), default=0)
+        self._timer_due_ns = self._window_start_ns = self._paced_ns = timeline.now_ns
+        self._turn_start_ns: int | None = None
+        self._is_idle = True
+        self._lag_ns = self._busy_ns = 0
+        self._busy_fraction = 0.0
+        timeline.schedule(timeline.now_ns, self._run_timers, timeline.now_ns)
+
     def handle_message(self, sender: str, payload: bytes) -> None:
-        super().handle_message(sender, payload)
-        if payload[0] == Kind.RESERVATION:
-            for reservation in _reservation_decoder.decode(payload[1:]):
-                if isinstance(source := self._processors[reservation.processor].source, PoolSource):
-                    source.accept_reservation(reservation)
+        self._clock.read_clock()
+        if self._turn_start_ns is None:
+            self._turn_start_ns = self._timeline.now_ns
+        kind = payload[0]
+        if kind == Kind.LINK_FRAME:
+            if (channel := self._channels.get(get_node_index(sender))) is not None:
+                channel.handle_frame(_frame_decoder.decode(payload[1:]))
+        elif kind == Kind.RELAY_OUTPUT:
+            self._relay.handle_output(sender, payload, self._add_relayed_rows)
+        elif kind == Kind.GRANT:
+            self._handle_grant(sender, _grant_decoder.decode(payload[1:]))
+        elif kind == Kind.HERALD_QUERY:
+            store = HeraldStore(self._environment, self._layout.testbed)
+            store.add_copies(list(self._host.copier.iterate_copies()))
+            store.handle_message(sender, payload)
+        elif kind == Kind.REQUEST:
+            decode_request(self._environment, sender, payload, _request_decoder)[1].send(self.get_status())
 
-    def _build_devices(self) -> tuple[dict[int, Channel], Collection[int]]:
-        host = self._host
-        self._wiring = wiring = Wiring(self._environment, host, self._policy, self._index, self._incarnation)
-        self._processors = wiring.processors
-        self._witness = HeraldWitness(host, wiring.channels)
-        self._feed_forward = FeedForward(host, self._processors)
-        link_ends = (end for link in wiring.generators for end in host.testbed.links[link].ends)
-        return wiring.channels, {*self._processors, *link_ends}
+    def advance(self) -> int:
+        timeline = self._timeline
+        self._clock.read_clock()
+        start_ns = timeline.now_ns if self._turn_start_ns is None else self._turn_start_ns
+        timeline.run_due_timers(MAX_TURN_NS)
+        self._clock.read_clock()
+        if self._controller:
+            self._controller.advance()
+        if self._host.copier.pending and not self._send_herald_copies():
+            self._abort_turn()
+            return self._timeline.now_ns
+        for channel in self._channels.values():
+            if channel.outbox:
+                channel.flush()
+        if self._processor:
+            self._clock.read_clock()
+            self._processor.advance()
+        self._clock.read_clock()
+        self._busy_ns, self._turn_start_ns = self._busy_ns + timeline.now_ns - start_ns, None
+        devices_ns = [part.get_next_due_ns() for part in (self._controller, self._processor) if part]
+        due_ns = min([NEVER_NS, *devices_ns]) - self._clock.offset_ns
+        if due_ns > timeline.now_ns:
+            due_ns = max(due_ns, start_ns + self._host.pacing.min_tick_ns)
+        return min(due_ns, timeline.get_next_due_ns())
 
-    def _run_devices(self) -> None:
-        self._events.run_due_events(MAX_TURN_NS + self._turn_interval_ns // 2)
-
-    def _get_next_due_ns(self) -> int:
-        return self._events.get_next_due_ns()
-
-    def _choose_turn_interval_ns(self, busy_fraction: float) -> int:
-        return compute_turn_interval_ns((run.mean_wait_ns for run in self._host.runs.values()), busy_fraction)
-
-    def _check_devices(self) -> None:
-        for processor in self._processors.values():
-            processor.check_timeouts()
-        for generator in self._wiring.generators.values():
-            generator.check_timeouts()
+    def get_status(self) -> WorkerStatus:
+        host, channels = self._host, self._channels
+        scheduler = self._controller and self._controller.scheduler
         heard_limit_ns = self._compute_heard_limit_ns()
-        for recaller in self._wiring.recallers.values():
-            recaller.recall_slots(heard_limit_ns)
-        # A run that yields to none, such as a chain or one with a deadline, has no offset.
-        max_range_ns = self._host.testbed.scale(MAX_RANGE_NS)
-        for run in self._host.runs.values():
-            range_ns = min(max(run.lease.delay_allowance_ns, 0), max_range_ns)
-            run.backpressure.update_offset(self._events.real_ns, range_ns)
-        self._witness.report_heralds()
+        senders: tuple[RelayClient | Channel | ShardSession, ...] = (
+            self._relay,
+            *channels.values(),
+            *host.sessions.values(),
+        )
+        unreachable_workers = [peer for peer, channel in channels.items() if channel.heard_ns < heard_limit_ns]
+        if self._relay.is_cut_off(heard_limit_ns):
+            unreachable_workers.append(self._index)
+        return WorkerStatus(
+            incarnation=self._incarnation,
+            lag_ns=self._lag_ns,
+            busy_fraction=self._busy_fraction,
+            relay_round_trip_ns=self._relay.latency.round_trip_ns,
+            unreachable_workers=unreachable_workers,
+            on_time_count=host.on_time_count,
+            late_count=host.late_count,
+            added_latency_counts=host.added_latency_counts,
+            added_latency_sum_ns=host.added_latency_sum_ns,
+            link_herald_counts=scheduler.count_heralds() if scheduler else {},
+            occupied_slots=scheduler.count_occupied_slots() if scheduler else {},
+            sent_frame_count=sum(sender.sent_frame_count for sender in senders),
+            peer_round_trips_ns={peer: channel.latency.round_trip_ns for peer, channel in channels.items()},
+            busy_runs=scheduler.list_busy_runs(self._clock.real_ns) if scheduler else [],
+            relay_loss_count=self._relay.losses.count_losses(),
+        )
 
-    def _handle_relay_messages(self, messages: Sequence[RelayMessage]) -> None:
-        self._feed_forward.handle_messages(messages)
+    def begin_shutdown(self) -> None:
+        """Have every run rolled back, and start no other."""
+        self._clock.read_clock()
+        self._shutdown_runs = list(self._host.runs.values())
+        for run in self._shutdown_runs:
+            self._fault_run(run)
 
-    def _start_devices(self, run: Run, plan: RunPlan) -> None:
-        if run.tracking_worker == self._index:
-            self._feed_forward.trackers[plan.run] = FrameTracker(self._host, run, plan)
-        for part in plan.parts:
-            self._processors[plan.placement.processors[part.part]].start_part(run, plan, part)
-        self._relay.open_paths({self._layout.processor_workers[processor] for processor in run.processors})
-        for generator in self._wiring.generators.values():
-            generator.start_run(run, plan)
+    def is_drained(self) -> bool:
+        """Return whether the shards have listed every herald, and revoked the runs that `begin_shutdown` stopped."""
+        return all(run.number not in run.session.leased_runs for run in self._shutdown_runs or ()) and all(
+            self._host.copier.get_listed_count(shard, self._incarnation) >= session.next_herald_number - 1
+            for shard, session in self._host.sessions.items()
+        )
 
-    def _stop_devices(self, run: Run) -> None:
-        self._feed_forward.trackers.pop(run.number, None)
-        for processor in self._processors.values():
-            processor.stop_run(run.number)
-        for generator in self._wiring.generators.values():
-            generator.stop_run(run.number)
+    def _build_channel(self, peer: int) -> Channel:
+        handlers = (partial(self._handle_channel_message, peer), partial(self._handle_peer_start, peer))
+        return Channel(self._environment, self._host, self._incarnation, get_worker_name(peer), *handlers)
 
-    def _apply_lease(self, run: Run, is_extended: bool) -> None:
-        for processor in self._processors.values() if is_extended else ():
-            if (execution := processor.executions.get(run.number)) is not None:
-                execution.extend_lease()
+    def _send_message(self, worker: int, message: ChannelMessage) -> None:
+        if worker == self._index:
+            self._handle_channel_message(worker, message)
+        else:
+            self._channels[worker].outbox.append(message)
 
-    def _resume_devices(self) -> None:
-        for generator in self._wiring.generators.values():
-            generator.resume_unleased()
+    def _handle_channel_message(self, sender: int, message: ChannelMessage) -> None:
+        if isinstance(message, SchedulePart):
+            assert self._processor
+            self._processor.add_schedule(message)
+        elif message.run not in self._host.runs:
+            self._host.defer(message.run, partial(self._handle_channel_message, sender, message))
+        elif self._controller:
+            self._controller.record_ready(message.run, sender)
 
-    def _count_heralds(self) -> dict[int, int]:
-        return {link: generator.herald_count for link, generator in self._wiring.generators.items()}
+    def _handle_peer_start(self, peer: int) -> None:
+        """A shard can start a run with a new controller before this worker hears from that."""
+        if self._controller:
+            self._controller.fault_runs(peer)
+        else:
+            for number in self._host.runs:
+                self._send_message(peer, RunReady(number))
 
-    def _count_occupied_slots(self) -> dict[int, int]:
-        return {index: processor.slots.count_occupied() for index, processor in self._processors.items()}
+    def _add_relayed_rows(self, rows: bytes) -> None:
+        if self._processor:
+            self._processor.add_messages(rows)
 
-    def _list_busy_runs(self) -> list[int]:
-        return [number for number, run in self._host.runs.items() if run.busy_until_ns > self._events.real_ns]
+    def _compute_heard_limit_ns(self) -> int:
+        """Return the time since which a reachable peer has been heard."""
+        return self._timeline.now_ns - self._host.testbed.scale_host_duration(UNREACHABLE_TIMEOUT_NS)
 
-    def _may_herald(self, run: int) -> bool:
-        return any(generator.has_open_offer(run) for generator in self._wiring.generators.values())
+    def _send_herald_copies(self) -> bool:
+        """Send the turn's heralds to the relays, ahead of their effects. Return False if they are too old to list."""
+        payload = self._host.copier.encode_pending_copies()
+        if is_in_time := self._environment.read_clock() - self._host.copier.oldest_ns <= self._max_turn_ns:
+            self._relay.send_herald_copies(payload)
+        return is_in_time
 
-    def _list_herald_copies(self) -> list[HeraldCopy]:
-        return [*self._witness.iterate_copies(), *super()._list_herald_copies()]
+    def _abort_turn(self) -> None:
+        """Continue as if the process had crashed before the turn's first herald, of which nothing has left it."""
+        logger.warning("%s starts again, because it was paused before it sent a herald", self._environment.name)
+        if self._discard_traces is not None:
+            self._discard_traces(self._host.trace_count)
+        self._start_incarnation()
 
-    def _release_heralds(self, shard: int, listed_counts: dict[int, int]) -> None:
-        self._witness.release_heralds(shard, listed_counts)
-        super()._release_heralds(shard, listed_counts)
+    def _handle_grant(self, sender: str, grant: Grant) -> None:
+        shard, timeline = get_node_index(sender), self._timeline
+        session = self._host.sessions.get(shard)
+        if session is not None and grant.obsolete_incarnation == self._incarnation:
+            # The shard will assign the numbers of the lost runs again, so no worker may still send bits of those.
+            if timeline.now_ns > session.expires_ns + self._host.testbed.lifetime_ns + LEASE_SPREAD_NS:
+                logger.warning("%s starts again, because %s has lost entries", self._environment.name, sender)
+                self._start_incarnation()
+            return
+        if session is None:
+            session = self._host.sessions[shard] = ShardSession(
+                self._environment,
+                timeline,
+                self._index,
+                self._incarnation,
+                self._layout.rank_ledger_replicas(shard),
+                self._coordinator_delay_ns,
+                round(self._layout.settings.election_timeout_ms * MILLISECOND),
+                self.get_status,
+            )
+        if session.accept_grant(sender, grant):
+            self._host.copier.release_copies(shard, grant.neighbor_herald_counts)
+            timeline.schedule(timeline.now_ns + self._coordinator_delay_ns, self._apply_grant, (session, grant))
+
+    def _apply_grant(self, item: tuple[ShardSession, Grant]) -> None:
+        session, grant = item
+        host = self._host
+        self._clock.read_clock()
+        plans = session.complete_plans(grant)
+        leased_runs = {lease.run for lease in grant.leases}
+        for number in sorted(session.leased_runs - leased_runs):
+            if number in host.runs:
+                self._stop_run(host.runs[number])
+            session.report.stopped_runs.append(number)
+        session.missing_runs = (session.missing_runs & leased_runs) | (leased_runs - session.leased_runs)
+        session.leased_runs, session.next_run = leased_runs, grant.next_run
+        session.expires_ns = max(session.expires_ns, grant.expires_ns)
+        for lease in grant.leases:
+            if lease.run in plans and lease.run in session.missing_runs and self._shutdown_runs is None:
+                self._start_run(plans[lease.run], lease, session)
+            elif (run := host.runs.get(lease.run)) is not None:
+                run.lease = lease
+                if self._controller:
+                    self._controller.apply_lease(run)
+        if self._controller:
+            self._controller.resume_runs()
+        for number in [number for number in host.deferred if host.is_run_over(number)]:
+            del host.deferred[number]
+        if self._is_idle and leased_runs:
+            self._schedule_timers(is_idle=False)
+
+    def _start_run(self, plan: RunPlan, lease: Lease, session: ShardSession) -> None:
+        host = self._host
+        session.missing_runs.remove(plan.run)
+        run = host.runs[plan.run] = Run(self._layout, plan, lease, session)
+        if self._controller:
+            self._controller.add_run(plan)
+        if self._processor:
+            self._processor.start_run(run, plan)
+            self._relay.open_paths({self._layout.processor_workers[index] for index in plan.placement.processors})
+            self._send_message(self._layout.controller, RunReady(run.number))
+        for action in host.deferred.pop(plan.run, ()):
+            action()
+
+    def _fault_run(self, run: Run) -> None:
+        if run.is_active:
+            self._stop_run(run)
+            run.session.report.faulted_runs.append(run.number)
+            run.session.seal_report()
+
+    def _stop_run(self, run: Run) -> None:
+        run.is_active = False
+        del self._host.runs[run.number]
+        if self._controller:
+            self._controller.stop_run(run.number)
+        if self._processor:
+            self._processor.stop_run(run.number)
+
+    def _run_timers(self, due_ns: int) -> None:
+        if due_ns != self._timer_due_ns:
+            return
+        self._clock.read_clock()
+        now_ns = self._timeline.now_ns
+        self._update_pacing(now_ns - due_ns)
+        if now_ns - self._window_start_ns >= LOAD_WINDOW_NS:
+            self._busy_fraction = self._busy_ns / (now_ns - self._window_start_ns)
+            self._busy_ns, self._window_start_ns = 0, now_ns
+        if self._processor:
+            self._processor.check_timeouts()
+        for channel in self._channels.values():
+            channel.run_timers()
+        self._host.copier.resend_copies(self._host.sessions)
+        sessions = [session for session in self._host.sessions.values() if not session.is_idle]
+        for session in sessions:
+            session.run_timers()
+        self._relay.run_timers(is_idle=not sessions)
+        self._schedule_timers(is_idle=not sessions)
+
+    def _update_pacing(self, timer_delay_ns: int) -> None:
+        """Follow the stalls, the slowest path and the load, and sample how long the controller has paused."""
+        pacing, heard_limit_ns, now_ns = self._host.pacing, self._compute_heard_limit_ns(), self._timeline.now_ns
+        pacing.record_stall(timer_delay_ns)
+        channels = [channel for channel in self._channels.values() if channel.contact_ns > heard_limit_ns]
+        relays_ns = [channel.peer_relay_round_trip_ns for channel in channels]
+        relays_ns.append(self._relay.latency.round_trip_ns if self._processor else 0)
+        path_ns = compute_path_ns(max((item.latency.round_trip_ns for item in channels), default=0), max(relays_ns))
+        herald_count, pause_ns = self._controller.take_load() if self._controller else (0, 0)
+        pacing.update_durations(path_ns, herald_count, max(now_ns - self._paced_ns, 1))
+        self._lag_ns += (min(pause_ns, MAX_LAG_SAMPLE_NS) - self._lag_ns) // 8
+        self._paced_ns = now_ns
+
+    def _schedule_timers(self, is_idle: bool) -> None:
+        self._is_idle = is_idle
+        interval_ns = IDLE_TIMER_INTERVAL_NS if is_idle else TIMER_INTERVAL_NS
+        self._timer_due_ns = self._timeline.now_ns + interval_ns
+        self._timeline.schedule(self._timer_due_ns, self._run_timers, self._timer_due_ns)

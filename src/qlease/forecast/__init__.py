@@ -1,1 +1,1 @@
-"""A Monte Carlo model of one placed program on an idle testbed. See journal/estimates.md."""
+"""Runs one placed program alone in the devices' kernel, to predict it on an idle testbed. See journal/estimates.md."""

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed
-from qlease.protocol.pacing import POOL_PACING, choose_pacing
+from qlease.protocol.pacing import choose_pacing
 
 
 class LeaseCycle(NamedTuple):
@@ -25,6 +25,6 @@ class LeaseCycle(NamedTuple):
 
 def build_lease_cycle(testbed: Testbed, settings: Settings, commit_ns: int) -> LeaseCycle:
     """Return the cycle of a shard with one program. A worker is taken to host the testbed's most distant processor."""
-    pacing = POOL_PACING if settings.is_pooling else choose_pacing(1, 1, commit_ns)
+    pacing = choose_pacing(1, 1, commit_ns)
     round_trip_ns = 2 * max(spec.one_way_delay_ns for spec in testbed.processors)
     return LeaseCycle(pacing.report_interval_ns, round_trip_ns + pacing.hold_ns / 2 + commit_ns)

@@ -2,15 +2,19 @@
 
 from collections.abc import Sequence
 
+import numpy as np
+
+from qlease.devices.kernel.loading import list_first_inputs, load_plan
 from qlease.forecast.lease_cycle import build_lease_cycle
-from qlease.forecast.program_dataflow import build_dataflow, count_operations
-from qlease.forecast.trials import Forecaster
+from qlease.forecast.trials import forecast_run
+from qlease.model.part_graph import decode_part_graph
 from qlease.model.program import Demand
 from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import SECOND
 from qlease.protocol.estimates import AdmissionEstimate, RunForecast
 from qlease.protocol.pacing import compute_lease_window
+from qlease.protocol.reports import PartPlan, RunPlan
 
 
 def forecast_program(
@@ -22,12 +26,15 @@ def forecast_program(
     settings: Settings,
 ) -> RunForecast:
     """`part_graphs` and `frame_graph` are encoded as in `ProgramGraph`."""
-    placement, costs = estimate.placement, estimate.costs
-    dataflow = build_dataflow(part_graphs, frame_graph, [testbed.processors[index] for index in placement.processors])
-    execution_count = demand.operation_count // count_operations(part_graphs)
+    costs, parts = estimate.costs, [PartPlan(index, graph, []) for index, graph in enumerate(part_graphs)]
+    operations = (np.frombuffer(decode_part_graph(graph).operations, np.int32) for graph in part_graphs)
+    operation_count = 1 + max(int(column.max(initial=0)) for column in operations)
+    counts = (operation_count, demand.operation_count // operation_count)
+    plan = RunPlan(0, "", 0, *counts, 0, [], estimate.placement, parts, frame=frame_graph, has_frame=bool(frame_graph))
+    run = load_plan(testbed, settings, plan)
+    run = run._replace(inputs=list_first_inputs(run.rows, run.edges), execution_path_ns=int(run.rows["path_ns"].max()))
     cycle = build_lease_cycle(testbed, settings, costs.commit_ns)
-    forecaster = Forecaster(testbed, settings, placement.routes, costs.commit_ns)
-    forecast = forecaster.forecast_run(dataflow, execution_count, cycle if demand.barrier_ns else None)
+    forecast = forecast_run(testbed, settings, run, cycle if demand.barrier_ns else None)
     # Each full lease window waits for its first report, which has up to one period of its operations, and the commit.
     window_count = (demand.operation_count - 1) // compute_lease_window(settings, 1)
     reported_ns = min(forecast.physical_time_s * SECOND / (window_count + 1), cycle.period_ns)

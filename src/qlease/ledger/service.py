@@ -131,7 +131,7 @@ class LedgerService(ReplicatedService):
         self._has_new_report = False
         self._due_ns = environment.read_clock()
         self._polled_ns = self._retention_due_ns = environment.read_clock()
-        self._commit_latency = CommitLatency(environment, self.replica)
+        self._commit_latency = CommitLatency(environment)
         # After a restart of the whole shard, a replica that still had to do this could win the election.
         self.replica.replay_log()
         self._layout_guard = LayoutGuard(layout)
@@ -179,8 +179,6 @@ class LedgerService(ReplicatedService):
         self._claims = SamplingClaims(compute_failover_ns(self.state.testbed, self.state.layout))
         if is_leader:
             self._propose_map()
-        if is_leader and self.state.layout.settings.is_pooling:
-            self._commit_latency.start_measurement()
 
     def get_probe_requests(self) -> dict[str, object]:
         return dict.fromkeys(self.state.layout.list_workers(), api.GetWorkerStatus())

@@ -12,7 +12,6 @@ Resource = Literal[
     "link",
     "data qubits",
     "worker CPU",
-    "commit latency",
     "sampler backlog",
     "lease window",
     "disk",

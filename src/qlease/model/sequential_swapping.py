@@ -24,14 +24,17 @@ def compute_sequential_window_ns(testbed: Testbed, route: Sequence[int]) -> int:
     return compute_route_timing(testbed, route).generation_window_ns - messages_ns - demands_ns
 
 
-def is_generated_in_reverse(testbed: Testbed, settings: Settings, route: Sequence[int]) -> bool:
-    """Return whether the last hop of `route` is generated first.
+def choose_generation_step(testbed: Testbed, route: Sequence[int]) -> int:
+    """Return 1 if the first hop of `route` is generated first, -1 if its last hop is, and 0 if both ends are alike.
 
     No pair ages during the first hop, so generation starts at the end that leaves the other hops more slack.
     """
-    if not has_sequential_hops(settings) or len(route) == 2:
-        return False
-    return _compute_slack(testbed, route[::-1]) > _compute_slack(testbed, route)
+    forward, backward = _compute_slack(testbed, route), _compute_slack(testbed, route[::-1])
+    return (forward > backward) - (forward < backward)
+
+
+def is_generated_in_reverse(testbed: Testbed, settings: Settings, route: Sequence[int]) -> bool:
+    return has_sequential_hops(settings) and choose_generation_step(testbed, route) < 0
 
 
 def _compute_slack(testbed: Testbed, route: Sequence[int]) -> tuple[float, int]:

@@ -13,8 +13,6 @@ Positive = Annotated[float, Meta(gt=0)]
 
 # A worker reports only between its sleeps, so its timeout must span this many.
 _MIN_TICKS_PER_TIMEOUT: Final = 10
-# Under `reserve-after-herald`, workers sleep for this fraction of `worker_tick_us`.
-POOLING_TICK_DIVISOR: Final = 4
 
 
 class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -24,17 +22,13 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """
 
     # Devices
-    # `kernel` computes all declared times on one worker, in compiled code, and needs several times less CPU time. It is
-    # off because it has only the default policies and one controller, and has not run on separate hosts. Turn it on to
-    # evaluate it. See journal/data-plane.md.
-    engine: Literal["messages", "kernel"] = "messages"
     # `reserve-after-herald` fills pools of pairs in advance, which can speed up a dependent chain on
     # slow, idle links. It is off because each operation takes a second coordinator trip and holds its slots meanwhile;
     # turn it on when a pair takes three round trips or more to generate. See journal/reservation.md.
     policy: Literal["reserve-ahead", "reserve-after-herald", "greedy"] = "reserve-ahead"
     # How a multi-hop operation claims its route. The others exist for comparison: under contention they have less
-    # goodput or waste more pairs. See journal/claim-protocols.md.
-    claim_protocol: Literal["calendar-release", "calendar", "try-release", "wound-wait"] = "calendar-release"
+    # goodput or waste more pairs. See journal/data-plane.md.
+    claim_protocol: Literal["window", "calendar-release", "calendar", "try-release", "wound-wait"] = "window"
     # `sequential` generates one hop after another. It exists for comparison: long routes are slower, and more pairs
     # expire. See journal/swapping.md.
     swapping: Literal["parallel", "sequential"] = "parallel"
@@ -46,7 +40,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # `wait` has every successor wait for its corrections, and `local` defers them only within a processor. They exist
     # for comparison: dependent programs take several times longer. See journal/pauli-frames.md.
     corrections: CorrectionMode = "frame"
-    # Under `reserve-after-herald`, the part of a pair's lifetime that is left for the commit and the network.
+    # Under `reserve-after-herald`, the declared time that a coordinator takes to commit a reservation.
     latency_margin_ms: Annotated[float, Meta(ge=0)] = 4.0
     # How far ahead of the real clock a worker computes, which is the stall that costs it nothing. A program's first
     # operations can wait this long for a busy link. Neither this nor the next is stretched by `time_scale`.
@@ -99,7 +93,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     @property
     def has_calendars(self) -> bool:
         """Whether multi-hop attempts book their links in calendars."""
-        return self.policy == "reserve-ahead" and self.claim_protocol.startswith("calendar")
+        return self.policy == "reserve-ahead" and self.claim_protocol in ("window", "calendar", "calendar-release")
 
     @property
     def is_pooling(self) -> bool:
@@ -114,17 +108,9 @@ def convert_reported_settings(values: dict[str, Any], location: str) -> Settings
 
 def check_consistency(settings: Settings) -> None:
     """Raise `InvalidInputError` if fields that are each in range keep programs from finishing together."""
-    for key in ("policy", "claim_protocol", "swapping", "calendar_slack") if settings.engine == "kernel" else ():
-        if (value := getattr(settings, key)) != getattr(Settings(), key):
-            raise InvalidInputError(f"settings: {key} is {value}, which needs engine=messages")
     tick_ms = settings.worker_tick_us / 1000
     if _MIN_TICKS_PER_TIMEOUT * tick_ms > settings.worker_timeout_ms:
         raise InvalidInputError(
             f"settings: worker_timeout_ms is {settings.worker_timeout_ms:g}; with worker_tick_us "
             f"{settings.worker_tick_us:g} it must be at least {_MIN_TICKS_PER_TIMEOUT * tick_ms:g}"
-        )
-    if settings.is_pooling and 0 < settings.latency_margin_ms < tick_ms / POOLING_TICK_DIVISOR:
-        raise InvalidInputError(
-            f"settings: latency_margin_ms is {settings.latency_margin_ms:g}; with worker_tick_us "
-            f"{settings.worker_tick_us:g} and this policy it must be at least {tick_ms / POOLING_TICK_DIVISOR:g}"
         )

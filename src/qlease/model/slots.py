@@ -1,5 +1,6 @@
 """How a processor divides its communication qubits among its links."""
 
+import math
 from collections.abc import Sequence
 from itertools import pairwise
 
@@ -8,6 +9,8 @@ from qlease.model.testbed import Testbed
 
 # One credit for the next pair, and one that covers the time until a used credit is replaced.
 CREDIT_TARGET = 2
+# A link gets no second credit if that would raise its rate by about this share or less.
+MIN_CREDIT_GAIN = 0.02
 # Many links are seldom busy at once, so with fewer slots than this for each, a processor shares all of its slots.
 MIN_HUB_LINK_COUNT = 6
 MIN_HUB_SLOTS_PER_LINK = 1.5
@@ -23,9 +26,15 @@ def count_dedicated_slots(testbed: Testbed, processor: int) -> int:
     return 0 if link_count >= MIN_HUB_LINK_COUNT and slots_per_link < MIN_HUB_SLOTS_PER_LINK else int(slots_per_link)
 
 
-def count_shared_slots(testbed: Testbed, processor: int) -> int:
-    dedicated_count = count_dedicated_slots(testbed, processor) * len(testbed.neighbors[processor])
-    return testbed.processors[processor].communication_qubits - dedicated_count
+def compute_credit_limit(testbed: Testbed, link: int) -> int:
+    """Return how many slots a link may borrow from each end: enough to generate while the used ones are replaced."""
+    spec = testbed.links[link]
+    measurement_ns = max(
+        testbed.processors[end].gate_duration_ns + testbed.processors[end].measurement_duration_ns for end in spec.ends
+    )
+    replaced_count = (2 * spec.delay_ns + measurement_ns) / spec.mean_generation_ns
+    share = max(min(count_dedicated_slots(testbed, end) for end in spec.ends), CREDIT_TARGET)
+    return min(1 + math.ceil(CREDIT_TARGET * replaced_count - MIN_CREDIT_GAIN), share)
 
 
 def list_demand_times_ns(testbed: Testbed, route: Sequence[int]) -> list[int]:
@@ -47,11 +56,6 @@ def needs_slot_claim(testbed: Testbed, settings: Settings, route: Sequence[int])
     if any(testbed.processors[index].communication_qubits < MIN_CALENDAR_SLOT_COUNT for index in route):
         return True
     return any(_can_starve_link(testbed, index) for index in route[1:-1])
-
-
-def compute_max_claim_count(testbed: Testbed, route: Sequence[int]) -> int:
-    """Return the open claims of one run on `route`: those for which every processor has slots, and one that waits."""
-    return 1 + min(testbed.processors[i].communication_qubits // (2 if i in route[1:-1] else 1) for i in route)
 
 
 def _can_starve_link(testbed: Testbed, processor: int) -> bool:

@@ -10,18 +10,16 @@ from qlease.protocol.node import Environment, Kind, encode_payload
 
 
 class RelayInput(msgspec.Struct, array_like=True, gc=False):
-    """Batches by destination worker. They may wait for `hold_ns`, and for `interval_ns` since the last frame to it."""
+    """Batches by destination worker. They may wait for `hold_ns`."""
 
     network_time_ns: int
     hold_ns: int
-    interval_ns: int
     batches: dict[int, msgspec.Raw]
 
 
 class RelayOutput(msgspec.Struct, array_like=True, gc=False):
-    """Batches with their times of arrival. Those and `sent_ns` are on the clock of the process `incarnation`."""
+    """Batches with their times of arrival. Those and `sent_ns` are on the clock of the relay."""
 
-    incarnation: int
     sent_ns: int
     network_time_ns: int
     batches: list[tuple[int, msgspec.Raw]]
@@ -35,11 +33,9 @@ class Forwarder:
 
     def __init__(self, environment: Environment) -> None:
         self._environment = environment
-        self._incarnation = environment.random.getrandbits(62)
         self._network_offset_ns = -environment.read_clock()
         self._batches: dict[int, list[tuple[int, msgspec.Raw]]] = {}
         self._due_times_ns: dict[int, int] = {}
-        self._sent_times_ns: dict[int, int] = {}
         self._due_workers: list[tuple[int, int]] = []
 
     def accept_payload(self, payload: bytes) -> None:
@@ -48,11 +44,9 @@ class Forwarder:
         held_ns = now_ns + frame.hold_ns
         for worker, batch in frame.batches.items():
             self._batches.setdefault(worker, []).append((now_ns, batch))
-            if held_ns < (due_ns := self._due_times_ns.get(worker, now_ns + SECOND)):
-                earliest_ns = max(held_ns, self._sent_times_ns.get(worker, -SECOND) + frame.interval_ns)
-                if earliest_ns < due_ns:
-                    self._due_times_ns[worker] = earliest_ns
-                    heappush(self._due_workers, (earliest_ns, worker))
+            if held_ns < self._due_times_ns.get(worker, held_ns + 1):
+                self._due_times_ns[worker] = held_ns
+                heappush(self._due_workers, (held_ns, worker))
 
     def send_due_batches(self, is_forced: bool = False) -> int:
         """Send what is due, or everything if `is_forced`, and return when the next batch is due."""
@@ -61,8 +55,7 @@ class Forwarder:
             due_ns, worker = heappop(due_workers)
             if self._due_times_ns.get(worker) == due_ns:
                 del self._due_times_ns[worker]
-                self._sent_times_ns[worker] = now_ns
                 network_time_ns = now_ns + self._network_offset_ns
-                output = RelayOutput(self._incarnation, now_ns, network_time_ns, self._batches.pop(worker))
+                output = RelayOutput(now_ns, network_time_ns, self._batches.pop(worker))
                 self._environment.send(get_worker_name(worker), encode_payload(Kind.RELAY_OUTPUT, output))
         return due_workers[0][0] if due_workers else now_ns + 60 * SECOND

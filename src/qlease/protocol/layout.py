@@ -46,9 +46,14 @@ class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return 1 + max(self.processor_workers + self.link_workers)
 
     @property
-    def controller(self) -> int | None:
-        """The worker that schedules every run and hosts every link, with `engine=kernel`."""
-        return self.worker_count - 1 if self.settings.engine == "kernel" else None
+    def controller(self) -> int:
+        """The worker that schedules every run."""
+        return 0
+
+    @property
+    def generator_workers(self) -> tuple[int, ...]:
+        """Each link's worker. `link_workers` differs from this if a release up to 0.6.0 created the cluster."""
+        return (self.controller,) * len(self.link_workers)
 
     def list_workers(self) -> list[str]:
         return [get_worker_name(index) for index in range(self.worker_count)]

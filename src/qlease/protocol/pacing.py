@@ -51,8 +51,6 @@ class ShardPacing(NamedTuple):
 
 # Other commands wait for a batch of reports or for its sweep, because each entry costs every replica a write.
 BUSIEST_PACING: Final = ShardPacing(MAX_REPORT_INTERVAL_NS, MAX_HOLD_NS, MAX_HOLD_NS + MIN_REPORT_INTERVAL_NS)
-# Under `reserve-after-herald` every remote operation waits for a log entry.
-POOL_PACING: Final = ShardPacing(25 * MILLISECOND, 0, MILLISECOND // 2)
 
 
 def choose_pacing(run_count: int, worker_count: int, commit_latency_ns: int) -> ShardPacing:
@@ -117,3 +115,11 @@ def estimate_barrier_ns(testbed: Testbed, demand: Demand) -> int:
     pacing = choose_pacing(1, 1, 0)
     hosts_ns = pacing.report_interval_ns // 2 + pacing.hold_ns
     return hosts_ns + max(round_trips_ns) + correction_count * min(round_trips_ns)
+
+
+def compute_path_ns(controller_round_trip_ns: int, relay_round_trip_ns: int) -> int:
+    """Return the real time in which a step reaches an executor, its bits a tracker, and that one's value a processor.
+
+    The way back to the controller counts too, because it is the error of the bound on a pair's birth.
+    """
+    return controller_round_trip_ns + 2 * relay_round_trip_ns

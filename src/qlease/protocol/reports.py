@@ -19,6 +19,8 @@ ATTEMPT_BITS: Final = 16
 ATTEMPT_COUNT: Final = 1 << ATTEMPT_BITS
 SEQUENCE_COUNT: Final = 1 << 16
 POOL_SEQUENCE_COUNT: Final = 1 << 40
+# The key of a pool pair that no attempt has reserved.
+SPARE_KEY: Final = (1 << NUMBER_BITS + ATTEMPT_BITS) - 1
 
 
 class Outcome(IntEnum):
@@ -113,15 +115,16 @@ class AbortReport(msgspec.Struct, array_like=True, gc=False):
 
 
 class ReadyReport(msgspec.Struct, array_like=True, gc=False):
-    """From an end that waits for a reservation of pool pairs. `deadline_ns` is in network time.
+    """From the controller: attempt `key` has the pool `pair` (hop, sequence). `SPARE_KEY` releases it for good.
 
-    An empty `route` withdraws the attempt.
+    Up to 0.6.0, an end sent its `route` and its deadline in network time, or an empty route to withdraw the attempt.
     """
 
     run: int
     key: int
-    route: tuple[int, ...]
-    deadline_ns: int
+    route: tuple[int, ...] = ()
+    deadline_ns: int = 0
+    pair: tuple[int, int] | None = None
 
 
 class WitnessReport(msgspec.Struct, array_like=True, gc=False):

@@ -16,8 +16,8 @@ from qlease.catalog.service import CatalogService
 from qlease.catalog.status import ClusterStatus
 from qlease.cluster.config import list_replica_groups
 from qlease.compiler.pipeline import compile_submission
-from qlease.devices.engines import create_worker
 from qlease.devices.relay import Relay
+from qlease.devices.worker import Worker
 from qlease.ledger.service import LedgerService
 from qlease.model.errors import NotFoundError
 from qlease.model.program import CompiledProgram, ProgramStatus, Submission, derive_program_id
@@ -58,7 +58,7 @@ class NodeTypes(NamedTuple):
 
     ledger: Callable[..., LedgerService] = LedgerService
     catalog: Callable[..., CatalogService] = CatalogService
-    worker: Callable[..., Node] = create_worker
+    worker: Callable[..., Node] = Worker
     relay: Callable[..., Node] = Relay
 
 
@@ -96,9 +96,12 @@ class TracedRecord(NamedTuple):
     time_ns: int
 
 
-def build_layout(testbed: TestbedSpec, worker_count: int | None = 1, **fields: Any) -> Layout:
-    """Return a layout with the other `Layout` fields in `fields`. A `worker_count` of None is one per device."""
-    return Layout(testbed, *assign_devices(Testbed(testbed), worker_count, fields.get("settings")), **fields)
+def build_layout(
+    testbed: TestbedSpec, worker_count: int | None = 1, has_own_controller: bool = False, **fields: Any
+) -> Layout:
+    """Return a layout with the other `Layout` fields in `fields`. The first three are as for `assign_devices`."""
+    workers = assign_devices(Testbed(testbed), worker_count, has_own_controller or worker_count is None)
+    return Layout(testbed, *workers, **fields)
 
 
 class SimulatedCluster:

@@ -2,12 +2,12 @@
 
 from itertools import pairwise
 
+import pytest
+
 from qlease.model.program import Submission
-from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
-from tests.expected_failures import expect_failure
 
 # The limit of the experiments, beyond which a placed program starves.
 MAX_GAP_S = 2
@@ -19,13 +19,13 @@ def build_chains(ends, chain_count, gate_count):
     return Submission(source=source, partition=ends * chain_count, pinned=True, shots=0, executions=1)
 
 
-@expect_failure("slot claims have no rule for an overdue booking", "< MAX_GAP_S")
-def test_long_route_does_not_starve_behind_short_routes_that_claim_its_slots():
-    testbed = TestbedSpec(7, tuple(pairwise(range(7))), communication_qubits=2)
-    cluster = SimulatedCluster(build_layout(testbed, 2, coordinator_count=1, settings=Settings(engine="kernel")))
+@pytest.mark.parametrize("slot_count", [2, 3, 4, 8])
+def test_long_route_does_not_starve_behind_short_routes_that_claim_its_slots(slot_count):
+    testbed = TestbedSpec(7, tuple(pairwise(range(7))), communication_qubits=slot_count)
+    cluster = SimulatedCluster(build_layout(testbed, 2, coordinator_count=1))
     for first in range(5):
-        cluster.submit(build_chains([first, first + 2], 8, 35), f"user-{first}", at_ns=SECOND)
-    job = cluster.submit(build_chains([0, 6], 1, 10), at_ns=SECOND + 300 * MILLISECOND)
+        cluster.submit(build_chains((first, first + 2), 8, 35), f"user-{first}", at_ns=SECOND)
+    job = cluster.submit(build_chains((0, 6), 1, 10), at_ns=SECOND + 300 * MILLISECOND)
     assert cluster.run_until_done(60 * SECOND)
     times_s = sorted([job.status.started_at, *(result.finished_at for result in cluster.read_results(job))])
     assert max(later - earlier for earlier, later in pairwise(times_s)) < MAX_GAP_S

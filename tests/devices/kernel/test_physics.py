@@ -1,4 +1,4 @@
-"""The kernel's declared times agree with closed forms and with the other engine. Times are virtual."""
+"""The kernel's declared times agree with closed forms and with release 0.6.0. Times are virtual."""
 
 import math
 from random import Random
@@ -31,16 +31,16 @@ def build_line(hop_count, **fields):
     return TestbedSpec(hop_count + 1, tuple((index, index + 1) for index in range(hop_count)), **fields)
 
 
-def start_cluster(testbed, engine="kernel", **settings):
-    settings = Settings(engine=engine, **settings)
-    cluster = SimulatedCluster(build_layout(testbed, 3, coordinator_count=1, settings=settings))
+def start_cluster(testbed, **settings):
+    settings = Settings(**settings)
+    cluster = SimulatedCluster(build_layout(testbed, 3, True, coordinator_count=1, settings=settings))
     cluster.run_until(SECOND)
     return cluster
 
 
 def submit_chain(cluster, gate_count, gates="cx q[0], q[1];"):
     source = f'OPENQASM 2.0; include "qelib1.inc"; qreg q[2]; {gates * gate_count}'
-    ends = [0, len(cluster.testbed.processors) - 1]
+    ends = (0, len(cluster.testbed.processors) - 1)
     return cluster.submit(Submission(source=source, partition=ends, pinned=True, shots=0, executions=1))
 
 
@@ -56,21 +56,33 @@ def test_route_takes_the_longest_of_its_generation_times(hop_count):
     assert measure_gate_time_ms(cluster, submit_chain(cluster, 2000), 2000) == pytest.approx(expected_ms, rel=0.06)
 
 
+def test_sequential_route_takes_the_sum_of_its_generation_times():
+    cluster = start_cluster(build_line(4, **IDEAL_FIELDS), swapping="sequential")
+    assert measure_gate_time_ms(cluster, submit_chain(cluster, 1000), 1000) == pytest.approx(40, rel=0.06)
+
+
 def test_two_hops_with_a_cutoff_take_the_time_of_the_closed_form():
     cluster = start_cluster(build_line(2, **IDEAL_FIELDS | {"pair_lifetime_ms": 5}))
     expected_ms = 10 + 10 / (2 * (1 - math.exp(-0.5)))
     assert measure_gate_time_ms(cluster, submit_chain(cluster, 2000), 2000) == pytest.approx(expected_ms, rel=0.06)
 
 
-@pytest.mark.parametrize("gates", ["cx q[0], q[1];", "cx q[0], q[1]; h q[0]; t q[0]; t q[1];"])
-@pytest.mark.parametrize("hop_count", [1, 3])
-def test_both_engines_give_a_lone_chain_the_same_duration_and_storage(hop_count, gates):
-    def measure_chain(engine):
-        cluster = start_cluster(build_line(hop_count, swap_success_probability=0.9), engine)
-        duration_ms = measure_gate_time_ms(cluster, job := submit_chain(cluster, 1200, gates), 1200)
-        return duration_ms, fmean(result.storage_ms for result in cluster.read_results(job) if result.pairs)
-
-    assert measure_chain("kernel") == pytest.approx(measure_chain("messages"), rel=0.1)
+# Means of 4,000 gates. That release booked three hops in six link delays, and the kernel needs four.
+@pytest.mark.parametrize(
+    ("gates", "hop_count", "duration_ms", "storage_ms"),
+    [
+        ("cx q[0], q[1];", 1, 2.64, 0.72),
+        ("cx q[0], q[1];", 3, 7.61 - 0.5, 10.5),
+        ("cx q[0], q[1]; h q[0]; t q[0]; t q[1];", 1, 27.6, 0.72),
+        ("cx q[0], q[1]; h q[0]; t q[0]; t q[1];", 3, 32.6 - 0.5, 10.5),
+    ],
+)
+def test_lone_chain_has_the_duration_and_storage_of_release_0_6_0(gates, hop_count, duration_ms, storage_ms):
+    cluster = start_cluster(build_line(hop_count, swap_success_probability=0.9))
+    job = submit_chain(cluster, 1200, gates)
+    assert measure_gate_time_ms(cluster, job, 1200) == pytest.approx(duration_ms, rel=0.1)
+    results = cluster.read_results(job)
+    assert fmean(result.storage_ms for result in results if result.pairs) == pytest.approx(storage_ms, rel=0.1)
 
 
 def test_pause_of_the_controller_delays_a_run_without_a_rollback_or_a_longer_storage():
@@ -78,7 +90,7 @@ def test_pause_of_the_controller_delays_a_run_without_a_rollback_or_a_longer_sto
         cluster = start_cluster(build_line(3), trace=True)
         auditor, job = SimulatedAuditor(cluster), submit_chain(cluster, 100)
         cluster.run_until(cluster.time_ns + 200 * MILLISECOND)
-        cluster.simulator.pause_node("worker-2", pause_ns)
+        cluster.simulator.pause_node("worker-0", pause_ns)
         assert cluster.run_until_done()
         assert auditor.audit_after_recovery().violations == []
         status = cluster.get_status(job)
@@ -100,4 +112,4 @@ def test_crossing_routes_and_one_hop_gates_all_finish_and_free_every_slot(slot_c
     assert cluster.run_until_done(20 * SECOND)
     assert [list(cluster.get_status(job).counts) for job in cluster.jobs] == [[job.expected] for job in cluster.jobs]
     assert auditor.audit_after_recovery().violations == []
-    assert not any(cluster.simulator.get_node("worker-2").get_status().occupied_slots.values())
+    assert not any(cluster.simulator.get_node("worker-0").get_status().occupied_slots.values())

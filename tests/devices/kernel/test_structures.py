@@ -8,8 +8,6 @@ import pytest
 from qlease.devices.kernel import heap, joins, tables
 from qlease.devices.kernel.executor import NO_STEPS, Executor
 from qlease.devices.kernel.memory import KernelMemory
-from qlease.model.errors import InvalidInputError
-from qlease.model.settings import Settings, check_consistency
 from qlease.model.testbed import Testbed, TestbedSpec
 
 TESTBED = Testbed(TestbedSpec(2, ((0, 1),)))
@@ -25,7 +23,7 @@ def test_heap_returns_its_keys_in_order_while_its_pool_grows():
             root = heap.delete_root(memory.tables, root)
         else:
             keys.append(random.randrange(500))
-            node = heap.create_node(memory.tables, keys[-1], tables.CREDIT, 0, 0)
+            node = heap.create_node(memory.tables, keys[-1], tables.BIRTH, 0, 0)
             root = heap.merge_heaps(memory.tables.nodes, root, node)
     assert memory.counters.free_node_count == len(memory.tables.nodes) - 1 - len(keys)
 
@@ -57,8 +55,3 @@ def test_message_with_an_index_out_of_range_is_refused(fields):
         messages[name] = value
     with pytest.raises(ValueError, match="does not exist"):
         Executor(TESTBED, [0, 0], 0).process_inputs(NO_STEPS, messages, 0)
-
-
-def test_policy_that_the_kernel_lacks_is_refused():
-    with pytest.raises(InvalidInputError, match="swapping is sequential, which needs engine=messages"):
-        check_consistency(Settings(engine="kernel", swapping="sequential"))

@@ -80,7 +80,6 @@ class WorkerMonitor:
         self._suspect_since_ns = {frozenset((worker,)): since_ns for worker in down_workers}
         self._down_keys: set[frozenset[int]] = set()
         self._slow_since_ns: dict[int, int] = {}
-        self.median_round_trip_ns = 0
         self._updated_at_ns = environment.read_clock()
         self._went_down_at_ns: dict[int, int] = {}
         self._avoided_until_ns: dict[int, float] = {}
@@ -148,14 +147,6 @@ class WorkerMonitor:
         doubted = self._update_suspects(silent, statuses)
         self._probe_workers(silent | (doubted - ((reported & statuses.keys()) - self.down_workers)))
         self._update_slow_workers(statuses)
-        if self._layout.settings.is_pooling:
-            self._measure_round_trip()
-
-    def _measure_round_trip(self) -> None:
-        """Admission needs the round trip on an idle cluster too, where no worker reports to a shard."""
-        self._probe_workers({self._environment.random.choice(self._layout.processor_workers)})
-        round_trips_ns = [item.status.relay_round_trip_ns for item in self._observations.values()]
-        self.median_round_trip_ns = statistics.median_high([*filter(None, round_trips_ns)] or [0])
 
     def _update_suspects(self, silent: set[int], statuses: dict[int, WorkerStatus]) -> set[int]:
         """Return the workers whose status must be kept fresh.
@@ -208,7 +199,7 @@ class WorkerMonitor:
 
     def _list_devices(self, keys: set[frozenset[int]]) -> tuple[set[int], set[int]]:
         """Return the processors and the links that need one of the workers or connections `keys`."""
-        hosts, link_hosts = self._layout.processor_workers, self._layout.link_workers
+        hosts, link_hosts = self._layout.processor_workers, self._layout.generator_workers
         workers = {min(key) for key in keys if len(key) == 1}
         processors = {processor for processor, worker in enumerate(hosts) if worker in workers}
         return processors, {

@@ -146,7 +146,7 @@ class DecisionQueue:
         else:
             wait_s = 0.0 if blocker is None else self._admission.estimate_queue_wait_s(user)
             keeper, conditions = self._keeper, self._admission.conditions
-            commit_ns = conditions.commit_latency_ns + conditions.round_trip_ns
+            commit_ns = conditions.commit_latency_ns
             callback(
                 build_estimate(keeper.dispatcher.network, demand, plan, keeper.table.running_load, wait_s, commit_ns)
             )

@@ -5,7 +5,7 @@ journal/deployment-layout.md. Nodes batch more as load rises, so the cost of fra
 """
 
 import collections
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping
 from typing import Final, NamedTuple
 
 from qlease.model.testbed import Testbed, TestbedSpec
@@ -39,16 +39,12 @@ class Cost(NamedTuple):
         return goodput * self.operation_s + min(goodput * self.frame_s, self.max_frame_cores)
 
 
-WORKER_COST: Final = Cost(85e-6, 430e-6, 0.42)
-# A worker without processors has two peers, and sends its relays only copies of heralds.
-LINK_WORKER_FRAME_CORES: Final = 0.2
-# The generator's part of an operation. Each end has half of the rest.
-GENERATOR_SHARE: Final = 1 / 3
-# Over all relays. The limit is per worker with processors.
-RELAY_COST: Final = Cost(1e-6, 200e-6, 0.11)
+CONTROLLER_COST: Final = Cost(8e-6, 40e-6, 0.1)
+# Over all executors. The limit is per executor.
+EXECUTOR_COST: Final = Cost(8e-6, 200e-6, 0.12)
+# Over all relays. The limit is per executor.
+RELAY_COST: Final = Cost(1e-6, 50e-6, 0.03)
 LEADER_COST: Final = Cost(22e-6, 150e-6, 0.4)
-# With a worker for each link too, a leader has so many peers that it cannot batch their reports enough.
-PER_DEVICE_LEADER_COST: Final = Cost(22e-6, 230e-6, 1.0)
 # A shard with little load writes its entries more often, so a follower's cost hardly falls with more shards.
 FOLLOWER_COST: Final = Cost(5e-6, 120e-6, 0.12)
 CATALOG_LEADER_COST: Final = Cost(2.5e-6, 8e-6, 0.2)
@@ -67,11 +63,6 @@ def compute_link_rate(spec: TestbedSpec) -> float:
     return sum(SECOND / link.mean_generation_ns for link in Testbed(spec).links)
 
 
-def estimate_leader_cost(processor_workers: Sequence[int], link_workers: Sequence[int]) -> Cost:
-    has_link_workers = not set(link_workers) <= set(processor_workers)
-    return PER_DEVICE_LEADER_COST if has_link_workers else LEADER_COST
-
-
 def estimate_node_costs(layout: Layout, lost_coordinator: int | None = None) -> dict[str, Cost]:
     """Return each node's cost per remote operation of the cluster, while all but `lost_coordinator` serve."""
     costs = _estimate_worker_costs(layout) | dict.fromkeys(layout.list_spares(), Cost(0))
@@ -84,10 +75,10 @@ def estimate_coordinator_costs(layout: Layout, lost_coordinator: int | None) -> 
     def list_live_nodes(names: Iterable[str]) -> list[str]:
         return [name for name in names if get_coordinator(name) != lost_coordinator]
 
-    costs, leader_cost = {}, estimate_leader_cost(layout.processor_workers, layout.link_workers)
+    costs = {}
     for shard in range(layout.shard_count):
         leader, *followers = list_live_nodes(layout.rank_ledger_replicas(shard))
-        costs[leader] = leader_cost.scale_share(1 / layout.shard_count)
+        costs[leader] = LEADER_COST.scale_share(1 / layout.shard_count)
         costs |= dict.fromkeys(followers, FOLLOWER_COST.scale_share(1 / layout.shard_count))
     *others, preferred = layout.list_catalog_replicas()
     leader, *followers = list_live_nodes([preferred, *others])
@@ -143,16 +134,11 @@ def estimate_program_limit(spec: TestbedSpec, goodput: float) -> int | None:
 
 
 def _estimate_worker_costs(layout: Layout) -> dict[str, Cost]:
-    shares = [0.0] * layout.worker_count
-    for ends, worker in zip(layout.testbed.links, layout.link_workers, strict=True):
-        shares[worker] += GENERATOR_SHARE / len(layout.link_workers)
-        for end in ends:
-            shares[layout.processor_workers[end]] += (1 - GENERATOR_SHARE) / 2 / len(layout.link_workers)
-    link_cost, processor_workers = (
-        WORKER_COST._replace(max_frame_cores=LINK_WORKER_FRAME_CORES),
-        set(layout.processor_workers),
+    counts = collections.Counter(layout.processor_workers)
+    costs = [EXECUTOR_COST.scale_share(counts[index] / counts.total()) for index in range(layout.worker_count)]
+    costs[layout.controller] = (
+        Cost(*map(sum, zip(CONTROLLER_COST, costs[layout.controller], strict=True)))
+        if counts[layout.controller]
+        else CONTROLLER_COST
     )
-    return {
-        get_worker_name(index): (WORKER_COST if index in processor_workers else link_cost).scale_share(share)
-        for index, share in enumerate(shares)
-    }
+    return {get_worker_name(index): cost for index, cost in enumerate(costs)}

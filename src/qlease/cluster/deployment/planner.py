@@ -43,8 +43,8 @@ RELAY_UTILIZATION: Final = 0.4
 # How much the worst loss of one coordinator counts, against the state with all of them.
 FAILOVER_WEIGHT: Final = 0.5
 WORKERS_PER_SPARE: Final = 12
-# Long routes lose pairs to the stalls of busy workers, so idle cores raise the number of workers by up to this factor.
-LONG_ROUTE_FACTOR: Final = 1.35
+# The failure of an executor rolls back the programs on this many processors.
+MAX_EXECUTOR_PROCESSOR_COUNT: Final = 24
 
 
 class _Candidate(NamedTuple):
@@ -69,14 +69,6 @@ def plan_deployment(
     """Return the configuration of a deployment, without credentials. Sizes in `options` override the planner's."""
     spec, core_counts = options.testbed or TestbedSpec(), {host.name: host.core_count for host in hosts}
     _, demand, layout, groups = _choose_candidate(hosts, options, spec, max(target_goodput, 1))
-    if layout.controller is not None:
-        raise InvalidInputError("settings: engine is kernel, which runs only on one machine")
-    idle_core_count = _count_idle_cores(_assign_hosts(layout, hosts, groups, demand), core_counts)
-    max_count = (layout.worker_count + idle_core_count) * WORKERS_PER_SPARE // (WORKERS_PER_SPARE + 1)
-    factor = _choose_worker_factor(demand, target_goodput)
-    worker_count = max(min(int(factor * layout.worker_count), max_count), layout.worker_count)
-    processor_workers, link_workers = assign_workers(spec, options.worker_count or worker_count, layout.settings)
-    layout = msgspec.structs.replace(layout, processor_workers=processor_workers, link_workers=link_workers)
     spare_count = options.resolve_spare_count(_count_spares(_assign_hosts(layout, hosts, groups, demand), core_counts))
     layout = msgspec.structs.replace(layout, spare_count=spare_count, protocol_version=MAX_PROTOCOL_VERSION)
     assignment = _assign_hosts(layout, hosts, groups, demand)
@@ -93,11 +85,6 @@ def plan_deployment(
         addresses=_assign_ports({name: assignment[name] for name in list_node_names(layout)}, base_port),
         initial_running_limit=cost_model.estimate_program_limit(spec, goodput),
     )
-
-
-def _choose_worker_factor(demand: float, target_goodput: float) -> float:
-    """More workers also need more relays, so a layout without headroom gets none."""
-    return LONG_ROUTE_FACTOR if demand > LONG_ROUTE_FACTOR * target_goodput else 1
 
 
 def _choose_candidate(hosts: Sequence[Host], options: ClusterOptions, spec: TestbedSpec, target: float) -> _Candidate:
@@ -120,7 +107,7 @@ def _iterate_candidates(
     settings = options.resolve_settings(build_default_settings(spec))
     for step in range(SIZING_STEP_COUNT):
         demand = MAX_HEADROOM * target * SIZING_STEP**step
-        layout = _size_roles(spec, options, coordinator_count, demand, target, min(core_counts.values()))
+        layout = _size_roles(spec, options, coordinator_count, demand, min(core_counts.values()))
         layout = msgspec.structs.replace(layout, settings=settings)
         for groups in _iterate_host_groups(hosts, layout, options, demand):
             assignment = _assign_hosts(layout, hosts, groups, demand)
@@ -130,9 +117,9 @@ def _iterate_candidates(
 
 
 def _size_roles(
-    spec: TestbedSpec, options: ClusterOptions, coordinator_count: int, demand: float, target: float, core_count: int
+    spec: TestbedSpec, options: ClusterOptions, coordinator_count: int, demand: float, core_count: int
 ) -> Layout:
-    """Return a layout whose every node sustains `demand`. Its assignment of devices is only a quick approximation."""
+    """Return a layout whose every node sustains `demand`."""
 
     def count_nodes(cost: Cost, cores: float = 1) -> int:
         return math.ceil(demand / compute_max_goodput([cost], cores))
@@ -140,11 +127,10 @@ def _size_roles(
     if options.worker_count == PER_DEVICE:
         processor_workers, link_workers = assign_workers(spec, PER_DEVICE)
     else:
-        needed_count = count_nodes(cost_model.WORKER_COST.scale_share(WORKER_IMBALANCE))
-        worker_count = min(int(options.worker_count or needed_count), spec.processor_count)
-        processor_workers = tuple(index * worker_count // spec.processor_count for index in range(spec.processor_count))
-        link_workers = tuple(index * worker_count // len(spec.links) for index in range(len(spec.links)))
-    sender_count = min(len(set(processor_workers)) * _choose_worker_factor(demand, target), spec.processor_count)
+        needed_count = count_nodes(cost_model.EXECUTOR_COST.scale_share(WORKER_IMBALANCE))
+        needed_count = max(needed_count, math.ceil(spec.processor_count / MAX_EXECUTOR_PROCESSOR_COUNT))
+        processor_workers, link_workers = assign_workers(spec, options.worker_count or 1 + needed_count)
+    sender_count = len(set(processor_workers))
     relay_cost = cost_model.RELAY_COST
     relay_cost = relay_cost._replace(max_frame_cores=relay_cost.max_frame_cores * sender_count)
     pool_cores = min(core_count, MAX_POOL_SIZE) * coordinator_count
@@ -153,8 +139,7 @@ def _size_roles(
         processor_workers,
         link_workers,
         coordinator_count,
-        shard_count=options.shard_count
-        or count_nodes(cost_model.estimate_leader_cost(processor_workers, link_workers)),
+        shard_count=options.shard_count or count_nodes(cost_model.LEADER_COST),
         gateway_count=options.gateway_count or count_nodes(cost_model.GATEWAY_COST, pool_cores),
         relay_count=options.relay_count
         or math.ceil(relay_cost.compute_cores(demand) / RELAY_UTILIZATION / coordinator_count),

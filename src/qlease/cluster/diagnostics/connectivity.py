@@ -57,7 +57,7 @@ def check_connectivity(cluster: ClusterHandle, running_names: Collection[str]) -
 def _list_link_paths(layout: Layout) -> dict[tuple[int, int], set[tuple[str, str]]]:
     """Return, for each link, the connections in both directions between its worker and those of its processors."""
     paths = {}
-    for link, worker in zip(Testbed(layout.testbed).links, layout.link_workers, strict=True):
+    for link, worker in zip(Testbed(layout.testbed).links, layout.generator_workers, strict=True):
         name = get_worker_name(worker)
         peers = {get_worker_name(layout.processor_workers[end]) for end in link.ends} - {name}
         paths[link.ends] = {path for peer in peers for path in ((name, peer), (peer, name))}

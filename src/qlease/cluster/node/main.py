@@ -112,9 +112,10 @@ def _set_coalescing(runner: SocketRunner, duration_ns: int) -> None:
 
 
 def _build_worker_host(runner: SocketRunner, layout: Layout, directory: ClusterDirectory) -> WorkerHost:
-    from qlease.devices.engines import load_worker_type
+    from qlease.devices.kernel.compilation import compile_kernels
+    from qlease.devices.worker import Worker
 
-    worker_type = load_worker_type(layout)
+    compile_kernels()
     trace_writers: list[TraceWriter] = []
 
     def flush_traces() -> None:
@@ -123,11 +124,11 @@ def _build_worker_host(runner: SocketRunner, layout: Layout, directory: ClusterD
 
     def create_worker(environment: Environment, layout: Layout, cleanup: contextlib.ExitStack) -> Node:
         if not layout.settings.trace:
-            return worker_type(environment, layout, None, partial(_set_coalescing, runner))
+            return Worker(environment, layout, None, partial(_set_coalescing, runner))
         create_directory(trace_directory := directory.get_node_directory(environment.name))
         trace_writers.append(writer := cleanup.enter_context(contextlib.closing(TraceWriter(trace_directory))))
         cleanup.callback(trace_writers.remove, writer)
-        return worker_type(
+        return Worker(
             environment, layout, writer.append_record, partial(_set_coalescing, runner), writer.discard_records
         )
 
@@ -291,9 +292,9 @@ async def serve_node(
 
 async def _drain_workers(runner: SocketRunner, host: WorkerHost) -> None:
     """Stop the runs, and wait until their pairs are final. The relays' copies do not outlive a stopped cluster."""
-    from qlease.devices.worker_shell import WorkerShell
+    from qlease.devices.worker import Worker
 
-    workers = [worker for worker in host.list_workers() if isinstance(worker, WorkerShell)]
+    workers = [worker for worker in host.list_workers() if isinstance(worker, Worker)]
     for worker in workers:
         worker.begin_shutdown()
     runner.wake()

@@ -1,67 +1,92 @@
-"""Follows an attempt from its heralds to its measurements, or to its abort and retry.
+"""Follows an attempt from its orders and heralds to its measurements, or to its abort and retry.
 
-A processor between the ends swaps as soon as it has both halves. An end measures once it can know of every swap and of
-the other end's half. The steps of an attempt leave together when it succeeds, so an abort sends nothing to an executor.
+The steps of an attempt leave together when it succeeds, so an abort sends nothing to an executor.
 """
 
 from typing import Final
 
-from qlease.devices.kernel.booking import count_slots
 from qlease.devices.kernel.dataflow import CORRECTS_AT_ONCE, NEEDS_FRAME, append_step, follow_edges
 from qlease.devices.kernel.frames import add_frame_source
-from qlease.devices.kernel.heap import schedule_event
+from qlease.devices.kernel.generation import append_herald, draw_uniform, fault_run
+from qlease.devices.kernel.heap import push_task, schedule_event
+from qlease.devices.kernel.hop_claims import end_claim
 from qlease.devices.kernel.jit import jit
-from qlease.devices.kernel.links import (
-    append_herald,
-    draw_uniform,
-    fault_run,
-    free_slots,
-    lend_slots,
-    return_surplus_credits,
-    wake_waiters,
-)
+from qlease.devices.kernel.links import close_order, find_first_waiter, order_pair, update_link
+from qlease.devices.kernel.pools import report_reservations, store_spare, take_spare
+from qlease.devices.kernel.routes import fail_attempt, free_attempt
 from qlease.devices.kernel.tables import (
-    ABORT,
     AWAITS_CORRECTION,
     BEGIN_ATTEMPT,
     BORN,
+    CALENDAR_RELEASE,
     CUTOFF,
     END_STEP,
+    END_TIME_SLICE,
     HERALDED,
-    NEVER_NS,
-    ORDERED,
     RELEASE_SLOTS,
     SWAP_STEP,
     Record,
     Tables,
 )
+from qlease.devices.kernel.timing import EndTimes, compute_end_times, compute_swapped_ns, get_processor
 from qlease.protocol.report_codec import RowKind
-from qlease.protocol.reports import ATTEMPT_COUNT, Outcome
+from qlease.protocol.reports import ATTEMPT_COUNT, SPARE_KEY, Outcome
 
+# Under `calendar-release`, later attempts of an operation are never released, so a long route cannot starve.
+RELEASABLE_ATTEMPT_COUNT: Final = 4
 _ABORT_KIND: Final = RowKind.ABORT
+_BOOKING_CONFLICT: Final = int(Outcome.BOOKING_CONFLICT)
 _ROUTE_TIMEOUT: Final = int(Outcome.ROUTE_TIMEOUT)
 _SWAP_FAILURE: Final = int(Outcome.SWAP_FAILURE)
 _TOO_OLD: Final = int(Outcome.TOO_OLD)
 
 
 @jit
+def order_pairs(tables: Tables, index: int) -> None:
+    """Start the generation of an attempt that has its claims. A hop with a usable spare needs none."""
+    attempt, counters = tables.attempts[index], tables.counters[0]
+    attempt.start_ns, hop_count = counters.now_ns, attempt.hop_count
+    if counters.protocol == CALENDAR_RELEASE and hop_count > 1 and _should_release(tables, index):
+        fail_attempt(tables, index, _BOOKING_CONFLICT, counters.now_ns)
+    elif attempt.generation_step:
+        order_pair(tables, index, 0 if attempt.generation_step > 0 else hop_count - 1)
+    else:
+        earliest_ns = _compute_due_ns(tables, index) - counters.max_age_ns if counters.commit_ns >= 0 else 0
+        for position in range(hop_count):
+            link = tables.hops[index, position].link
+            if counters.commit_ns >= 0 and take_spare(tables, index, position, earliest_ns):
+                _add_pair(tables, index, position)
+            else:
+                order_pair(tables, index, position)
+            if counters.commit_ns >= 0:
+                update_link(tables, link)
+
+
+@jit
 def handle_herald(tables: Tables, index: int, version: int, position: int, link_index: int) -> None:
-    attempt, link = tables.attempts[index], tables.links[link_index]
-    link.demand_count -= 1
+    """A herald whose `version` is not its attempt's only frees the slots."""
+    link = tables.links[link_index]
     link.lent_count -= 1
-    if version != attempt.version:
+    if version == tables.attempts[index].version:
+        _add_pair(tables, index, position)
+    else:
         tables.processors[link.first_end].free_count += 1
         tables.processors[link.second_end].free_count += 1
-    else:
-        tables.hops[index, position].state = HERALDED
-        attempt.heralded_count += 1
-        if attempt.hop_count > 1:
-            link.booked_count -= 1
-            _swap_if_ready(tables, index, position)
-            _swap_if_ready(tables, index, position + 1)
-        if attempt.heralded_count == attempt.hop_count or attempt.heralded_count == 1:
-            check_cutoff(tables, index)
-    _update_link(tables, link_index)
+    update_link(tables, link_index)
+
+
+@jit
+def end_time_slice(tables: Tables, index: int) -> None:
+    """Yield the claims of an attempt without a pair if others wait. Generation has no memory, so that loses nothing."""
+    attempt, counters = tables.attempts[index], tables.counters[0]
+    if attempt.heralded_count or attempt.outcome:
+        return
+    for position in range(attempt.hop_count + 1):
+        hop = tables.hops[index, position]
+        if find_first_waiter(tables, ~hop.processor) or (hop.is_booked and find_first_waiter(tables, hop.link)):
+            fail_attempt(tables, index, _ROUTE_TIMEOUT, counters.now_ns)
+            return
+    schedule_event(tables, counters.now_ns + counters.time_slice_ns, END_TIME_SLICE, index, 0)
 
 
 @jit
@@ -70,54 +95,59 @@ def check_cutoff(tables: Tables, index: int) -> None:
     attempt, counters = tables.attempts[index], tables.counters[0]
     if attempt.outcome:
         return
-    first_ns, last_ns, swap_bits_ns = _compute_measured_times(tables, index)
-    first_due_ns, last_due_ns = _compute_due_times(tables, index, first_ns, last_ns, swap_bits_ns)
-    spare_ns = attempt.oldest_ns + counters.max_age_ns - max(first_due_ns, last_due_ns)
+    times = compute_end_times(tables, index)
+    due_ns = max(times.first_due_ns, times.last_due_ns)
+    spare_ns = min(
+        attempt.expiry_ns - due_ns, attempt.first_herald_ns + tables.runs[attempt.run].cutoff_ns + 1 - counters.now_ns
+    )
     if spare_ns <= 0:
-        _fail_attempt(tables, index, _ROUTE_TIMEOUT, counters.now_ns)
+        fail_attempt(tables, index, _ROUTE_TIMEOUT, counters.now_ns)
     elif attempt.heralded_count < attempt.hop_count:
         schedule_event(tables, counters.now_ns + spare_ns, CUTOFF, index, 0)
-    elif spare_ns <= counters.pause_ns - attempt.oldest_pause_ns:
-        _fail_attempt(tables, index, _TOO_OLD, counters.now_ns)
+    elif attempt.oldest_ns + counters.max_age_ns <= due_ns + counters.pause_ns:
+        fail_attempt(tables, index, _TOO_OLD, counters.now_ns)
     else:
-        for position in range(1, attempt.hop_count):
-            _append_share(tables, index, SWAP_STEP, position, _compute_swapped_ns(tables, index, position))
-        _measure_end(tables, index, 0, first_ns, first_due_ns, swap_bits_ns)
-        _measure_end(tables, index, attempt.hop_count, last_ns, last_due_ns, swap_bits_ns)
-        run = tables.runs[attempt.run]
-        source = tables.rows[run.first_row + attempt.first_row].frame_source
-        if source and run.frame_node_count:
-            first_ns += _get_processor(tables, index, 0).delay_ns
-            last_ns += _get_processor(tables, index, attempt.hop_count).delay_ns
-            add_frame_source(tables, attempt.run, attempt.execution, source, 0, max(first_ns, last_ns, swap_bits_ns))
-        free_attempt(tables, index)
+        for position in range(1, attempt.hop_count if counters.commit_ns >= 0 else 0):
+            _swap_halves(tables, index, position)
+        if not attempt.outcome:
+            _finish_attempt(tables, index, times)
 
 
 @jit
 def retry_attempt(tables: Tables, index: int) -> None:
-    """Handle the time at which the whole route knows of an abort."""
+    """Handle the time at which the whole route knows of an abort. After its turn, an attempt queues behind others."""
     attempt = tables.attempts[index]
+    report_reservations(tables, index)
     append_herald(tables, attempt, _ABORT_KIND, -1).value = attempt.outcome
     withdraw_attempt(tables, index)
+    if attempt.outcome != _BOOKING_CONFLICT:
+        attempt.deadline_ns, attempt.claim_number = max(attempt.deadline_ns, tables.counters[0].now_ns), 0
     attempt.key += 1
     if attempt.key % ATTEMPT_COUNT == 0:
         fault_run(tables, attempt.run)
     else:
-        schedule_event(tables, 0, BEGIN_ATTEMPT, index, 0)
+        end_claim(tables, attempt)
+        push_task(tables, 0, BEGIN_ATTEMPT, index, 0)
+
+
+@jit
+def drop_spare(tables: Tables, index: int) -> None:
+    report_reservations(tables, index)
+    withdraw_attempt(tables, index)
+    free_attempt(tables, index)
 
 
 @jit
 def withdraw_attempt(tables: Tables, index: int) -> None:
     """Cancel the orders of an attempt and free its slots. A herald that is under way frees its own."""
     attempt = tables.attempts[index]
-    attempt.version += 1
     for position in range(attempt.hop_count):
-        hop = tables.hops[index, position]
-        link = tables.links[hop.link]
-        link.demand_count -= hop.state == ORDERED
-        link.booked_count -= attempt.hop_count > 1 and hop.state != HERALDED
-        return_surplus_credits(tables, hop.link)
-        _update_link(tables, hop.link)
+        close_order(tables, tables.hops[index, position])
+    attempt.version += 1
+    if attempt.key == SPARE_KEY:
+        tables.links[tables.hops[index, 0].link].spare_count -= 1
+    for position in range(attempt.hop_count):
+        update_link(tables, tables.hops[index, position].link)
     for position in range(attempt.hop_count + 1 if attempt.hop_count else 0):
         if not tables.hops[index, position].is_released:
             _release_halves(tables, index, position, tables.counters[0].now_ns)
@@ -125,97 +155,57 @@ def withdraw_attempt(tables: Tables, index: int) -> None:
 
 
 @jit
-def free_attempt(tables: Tables, index: int) -> None:
-    attempt, counters = tables.attempts[index], tables.counters[0]
-    tables.runs[attempt.run].attempt_count -= 1
-    attempt.version += 1
-    attempt.operation_version += 1
-    attempt.run, attempt.next_free, counters.free_attempt = 0, counters.free_attempt, index
-    counters.free_attempt_count += 1
-
-
-@jit
-def release_slots(tables: Tables, processor: int, slot_count: int, claimed_count: int) -> None:
-    tables.processors[processor].claimed_count -= claimed_count
-    free_slots(tables, processor, slot_count)
-    wake_waiters(tables, ~processor)
-
-
-@jit
-def _update_link(tables: Tables, index: int) -> None:
-    """Serve whatever waited for a request of this link that is now gone."""
-    wake_waiters(tables, index)
-    for end in (tables.links[index].first_end, tables.links[index].second_end):
-        lend_slots(tables, end)
-        wake_waiters(tables, ~end)
-
-
-@jit
-def _get_processor(tables: Tables, index: int, position: int) -> Record:
-    return tables.processors[tables.hops[index, position].processor]
-
-
-@jit
-def _get_herald_ns(tables: Tables, index: int, position: int) -> int:
-    """Return when a hop's herald arrived, or the present time if it has not."""
-    hop = tables.hops[index, position]
-    time_ns: int = (
-        hop.birth_ns + tables.links[hop.link].delay_ns if hop.state == HERALDED else tables.counters[0].now_ns
-    )
-    return time_ns
-
-
-@jit
-def _compute_swapped_ns(tables: Tables, index: int, position: int) -> int:
-    start_ns = max(_get_herald_ns(tables, index, position - 1), _get_herald_ns(tables, index, position))
-    return start_ns + int(_get_processor(tables, index, position).measurement_ns)
-
-
-@jit
-def _compute_measured_times(tables: Tables, index: int) -> tuple[int, int, int]:
-    """Return when each end has measured, and when the last bit of a swap is at a coordinator."""
-    hop_count, swap_bits_ns = tables.attempts[index].hop_count, -NEVER_NS
-    first_ns, last_ns = _get_herald_ns(tables, index, 0), _get_herald_ns(tables, index, hop_count - 1)
-    if hop_count > 1:
-        propagation_ns = tables.hops[index, hop_count].offset_ns
-        first_ns, last_ns = max(first_ns, last_ns + propagation_ns), max(last_ns, first_ns + propagation_ns)
-        for position in range(1, hop_count):
-            swapped_ns, offset_ns = _compute_swapped_ns(tables, index, position), tables.hops[index, position].offset_ns
-            first_ns = max(first_ns, swapped_ns + offset_ns)
-            last_ns = max(last_ns, swapped_ns + propagation_ns - offset_ns)
-            swap_bits_ns = max(swap_bits_ns, swapped_ns + _get_processor(tables, index, position).delay_ns)
-    first, last = _get_processor(tables, index, 0), _get_processor(tables, index, hop_count)
-    return first_ns + first.measurement_ns, last_ns + last.measurement_ns, swap_bits_ns
-
-
-@jit
-def _compute_due_times(tables: Tables, index: int, first_ns: int, last_ns: int, swap_bits_ns: int) -> tuple[int, int]:
-    """Return when each end has its correction."""
-    first_delay_ns = _get_processor(tables, index, 0).delay_ns
-    last_delay_ns = _get_processor(tables, index, tables.attempts[index].hop_count).delay_ns
-    return (
-        max(first_ns, max(last_ns + last_delay_ns, swap_bits_ns) + first_delay_ns),
-        max(last_ns, max(first_ns + first_delay_ns, swap_bits_ns) + last_delay_ns),
-    )
-
-
-@jit
-def _fail_attempt(tables: Tables, index: int, outcome: int, time_ns: int) -> None:
+def _should_release(tables: Tables, index: int) -> bool:
+    """Return whether a link of the route is behind its calendar."""
     attempt = tables.attempts[index]
-    attempt.outcome = outcome
-    schedule_event(tables, time_ns + tables.hops[index, attempt.hop_count].offset_ns, ABORT, index, 0)
+    if attempt.key % ATTEMPT_COUNT < RELEASABLE_ATTEMPT_COUNT and not attempt.generation_step:
+        for position in range(attempt.hop_count):
+            link = tables.links[tables.hops[index, position].link]
+            if link.booked_requests and min(link.demand_count, link.booked_count - 1) >= link.backlog_limit:
+                return True
+    return False
 
 
 @jit
-def _swap_if_ready(tables: Tables, index: int, position: int) -> None:
-    attempt = tables.attempts[index]
-    if not 0 < position < attempt.hop_count:
+def _compute_due_ns(tables: Tables, index: int) -> int:
+    times = compute_end_times(tables, index)
+    return max(times.first_due_ns, times.last_due_ns)
+
+
+@jit
+def _add_pair(tables: Tables, index: int, position: int) -> None:
+    attempt, hop, counters = tables.attempts[index], tables.hops[index, position], tables.counters[0]
+    close_order(tables, hop)
+    hop.state = HERALDED
+    tables.links[hop.link].has_booking_turn |= attempt.hop_count == 1
+    attempt.heralded_count += 1
+    attempt.first_herald_ns = min(attempt.first_herald_ns, counters.now_ns)
+    is_oldest = hop.birth_ns + counters.max_age_ns < attempt.expiry_ns
+    if is_oldest:
+        attempt.expiry_ns, attempt.oldest_ns = hop.birth_ns + counters.max_age_ns, hop.birth_ns + hop.pause_ns
+    if attempt.key == SPARE_KEY:
+        attempt.start_ns = counters.now_ns
+        store_spare(tables, index, attempt.expiry_ns - (_compute_due_ns(tables, index) - counters.now_ns))
         return
-    if tables.hops[index, position - 1].state == tables.hops[index, position].state == HERALDED:
-        swapped_ns = _compute_swapped_ns(tables, index, position)
-        _release_halves(tables, index, position, swapped_ns)
-        if draw_uniform(tables) >= _get_processor(tables, index, position).swap_probability and not attempt.outcome:
-            _fail_attempt(tables, index, _SWAP_FAILURE, swapped_ns)
+    if counters.commit_ns < 0:
+        for stop in range(max(position, 1), min(position + 2, attempt.hop_count)):
+            if tables.hops[index, stop - 1].state == tables.hops[index, stop].state:
+                _swap_halves(tables, index, stop)
+    if attempt.generation_step and attempt.heralded_count < attempt.hop_count and not attempt.outcome:
+        order_pair(tables, index, position + attempt.generation_step)
+    if is_oldest or attempt.heralded_count == attempt.hop_count:
+        check_cutoff(tables, index)
+
+
+@jit
+def _swap_halves(tables: Tables, index: int, position: int) -> None:
+    swapped_ns = compute_swapped_ns(tables, index, position)
+    _release_halves(tables, index, position, swapped_ns)
+    if (
+        draw_uniform(tables) >= get_processor(tables, index, position).swap_probability
+        and not tables.attempts[index].outcome
+    ):
+        fail_attempt(tables, index, _SWAP_FAILURE, swapped_ns)
 
 
 @jit
@@ -230,9 +220,28 @@ def _release_halves(tables: Tables, index: int, position: int, time_ns: int) -> 
             slot = tables.slots[counters.slot_count]
             counters.slot_count += 1
             slot.processor, slot.start_ns = stop.processor, hop.start_ns
-            slot.end_ns = max(time_ns, hop.birth_ns + tables.links[hop.link].delay_ns)
-    event = tables.nodes[schedule_event(tables, time_ns, RELEASE_SLOTS, stop.processor, half_count)]
-    event.value = count_slots(hop_count, position) if hop_count > 1 else 0
+            herald_ns = hop.birth_ns + tables.links[hop.link].delay_ns
+            slot.end_ns = max(time_ns, herald_ns) if hop.state == HERALDED else herald_ns
+    if half_count or stop.is_claimed:
+        event = tables.nodes[schedule_event(tables, time_ns, RELEASE_SLOTS, stop.processor, half_count)]
+        event.value, event.execution = stop.is_claimed, stop.is_active
+
+
+@jit
+def _finish_attempt(tables: Tables, index: int, times: EndTimes) -> None:
+    attempt = tables.attempts[index]
+    report_reservations(tables, index)
+    for position in range(1, attempt.hop_count):
+        _append_share(tables, index, SWAP_STEP, position, compute_swapped_ns(tables, index, position))
+    _measure_end(tables, index, 0, times.first_ns, times.first_due_ns, times.swap_bits_ns)
+    _measure_end(tables, index, attempt.hop_count, times.last_ns, times.last_due_ns, times.swap_bits_ns)
+    run = tables.runs[attempt.run]
+    source = tables.rows[run.first_row + attempt.first_row].frame_source
+    if source and run.frame_node_count:
+        first_ns = times.first_ns + get_processor(tables, index, 0).delay_ns
+        last_ns = times.last_ns + get_processor(tables, index, attempt.hop_count).delay_ns
+        add_frame_source(tables, attempt.run, attempt.execution, source, 0, max(first_ns, last_ns, times.swap_bits_ns))
+    free_attempt(tables, index)
 
 
 @jit
@@ -242,7 +251,7 @@ def _append_share(tables: Tables, index: int, kind: int, position: int, finished
     step = append_step(tables, attempt.run, kind, attempt.key, tables.hops[index, position].processor, finished_ns)
     step.first_end, step.last_end = tables.hops[index, 0].processor, tables.hops[index, attempt.hop_count].processor
     step.position, step.hop_count = position, attempt.hop_count
-    step.oldest_ns = attempt.oldest_ns + attempt.oldest_pause_ns
+    step.oldest_ns = attempt.oldest_ns
     step.frame_source = tables.rows[tables.runs[attempt.run].first_row + attempt.first_row].frame_source
     if position > 0:
         step.previous_sequence = tables.hops[index, position - 1].sequence

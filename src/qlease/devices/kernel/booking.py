@@ -1,46 +1,59 @@
 """Starts attempts. One hop is ordered at once. A longer route is *booked* when its links and processors all have room.
 
-A booking claims its slots along the whole route, so no half ever waits for a slot. The attempts between two parts
-book in order of their deadlines, and hold nothing until then. Their queue waits for one resource that blocks its head.
+A booking holds at most one waiting half at each processor, and a processor has more slots than bookings. So halves
+never wait for slots in a cycle. The attempts between two parts book in order of their deadlines, and hold nothing until
+then. Their queue waits for one resource that blocks its head.
+
+Shorter routes could keep some resource of a long one full for ever. So an attempt that a much later one has overtaken
+is *overdue*, and may exceed each limit by one booking. That blocks all others, and it starts when its slots are free.
 """
 
-from typing import Final
-
-from qlease.devices.kernel.heap import (
-    create_node,
-    delete_obsolete_roots,
-    delete_root,
-    merge_heaps,
-    push_task,
-    schedule_event,
-)
+from qlease.devices.kernel.heap import delete_root, insert_node, push_task
+from qlease.devices.kernel.hop_claims import begin_claim, claim_stop, find_claim_blocker
 from qlease.devices.kernel.jit import jit
-from qlease.devices.kernel.links import order_pair, wake_waiters
-from qlease.devices.kernel.tables import BEGIN_ATTEMPT, BOOK_ROUTE, NEVER_NS, ORDER_PAIR, PLANNED, Record, Tables
-from qlease.protocol.reports import ATTEMPT_BITS
-
-# A link takes this many bookings whose pairs are not heralded yet, and one more that is overdue.
-BOOKING_WINDOW: Final = 2
-# A booking's priority is its start less this, so its links get slots before those with one-hop requests.
-_BOOKED_PRIORITY_OFFSET: Final = 1 << 60
+from qlease.devices.kernel.links import add_waiter, find_first_waiter, order_pair, set_waiters, wake_waiters
+from qlease.devices.kernel.routes import (
+    assign_route,
+    compute_decision_ns,
+    get_queue,
+    get_route,
+    schedule_orders,
+    serve_queue,
+)
+from qlease.devices.kernel.tables import (
+    BEGIN_ATTEMPT,
+    BOOK_ROUTE,
+    CLAIM_STOP,
+    GREEDY,
+    NEVER_NS,
+    ORDER_PAIRS,
+    START_ROUTE,
+    TRY_RELEASE,
+    WINDOW,
+    Record,
+    Tables,
+)
 
 
 @jit
 def begin_attempt(tables: Tables, index: int) -> None:
-    attempt = tables.attempts[index]
-    run = tables.runs[attempt.run]
-    row = tables.rows[run.first_row + attempt.first_row]
-    route = tables.routes[run.first_route + row.first_route + _spread_number(attempt) % row.route_count]
+    attempt, counters = tables.attempts[index], tables.counters[0]
+    route = get_route(tables, attempt, 0)
     if route.hop_count == 1:
-        _assign_route(tables, index, route)
+        assign_route(tables, index, route)
         attempt.priority = attempt.deadline_ns
-        order_pair(tables, index, 0)
-        return
-    queue = tables.routes[run.first_route + row.first_route]
-    if queue.waiters == 0:
-        push_task(tables, 0, BOOK_ROUTE, attempt.run, row.first_route)
-    waiter = create_node(tables, attempt.deadline_ns, BEGIN_ATTEMPT, index, 0)
-    queue.waiters = merge_heaps(tables.nodes, queue.waiters, waiter)
+        if counters.commit_ns < 0:
+            order_pair(tables, index, 0)
+        else:
+            push_task(tables, 0, ORDER_PAIRS, index, 0)
+    elif counters.protocol == GREEDY:
+        assign_route(tables, index, route)
+        schedule_orders(tables, index, counters.now_ns + compute_decision_ns(tables, index))
+    else:
+        queue = get_queue(tables, attempt)
+        queue.waiters = insert_node(tables, queue.waiters, attempt.deadline_ns, BEGIN_ATTEMPT, index, 0)
+        if not queue.is_served:
+            serve_queue(tables, attempt)
 
 
 @jit
@@ -50,41 +63,47 @@ def book_next_attempt(tables: Tables, run: int, first_route: int) -> None:
     queue = tables.routes[record.first_route + first_route]
     index = tables.nodes[queue.waiters].owner
     attempt, best_count, best_blocker = tables.attempts[index], NEVER_NS, 0
-    route_count = tables.rows[record.first_row + attempt.first_row].route_count
-    for offset in range(route_count):
-        route = tables.routes[record.first_route + first_route + (_spread_number(attempt) + offset) % route_count]
+    attempt.deadline_ns = _get_queue_deadline_ns(tables, run, first_route)
+    claims_by_hop = tables.counters[0].protocol >= TRY_RELEASE
+    for offset in range(tables.rows[record.first_row + attempt.first_row].route_count):
+        route = get_route(tables, attempt, offset)
         if route.hop_count > 1:
-            blocker_count, blocker = _find_blocker(tables, attempt, route, best_count)
+            blocker_count, blocker = (0, 0) if claims_by_hop else _find_blocker(tables, attempt, route, best_count)
             if blocker_count == 0:
                 queue.waiters = delete_root(tables, queue.waiters)
-                _book_route(tables, index, route)
-                if queue.waiters:
-                    schedule_event(tables, 0, BOOK_ROUTE, run, first_route)
+                queue.earliest_ns = tables.counters[0].now_ns + record.allowance_ns - tables.counters[0].max_slack_ns
+                assign_route(tables, index, route)
+                if claims_by_hop:
+                    begin_claim(tables, index)
+                else:
+                    _book_route(tables, index)
                 return
             if blocker_count < best_count:
                 best_count, best_blocker = blocker_count, blocker
-    waiter = create_node(tables, attempt.deadline_ns, BOOK_ROUTE, run, first_route)
-    _set_waiters(tables, best_blocker, merge_heaps(tables.nodes, _get_waiters(tables, best_blocker), waiter))
+    add_waiter(tables, best_blocker, attempt.deadline_ns, BOOK_ROUTE, run, first_route)
 
 
 @jit
 def retry_waiter(tables: Tables, resource: int) -> None:
-    """Let the most urgent queue that waits for `resource` try again, unless the resource still blocks it."""
-    waiter = delete_obsolete_roots(tables, _get_waiters(tables, resource))
-    _set_waiters(tables, resource, waiter)
+    """Let the most urgent waiter of `resource` try again, unless the resource still blocks it."""
+    waiter = find_first_waiter(tables, resource)
     if waiter == 0:
         return
-    run, first_route = tables.nodes[waiter].owner, tables.nodes[waiter].argument
-    queue = tables.routes[tables.runs[run].first_route + first_route]
-    deadline_ns, first_stop = tables.nodes[queue.waiters].key, tables.runs[run].first_stop + queue.first_stop
-    if resource >= 0:
-        is_blocked = _is_link_blocked(tables, resource, deadline_ns)
+    kind, owner, argument = tables.nodes[waiter].kind, tables.nodes[waiter].owner, tables.nodes[waiter].argument
+    if kind == BOOK_ROUTE:
+        is_blocked = _is_queue_blocked(tables, resource, owner, argument)
+    elif kind == CLAIM_STOP:
+        is_blocked = find_claim_blocker(tables, owner, argument) == resource
     else:
-        ends = (tables.stops[first_stop].processor, tables.stops[first_stop + queue.hop_count].processor)
-        is_blocked = _is_processor_blocked(tables, ~resource, 1 if ~resource in ends else 2, deadline_ns)
+        is_blocked = not _has_room_to_start(tables, owner, argument)
     if not is_blocked:
-        _set_waiters(tables, resource, delete_root(tables, waiter))
-        book_next_attempt(tables, run, first_route)
+        set_waiters(tables, resource, delete_root(tables, waiter))
+        if kind == BOOK_ROUTE:
+            book_next_attempt(tables, owner, argument)
+        elif kind == CLAIM_STOP:
+            claim_stop(tables, owner, argument)
+        else:
+            _start_route(tables, owner)
         wake_waiters(tables, resource)
 
 
@@ -97,28 +116,18 @@ def clear_booking_queues(tables: Tables, run: int) -> None:
 
 
 @jit
-def _spread_number(attempt: Record) -> int:
-    """The multiplier spreads any regular pattern of operation numbers over the routes."""
-    return int(attempt.key >> ATTEMPT_BITS) * 0x9E3779B1 >> 16
+def _get_queue_deadline_ns(tables: Tables, run: int, first_route: int) -> int:
+    """A long queue of slow attempts would otherwise keep its resources from every later one."""
+    queue = tables.routes[tables.runs[run].first_route + first_route]
+    return int(max(tables.nodes[queue.waiters].key, queue.earliest_ns))
 
 
 @jit
-def count_slots(hop_count: int, position: int) -> int:
-    return 2 if 0 < position < hop_count else 1
-
-
-@jit
-def _get_waiters(tables: Tables, resource: int) -> int:
-    waiters: int = tables.links[resource].waiters if resource >= 0 else tables.processors[~resource].waiters
-    return waiters
-
-
-@jit
-def _set_waiters(tables: Tables, resource: int, waiters: int) -> None:
+def _is_queue_blocked(tables: Tables, resource: int, run: int, first_route: int) -> bool:
+    deadline_ns = _get_queue_deadline_ns(tables, run, first_route)
     if resource >= 0:
-        tables.links[resource].waiters = waiters
-    else:
-        tables.processors[~resource].waiters = waiters
+        return _is_link_blocked(tables, resource, deadline_ns)
+    return _is_processor_blocked(tables, ~resource, deadline_ns)
 
 
 @jit
@@ -129,7 +138,7 @@ def _find_blocker(tables: Tables, attempt: Record, route: Record, max_count: int
         stop = tables.stops[first_stop + position]
         if position < route.hop_count and _is_link_blocked(tables, stop.link, attempt.deadline_ns):
             count, blocker = count + 1, stop.link
-        elif _is_processor_blocked(tables, stop.processor, count_slots(route.hop_count, position), attempt.deadline_ns):
+        elif _is_processor_blocked(tables, stop.processor, attempt.deadline_ns):
             count, blocker = count + 1, ~stop.processor
         if count >= max_count:
             break
@@ -138,61 +147,89 @@ def _find_blocker(tables: Tables, attempt: Record, route: Record, max_count: int
 
 @jit
 def _has_earlier_request(tables: Tables, index: int, deadline_ns: int) -> bool:
-    link = tables.links[index]
-    link.one_hop_requests = request = delete_obsolete_roots(tables, link.one_hop_requests)
+    request = tables.links[index].one_hop_requests
     return bool(request != 0 and tables.nodes[request].key < deadline_ns)
 
 
 @jit
-def _is_link_blocked(tables: Tables, index: int, deadline_ns: int) -> bool:
-    link = tables.links[index]
-    is_overdue = deadline_ns < link.booked_deadline_ns - tables.counters[0].overdue_ns
-    return bool(link.booked_count >= BOOKING_WINDOW + is_overdue) or _has_earlier_request(tables, index, deadline_ns)
+def _is_overdue(tables: Tables, resource: Record, deadline_ns: int) -> bool:
+    return bool(deadline_ns < resource.booked_deadline_ns - tables.counters[0].overdue_ns)
 
 
 @jit
-def _is_processor_blocked(tables: Tables, index: int, slot_count: int, deadline_ns: int) -> bool:
-    """The last slot is left to a one-hop request with an earlier deadline."""
+def _is_link_blocked(tables: Tables, index: int, deadline_ns: int) -> bool:
+    """A route needs its turn on all of its links at once, so it may take every other pair ahead of its deadline."""
+    link = tables.links[index]
+    if tables.counters[0].protocol == WINDOW and link.booked_count >= link.window + _is_overdue(
+        tables, link, deadline_ns
+    ):
+        return True
+    return not link.has_booking_turn and _has_earlier_request(tables, index, deadline_ns)
+
+
+@jit
+def _is_processor_blocked(tables: Tables, index: int, deadline_ns: int) -> bool:
+    """Bookings get slots first. So they wait while a one-hop request with an earlier deadline has none."""
     processor = tables.processors[index]
-    if processor.claimed_count + slot_count != processor.slot_count:
-        return bool(processor.claimed_count + slot_count > processor.slot_count)
+    if processor.claimed_count >= processor.claim_limit + _is_overdue(tables, processor, deadline_ns):
+        return True
     for port in range(processor.first_port, processor.first_port + processor.port_count):
-        if _has_earlier_request(tables, tables.ports[port], deadline_ns):
+        if tables.links[tables.ports[port]].lent_count == 0 and _has_earlier_request(
+            tables, tables.ports[port], deadline_ns
+        ):
             return True
     return False
 
 
 @jit
-def _assign_route(tables: Tables, index: int, route: Record) -> None:
-    """Copy `route` so that it begins at the operation's first qubit."""
+def _book_route(tables: Tables, index: int) -> None:
     attempt = tables.attempts[index]
-    run = tables.runs[attempt.run]
-    first_stop, hop_count, offset_ns = run.first_stop + route.first_stop, route.hop_count, 0
-    is_reversed = tables.stops[first_stop].processor != tables.rows[run.first_row + attempt.first_row].processor
-    attempt.hop_count, attempt.oldest_ns = hop_count, NEVER_NS
-    attempt.heralded_count = attempt.outcome = 0
-    for position in range(hop_count + 1):
+    for position in range(attempt.hop_count + 1):
         hop = tables.hops[index, position]
-        stop = first_stop + (hop_count - position if is_reversed else position)
-        hop.processor, hop.offset_ns, hop.state = tables.stops[stop].processor, offset_ns, PLANNED
-        hop.sequence = hop.is_released = 0
-        if position < hop_count:
-            hop.link = tables.stops[stop - is_reversed].link
-            offset_ns += tables.links[hop.link].delay_ns
+        processor, hop.is_claimed = tables.processors[hop.processor], 1
+        processor.claimed_count += 1
+        processor.booked_deadline_ns = attempt.deadline_ns
+        if position < attempt.hop_count:
+            link, hop.is_booked = tables.links[hop.link], 1
+            link.booked_count += 1
+            link.booked_deadline_ns, link.has_booking_turn = attempt.deadline_ns, 0
+    _start_route(tables, index)
+    serve_queue(tables, attempt)
 
 
 @jit
-def _book_route(tables: Tables, index: int, route: Record) -> None:
-    """The route's state crosses it to one end, and the orders cross it again, before any link starts."""
-    _assign_route(tables, index, route)
-    attempt = tables.attempts[index]
-    start_ns = tables.counters[0].now_ns + 2 * tables.hops[index, route.hop_count].offset_ns
-    attempt.priority = start_ns - _BOOKED_PRIORITY_OFFSET
-    for position in range(route.hop_count + 1):
+def _has_room_to_start(tables: Tables, index: int, position: int) -> bool:
+    processor = tables.processors[tables.hops[index, position].processor]
+    return bool(processor.active_count < processor.claim_limit)
+
+
+@jit
+def _start_route(tables: Tables, index: int) -> None:
+    """Schedule the orders of a booking, or have it wait for the slots that it has claimed beyond a processor's."""
+    attempt, counters = tables.attempts[index], tables.counters[0]
+    for position in range(attempt.hop_count + 1):
+        if not _has_room_to_start(tables, index, position):
+            resource = ~tables.hops[index, position].processor
+            add_waiter(tables, resource, attempt.deadline_ns - NEVER_NS, START_ROUTE, index, position)
+            return
+    for position in range(attempt.hop_count + 1):
         hop = tables.hops[index, position]
-        tables.processors[hop.processor].claimed_count += count_slots(route.hop_count, position)
-        if position < route.hop_count:
-            link = tables.links[hop.link]
-            link.booked_count += 1
-            link.booked_deadline_ns = attempt.deadline_ns
-            schedule_event(tables, start_ns - link.delay_ns, ORDER_PAIR, index, position)
+        hop.is_active = 1
+        tables.processors[hop.processor].active_count += 1
+    start_ns = counters.now_ns + compute_decision_ns(tables, index)
+    schedule_orders(
+        tables, index, start_ns if counters.protocol == WINDOW else _book_calendars(tables, index, start_ns)
+    )
+
+
+@jit
+def _book_calendars(tables: Tables, index: int, start_ns: int) -> int:
+    """Return the earliest start from `start_ns` that keeps the spacing of every link, and book it."""
+    hop_count = tables.attempts[index].hop_count
+    for position in range(hop_count):
+        link = tables.links[tables.hops[index, position].link]
+        start_ns = max(start_ns, link.calendar_ns - (link.window - 1) * link.spacing_ns)
+    for position in range(hop_count):
+        link = tables.links[tables.hops[index, position].link]
+        link.calendar_ns = max(link.calendar_ns, start_ns) + link.spacing_ns
+    return start_ns

@@ -9,6 +9,7 @@ from qlease.devices.kernel.frames import add_frame_source
 from qlease.devices.kernel.heap import create_node, delete_root, merge_heaps, push_task, schedule_event
 from qlease.devices.kernel.jit import jit
 from qlease.devices.kernel.joins import OPERATION_SPACE, ROW_SPACE, find_join, remove_join
+from qlease.devices.kernel.routes import create_attempt
 from qlease.devices.kernel.tables import (
     BEGIN_ATTEMPT,
     EDGES_PER_TASK,
@@ -160,12 +161,9 @@ def _match_ends(tables: Tables, run: int, execution: int, index: int, signal_cou
     if join.missing_count:
         join.argument, join.time_ns, join.value = index, ready_ns, signal_count
         return
-    attempt_index = counters.free_attempt
+    attempt_index = create_attempt(tables, run, number << ATTEMPT_BITS)
     attempt = tables.attempts[attempt_index]
-    counters.free_attempt = attempt.next_free
-    counters.free_attempt_count -= 1
-    record.attempt_count += 1
-    attempt.run, attempt.execution, attempt.key, attempt.hop_count = run, execution, number << ATTEMPT_BITS, 0
+    attempt.execution = execution
     if (row.kind - REMOTE) % 2:
         attempt.first_row, attempt.first_ready_ns, attempt.first_signal_count = join.argument, join.time_ns, join.value
         attempt.second_row, attempt.second_ready_ns, attempt.second_signal_count = index, ready_ns, signal_count

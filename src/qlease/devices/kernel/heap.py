@@ -4,7 +4,7 @@ A heap is the index of its root, which has the lowest `key`, or 0 if it is empty
 """
 
 from qlease.devices.kernel.jit import jit
-from qlease.devices.kernel.tables import CREDIT, FIRST_ATTEMPT_KIND, Records, Tables
+from qlease.devices.kernel.tables import FIRST_ATTEMPT_KIND, FIRST_DEVICE_KIND, Records, Tables
 
 
 @jit
@@ -19,7 +19,7 @@ def create_node(tables: Tables, key: int, kind: int, owner: int, argument: int) 
     node.child = node.sibling = node.execution = node.value = 0
     if kind < FIRST_ATTEMPT_KIND:
         node.version = tables.runs[owner].version
-    elif kind < CREDIT:
+    elif kind < FIRST_DEVICE_KIND:
         node.version = tables.attempts[owner].version
     return index
 
@@ -38,7 +38,7 @@ def is_obsolete(tables: Tables, index: int) -> bool:
     node = tables.nodes[index]
     if node.kind < FIRST_ATTEMPT_KIND:
         return bool(node.version != tables.runs[node.owner].version)
-    return bool(node.kind < CREDIT and node.version != tables.attempts[node.owner].version)
+    return bool(node.kind < FIRST_DEVICE_KIND and node.version != tables.attempts[node.owner].version)
 
 
 @jit
@@ -50,6 +50,12 @@ def merge_heaps(nodes: Records, first: int, second: int) -> int:
     nodes[second].sibling = nodes[first].child
     nodes[first].child = second
     return first
+
+
+@jit
+def insert_node(tables: Tables, heap: int, key: int, kind: int, owner: int, argument: int) -> int:
+    """Return `heap` with a new node."""
+    return merge_heaps(tables.nodes, heap, create_node(tables, key, kind, owner, argument))
 
 
 @jit

@@ -1,149 +1,63 @@
-"""The link generators, and the lending of slots to them.
+"""Orders pairs from the links, and lends them slots. Slots go to links, not to operations.
 
-A link generates while it has a request and a *credit*, which is one slot of each end. The scheduler learns of a birth
-from its herald, and its orders and credits take the link's delay. A pair goes to the most urgent request at its birth.
+The root of a link's heap of requests is never obsolete. A request stays in it until its herald.
 """
 
-import math
-from typing import Final
-
-from qlease.devices.kernel.heap import (
-    create_node,
-    delete_obsolete_roots,
-    delete_root,
-    merge_heaps,
-    push_task,
-    schedule_event,
-)
+from qlease.devices.kernel.generation import cancel_request, send_credit, send_request
+from qlease.devices.kernel.heap import create_node, delete_obsolete_roots, merge_heaps, push_task
 from qlease.devices.kernel.jit import jit
-from qlease.devices.kernel.tables import (
-    BIRTH,
-    BORN,
-    CREDIT,
-    HERALD,
-    NEVER_NS,
-    ORDERED,
-    REQUEST,
-    WAKE_WAITERS,
-    Record,
-    Tables,
-)
-from qlease.model.slots import CREDIT_TARGET
-from qlease.protocol import report_codec
-from qlease.protocol.reports import SEQUENCE_COUNT
-
-_HERALD_KIND: Final = report_codec.RowKind.HERALD
-_LOST_HERALD_KIND: Final = report_codec.RowKind.LOST_HERALD
-
-
-@jit
-def draw_uniform(tables: Tables) -> float:
-    counters = tables.counters[0]
-    counters.random_index += 1
-    return float(tables.randoms[counters.random_index - 1])
-
-
-@jit
-def fault_run(tables: Tables, run: int) -> None:
-    tables.runs[run].is_faulted = 1
-    tables.counters[0].fault_count += 1
-
-
-@jit
-def append_herald(tables: Tables, attempt: Record, kind: int, position: int) -> Record:
-    """Return a new row of the controller's report, at the present time. Its other fields are 0."""
-    counters = tables.counters[0]
-    row = tables.heralds[counters.herald_count]
-    counters.herald_count += 1
-    row.run, row.key, row.kind, row.position = tables.runs[attempt.run].number, attempt.key, kind, position
-    row.time_ns = counters.now_ns + counters.pause_ns
-    return row
+from qlease.devices.kernel.tables import FILL_POOL, HERALDED, NEVER_NS, PLANNED, REQUEST, WAKE_WAITERS, Record, Tables
 
 
 @jit
 def order_pair(tables: Tables, attempt: int, position: int) -> None:
     hop = tables.hops[attempt, position]
     link = tables.links[hop.link]
-    hop.state, link.latest_priority = ORDERED, tables.attempts[attempt].priority
+    hop.request = create_node(tables, tables.attempts[attempt].priority, REQUEST, attempt, position)
+    if tables.attempts[attempt].hop_count > 1:
+        link.booked_requests = merge_heaps(tables.nodes, link.booked_requests, hop.request)
+    else:
+        link.one_hop_requests = merge_heaps(tables.nodes, link.one_hop_requests, hop.request)
     link.demand_count += 1
-    # An order and a credit count from the end of the first attempt period after their arrival.
-    schedule_event(tables, tables.counters[0].now_ns + link.delay_ns + link.period_ns, REQUEST, attempt, position)
-    if link.lent_count < CREDIT_TARGET:
+    send_request(tables, hop)
+    if link.lent_count < link.credit_limit:
         lend_slots(tables, link.first_end)
 
 
 @jit
-def accept_request(tables: Tables, attempt: int, position: int) -> None:
-    hop = tables.hops[attempt, position]
+def close_order(tables: Tables, hop: Record) -> None:
+    """End the booking and the order of `hop`, at its herald or at an abort."""
     link = tables.links[hop.link]
-    request = create_node(tables, tables.attempts[attempt].priority, REQUEST, attempt, position)
-    hop.start_ns = tables.counters[0].now_ns - link.period_ns
-    if tables.attempts[attempt].hop_count > 1:
-        link.booked_requests = merge_heaps(tables.nodes, link.booked_requests, request)
-    else:
-        link.one_hop_requests = merge_heaps(tables.nodes, link.one_hop_requests, request)
-    _start_generation(tables, hop.link)
+    link.booked_count -= hop.is_booked
+    hop.is_booked = 0
+    if PLANNED < hop.state < HERALDED:
+        cancel_request(tables, hop)
+        link.demand_count -= 1
+        tables.nodes[hop.request].version = -1
+        link.booked_requests = delete_obsolete_roots(tables, link.booked_requests)
+        link.one_hop_requests = delete_obsolete_roots(tables, link.one_hop_requests)
 
 
 @jit
-def accept_credit(tables: Tables, index: int) -> None:
-    tables.links[index].credit_count += 1
-    return_surplus_credits(tables, index)
-    _start_generation(tables, index)
-
-
-@jit
-def return_surplus_credits(tables: Tables, index: int) -> None:
-    """Free the slots of withdrawn orders. A generation without a credit ends."""
+def update_link(tables: Tables, index: int) -> None:
+    """Serve whatever waited for a request of this link that is now gone."""
     link = tables.links[index]
-    while link.credit_count and link.lent_count > link.demand_count:
-        link.credit_count -= 1
-        link.lent_count -= 1
-        if link.credit_count == 0 and link.is_generating:
-            link.is_generating = 0
-            link.version += 1
-        free_slots(tables, link.first_end, 1)
-        free_slots(tables, link.second_end, 1)
+    wake_waiters(tables, index)
+    for end in (link.first_end, link.second_end):
+        lend_slots(tables, end)
+        wake_waiters(tables, ~end)
+    if link.pool_count:
+        push_task(tables, 0, FILL_POOL, index, 0)
 
 
 @jit
-def finish_generation(tables: Tables, index: int, version: int) -> None:
-    link, counters = tables.links[index], tables.counters[0]
-    if version != link.version:
-        return
-    link.is_generating, link.birth_ns = 0, counters.now_ns
-    request = _find_next_request(tables, link)
-    if request == 0:
-        return
-    attempt_index, position = tables.nodes[request].owner, tables.nodes[request].argument
-    attempt, hop = tables.attempts[attempt_index], tables.hops[attempt_index, position]
-    is_lost = draw_uniform(tables) < link.loss_probability
-    row = append_herald(tables, attempt, _LOST_HERALD_KIND if is_lost else _HERALD_KIND, 2 * position + 1)
-    row.link, row.sequence, row.requested_ns = index, hop.sequence, hop.start_ns + counters.pause_ns
-    link.herald_count += 1
-    if is_lost:
-        hop.sequence += 1
-        if hop.sequence == SEQUENCE_COUNT:
-            fault_run(tables, attempt.run)
-            return
-    else:
-        if request == link.booked_requests:
-            link.booked_requests = delete_root(tables, request)
-        else:
-            link.one_hop_requests = delete_root(tables, request)
-        link.credit_count -= 1
-        hop.state, hop.start_ns, hop.birth_ns = BORN, link.start_ns, counters.now_ns
-        if attempt.oldest_ns == NEVER_NS:
-            attempt.oldest_ns, attempt.oldest_pause_ns = counters.now_ns, counters.pause_ns
-        herald = tables.nodes[schedule_event(tables, counters.now_ns + link.delay_ns, HERALD, attempt_index, position)]
-        herald.version, herald.value = attempt.version, index
-    _start_generation(tables, index)
-
-
-@jit
-def free_slots(tables: Tables, processor: int, count: int) -> None:
-    tables.processors[processor].free_count += count
-    lend_slots(tables, processor)
+def release_slots(tables: Tables, index: int, slot_count: int, claimed_count: int, active_count: int) -> None:
+    processor = tables.processors[index]
+    processor.free_count += slot_count
+    processor.claimed_count -= claimed_count
+    processor.active_count -= active_count
+    lend_slots(tables, index)
+    wake_waiters(tables, ~index)
 
 
 @jit
@@ -152,10 +66,10 @@ def lend_slots(tables: Tables, index: int) -> None:
     processor, previous = tables.processors[index], (-1, -NEVER_NS, -1)
     kept_count = 0
     while processor.free_count > kept_count:
-        best = (CREDIT_TARGET, NEVER_NS, -1)
+        best = (NEVER_NS, NEVER_NS, -1)
         for port in range(processor.first_port, processor.first_port + processor.port_count):
             urgency = _compute_urgency(tables, tables.ports[port])
-            if previous < urgency < best and urgency[0] < CREDIT_TARGET:
+            if previous < urgency < best:
                 best = urgency
         if best[2] < 0:
             return
@@ -165,15 +79,43 @@ def lend_slots(tables: Tables, index: int) -> None:
             processor.free_count -= 1
             other.free_count -= 1
             link.lent_count += 1
-            schedule_event(tables, tables.counters[0].now_ns + link.delay_ns + link.period_ns, CREDIT, best[2], 0)
+            send_credit(tables, best[2])
         else:
             kept_count += 1
 
 
 @jit
+def get_waiters(tables: Tables, resource: int) -> int:
+    """Return the heap of those that wait for `resource`, which is a link or the complement of a processor."""
+    waiters: int = tables.links[resource].waiters if resource >= 0 else tables.processors[~resource].waiters
+    return waiters
+
+
+@jit
+def set_waiters(tables: Tables, resource: int, waiters: int) -> None:
+    if resource >= 0:
+        tables.links[resource].waiters = waiters
+    else:
+        tables.processors[~resource].waiters = waiters
+
+
+@jit
+def add_waiter(tables: Tables, resource: int, key: int, kind: int, owner: int, argument: int) -> None:
+    waiter = create_node(tables, key, kind, owner, argument)
+    set_waiters(tables, resource, merge_heaps(tables.nodes, get_waiters(tables, resource), waiter))
+
+
+@jit
+def find_first_waiter(tables: Tables, resource: int) -> int:
+    """Return the node of the most urgent waiter of `resource`, or 0."""
+    waiters = delete_obsolete_roots(tables, get_waiters(tables, resource))
+    set_waiters(tables, resource, waiters)
+    return waiters
+
+
+@jit
 def wake_waiters(tables: Tables, resource: int) -> None:
-    """Have the bookings that wait for `resource` try again. It is a link, or the complement of a processor."""
-    if tables.links[resource].waiters if resource >= 0 else tables.processors[~resource].waiters:
+    if get_waiters(tables, resource):
         push_task(tables, 0, WAKE_WAITERS, resource, 0)
 
 
@@ -188,28 +130,8 @@ def _has_slot_for(tables: Tables, processor: Record, urgency: tuple[int, int, in
 
 @jit
 def _compute_urgency(tables: Tables, index: int) -> tuple[int, int, int]:
-    """Return a sort key. It begins with `CREDIT_TARGET` if the link needs no credit."""
+    """Return a sort key, which is the highest possible if the link needs no credit."""
     link = tables.links[index]
-    if link.lent_count >= min(link.demand_count, CREDIT_TARGET):
-        return CREDIT_TARGET, NEVER_NS, index
-    request = link.booked_requests or link.one_hop_requests
-    return link.lent_count, tables.nodes[request].key if request else link.latest_priority, index
-
-
-@jit
-def _find_next_request(tables: Tables, link: Record) -> int:
-    link.booked_requests = delete_obsolete_roots(tables, link.booked_requests)
-    link.one_hop_requests = delete_obsolete_roots(tables, link.one_hop_requests)
-    request: int = link.booked_requests or link.one_hop_requests
-    return request
-
-
-@jit
-def _start_generation(tables: Tables, index: int) -> None:
-    link = tables.links[index]
-    if link.is_generating or link.credit_count == 0 or _find_next_request(tables, link) == 0:
-        return
-    link.is_generating, link.start_ns = 1, max(tables.counters[0].now_ns - link.period_ns, link.birth_ns)
-    failure_count = math.log(1 - draw_uniform(tables)) / link.log_failure
-    duration_ns = int(min(math.floor(failure_count + 1) * float(link.period_ns), float(NEVER_NS >> 2)))
-    tables.nodes[schedule_event(tables, link.start_ns + duration_ns, BIRTH, index, 0)].value = link.version
+    if link.lent_count >= min(link.demand_count, link.credit_limit):
+        return NEVER_NS, NEVER_NS, index
+    return link.lent_count, tables.nodes[link.booked_requests or link.one_hop_requests].key, index

@@ -1,6 +1,8 @@
 """Converts a run's plan to the records of a kernel."""
 
+from collections.abc import Iterable, Sequence
 from itertools import chain
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -9,6 +11,8 @@ from qlease.devices.kernel import tables as records
 from qlease.devices.kernel.tables import Records
 from qlease.model.frame import FrameGraph
 from qlease.model.part_graph import MEASUREMENT, REMOTE, Role, decode_part_graph
+from qlease.model.sequential_swapping import choose_generation_step, has_sequential_hops
+from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed
 from qlease.protocol.reports import RunPlan
 
@@ -19,6 +23,52 @@ _COMMITTED = 4
 
 def _view_int32(column: memoryview) -> Records:
     return np.frombuffer(column, np.int32)
+
+
+class RunTables(NamedTuple):
+    """All that the controller's kernel needs of a run. `inputs` are as `add_initial_inputs` takes them."""
+
+    operation_count: int
+    executions: int
+    execution_path_ns: int
+    defers_corrections: bool
+    is_sequential: bool
+    rows: Records
+    edges: Records
+    routes: Records
+    stops: Records
+    inputs: Records
+    frame_nodes: Records = np.zeros(0, records.FRAME_NODE)
+    frame_edges: Records = np.zeros(0, records.EDGE)
+
+
+def load_plan(testbed: Testbed, settings: Settings, plan: RunPlan) -> RunTables:
+    """`plan` has every part, and the frame."""
+    graph, is_sequential = _RunGraph(testbed, plan), has_sequential_hops(settings)
+    routes, stops = build_routes(testbed, chain.from_iterable(plan.placement.routes), is_sequential)
+    header = (plan.operation_count, plan.executions, plan.execution_path_ns, graph.defers_corrections, is_sequential)
+    run = RunTables(*header, graph.rows, graph.edges, routes, stops, graph.list_arrivals())
+    if not plan.has_frame:
+        return run
+    frame = RunFrame(plan)
+    run.rows["frame_source"] = frame.sources[run.rows["operation"]]
+    # Only an operation that waits for the frame needs its times.
+    is_waiting = np.append(run.rows["roles"] & Role.APPLIES_FRAME > 0, False)
+    if not is_waiting.any():
+        return run
+    targets = graph.find_rows(frame.output_parts, frame.output_operations)
+    nodes, edges = frame.build_tables(np.where(is_waiting[targets], targets, -1))
+    numbers, sources, _ = frame.list_committed_sources()
+    inputs = np.concatenate((run.inputs, np.stack((numbers // plan.operation_count, ~sources), axis=1)))
+    return run._replace(inputs=inputs, frame_nodes=nodes, frame_edges=edges)
+
+
+def list_first_inputs(rows: Records, edges: Records) -> Records:
+    """Return `RunTables.inputs` of a run with nothing committed: those that no edge within an execution brings."""
+    counts = rows["input_count"] - (rows["roles"] & Role.APPLIES_FRAME > 0)
+    counts -= np.bincount(edges["target"][edges["step"] == 0], minlength=len(rows))
+    targets = np.arange(len(rows)).repeat(counts)
+    return np.stack((np.zeros_like(targets), targets), axis=1)
 
 
 class RunFrame:
@@ -52,8 +102,8 @@ class RunFrame:
         return numbers, self.sources[indices % plan.operation_count], committed[indices] ^ _COMMITTED
 
 
-class RunGraph:
-    """The rows of all parts of a plan, one part after another, with their `edges`, `routes` and `stops`."""
+class _RunGraph:
+    """The rows of all parts of a plan, one part after another, with their `edges`."""
 
     def __init__(self, testbed: Testbed, plan: RunPlan) -> None:
         self._plan = plan
@@ -76,7 +126,6 @@ class RunGraph:
         rows["duration_ns"] = durations_ns[parts, (kinds == MEASUREMENT).view(np.uint8)]
         rows["duration_ns"][self._join_row_columns("delay_rows")] = self._join_columns("delay_durations_ns", np.int64)
         self.edges = self._build_edges()
-        self.routes, self.stops = _build_routes(testbed, plan)
         route_counts = np.array([0, *map(len, plan.placement.routes)])
         edge_indices = np.maximum((kinds - REMOTE) // 2 + 1, 0)
         rows["first_route"] = (route_counts.cumsum() - route_counts)[edge_indices]
@@ -129,11 +178,14 @@ class RunGraph:
         return edges
 
 
-def _build_routes(testbed: Testbed, plan: RunPlan) -> tuple[Records, Records]:
-    paths = list(chain.from_iterable(plan.placement.routes))
+def build_routes(testbed: Testbed, processors: Iterable[Sequence[int]], is_sequential: bool) -> tuple[Records, Records]:
+    """Return the routes and the stops. `processors` has those of each route."""
+    paths = list(processors)
     stop_counts = np.array([len(path) for path in paths], np.int64)
     routes, stops = np.zeros(len(paths), records.ROUTE), np.zeros(stop_counts.sum(), records.STOP)
     routes["first_stop"], routes["hop_count"] = stop_counts.cumsum() - stop_counts, stop_counts - 1
     stops["processor"] = list(chain.from_iterable(paths))
     stops["link"] = [link for path in paths for link in (*testbed.list_route_links(path), -1)]
+    if is_sequential:
+        routes["generation_step"] = [choose_generation_step(testbed, path) for path in paths]
     return routes, stops

@@ -1,18 +1,17 @@
 """Allocates a kernel's arrays, and grows them when it stops for lack of space."""
 
-import math
 from collections.abc import Sequence
 from typing import Any, Final
 
 import numpy as np
 
 from qlease.devices.kernel import tables as records
+from qlease.devices.kernel.hardware import build_processors
 from qlease.devices.kernel.joins import copy_joins, remove_stopped_joins
 from qlease.devices.kernel.space import compute_headroom
 from qlease.devices.kernel.tables import NEVER_NS, Records, Tables
 from qlease.model.ranges import add_range
 from qlease.model.testbed import Testbed
-from qlease.model.timing import compute_max_age_ns
 
 _RANDOM_BATCH_LENGTH: Final = 8192
 _MAX_SCANNED_ENTRIES_PER_JOIN: Final = 16
@@ -43,11 +42,9 @@ class KernelMemory:
         self._random = np.random.default_rng(seed)
         self._max_port_count = max(map(len, testbed.neighbors))
         self.tables = tables = Tables()
-        tables.processors, tables.links = _build_processors(testbed, processor_workers), _build_links(testbed)
-        tables.ports = np.array([link for neighbors in testbed.neighbors for link in neighbors.values()], np.int64)
+        tables.processors = build_processors(testbed, processor_workers)
         tables.randoms = np.zeros(0)
         self.counters = self.tables.counters[0]
-        self.counters.max_age_ns = min(compute_max_age_ns(testbed), NEVER_NS >> 2)
         # By array, as `ranges` describes: the unused indices. By run: the segments to free with it.
         self._free_ranges = {name: [1, NEVER_NS] for name in _SEGMENTED}
         self._segments: dict[int, list[tuple[str, int, int]]] = {}
@@ -58,7 +55,8 @@ class KernelMemory:
     def allow_hop_count(self, hop_count: int) -> None:
         if hop_count >= self.tables.hops.shape[1]:
             self._resize("hops", len(self.tables.hops), hop_count + 1)
-            self.counters.headroom = compute_headroom(hop_count, self._max_port_count)
+        hop_count, credit_count = self.tables.hops.shape[1] - 1, self.tables.credits.shape[1]
+        self.counters.headroom = compute_headroom(hop_count, self._max_port_count, credit_count)
 
     def create_run(self, **fields: int) -> int:
         """Return the index of a new record of `runs`."""
@@ -147,26 +145,3 @@ class KernelMemory:
         new: Any = np.zeros(shape, old.dtype)
         view_bytes(new)[tuple(map(slice, old.shape))] = view_bytes(old)
         setattr(self.tables, name, new)
-
-
-def _build_processors(testbed: Testbed, workers: Sequence[int]) -> Records:
-    table, specs = np.zeros(len(testbed.processors), records.PROCESSOR), testbed.processors
-    table["worker"] = workers
-    table["slot_count"] = table["free_count"] = [spec.communication_qubits for spec in specs]
-    table["measurement_ns"] = [spec.gate_duration_ns + spec.measurement_duration_ns for spec in specs]
-    table["delay_ns"] = [spec.one_way_delay_ns for spec in specs]
-    table["swap_probability"] = [spec.swap_success_probability for spec in specs]
-    table["port_count"] = [len(neighbors) for neighbors in testbed.neighbors]
-    table["first_port"] = table["port_count"].cumsum() - table["port_count"]
-    return table
-
-
-def _build_links(testbed: Testbed) -> Records:
-    table, specs = np.zeros(len(testbed.links), records.LINK), testbed.links
-    table["first_end"], table["second_end"] = ([spec.ends[side] for spec in specs] for side in (0, 1))
-    table["delay_ns"] = [spec.delay_ns for spec in specs]
-    table["period_ns"] = [spec.attempt_period_ns for spec in specs]
-    table["loss_probability"] = [spec.memory_loss_probability for spec in specs]
-    probabilities = [spec.success_probability for spec in specs]
-    table["log_failure"] = [math.log1p(-value) if value < 1 else -math.inf for value in probabilities]
-    return table

@@ -1,9 +1,17 @@
 """The controller's event loop, and the other entry points of its kernel."""
 
-from qlease.devices.kernel import attempts, booking, dataflow, links
+from qlease.devices.kernel import attempts, booking, dataflow, generation, hop_claims, links, pools, routes
 from qlease.devices.kernel import tables as kinds
 from qlease.devices.kernel.frames import add_frame_source, follow_frame_edges
-from qlease.devices.kernel.heap import delete_obsolete_roots, free_node, is_obsolete, pop_task, remove_root
+from qlease.devices.kernel.heap import (
+    delete_obsolete_roots,
+    free_node,
+    is_obsolete,
+    pop_task,
+    push_task,
+    remove_root,
+    schedule_event,
+)
 from qlease.devices.kernel.jit import jit, jit_entry_point
 from qlease.devices.kernel.space import has_headroom
 from qlease.devices.kernel.tables import NEVER_NS, Records, Tables
@@ -48,26 +56,32 @@ def _dispatch_node(tables: Tables, index: int) -> None:
         dataflow.deliver_frame_output(tables, owner, execution, argument, time_ns)
     elif kind == kinds.BEGIN_ATTEMPT:
         booking.begin_attempt(tables, owner)
+    elif kind == kinds.BIRTH:
+        generation.finish_generation(tables, owner, value)
+    elif kind == kinds.HERALD:
+        attempts.handle_herald(tables, owner, node.version, argument, value)
+    elif kind == kinds.RELEASE_SLOTS:
+        links.release_slots(tables, owner, argument, value, execution)
+    elif kind == kinds.WAKE_WAITERS:
+        booking.retry_waiter(tables, owner)
     elif kind == kinds.BOOK_ROUTE:
         booking.book_next_attempt(tables, owner, argument)
-    elif kind == kinds.ORDER_PAIR:
-        links.order_pair(tables, owner, argument)
-    elif kind == kinds.REQUEST:
-        links.accept_request(tables, owner, argument)
+    elif kind == kinds.CLAIM_STOP:
+        hop_claims.claim_stop(tables, owner, argument)
+    elif kind == kinds.ORDER_PAIRS:
+        attempts.order_pairs(tables, owner)
+    elif kind == kinds.END_TIME_SLICE:
+        attempts.end_time_slice(tables, owner)
     elif kind == kinds.CUTOFF:
         attempts.check_cutoff(tables, owner)
     elif kind == kinds.ABORT:
         attempts.retry_attempt(tables, owner)
-    elif kind == kinds.CREDIT:
-        links.accept_credit(tables, owner)
-    elif kind == kinds.BIRTH:
-        links.finish_generation(tables, owner, value)
-    elif kind == kinds.HERALD:
-        attempts.handle_herald(tables, owner, node.version, argument, value)
-    elif kind == kinds.RELEASE_SLOTS:
-        attempts.release_slots(tables, owner, argument, value)
+    elif kind == kinds.JOIN_POOL:
+        pools.join_pool(tables, owner, argument)
+    elif kind == kinds.FILL_POOL:
+        pools.fill_pool(tables, owner)
     else:
-        booking.retry_waiter(tables, owner)
+        attempts.drop_spare(tables, owner)
 
 
 @jit_entry_point
@@ -87,6 +101,21 @@ def add_initial_inputs(tables: Tables, run: int, inputs: Records, time_ns: int) 
 
 
 @jit_entry_point
+def change_pools(tables: Tables, run: int, link_indices: Records, change: int, time_ns: int) -> int:
+    """Add `run` to the pools of these links at `time_ns`, or with a `change` of -1 remove it. Return for how many."""
+    for count in range(len(link_indices)):
+        if not has_headroom(tables):
+            return count
+        link = link_indices[count]
+        tables.links[link].pool_count += change
+        if change > 0:
+            schedule_event(tables, time_ns, kinds.JOIN_POOL, run, link)
+        else:
+            push_task(tables, 0, kinds.FILL_POOL, link, 0)
+    return len(link_indices)
+
+
+@jit_entry_point
 def extend_lease(tables: Tables, run: int, time_ns: int) -> None:
     dataflow.release_leased_rows(tables, run, time_ns)
 
@@ -102,7 +131,7 @@ def clear_run(tables: Tables, run: int) -> bool:
             return False
         if tables.attempts[index].run == run:
             attempts.withdraw_attempt(tables, index)
-            attempts.free_attempt(tables, index)
+            routes.free_attempt(tables, index)
         index += 1
     dataflow.clear_run_queues(tables, run)
     booking.clear_booking_queues(tables, run)

@@ -2,15 +2,14 @@
 
 from qlease.devices.kernel.jit import jit
 from qlease.devices.kernel.tables import EDGES_PER_TASK, Tables
-from qlease.model.slots import CREDIT_TARGET
 
 
-def compute_headroom(max_hop_count: int, max_port_count: int) -> int:
+def compute_headroom(max_hop_count: int, max_port_count: int, max_credit_count: int) -> int:
     """Return a bound on the entries that one task or event takes from any array.
 
-    The largest step withdraws an attempt. At each processor of the route, every link may then get its credits.
+    The largest step withdraws an attempt. At each processor of the route, every link may then start to generate.
     """
-    return 8 * EDGES_PER_TASK + (max_hop_count + 1) * (16 + CREDIT_TARGET * max_port_count)
+    return 8 * EDGES_PER_TASK + (max_hop_count + 1) * (24 + 4 * max_credit_count + 2 * max_port_count)
 
 
 @jit

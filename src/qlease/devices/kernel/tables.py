@@ -26,33 +26,48 @@ def _define_record(int64: str = "", int32: str = "", float64: str = "") -> np.dt
     return np.dtype((np.record, np.dtype(fields, align=True)))
 
 
-# The kinds of node. `owner` is a run for those below `FIRST_ATTEMPT_KIND`, and then an attempt up to `CREDIT`.
+# The kinds of node. `owner` is a run below `FIRST_ATTEMPT_KIND`, and then an attempt below `FIRST_DEVICE_KIND`.
 START_ROW: Final = 0
 FINISH_ROW: Final = 1
 FOLLOW_EDGES: Final = 2
 FOLLOW_FRAME_EDGES: Final = 3
 FRAME_OUTPUT: Final = 4
 BOOK_ROUTE: Final = 5
-FIRST_ATTEMPT_KIND: Final = 6
-BEGIN_ATTEMPT: Final = 6
-ORDER_PAIR: Final = 7
-REQUEST: Final = 8
-CUTOFF: Final = 9
-ABORT: Final = 10
-CREDIT: Final = 11
-BIRTH: Final = 12
-HERALD: Final = 13
-RELEASE_SLOTS: Final = 14
-WAKE_WAITERS: Final = 15
+JOIN_POOL: Final = 6
+FIRST_ATTEMPT_KIND: Final = 7
+BEGIN_ATTEMPT: Final = 7
+CLAIM_STOP: Final = 8
+START_ROUTE: Final = 9
+ORDER_PAIRS: Final = 10
+REQUEST: Final = 11
+END_TIME_SLICE: Final = 12
+CUTOFF: Final = 13
+ABORT: Final = 14
+DROP_SPARE: Final = 15
+FIRST_DEVICE_KIND: Final = 16
+BIRTH: Final = 16
+HERALD: Final = 17
+RELEASE_SLOTS: Final = 18
+WAKE_WAITERS: Final = 19
+FILL_POOL: Final = 20
+
+# How a route of several hops is claimed.
+WINDOW: Final = 0
+CALENDAR: Final = 1
+CALENDAR_RELEASE: Final = 2
+TRY_RELEASE: Final = 3
+WOUND_WAIT: Final = 4
+GREEDY: Final = 5
 
 # An event, a task, or an entry of a queue. It is obsolete once its owner has another `version`.
 NODE: Final = _define_record("key child sibling kind owner version argument execution value")
 # The inputs that one operation or frame node has had so far.
 JOIN: Final = _define_record("key time_ns signal_ns", "missing_count value argument")
+# `commit_ns` is the declared time for which a coordinator holds a reservation of pool pairs, or -1 without pools.
 COUNTERS: Final = _define_record(
-    "now_ns horizon_ns pause_ns max_age_ns max_slack_ns overdue_ns headroom is_tracing events tasks free_node "
-    "free_node_count free_attempt free_attempt_count free_step free_step_count join_count random_index fault_count "
-    "herald_count step_count local_count slot_count message_count"
+    "now_ns horizon_ns pause_ns max_age_ns max_slack_ns overdue_ns time_slice_ns commit_ns protocol headroom "
+    "is_tracing events tasks free_node free_node_count free_attempt free_attempt_count free_step free_step_count "
+    "join_count random_index fault_count claim_count herald_count step_count local_count slot_count message_count"
 )
 
 # One operation of one part. `kind` is as in `PartGraph`. An edge leads `step` executions ahead, and `is_signal` if it
@@ -64,53 +79,70 @@ ROW: Final = _define_record(
 EDGE: Final = _define_record(int32="target step weight is_signal")
 # An output has an `operation`. Its targets are rows on the controller and processors on an executor, or else -1.
 FRAME_NODE: Final = _define_record(int32="first_edge edge_count input_count operation first_target second_target")
-# The first route between two parts has the queue of their attempts.
-ROUTE: Final = _define_record("first_stop hop_count waiters")
+# The first route between two parts has the queue of their attempts, which `is_served` by one event, waiter or claim.
+# No attempt competes with a deadline before `earliest_ns`.
+# With sequential swaps, `generation_step` is as `choose_generation_step` returns it.
+ROUTE: Final = _define_record("first_stop hop_count waiters is_served earliest_ns generation_step")
 # A processor of a route, and the link to the next.
 STOP: Final = _define_record(int32="processor link")
 # The `first_` fields are the offsets of the run's segments in the arrays that all runs share.
 RUN: Final = _define_record(
     "number version operation_count executions execution_path_ns rank_limit allowance_ns defers_corrections "
     "tracking_worker first_row first_edge first_route first_stop first_frame_node first_frame_edge frame_node_count "
-    "row_count route_count unleased open_paths attempt_count join_count busy_until_ns is_faulted"
+    "is_sequential cutoff_ns row_count route_count unleased open_paths attempt_count join_count "
+    "busy_until_ns is_faulted"
 )
 
-# `claimed_count` slots are promised to bookings, and `free_count` are neither lent to a link nor full.
+# `claimed_count` attempts of several hops have a claim, and `active_count` of those have started. `free_count` slots
+# are neither lent to a link nor full. `claimants` has the claims that `wound-wait` may abort.
 PROCESSOR: Final = _define_record(
-    "worker slot_count free_count claimed_count measurement_ns delay_ns first_port port_count waiters",
+    "worker slot_count free_count claim_limit claimed_count active_count booked_deadline_ns measurement_ns delay_ns "
+    "first_port port_count waiters claimants",
     float64="swap_probability",
 )
-# The scheduler has ordered `demand_count` pairs and lent `lent_count` slots of each end, until it has their heralds.
-# `booked_count` of those pairs belong to bookings. The generator has received `credit_count` of the slots.
+# What the scheduler knows of a link. It has ordered `demand_count` pairs and lent `lent_count` slots of each end, until
+# it has their heralds. Routes have booked `booked_count` pairs, and `window` of their bookings may overlap.
+# `spare_count` of its pairs are for a pool.
 LINK: Final = _define_record(
-    "first_end second_end delay_ns period_ns demand_count lent_count booked_count booked_deadline_ns latest_priority "
-    "credit_count is_generating version start_ns birth_ns herald_count booked_requests one_hop_requests waiters",
+    "first_end second_end delay_ns generation_ns credit_limit demand_count lent_count booked_requests one_hop_requests "
+    "booked_count booked_deadline_ns has_booking_turn waiters calendar_ns spacing_ns window backlog_limit "
+    "spare_limit spare_count spares pool_count pools"
+)
+# What only a link's generator knows. It has `request_count` orders without a pair, and `credit_count` slots.
+GENERATOR: Final = _define_record(
+    "period_ns request_count first_credit credit_count version start_ns birth_ns herald_count",
     float64="log_failure loss_probability",
 )
 # One try of a remote operation. `version` changes with each try, and `operation_version` with each operation.
+# `expiry_ns` is that of its oldest heralded pair in kernel time, and `oldest_ns` that pair's birth in network time.
+# A spare pair of a pool is an attempt whose `key` is `SPARE_KEY`.
 ATTEMPT: Final = _define_record(
     "run version operation_version next_free key execution first_row second_row first_ready_ns second_ready_ns "
-    "first_signal_count second_signal_count deadline_ns priority hop_count heralded_count oldest_ns oldest_pause_ns "
-    "outcome"
+    "first_signal_count second_signal_count deadline_ns priority claim_number is_claiming start_ns assigned_ns "
+    "hop_count generation_step heralded_count first_herald_ns expiry_ns oldest_ns outcome"
 )
-# An attempt's state at one processor of its route, and on the link to the next.
-HOP: Final = _define_record("offset_ns start_ns birth_ns processor link state sequence is_released")
+# An attempt's state at one processor of its route, and on the link to the next. `pause_ns` is that of the birth.
+HOP: Final = _define_record(
+    "offset_ns start_ns birth_ns pause_ns processor link state sequence request is_claimed is_active is_booked "
+    "is_released"
+)
 PLANNED: Final = 0
 ORDERED: Final = 1
 BORN: Final = 2
 HERALDED: Final = 3
 
-# What the controller computes. The fields of a herald are those of a report's row.
-HERALD_ROW: Final = _define_record("run key time_ns requested_ns", "kind value position link sequence")
+# What the controller computes. The fields of a herald are those of a report's row, which has no `RESERVATION_ROW`.
+RESERVATION_ROW: Final = -1
+HERALD_ROW: Final = _define_record("run key sequence time_ns requested_ns", "kind value position link")
 LOCAL_ROW: Final = _define_record("run finished_ns", "number worker")
 SLOT_ROW: Final = _define_record("processor start_ns end_ns")
 # One processor's share of an operation that sends or needs a message. It must have `input_count` messages, those that
 # it waits for by `ready_ns`. `first_end` and `last_end` are processors. An executor fills `bits`,
 # `frame_value`, `birth_ns` (a lower bound for `oldest_ns` on its own clock) and `age_ns` (an upper bound at `due_ns`).
 STEP: Final = _define_record(
-    "run key ready_ns finished_ns due_ns oldest_ns storage_ns swap_bits_ns birth_ns age_ns",
-    "kind roles worker processor first_end last_end position hop_count frame_source input_count "
-    "previous_sequence next_sequence bits frame_value",
+    "run key ready_ns finished_ns due_ns oldest_ns storage_ns swap_bits_ns birth_ns age_ns previous_sequence "
+    "next_sequence",
+    "kind roles worker processor first_end last_end position hop_count frame_source input_count bits frame_value",
 )
 LOCAL_STEP: Final = 0
 END_STEP: Final = 1
@@ -140,6 +172,7 @@ _ITEM_TYPES: Final[dict[str, np.dtype[Any]]] = {
     "stops": STOP,
     "processors": PROCESSOR,
     "links": LINK,
+    "generators": GENERATOR,
     "ports": np.dtype(np.int64),
     "attempts": ATTEMPT,
     "randoms": np.dtype(np.float64),
@@ -152,10 +185,14 @@ _ITEM_TYPES: Final[dict[str, np.dtype[Any]]] = {
 }
 
 
-class Tables(ArrayTable, layout={name: (dtype, 1) for name, dtype in _ITEM_TYPES.items()} | {"hops": (HOP, 2)}):
+_MATRICES: Final = {"hops": (HOP, 2), "credits": (np.dtype(np.int64), 2)}
+
+
+class Tables(ArrayTable, layout={name: (dtype, 1) for name, dtype in _ITEM_TYPES.items()} | _MATRICES):
     """Everything that a kernel reads and writes. An executor leaves the controller's arrays empty, and the reverse.
 
-    `hops` has a row for each attempt. `ports` lists each processor's links. `randoms` is uniform in [0, 1).
+    `hops` has a row for each attempt, and `credits` a ring for each generator, with the times at which its credits
+    arrive. `ports` lists each processor's links. `randoms` is uniform in [0, 1).
     `open_steps` has the steps that wait for messages. The last five arrays are outputs.
     """
 
@@ -170,6 +207,8 @@ class Tables(ArrayTable, layout={name: (dtype, 1) for name, dtype in _ITEM_TYPES
     stops: Records
     processors: Records
     links: Records
+    generators: Records
+    credits: Records
     ports: Records
     attempts: Records
     hops: Records

@@ -5,17 +5,19 @@ from itertools import chain
 from typing import Final
 
 import numpy as np
+import zstandard
 
 from qlease.devices.host import DeviceHost, Run
+from qlease.devices.kernel.loading import load_plan
 from qlease.devices.kernel.scheduler import Schedule, Scheduler
-from qlease.devices.kernel.tables import Records
+from qlease.devices.kernel.tables import RESERVATION_ROW, Records
 from qlease.devices.messages import SchedulePart
 from qlease.devices.open_report import ROW_TYPE
 from qlease.devices.region import tracing
 from qlease.devices.region.grouping import group_rows, select_rows
 from qlease.model.time_units import MILLISECOND
 from qlease.protocol.report_codec import RowKind
-from qlease.protocol.reports import AbortReport, RunPlan
+from qlease.protocol.reports import AbortReport, ReadyReport, RunPlan
 
 # About 2 ms of work, after which a turn's messages leave.
 MAX_EVENTS_PER_TURN: Final = 16_384
@@ -29,20 +31,23 @@ class Controller:
         self._host = host
         self._events = host.events
         self._send_part = send_part
-        # The real time in which a step reaches its executor, its bits a tracker, and that one's value a processor.
-        self.path_ns = 0
+        self._pacing = host.pacing
+        self._herald_count = self._pause_ns = 0
+        self._compressor = zstandard.ZstdCompressor(level=1)
         seed = host.random.getrandbits(64)
-        self.scheduler = Scheduler(host.testbed, host.layout.processor_workers, seed, host.is_tracing)
+        self.scheduler = Scheduler(
+            host.testbed, host.layout.settings, host.layout.processor_workers, seed, host.is_tracing
+        )
         # By run: its executors, and until it starts, its plan and the executors that are not ready.
         self._executors: dict[int, set[int]] = {}
         self._waiting: dict[int, tuple[RunPlan, set[int]]] = {}
         # In their order, the waiting runs that are ready.
         self._startable: dict[int, None] = {}
 
-    @property
-    def lead_ns(self) -> int:
-        """How long before its declared time an event must be computed, so that no message is late for it."""
-        return max(self._host.pacing.min_lead_ns, self.path_ns)
+    def take_load(self) -> tuple[int, int]:
+        """Return the number of heralds since the last call, and for how long the testbed has paused."""
+        load, self._herald_count, self._pause_ns = (self._herald_count, self._pause_ns), 0, 0
+        return load
 
     def add_run(self, plan: RunPlan) -> None:
         processors = chain(plan.placement.processors, *chain.from_iterable(plan.placement.routes))
@@ -75,20 +80,24 @@ class Controller:
                 self._host.fault_run(self._host.runs[number])
 
     def get_next_due_ns(self) -> int:
-        due_ns = self.scheduler.next_event_ns - self._events.lookahead_ns - self._events.offset_ns
-        return min(due_ns, self._host.timeline.now_ns - self._events.lookahead_ns // 4) if self._startable else due_ns
+        """Return the network time of the next turn, which computes one tick of the schedule."""
+        if self._startable:
+            return self._events.real_ns
+        return self.scheduler.next_event_ns - self._pacing.lookahead_ns + self._pacing.tick_ns
 
     def advance(self) -> None:
         host, events = self._host, self._events
         self._start_runs()
-        if self.scheduler.next_event_ns > events.horizon_ns:
+        if self.scheduler.next_event_ns + self._pacing.tick_ns > self._get_horizon_ns():
             return
         for session in host.sessions.values():
             if not self._is_leased(session.expires_ns):
                 for number in sorted((session.leased_runs & host.runs.keys()) - self._waiting.keys()):
                     host.fault_run(host.runs[number])
-        self.scheduler.advance(events.real_ns + self.lead_ns, events.horizon_ns, MAX_EVENTS_PER_TURN)
+        earliest_ns = events.real_ns + self._pacing.lead_ns
+        self._pause_ns += self.scheduler.advance(earliest_ns, self._get_horizon_ns(), MAX_EVENTS_PER_TURN)
         schedule = self.scheduler.take_schedule()
+        self._herald_count += len(schedule.heralds)
         self._report_heralds(schedule.heralds)
         if host.is_tracing:
             tracing.trace_schedule(host, schedule)
@@ -96,13 +105,16 @@ class Controller:
         for number in self.scheduler.take_faulted_runs():
             host.fault_run(host.runs[number])
 
+    def _get_horizon_ns(self) -> int:
+        return self._events.real_ns + self._pacing.lookahead_ns
+
     def _is_leased(self, expires_ns: int) -> bool:
         """Return whether a lease covers every birth up to the horizon."""
-        return self._events.horizon_ns - self._events.offset_ns < expires_ns
+        return self._get_horizon_ns() - self._events.offset_ns < expires_ns
 
     def _compute_lead_ns(self, run: Run) -> int:
         """A rollback may show a path that is slower than measured."""
-        return self._events.lookahead_ns if run.epoch else self.lead_ns
+        return self._pacing.lookahead_ns if run.epoch else self._pacing.lead_ns
 
     def _queue_if_ready(self, run: Run) -> None:
         _, missing_workers = self._waiting[run.number]
@@ -116,13 +128,23 @@ class Controller:
             run = host.runs[next(iter(self._startable))]
             del self._startable[run.number]
             plan, _ = self._waiting.pop(run.number)
-            self.scheduler.start_run(plan, run.lease, self._events.real_ns + self._compute_lead_ns(run))
+            self.scheduler.start_run(
+                load_plan(host.testbed, host.layout.settings, plan),
+                run.lease,
+                self._events.real_ns + self._compute_lead_ns(run),
+            )
             self._events.read_clock()
 
     def _report_heralds(self, records: Records) -> None:
         host, offset_ns = self._host, self._events.offset_ns
         if not host.copier.pending:
             host.trace_count = 0
+        if (is_reservation := records["kind"] == RESERVATION_ROW).any():
+            for run, key, position, sequence in records[["run", "key", "position", "sequence"]][
+                is_reservation
+            ].tolist():
+                host.runs[run].session.report.ready_ends.append(ReadyReport(run, key, pair=(position // 2, sequence)))
+            records = select_rows(records, ~is_reservation)
         for shard, group in group_rows(records, records["run"] % host.layout.shard_count):
             session, is_abort = host.sessions[shard], group["kind"] == RowKind.ABORT
             session.latest_ns = max(session.latest_ns, last_ns := int(group["time_ns"][-1]) - offset_ns)
@@ -145,5 +167,7 @@ class Controller:
         steps, local_rows = (dict(group_rows(rows, rows["worker"])) for rows in (schedule.steps, schedule.locals))
         real_ns, clock_ns = self._events.real_ns, self._events.real_ns - self._events.offset_ns
         for worker in sorted(steps.keys() | local_rows.keys()):
-            contents = (rows[worker].tobytes() if worker in rows else b"" for rows in (steps, local_rows))
-            self._send_part(worker, SchedulePart(0, 0, real_ns, clock_ns, *contents))
+            contents = [rows[worker].tobytes() if worker in rows else b"" for rows in (steps, local_rows)]
+            if worker != self._host.layout.controller:
+                contents = list(map(self._compressor.compress, contents))
+            self._send_part(worker, SchedulePart(real_ns, clock_ns, *contents))

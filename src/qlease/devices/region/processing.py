@@ -4,19 +4,23 @@ from functools import partial
 from typing import Final
 
 import numpy as np
+import zstandard
 
-from qlease.devices.execution import FRAME_TIMEOUT_NS
 from qlease.devices.host import DeviceHost, Run
 from qlease.devices.kernel import tables
 from qlease.devices.kernel.executor import Executor
 from qlease.devices.kernel.tables import Records
-from qlease.devices.messages import MessageRows, SchedulePart
+from qlease.devices.messages import SchedulePart
+from qlease.devices.pacing import EXECUTOR_HOLD_SHARE, LOADED_LOOKAHEAD_NS, MAX_LEAD_STALL_NS, RELAY_HOLD_SHARE
 from qlease.devices.region import reporting, tracing
 from qlease.devices.region.grouping import group_rows, select_rows
 from qlease.model.time_units import CLOCK_DRIFT_DIVISOR, MILLISECOND
 from qlease.model.timing import compute_max_age_ns, compute_usable_lifetime_ns
 from qlease.protocol.ledger_api import LATENCY_BUCKETS_MS
 from qlease.protocol.reports import RunPlan
+
+# A step whose messages are this much later than a pair lifetime has lost one.
+FRAME_TIMEOUT_NS: Final = 250 * MILLISECOND
 
 _LATENCY_BUCKETS_NS: Final = np.array(LATENCY_BUCKETS_MS) * MILLISECOND
 
@@ -32,33 +36,39 @@ class StepProcessor:
         self._lifetime_ns = min(compute_usable_lifetime_ns(host.testbed), tables.NEVER_NS >> 2)
         self._max_age_ns = min(compute_max_age_ns(host.testbed), self._lifetime_ns)
         self._steps, self._locals, self._messages = bytearray(), bytearray(), bytearray()
-        self._urgent_runs: set[int] = set()
+        self._due_ns = tables.NEVER_NS
+        self._decompressor = zstandard.ZstdDecompressor()
 
     def start_run(self, run: Run, plan: RunPlan) -> None:
-        if run.is_urgent:
-            self._urgent_runs.add(run.number)
         is_tracker = run.tracking_worker == self._worker
         self._send_messages(self._executor.start_run(plan, run.tracking_worker, is_tracker, self._events.real_ns))
 
     def stop_run(self, run: int) -> None:
-        self._urgent_runs.discard(run)
         self._executor.stop_run(run)
 
     def add_schedule(self, part: SchedulePart) -> None:
-        steps = np.frombuffer(bytearray(part.steps), tables.STEP)
+        is_remote = self._worker != self._host.layout.controller
+        step_bytes, local_bytes = map(self._decompressor.decompress if is_remote else bytes, (part.steps, part.locals))
+        steps = np.frombuffer(bytearray(step_bytes), tables.STEP)
         ages_ns = part.time_ns - steps["oldest_ns"]
-        steps["birth_ns"] = (
-            part.birth_ns
-            - ages_ns
-            - abs(ages_ns) // CLOCK_DRIFT_DIVISOR * (self._worker != self._host.layout.controller)
-        )
+        steps["birth_ns"] = part.clock_ns - ages_ns - abs(ages_ns) // CLOCK_DRIFT_DIVISOR * is_remote
         self._steps += steps.view(np.uint8).data
-        self._locals += part.locals
+        self._locals += local_bytes
+        self._due_ns = self._events.real_ns
 
     def add_messages(self, rows: bytes) -> None:
+        """Messages usually wait for the next part of the schedule, so that one turn serves both."""
         self._messages += rows
+        hold_ns = self._compute_hold_ns(np.frombuffer(rows, tables.MESSAGE), EXECUTOR_HOLD_SHARE)
+        self._due_ns = min(self._due_ns, self._events.real_ns + hold_ns)
+
+    def get_next_due_ns(self) -> int:
+        return self._due_ns
 
     def advance(self) -> None:
+        if self._due_ns > self._events.real_ns:
+            return
+        self._due_ns = tables.NEVER_NS
         if self._locals:
             local_rows, self._locals = np.frombuffer(self._locals, tables.LOCAL_ROW), bytearray()
             reporting.report_local_rows(self._host, select_rows(local_rows, self._executor.mark_started(local_rows)))
@@ -69,6 +79,7 @@ class StepProcessor:
 
     def check_timeouts(self) -> None:
         """Fault the runs of the steps whose messages are lost."""
+        self.advance()
         steps, testbed = self._executor.list_open_steps(), self._host.testbed
         limit_ns = self._events.real_ns - self._lifetime_ns - testbed.scale_host_duration(FRAME_TIMEOUT_NS)
         self._fault_late_runs(steps, self._mark_expired(steps) | (steps["finished_ns"] < limit_ns))
@@ -129,12 +140,20 @@ class StepProcessor:
     def _fault_late_runs(self, steps: Records, is_late: Records) -> bool:
         """Return whether any step is late."""
         numbers = sorted(set(steps["run"][is_late].tolist()) & self._host.runs.keys())
+        if numbers:
+            self._host.late_count += len(numbers)
+            # The next epoch gets more real time, even if the cause is not measured.
+            self._host.pacing.record_stall(MAX_LEAD_STALL_NS)
         for number in numbers:
-            self._host.record_late_correction()
             self._host.fault_run(self._host.runs[number])
         return bool(numbers)
 
     def _send_messages(self, messages: Records) -> None:
-        is_urgent = bool(self._urgent_runs) and not self._urgent_runs.isdisjoint(messages["run"].tolist())
-        for worker, rows in group_rows(messages, messages["worker"]):
-            self._host.relay.send_message(worker, MessageRows(int(rows["time_ns"].min()), rows.tobytes()), is_urgent)
+        if len(messages):
+            rows = {worker: group.tobytes() for worker, group in group_rows(messages, messages["worker"])}
+            self._host.relay.send_rows(rows, self._compute_hold_ns(messages, RELAY_HOLD_SHARE))
+
+    def _compute_hold_ns(self, messages: Records, share: float) -> int:
+        """Return `share` of the time until the first of `messages` is due. A long declared delay does not count."""
+        slack_ns = int(messages["time_ns"].min()) - self._events.real_ns
+        return round(share * min(max(slack_ns, 0), LOADED_LOOKAHEAD_NS))

@@ -16,7 +16,7 @@ UseTimer = Callable[[Records, Records], Records]
 def trace_schedule(host: DeviceHost, schedule: Schedule) -> None:
     fields = ["run", "key", "kind", "position", "sequence", "link", "time_ns", "requested_ns"]
     for number, key, kind, position, sequence, link, birth_ns, requested_ns in schedule.heralds[fields].tolist():
-        if kind != RowKind.ABORT:
+        if kind in (RowKind.HERALD, RowKind.LOST_HERALD):
             run, is_lost = host.runs[number], kind == RowKind.LOST_HERALD
             header = (*host.date_trace(run, birth_ns), run.format_pair_id(key, position // 2, sequence), link)
             host.write_trace(HeraldTrace(*header, is_lost, birth_ns, requested_ns))

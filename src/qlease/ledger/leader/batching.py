@@ -14,7 +14,7 @@ from qlease.ledger.state.commands import ConfirmCommit, Sweep, encode_command
 from qlease.ledger.state.machine import LedgerState
 from qlease.model.time_units import MILLISECOND
 from qlease.protocol.node import Environment
-from qlease.protocol.pacing import BUSIEST_PACING, POOL_PACING, ShardPacing, choose_pacing
+from qlease.protocol.pacing import BUSIEST_PACING, ShardPacing, choose_pacing
 from qlease.raft.replica import Replica
 
 # A log entry takes at most this many bytes of uncompressed reports, which a fast core joins in about 10 ms.
@@ -62,9 +62,8 @@ class ReportBatcher:
         return min(due_ns, end_ns + ROUND_MARGIN_NS) if is_round_complete else due_ns
 
     def update_pacing(self, run_count: int, worker_count: int) -> ShardPacing:
-        is_pooling, self.queue.worker_count = self._state.layout.settings.is_pooling, worker_count
-        self.pacing = POOL_PACING if is_pooling else choose_pacing(run_count, worker_count, self._latency_ns)
-        if not is_pooling and self._environment.read_clock() < self._recovered_ns:
+        self.queue.worker_count, self.pacing = worker_count, choose_pacing(run_count, worker_count, self._latency_ns)
+        if self._environment.read_clock() < self._recovered_ns:
             self.pacing = choose_pacing(0, 0, 0)._replace(report_interval_ns=self.pacing.report_interval_ns)
         self._replica.set_batch_interval(self.pacing.entry_interval_ns)
         return self.pacing

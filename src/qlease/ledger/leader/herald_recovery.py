@@ -161,7 +161,7 @@ def _list_holders(layout: Layout, worker: int, silent_workers: Set[int]) -> set[
         return set(layout.list_relays())
     # The remote end of an offer sends the copy of its pair.
     senders = {worker, *list_neighbors(layout, worker)}
-    links = zip(layout.testbed.links, layout.link_workers, strict=True) if silent_workers else ()
+    links = zip(layout.testbed.links, layout.generator_workers, strict=True) if silent_workers else ()
     end_workers = {layout.processor_workers[end] for ends, host in links if host == worker for end in ends}
     holders = set(map(get_worker_name, silent_workers & (senders | end_workers)))
     return holders.union(*(list_candidates(layout, sender) for sender in senders))

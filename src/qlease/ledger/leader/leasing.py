@@ -22,7 +22,6 @@ from qlease.ledger.leader.stalls import StallGuard
 from qlease.ledger.state.clock_offset import NetworkLag, limit_report_times
 from qlease.ledger.state.commands import PostponeStall, SetIncarnation, StartTerm, Sweep, encode_command
 from qlease.ledger.state.machine import LedgerState
-from qlease.ledger.state.pooling import ReservationSender
 from qlease.ledger.state.program import Program
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import CLOCK_DRIFT_DIVISOR, MILLISECOND
@@ -81,7 +80,7 @@ class _Contact:
 def _list_heralding_neighbors(layout: Layout, testbed: Testbed) -> defaultdict[int, list[int]]:
     """Return, by worker, the other workers that host a generator of one of its processors."""
     neighbors: defaultdict[int, list[int]] = defaultdict(list)
-    for link, link_worker in zip(testbed.links, layout.link_workers, strict=True):
+    for link, link_worker in zip(testbed.links, layout.generator_workers, strict=True):
         for worker in (layout.processor_workers[end] for end in link.ends):
             if worker != link_worker and link_worker not in neighbors[worker]:
                 neighbors[worker].append(link_worker)
@@ -121,11 +120,6 @@ class LeaseService:
         self._heralding_neighbors = _list_heralding_neighbors(layout, state.testbed)
         self._stall_guard = StallGuard(state.testbed, self._count_link_heralds)
         self._replica.propose(encode_command(StartTerm(timeouts.report_ns // 1000, has_herald_numbers=True)))
-        self._reservations: ReservationSender | None = None
-        if layout.settings.is_pooling:
-            self._reservations = ReservationSender(
-                self._environment, layout, state.record.programs, state.new_reservations
-            )
 
     def list_statuses(self, omitted_workers: frozenset[int]) -> dict[int, WorkerStatus]:
         contacts, worker_count = self._contacts.items(), self._state.layout.worker_count
@@ -205,8 +199,6 @@ class LeaseService:
         state, now_ns = self._state, self._environment.read_clock()
         if state.layout is not self._layout:
             self._load_layout()
-        if self._reservations is not None:
-            self._reservations.send_reservations(now_ns)
         self._plans.scan_chunk()
         self.batcher.record_commit()
         is_saturated = self._replica.load_grace_ns >= self._timeouts.max_grace_ns > 0
@@ -318,7 +310,7 @@ class LeaseService:
                 self._replica.propose(encode_command(PostponeStall(runs)))
 
     def _count_link_heralds(self, link: int) -> int:
-        status = self._get_contact(self._state.layout.link_workers[link]).status
+        status = self._get_contact(self._state.layout.generator_workers[link]).status
         return status.link_herald_counts.get(link, 0) if status else 0
 
     def _update_lags(self, worker: int, contact: _Contact, elapsed_ns: int) -> None:

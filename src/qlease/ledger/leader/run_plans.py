@@ -89,9 +89,11 @@ class PlanBuilder:
         blob, processor_workers = program.packed.blob, self._state.layout.processor_workers
         parts = [part for part, processor in enumerate(processors) if processor_workers[processor] == worker]
         is_tracker = has_frame(blob) and choose_tracking_part(run, len(processors)) in parts
-        if (controller := self._state.layout.controller) is not None:
-            parts = list(range(len(processors) * (worker == controller)))
-            is_tracker |= has_frame(blob) and worker == controller
+        is_controller = worker == self._state.layout.controller
+        parts, is_tracker = (
+            list(range(len(processors) * is_controller)),
+            is_tracker or (has_frame(blob) and is_controller),
+        )
         sections = [FIRST_PART_SECTION + part for part in parts] + [FRAME_SECTION] * is_tracker
         return RunPlan(
             run,

@@ -1,6 +1,5 @@
 """Applies each logged report once: queues its rows for the join, and handles the rest of it at once."""
 
-from collections import deque
 from collections.abc import Callable
 from functools import partial
 
@@ -15,21 +14,15 @@ from qlease.ledger.tables import REPORT_ROW
 from qlease.migrations.ledger import format1
 from qlease.model.ranges import add_range
 from qlease.protocol.herald_copies import take_new_rows
-from qlease.protocol.pooling import Reservation
 from qlease.protocol.report_codec import ROW, PackedReport, pack_heralds, pack_report
 from qlease.protocol.reports import ReadyReport, Report, WitnessReport
 
 
 class ReportIntake:
-    """Appends the reservations that reports cause to `new_reservations`."""
-
-    def __init__(
-        self, record: ShardRecord, joiner: ReportJoiner, is_pooling: bool, new_reservations: deque[Reservation]
-    ) -> None:
+    def __init__(self, record: ShardRecord, joiner: ReportJoiner, is_pooling: bool) -> None:
         self._record = record
         self._joiner = joiner
         self._is_pooling = is_pooling
-        self._new_reservations = new_reservations
 
     def apply_report(self, report: PackedReport) -> None:
         if self.accept_sequence(report):
@@ -127,7 +120,7 @@ class ReportIntake:
                 pool.add_ready(ready)
         for run in sorted(pool_runs.union(ready.run for ready in ready_ends)):
             if (pool := self._find_pool(run)) is not None:
-                self._new_reservations += pool.reserve_pairs(self._record.time_us)
+                pool.reserve_pairs(self._record.time_us)
 
     def _record_completeness(self, report: PackedReport) -> None:
         worker = self._record.workers[report.worker]

@@ -20,6 +20,11 @@ class ShardLayouts:
         self.local = local
         self._views: dict[int, VersionView] = {}
 
+    @property
+    def has_controller(self) -> bool:
+        """False in logs of releases up to 0.6.0, whose runs were leased to `link_workers`."""
+        return self.history.fixed is not None
+
     def get_view(self, version: int) -> VersionView:
         if version not in self._views:
             layout = self.history.build_layout(version, self.local)

@@ -6,8 +6,6 @@ programs, `RunController` their leases, `ReportIntake` accepts each report once,
 reports into results.
 """
 
-from collections import deque
-
 import msgspec
 
 from qlease.ledger.state import access, commands
@@ -30,13 +28,9 @@ from qlease.protocol.blobs import PackedBlob
 from qlease.protocol.layout import Layout
 from qlease.protocol.layout_history import AddTestbed, AdoptLayout, LayoutHistory, ShardMap
 from qlease.protocol.node import Kind
-from qlease.protocol.pooling import Reservation
 from qlease.protocol.report_codec import decode_report
 from qlease.storage.encoding import build_newer_format_error
 from qlease.storage.records.store import RecordStore
-
-# A follower never takes its new reservations, and a leader resends any that it missed.
-MAX_NEW_RESERVATIONS = 4096
 
 
 class _SnapshotHeader(msgspec.Struct):
@@ -58,7 +52,6 @@ class LedgerState:
         self.shard = shard
         self.changed_workers: set[int] = set()
         self.extended_runs: set[int] = set()
-        self.new_reservations: deque[Reservation] = deque(maxlen=MAX_NEW_RESERVATIONS)
         # A follower that adopts deltas keeps its state here, and builds the record and its views only on demand.
         self._mirror: StateMirror | None = None
         self._delta_writer: DeltaWriter | None = None
@@ -208,7 +201,7 @@ class LedgerState:
         self.extended_runs.clear()
         self._joiner: ReportJoiner = ReportJoiner(record.joining, self.layouts)
         self.live_runs = self._joiner.live_runs
-        self._intake = self.intake_type(record, self._joiner, self.layout.settings.is_pooling, self.new_reservations)
+        self._intake = self.intake_type(record, self._joiner, self.layout.settings.is_pooling)
         self._registry: ProgramRegistry = ProgramRegistry(
             record, self.layouts, self.shard, blobs, self.program_store, self._joiner
         )
@@ -276,10 +269,13 @@ class LedgerState:
         return None
 
     def _change_layouts(self, command: AdoptLayout | AddTestbed) -> QleaseError | None:
-        error = self.layouts.history.apply_command(command)
+        had_controller, error = self.layouts.has_controller, self.layouts.history.apply_command(command)
         if self.layouts.remove_outdated_views():
             self._joiner.update_record()
             self._load_record(self._record, self.blobs)
+        elif self.layouts.has_controller != had_controller:
+            for program in self._registry.programs.values():
+                program.adopt_controller()
         return error
 
     def _adopt_shard_map(self, command: ShardMap) -> None:

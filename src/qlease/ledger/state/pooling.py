@@ -1,26 +1,24 @@
-"""The shard's side of `reserve-after-herald`: it keeps heralded pairs as live entries and reserves them.
+"""The shard's side of `reserve-after-herald`: it keeps heralded pairs as live entries, and records their reservations.
 
-Reserving is a step of the state machine. The log entry that carries the last missing herald or readiness report
-therefore also commits the reservation, and every replica makes the same one.
+The controller reports which attempt has each pair. In logs of releases up to 0.6.0 the ends reported that they were
+ready, and the state machine chose the pairs.
 """
 
 import functools
-from collections import defaultdict, deque
 from collections.abc import Callable
 from operator import attrgetter
 
 from qlease.ledger.state.attempts import AttemptTable
-from qlease.ledger.state.records import LiveProgramRecord, OpenPair, PoolRecord
+from qlease.ledger.state.records import OpenPair, PoolRecord
 from qlease.model.testbed import Testbed
-from qlease.model.time_units import MILLISECOND
-from qlease.protocol.layout import Layout, get_worker_name
-from qlease.protocol.node import Environment, Kind, encode_payload
+from qlease.protocol.layout import Layout
 from qlease.protocol.pooling import Reservation, choose_receiving_end, compute_margin_ns, compute_pool_timing
 from qlease.protocol.report_codec import ROW, RowKind, pack_heralds, read_herald
-from qlease.protocol.reports import ATTEMPT_BITS, ATTEMPT_COUNT, HeraldReport, ReadyReport
+from qlease.protocol.reports import ATTEMPT_BITS, ATTEMPT_COUNT, SPARE_KEY, HeraldReport, ReadyReport
 
-RESEND_INTERVAL_NS = 100 * MILLISECOND
 _CACHED_ROUTE_COUNT = 16_384
+# The key of a pair that no attempt will reserve, and of every unreserved pair up to 0.6.0.
+_RELEASED_KEY = 0
 
 _get_urgency = attrgetter("deadline_ns", "key")
 
@@ -53,6 +51,9 @@ class PoolLedger:
     def add_ready(self, ready: ReadyReport) -> None:
         """Record that one end is ready, or has withdrawn. A retry also shows that its last reservation has arrived."""
         pool = self._pool
+        if ready.pair is not None:
+            self._reserve_pair(ready.key, *ready.pair)
+            return
         if not ready.route:
             pool.first_ends.pop(ready.key, None)
             pool.waiting = [item for item in pool.waiting if item.key != ready.key]
@@ -67,13 +68,27 @@ class PoolLedger:
             pool.waiting.append(max(first, ready, key=_get_urgency))
             pool.waiting.sort(key=_get_urgency)
 
+    def _reserve_pair(self, key: int, hop: int, sequence: int) -> None:
+        if (pair := self._pool.pairs.get(sequence)) is None:
+            return
+        if key == SPARE_KEY:
+            pair.herald.key = _RELEASED_KEY
+        else:
+            pair.herald.key, pair.herald.hop = key, hop
+            self._attempts.add_rows(pack_heralds([self._pool.pairs.pop(sequence).herald])[0])
+
     def confirm_reservation(self, key: int) -> None:
         """Stop repeating the reservation of an attempt that an end has finished."""
         self._pool.reservations.pop(key >> ATTEMPT_BITS, None)
 
-    def remove_expired_pairs(self, now_us: int) -> list[OpenPair]:
-        pairs, oldest_us = self._pool.pairs, now_us - self._testbed.lifetime_ns // 1000
-        expired = [sequence for sequence, pair in pairs.items() if pair.herald.birth_us <= oldest_us]
+    def remove_expired_pairs(self, now_us: int, timeout_us: int) -> list[OpenPair]:
+        """Until the controller has released a pair, its reservation may arrive up to `timeout_us` after its birth."""
+        pairs, lifetime_us = self._pool.pairs, self._testbed.lifetime_ns // 1000
+        expired = [
+            sequence
+            for sequence, pair in pairs.items()
+            if pair.herald.birth_us + (lifetime_us if pair.herald.key == _RELEASED_KEY else timeout_us) <= now_us
+        ]
         return [pairs.pop(sequence) for sequence in expired]
 
     def remove_all_pairs(self) -> list[OpenPair]:
@@ -131,40 +146,3 @@ def fill_pools(rows: bytes, find_pool: Callable[[int], PoolLedger | None]) -> tu
             pool.confirm_reservation(key)
         other_rows.append(ROW.pack(*row))
     return b"".join(other_rows), runs
-
-
-class ReservationSender:
-    """Sends committed reservations for one term of leadership, and repeats those that stay unanswered."""
-
-    def __init__(
-        self,
-        environment: Environment,
-        layout: Layout,
-        programs: dict[str, LiveProgramRecord],
-        new_reservations: deque[Reservation],
-    ) -> None:
-        self._environment = environment
-        self._layout = layout
-        self._programs = programs
-        self._new_reservations = new_reservations
-        self._resend_ns = environment.read_clock()
-        self._unanswered: set[tuple[int, int]] = set()
-        new_reservations.clear()
-        new_reservations.extend(self._list_open_reservations())
-
-    def send_reservations(self, now_ns: int) -> None:
-        reservations = list(self._new_reservations)
-        self._new_reservations.clear()
-        if now_ns >= self._resend_ns:
-            self._resend_ns = now_ns + RESEND_INTERVAL_NS
-            open_reservations = {(item.run, item.key): item for item in self._list_open_reservations()}
-            reservations += (item for key, item in open_reservations.items() if key in self._unanswered)
-            self._unanswered = set(open_reservations)
-        batches = defaultdict(list)
-        for reservation in reservations:
-            batches[self._layout.processor_workers[reservation.processor]].append(reservation)
-        for worker, batch in batches.items():
-            self._environment.send(get_worker_name(worker), encode_payload(Kind.RESERVATION, batch))
-
-    def _list_open_reservations(self) -> list[Reservation]:
-        return [item for program in self._programs.values() for item in program.pool.reservations.values()]

@@ -35,7 +35,9 @@ class Program:
         testbed: Testbed,
         program_store: ProgramStore,
         attempts: AttemptTable,
+        has_controller: bool,
     ) -> None:
+        self._has_controller = has_controller
         self.record = record
         self.packed = blobs.get_pieces(record.program_id, record.blobs[PROGRAM_BLOB].blob)
         self.compiled = compiled = blobs.load_tables(record.program_id, self.packed.blob)
@@ -81,6 +83,10 @@ class Program:
         self.pool = self.pool and PoolLedger(self.record.pool, self._attempts, self._testbed, layout)
         self.workers = self._list_workers()
 
+    def adopt_controller(self) -> None:
+        self._has_controller = True
+        self.workers = self._list_workers()
+
     def start_run(self, run: int, now_us: int, window: int) -> None:
         record = self.record
         record.run, record.progress_us = run, now_us
@@ -124,9 +130,9 @@ class Program:
         self.history.store_results()
         record.epoch += 1
 
-    def expire_pairs(self, overdue_pairs: list[OpenPair], now_us: int) -> None:
+    def expire_pairs(self, overdue_pairs: list[OpenPair], now_us: int, timeout_us: int) -> None:
         """Finalize the pairs of overdue attempts, and the unreserved pairs that have expired."""
-        expired_pairs = self.pool.remove_expired_pairs(now_us) if self.pool else []
+        expired_pairs = self.pool.remove_expired_pairs(now_us, timeout_us) if self.pool else []
         self._finalize_pairs(overdue_pairs + expired_pairs, Outcome.TIMEOUT, now_us)
 
     def list_live_pairs(self) -> list[HeraldReport]:
@@ -266,8 +272,9 @@ class Program:
         # Thousands of routes share a few hundred hops.
         hops = set(chain.from_iterable(map(pairwise, set(chain.from_iterable(placement.routes)))))
         workers = {layout.processor_workers[processor] for processor in chain(placement.processors, *hops)}
-        workers.update(layout.link_workers[link] for hop in hops for link in self._testbed.list_route_links(hop))
-        return sorted(workers if layout.controller is None else workers | {layout.controller})
+        if self._has_controller:
+            return sorted(workers | {layout.controller})
+        return sorted(workers.union(layout.link_workers[self._testbed.list_route_links(hop)[0]] for hop in hops))
 
 
 def _convert_to_seconds(time_us: int | None) -> float | None:

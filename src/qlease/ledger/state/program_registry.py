@@ -197,7 +197,8 @@ class ProgramRegistry:
 
     def _build_program(self, record: LiveProgramRecord) -> Program:
         layout, testbed = self._layouts.get_view(record.testbed_version)
-        return Program(record, self._blobs, layout, testbed, self._program_store, self._joiner.attempts)
+        parts = (self._program_store, self._joiner.attempts, self._layouts.has_controller)
+        return Program(record, self._blobs, layout, testbed, *parts)
 
     def _store_program(self, request: ledger_api.CreateProgram) -> StoredBlob | None:
         """Return the program's blob, or None if some of its batches are missing."""

@@ -255,7 +255,7 @@ class RunController:
             record = program.record
             if (run := record.run) is not None:
                 if run in overdue_pairs or self._is_pooling:
-                    program.expire_pairs(overdue_pairs.get(run, []), now_us)
+                    program.expire_pairs(overdue_pairs.get(run, []), now_us, attempt_timeout_us)
                 is_late = not late_workers.isdisjoint(program.workers) and record.runs[run].started_us < oldest_us
                 is_stalled = now_us - record.progress_us > self.stall_timeout_us << record.stall_count
                 record.stall_count += is_stalled

@@ -1,21 +1,16 @@
 """What the catalog measures about the cluster, and the refusals that follow from it alone."""
 
-from collections import Counter, deque
+from collections import Counter
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
 from qlease.ledger.memory import estimate_state_bytes
-from qlease.model.errors import OverloadedError, ProgramRefusedError, Resource
+from qlease.model.errors import OverloadedError, Resource
 from qlease.model.program import Demand
 from qlease.model.settings import Settings
-from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.low_disk import LOW_DISK_REMEDY, compute_usable_bytes
-from qlease.scheduler.performance.footprint import Footprint
 from qlease.scheduler.reservations.table import ProgramTable, ScheduledProgram
 
-# Under pooling, a pair of a longer route also waits for the other hops, and one late pair wastes them all.
-MULTI_HOP_COMMIT_FACTOR = 2
-LATENCY_HISTORY_NS = 20 * SECOND
 MIN_RETRY_AFTER_S = 1.0
 MAX_RETRY_AFTER_S = 60.0
 _MIB = 1 << 20
@@ -61,20 +56,6 @@ class Conditions:
     sampling_counts: Counter[str] = field(default_factory=Counter)
     capacity: float | None = None
     commit_latency_ns: int = 0
-    # Between a worker and a coordinator.
-    round_trip_ns: int = 0
-    # Consecutive samples of the time and those two. The first is the newest that is at least `LATENCY_HISTORY_NS` old.
-    latency_samples_ns: deque[tuple[int, int, int]] = field(default_factory=deque)
-
-    def record_latencies(self, now_ns: int, *, is_valid: bool) -> None:
-        """Add a sample if it `is_valid` for an idle cluster without faults. Any other restarts the history."""
-        samples = self.latency_samples_ns
-        if not is_valid:
-            samples.clear()
-            return
-        samples.append((now_ns, self.commit_latency_ns, self.round_trip_ns))
-        while len(samples) > 1 and samples[1][0] <= now_ns - LATENCY_HISTORY_NS:
-            samples.popleft()
 
     def check_disk(self, settings: Settings) -> None:
         free_bytes, minimum_mib = self.free_disk_bytes, settings.min_free_disk_mib
@@ -106,31 +87,6 @@ class Conditions:
         if (count := _sum_fair_shares(table, self.sampling_counts, user, 0.0)) > max_count:
             detail = f"{count:.0f} finished programs wait for sampling ahead of user {user} (limit {max_count})"
             raise build_refusal("sampler backlog", detail, MIN_RETRY_AFTER_S)
-
-    def check_commit_latency(self, footprint: Footprint, spare_ns: int, *, is_idle: bool) -> None:
-        """Under `reserve-after-herald`, a commit must fit in the `spare_ns` that the routes leave of the lifetime."""
-        # The report and the reservation take one round trip, the uncertainty of the clocks another, and each hop half.
-        trip_count = 2 + footprint.mean_hop_count / 2
-        factor = MULTI_HOP_COMMIT_FACTOR if footprint.mean_hop_count > 1 else 1
-        commit_ns = self.commit_latency_ns + round(self.round_trip_ns * trip_count)
-        needed_ns = commit_ns * factor
-        if needed_ns <= spare_ns:
-            return
-        detail = (
-            f"a reservation takes {commit_ns / MILLISECOND:.1f} ms to commit and arrive, so the program's routes must "
-            f"leave {needed_ns / MILLISECOND:.1f} ms of the pair lifetime, but they leave "
-            f"{spare_ns / MILLISECOND:.1f} ms (reserve-ahead needs no commit within it)"
-        )
-        # A commit that alone outlasts the pair points to a fault of the coordinators, which may pass. So may
-        # latencies that have recently been low enough, or whose averages still include an election or a load.
-        samples = self.latency_samples_ns
-        is_history_complete = bool(samples) and samples[-1][0] - samples[0][0] >= LATENCY_HISTORY_NS
-        is_permanent = is_history_complete and all(
-            factor * (latency_ns + round_trip_ns * trip_count) > spare_ns for _, latency_ns, round_trip_ns in samples
-        )
-        if self.commit_latency_ns <= spare_ns and is_idle and is_permanent:
-            raise ProgramRefusedError(f"commit latency: on an idle testbed {detail}")
-        raise build_refusal("commit latency", detail, 10.0)
 
 
 def _sum_fair_shares(table: ProgramTable, backlogs: Mapping[str, float], user: str, cost: float) -> float:

@@ -137,10 +137,7 @@ class Admission:
         return plan_on_idle_network(self._dispatcher.policy, self._complete_network, demand)
 
     def _check_conditions(self, program: ScheduledProgram, plan: Plan) -> None:
-        settings, table, footprint = self._settings, self._table, plan.footprint
-        if settings.is_pooling and footprint.pair_count:
-            spare_ns = footprint.min_window_ns + self._complete_network.model.margin_ns
-            self.conditions.check_commit_latency(footprint, spare_ns, is_idle=not table.running_count)
+        settings, table = self._settings, self._table
         check_route_latency(self._complete_network.model, plan.placement)
         if program.demand.sampling_cost_s > 0:
             self.conditions.check_sampler_backlog(

@@ -9,7 +9,7 @@ from scipy.special import gammainccinv
 from qlease.model.program import Demand
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.estimates import AdmissionEstimate, RuntimeCosts
-from qlease.protocol.pacing import DEADLINE_SAFETY_FACTOR, choose_pacing, compute_lease_window
+from qlease.protocol.pacing import DEADLINE_SAFETY_FACTOR, choose_pacing, compute_lease_window, compute_path_ns
 from qlease.scheduler.admission.sampling_deadlines import compute_sampling_reserve_s
 from qlease.scheduler.performance.footprint import Footprint
 from qlease.scheduler.performance.load import Load
@@ -32,11 +32,6 @@ _ROUTE_IMBALANCE_FACTOR = 1.1
 _HOST_PAIR_S = 70e-6
 _HOST_BOOKED_PAIR_S = 250e-6
 _HOST_BOOKED_HOP_S = 800e-6
-# The real round trips on each hop for which an operation waits: with one hop, with a booking, and with a slot claim.
-# See journal/bugs/deadline-ignored-network-latency.md.
-_ONE_HOP_ROUND_TRIP_COUNT = 1.5
-_BOOKED_ROUND_TRIP_COUNT = 1.125
-_CLAIMED_ROUND_TRIP_COUNT = 3.0
 # The round trips between a worker and the coordinators for the plan, the first lease and the last report.
 _START_AND_FINISH_ROUND_TRIP_COUNT = 8
 _MAX_CONCURRENT_BOOKING_COUNT = 4
@@ -115,33 +110,15 @@ def estimate_run_time_s(network: Network, demand: Demand, footprint: Footprint, 
 
 def estimate_network_time_s(network: Network, demand: Demand, footprint: Footprint) -> float:
     """Return the time that the measured round trips take, however fast the declared devices are."""
-    round_trips, is_booked = network.model.round_trips, footprint.mean_hop_count > 1
-    relay_trip_count = demand.correction_wait_count + _START_AND_FINISH_ROUND_TRIP_COUNT
-    relay_s = relay_trip_count * int(round_trips.relays_ns[footprint.processors].max(initial=0)) / SECOND
-    links = footprint.resources[footprint.resources < network.link_count]
-    round_trips_s = round_trips.links_ns[links] / SECOND
-    if not round_trips_s.any():
-        return relay_s
-    pair_counts = footprint.work_s[: len(links)] / network.generation_s[links]
-    trip_count = _ONE_HOP_ROUND_TRIP_COUNT
-    if is_booked:
-        pair_counts /= network.model.settings.booked_work_factor
-        trip_count = _CLAIMED_ROUND_TRIP_COUNT if footprint.has_slot_claims else _BOOKED_ROUND_TRIP_COUNT
-    # The chain may consist of the operations on the slowest links.
-    depth, step_pair_count = max(demand.remote_depth, 1), footprint.pair_count / demand.remote_operation_count
-    attempt_count = step_pair_count / footprint.mean_hop_count
-    step_counts = np.minimum(pair_counts / depth, attempt_count)
-    route_s = min(step_counts @ round_trips_s, step_pair_count * round_trips_s.max())
-    # A booking starts only when a request and its herald can have crossed the slowest hop.
-    # What the pair lifetime cannot hold of the later messages delays the start further.
-    lead_s = attempt_count * round_trips_s.max()
-    lead_s += max(route_s + lead_s - attempt_count * network.testbed.lifetime_ns / SECOND, 0)
-    step_s = trip_count * route_s + is_booked * lead_s
-    # A booking holds its slots for the whole step. A one-hop operation does so only with slots that are lent on demand.
-    slot_counts = network.dedicated_slot_counts[network.link_ends[links]].min(axis=1)
-    serial_counts = (pair_counts / attempt_count - depth) / slot_counts.clip(1, _MAX_CONCURRENT_BOOKING_COUNT)
-    serial_count = serial_counts[(round_trips_s > 0) & (is_booked | (slot_counts == 0))].max(initial=0)
-    return float((depth + serial_count) * step_s + relay_s)
+    round_trips, processors = network.model.round_trips, footprint.processors
+    controller_ns, relay_ns = (
+        int(item[processors].max(initial=0)) for item in (round_trips.controller_ns, round_trips.relays_ns)
+    )
+    # An executor confirms the plan, and the first event is one lead later.
+    start_ns = controller_ns // 2 + compute_path_ns(
+        int(round_trips.controller_ns.max()), int(round_trips.relays_ns.max())
+    )
+    return (start_ns + _START_AND_FINISH_ROUND_TRIP_COUNT * relay_ns) / SECOND
 
 
 def add_network_time_s(network: Network, demand: Demand, footprint: Footprint, run_time_s: float) -> float:

@@ -63,9 +63,10 @@ def _list_times(extents: Sequence[TraceExtent], worker: int, shard: int) -> list
 
 
 def _build_gap(start: float, end: float, worker: int, layout: Layout, testbed: Testbed) -> TraceGap:
+    links = zip(testbed.links, layout.link_workers, strict=True)
     return TraceGap(
         start,
         end,
         frozenset(processor for processor, host in enumerate(layout.processor_workers) if host == worker),
-        frozenset(link.ends for link, host in zip(testbed.links, layout.link_workers, strict=True) if host == worker),
+        frozenset(link.ends for link, host in links if worker in (host, layout.controller)),
     )

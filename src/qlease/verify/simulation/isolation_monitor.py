@@ -1,7 +1,7 @@
 """Finds the periods in which injected faults kept every record of one simulated herald from its shard.
 
-A record is in the worker that computed the herald, and in each process to which the network delivered a copy or the
-herald itself. Only the faults and those deliveries count, and never what the shard did to fetch a record.
+A record is in the worker that computed the herald, and in each process to which the network delivered a copy.
+Only the faults and those deliveries count, and never what the shard did to fetch a record.
 """
 
 import itertools
@@ -12,7 +12,6 @@ from typing import Final, NamedTuple
 
 import msgspec
 
-from qlease.devices.messages import Frame, Herald
 from qlease.protocol.herald_copies import decode_copies
 from qlease.protocol.layout import get_node_index
 from qlease.protocol.node import Kind, encode_generation
@@ -26,7 +25,7 @@ from qlease.verify.audit.trace_checks import is_herald_record
 from qlease.verify.simulated_cluster import SimulatedCluster
 from qlease.verify.simulation.simulator import NEVER, Process
 
-_RECORDED_KINDS: Final = frozenset((Kind.HERALD_COPIES, Kind.LINK_FRAME, Kind.GRANT))
+_RECORDED_KINDS: Final = frozenset((Kind.HERALD_COPIES, Kind.GRANT))
 
 
 class FaultSample(NamedTuple):
@@ -99,13 +98,9 @@ class IsolationMonitor:
         self._trace_count = len(cluster.traces)
 
 
-def _decode_heralds(payload: bytes) -> Iterator[Herald | HeraldReport]:
+def _decode_heralds(payload: bytes) -> Iterator[HeraldReport]:
     if payload[0] == Kind.HERALD_COPIES:
         yield from (read_herald(row) for copy in decode_copies(payload) for row in ROW.iter_unpack(copy.rows))
-    elif payload[0] == Kind.LINK_FRAME:
-        messages = msgspec.msgpack.decode(payload[1:], type=Frame).messages
-        # An offer has no herald number, because its pair may never be born.
-        yield from (message for message in messages if isinstance(message, Herald) and message.herald_number)
 
 
 def _has_path(holder: _Holder, sample: FaultSample, replicas: list[str]) -> bool:

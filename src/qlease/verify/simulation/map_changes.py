@@ -51,7 +51,7 @@ class SimulatedOperator:
 
 def draw_change(random: Random, layout: Layout) -> dict[str, Any]:
     """Return new values for one to three aspects of `layout`."""
-    processor_workers, link_workers = assign_devices(Testbed(layout.testbed), random.randint(1, 4), layout.settings)
+    processor_workers, link_workers = assign_devices(Testbed(layout.testbed), random.randint(1, 4))
     settings = replace(
         layout.settings,
         max_running_programs=random.choice((2, 400)),

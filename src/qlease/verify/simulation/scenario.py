@@ -8,9 +8,8 @@ from typing import Any, Final
 import msgspec
 
 from qlease.model.settings import Settings
-from qlease.model.testbed import Testbed, TestbedSpec, build_grid_links
+from qlease.model.testbed import TestbedSpec, build_grid_links
 from qlease.model.time_units import MICROSECOND, MILLISECOND, SECOND
-from qlease.protocol.assignment import assign_devices
 from qlease.protocol.layout import Layout
 from qlease.storage.replica_storage import DEFAULT_LIMITS, Limits
 from qlease.verify.audit.evidence import AuditReport, Violation
@@ -33,7 +32,7 @@ PROGRAM_DURATION_NS: Final = 300 * MILLISECOND
 # Lower seeds use the default `claim_protocol`. From this one on, seeds take the others in turn.
 FIRST_CLAIM_PROTOCOL_SEED: Final = 1_000_000
 SLOW_HOST_SETTINGS: Final = Settings(election_timeout_ms=400.0, max_late_share=0.01)
-OTHER_CLAIM_PROTOCOLS: Final = ("calendar", "try-release", "wound-wait")
+OTHER_CLAIM_PROTOCOLS: Final = ("calendar-release", "calendar", "try-release", "wound-wait")
 # From this seed on, the network is slower and has jitter, and most seeds use the settings for one-core hosts.
 FIRST_SLOW_NETWORK_SEED: Final = 2_000_000
 SLOW_LATENCIES_US: Final = (50, 400, 800, 1200, 2200)
@@ -62,9 +61,7 @@ class SeedResult(msgspec.Struct):
     fingerprint: str
 
 
-def run_seed(
-    seed: int, node_types: NodeTypes | None = None, is_pooling: bool = False, has_kernel: bool = False
-) -> SeedResult:
+def run_seed(seed: int, node_types: NodeTypes | None = None, is_pooling: bool = False) -> SeedResult:
     """Run the scenario of `seed`. An exception of a node is reported as a violation."""
     random = Random(seed)
     layout = _draw_layout(random)
@@ -74,9 +71,7 @@ def run_seed(
         is_pooling = is_pooling or random.random() < 0.15
     elif FIRST_CLAIM_PROTOCOL_SEED <= seed < FIRST_SLOW_NETWORK_SEED:
         layout = _select_claim_protocol(layout, seed)
-    if has_kernel:
-        layout = _select_kernel(layout)
-    elif is_pooling:
+    if is_pooling:
         layout = _select_pooling(layout)
     latency_ns = random.choice(SLOW_LATENCIES_US if has_slow_network else (20, 100, 400)) * MICROSECOND
     cluster = SimulatedCluster(
@@ -157,6 +152,7 @@ def _draw_layout(random: Random) -> Layout:
     return build_layout(
         testbed,
         worker_count,
+        has_own_controller=testbed.seed % 2 == 1,
         gateway_count=random.choice((1, 2)),
         coordinator_count=coordinator_count,
         shard_count=shard_count,
@@ -191,17 +187,6 @@ def _select_pooling(layout: Layout) -> Layout:
         layout,
         testbed=msgspec.structs.replace(layout.testbed, coordinator_round_trip_ms=(1, 10)),
         settings=msgspec.structs.replace(layout.settings, policy="reserve-after-herald"),
-    )
-
-
-def _select_kernel(layout: Layout) -> Layout:
-    """Return `layout` with `engine=kernel`, and with the policies that this engine has."""
-    settings = msgspec.structs.replace(
-        layout.settings, engine="kernel", swapping="parallel", claim_protocol=Settings().claim_protocol
-    )
-    processor_workers, link_workers = assign_devices(Testbed(layout.testbed), layout.worker_count, settings)
-    return msgspec.structs.replace(
-        layout, processor_workers=processor_workers, link_workers=link_workers, settings=settings
     )
 
 

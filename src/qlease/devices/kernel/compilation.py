@@ -1,0 +1,25 @@
+"""Compiles the kernels before they are needed, because that takes longer than any timeout of a worker."""
+
+import functools
+
+import numpy as np
+
+from qlease.devices.kernel import execution, joins, scheduling
+from qlease.devices.kernel.executor import NO_MESSAGES, NO_STEPS
+from qlease.devices.kernel.memory import KernelMemory
+from qlease.model.testbed import Testbed, TestbedSpec
+
+
+@functools.cache
+def compile_kernels() -> None:
+    """Call each entry point once, with nothing to do. That compiles it, or reads it from the cache."""
+    memory = KernelMemory(Testbed(TestbedSpec(1, ())), [0], 0)
+    memory.provide_headroom()
+    scheduling.add_initial_inputs(memory.tables, 0, np.zeros((0, 2), np.int64), 0)
+    scheduling.change_pools(memory.tables, 0, np.zeros(0, np.int64), 0, 0)
+    scheduling.extend_lease(memory.tables, 0, 0)
+    scheduling.run_events(memory.tables, 0)
+    scheduling.clear_run(memory.tables, 0)
+    execution.process_inputs(memory.tables, NO_STEPS, NO_MESSAGES)
+    execution.clear_run(memory.tables, 0)
+    joins.remove_stopped_joins(memory.tables)

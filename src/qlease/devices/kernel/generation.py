@@ -1,0 +1,148 @@
+"""The link generators. One generates while it has a request and a *credit*, which is one slot of each end.
+
+A pair goes to the most urgent request that has arrived by its birth. The scheduler never reads `Tables.generators` or
+tells `ORDERED` from `BORN`: it learns of a birth, and of a returned credit, from an event one link delay later.
+"""
+
+import math
+from typing import Final
+
+from qlease.devices.kernel.heap import delete_obsolete_roots, merge_heaps, remove_root, schedule_event
+from qlease.devices.kernel.jit import jit
+from qlease.devices.kernel.tables import BIRTH, BORN, HERALD, NEVER_NS, ORDERED, Record, Tables
+from qlease.protocol.report_codec import RowKind
+from qlease.protocol.reports import POOL_SEQUENCE_COUNT, SEQUENCE_COUNT, SPARE_KEY
+
+_HERALD_KIND: Final = RowKind.HERALD
+_LOST_HERALD_KIND: Final = RowKind.LOST_HERALD
+# The version of a herald that brings back a credit without a pair.
+_NO_PAIR: Final = -1
+
+
+@jit
+def draw_uniform(tables: Tables) -> float:
+    counters = tables.counters[0]
+    counters.random_index += 1
+    return float(tables.randoms[counters.random_index - 1])
+
+
+@jit
+def fault_run(tables: Tables, run: int) -> None:
+    tables.runs[run].is_faulted = 1
+    tables.counters[0].fault_count += 1
+
+
+@jit
+def append_herald(tables: Tables, attempt: Record, kind: int, position: int) -> Record:
+    """Return a new row of the controller's report, at the present time. Its other fields are 0."""
+    counters = tables.counters[0]
+    row = tables.heralds[counters.herald_count]
+    counters.herald_count += 1
+    row.run, row.key, row.kind, row.position = tables.runs[attempt.run].number, attempt.key, kind, position
+    row.time_ns = counters.now_ns + counters.pause_ns
+    return row
+
+
+@jit
+def send_request(tables: Tables, hop: Record) -> None:
+    hop.state, hop.start_ns = ORDERED, tables.counters[0].now_ns + tables.links[hop.link].delay_ns
+    tables.generators[hop.link].request_count += 1
+
+
+@jit
+def send_credit(tables: Tables, index: int) -> None:
+    generator, arrival_ns = tables.generators[index], tables.counters[0].now_ns + tables.links[index].delay_ns
+    tables.credits[index, (generator.first_credit + generator.credit_count) % tables.credits.shape[1]] = arrival_ns
+    generator.credit_count += 1
+    if generator.credit_count > generator.request_count:
+        _return_credit(tables, index, arrival_ns)
+    elif generator.credit_count == 1:
+        _start_generation(tables, index)
+
+
+@jit
+def cancel_request(tables: Tables, hop: Record) -> None:
+    """Handle the arrival of an abort at the generator of `hop`."""
+    if hop.state == ORDERED:
+        generator = tables.generators[hop.link]
+        generator.request_count -= 1
+        if generator.credit_count > generator.request_count:
+            _return_credit(tables, hop.link, tables.counters[0].now_ns)
+
+
+@jit
+def finish_generation(tables: Tables, index: int, version: int) -> None:
+    link, generator = tables.links[index], tables.generators[index]
+    if version != generator.version:
+        return
+    generator.birth_ns = tables.counters[0].now_ns
+    latest_ns = generator.birth_ns - generator.period_ns
+    link.booked_requests, request = _find_request(tables, link.booked_requests, latest_ns)
+    if request == 0:
+        link.one_hop_requests, request = _find_request(tables, link.one_hop_requests, latest_ns)
+    if request:
+        _herald_pair(tables, index, tables.nodes[request].owner, tables.nodes[request].argument)
+    if generator.credit_count:
+        _start_generation(tables, index)
+
+
+@jit
+def _herald_pair(tables: Tables, index: int, attempt_index: int, position: int) -> None:
+    generator, counters = tables.generators[index], tables.counters[0]
+    attempt, hop = tables.attempts[attempt_index], tables.hops[attempt_index, position]
+    if counters.commit_ns >= 0:
+        hop.sequence = (index + 1) * POOL_SEQUENCE_COUNT + generator.herald_count
+    generator.herald_count += 1
+    is_lost = draw_uniform(tables) < generator.loss_probability
+    row = append_herald(tables, attempt, _LOST_HERALD_KIND if is_lost else _HERALD_KIND, 2 * position + 1)
+    row.link, row.sequence, row.requested_ns = index, hop.sequence, hop.start_ns + counters.pause_ns
+    if counters.commit_ns >= 0:
+        row.key, row.position = SPARE_KEY, 1
+    if is_lost:
+        hop.sequence += 1
+        if hop.sequence == SEQUENCE_COUNT:
+            fault_run(tables, attempt.run)
+        return
+    generator.request_count -= 1
+    generator.credit_count -= 1
+    generator.first_credit += 1
+    hop.state, hop.start_ns, hop.birth_ns, hop.pause_ns = BORN, generator.start_ns, counters.now_ns, counters.pause_ns
+    _send_herald(tables, index, counters.now_ns, attempt_index, attempt.version, position)
+
+
+@jit
+def _return_credit(tables: Tables, index: int, time_ns: int) -> None:
+    """Give back the latest credit. A generation without a credit ends."""
+    generator = tables.generators[index]
+    generator.credit_count -= 1
+    generator.version += generator.credit_count == 0
+    _send_herald(tables, index, time_ns, 0, _NO_PAIR, 0)
+
+
+@jit
+def _send_herald(tables: Tables, index: int, time_ns: int, attempt: int, version: int, position: int) -> None:
+    herald = tables.nodes[schedule_event(tables, time_ns + tables.links[index].delay_ns, HERALD, attempt, position)]
+    herald.version, herald.value = version, index
+
+
+@jit
+def _find_request(tables: Tables, heap: int, latest_ns: int) -> tuple[int, int]:
+    """Return `heap`, and its most urgent request that has no pair and has arrived by `latest_ns`, or 0."""
+    nodes, skipped = tables.nodes, 0
+    while heap:
+        hop = tables.hops[nodes[heap].owner, nodes[heap].argument]
+        if hop.state == ORDERED and hop.start_ns <= latest_ns:
+            break
+        root, heap = heap, delete_obsolete_roots(tables, remove_root(nodes, heap))
+        skipped = merge_heaps(nodes, skipped, root)
+    return merge_heaps(nodes, skipped, heap), heap
+
+
+@jit
+def _start_generation(tables: Tables, index: int) -> None:
+    generator = tables.generators[index]
+    arrival_ns = tables.credits[index, generator.first_credit % tables.credits.shape[1]]
+    generator.start_ns = max(arrival_ns, generator.birth_ns)
+    failure_count = math.log(1 - draw_uniform(tables)) / generator.log_failure
+    duration_ns = int(min(math.floor(failure_count + 1) * float(generator.period_ns), float(NEVER_NS >> 2)))
+    tables.nodes[schedule_event(tables, generator.start_ns + duration_ns, BIRTH, index, 0)].value = generator.version

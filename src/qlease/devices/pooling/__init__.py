@@ -1,1 +1,0 @@
-"""The devices under the `reserve-after-herald` policy."""
