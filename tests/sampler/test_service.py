@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import math
 import signal
 from collections import defaultdict, deque
 
@@ -22,6 +23,7 @@ from qlease.protocol.sampling_filter import classify_sampling
 from qlease.runtime.processes.pool import ChildExitedError
 from qlease.sampler.service import node as service
 from qlease.sampler.service import time_sharing
+from qlease.sampler.service.claim_limits import ClaimLimits, HeldClaim
 from qlease.sampler.service.job_source import encode_outputs
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 
@@ -286,3 +288,13 @@ def test_pause_does_not_count_toward_a_jobs_time_limit(monkeypatch):
         task.cancel()
 
     asyncio.run(run_scenario())
+
+
+def test_expected_wait_follows_the_held_and_the_finished_short_jobs():
+    limits, claim = ClaimLimits(1), HeldClaim("user", "short", 0.001, 0.0, math.inf, claimed_s=10.0)
+    idle_wait_s = limits.estimate_wait_s(10.0)
+    limits.add_claim(claim)
+    assert limits.estimate_wait_s(10.0) == 2 * idle_wait_s
+    assert limits.estimate_wait_s(12.0) == 4.0
+    limits.remove_claim(claim, 12.0)
+    assert 0.5 < limits.estimate_wait_s(13.0) < 2.0

@@ -10,9 +10,8 @@ from qlease.model.time_units import SECOND
 from qlease.protocol.ledger_api import ClaimSamplingJob, GetDemand, ProgramDemand, SamplingClaim
 from qlease.sampler.service.time_sharing import SharedJob, TimeSharingPool
 from qlease.verify.simulated_cluster import build_layout
-from tests.verify.harness import build_line_testbed
+from tests.verify.harness import ClusterWithoutSampler, build_line_testbed
 from tests.verify.test_deadlines import build_submission
-from tests.verify.test_silent_sampler import ClusterWithoutSampler
 
 
 def choose_user(other_cost_s, *remaining_times_s):

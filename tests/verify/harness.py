@@ -148,3 +148,8 @@ def write_trace_file(node_directory, records, start_ns, end_ns):
         writer.append_record(record)
     with patch("time.time_ns", return_value=START_UNIX_NS + end_ns):
         writer.close()
+
+
+class ClusterWithoutSampler(SimulatedCluster):
+    async def _run_sampler(self, replicas):
+        pass

@@ -6,13 +6,8 @@ from msgspec.structs import replace
 from qlease.model.time_units import MILLISECOND
 from qlease.protocol.ledger_api import ClaimSamplingJob, SamplingClaim
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
-from tests.verify.harness import build_line_testbed
+from tests.verify.harness import ClusterWithoutSampler, build_line_testbed
 from tests.verify.test_deadlines import build_submission, measure_lateness_s, submit_with_tightest_deadline
-
-
-class ClusterWithoutSampler(SimulatedCluster):
-    async def _run_sampler(self, replicas):
-        pass
 
 
 @pytest.mark.parametrize("silent_count", [1, 3])

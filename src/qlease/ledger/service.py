@@ -323,11 +323,13 @@ class LedgerService(ReplicatedService):
                     lambda: self.state.record.revision != revision,
                     build_status,
                 )
-            case api.ClaimSamplingJob(wait_ms, accepted):
+            case api.ClaimSamplingJob(wait_ms, accepted, rank):
                 # A claim is only a hint, so it needs no read barrier.
                 claim = partial(self._claim_sampling_job, accepted, self.environment.read_clock())
                 answer = partial(self.answer, reply, claim)
-                self._answer_or_hold(reply, wait_ms, accepted, lambda: bool(self._find_unclaimed(accepted)), answer)
+                self._answer_or_hold(
+                    reply, wait_ms, accepted, lambda: bool(self._find_unclaimed(accepted)), answer, rank
+                )
             case api.RenewSamplingClaim(program_id, is_released):
                 reply.send(self._renew_claim(program_id, is_released))
             case api.PlaceProgram() | AddTestbed():
@@ -380,17 +382,34 @@ class LedgerService(ReplicatedService):
         is_ready: Callable[[], bool],
         compute: Callable[[], object],
     ) -> None:
-        """Like `_read_in_turn`, but only once `is_ready()` holds or `wait_ms` has passed. See `LongPolls`."""
-        answer = partial(self._queue_read, reply, user, compute)
-        self._after_barrier(reply, partial(self._answer_or_hold, reply, wait_ms, topic, is_ready, answer))
+        """Like `_read_in_turn`, but only once `is_ready()` holds or `wait_ms` has passed. See `LongPolls`.
+
+        The entry that ends a wait is usually appended after the request, so it is also the read barrier.
+        """
+        answer, barrier_index = partial(self._queue_read, reply, user, compute), self.replica.log.last_index + 1
+
+        def end_wait() -> None:
+            has_barrier = self.replica.applied_index >= barrier_index and is_ready()
+            answer() if has_barrier else self._after_barrier(reply, answer)
+
+        if wait_ms and not is_ready():
+            self._answer_or_hold(reply, wait_ms, topic, is_ready, end_wait)
+        else:
+            self._after_barrier(reply, partial(self._answer_or_hold, reply, wait_ms, topic, is_ready, answer))
 
     def _answer_or_hold(
-        self, reply: Reply, wait_ms: int, topic: Hashable, is_ready: Callable[[], bool], answer: Callable[[], None]
+        self,
+        reply: Reply,
+        wait_ms: int,
+        topic: Hashable,
+        is_ready: Callable[[], bool],
+        answer: Callable[[], None],
+        rank: float = 0.0,
     ) -> None:
         if not self._long_polls.is_held(reply):
             if wait_ms and not is_ready():
                 deadline_ns = self.environment.read_clock() + wait_ms * MILLISECOND
-                self._long_polls.add_poll(reply, topic, is_ready, answer, deadline_ns)
+                self._long_polls.add_poll(reply, topic, is_ready, answer, deadline_ns, rank)
             else:
                 answer()
 

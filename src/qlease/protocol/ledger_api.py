@@ -265,10 +265,14 @@ class SetRetention(LedgerRequest, frozen=True, tag="SetRetention5"):
 
 
 class ClaimSamplingJob(LedgerRequest, frozen=True):
-    """-> SamplingClaim | None. A claim lapses unless `RenewSamplingClaim` arrives every second."""
+    """-> SamplingClaim | None. A claim lapses unless `RenewSamplingClaim` arrives every second.
+
+    Of the requests that wait with one filter, that with the least `expected_wait_s` gets the next program.
+    """
 
     wait_ms: int = 0
     accepted: SamplingFilter = SamplingFilter()
+    expected_wait_s: float = 0.0
 
 
 class SamplingClaim(msgspec.Struct, frozen=True):

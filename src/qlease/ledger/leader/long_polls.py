@@ -18,7 +18,7 @@ class _Poll(NamedTuple):
 
 class _Topic(NamedTuple):
     is_ready: Callable[[], bool]
-    keys: dict[_RequestKey, None]
+    ranks: dict[_RequestKey, float]
 
 
 class LongPolls:
@@ -40,17 +40,23 @@ class LongPolls:
         return [poll.reply for poll in self._polls.values()]
 
     def add_poll(
-        self, reply: Reply, topic: Hashable, is_ready: Callable[[], bool], answer: Callable[[], None], deadline_ns: int
+        self,
+        reply: Reply,
+        topic: Hashable,
+        is_ready: Callable[[], bool],
+        answer: Callable[[], None],
+        deadline_ns: int,
+        rank: float = 0.0,
     ) -> None:
-        """Call `answer` once `is_ready()` holds, or at `deadline_ns`."""
+        """Call `answer` once `is_ready()` holds, or at `deadline_ns`. Within a topic, the lowest `rank` goes first."""
         key = (reply.sender, reply.request_id)
         self._polls[key] = _Poll(reply, topic, answer)
-        self._topics.setdefault(topic, _Topic(is_ready, {})).keys[key] = None
+        self._topics.setdefault(topic, _Topic(is_ready, {})).ranks[key] = rank
         heapq.heappush(self._deadlines, (deadline_ns, key))
 
     def answer_ready_polls(self) -> None:
         for topic in [topic for topic in self._topics.values() if topic.is_ready()]:
-            for key in list(topic.keys):
+            for key in sorted(topic.ranks, key=topic.ranks.__getitem__):
                 # An answer may consume what the other polls of its topic wait for.
                 if topic.is_ready():
                     self._answer_poll(key)
@@ -65,8 +71,8 @@ class LongPolls:
 
     def _answer_poll(self, key: _RequestKey) -> None:
         poll = self._polls.pop(key)
-        keys = self._topics[poll.topic].keys
-        del keys[key]
-        if not keys:
+        ranks = self._topics[poll.topic].ranks
+        del ranks[key]
+        if not ranks:
             del self._topics[poll.topic]
         poll.answer()

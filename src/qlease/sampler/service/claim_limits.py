@@ -17,16 +17,20 @@ from qlease.protocol.sampling_urgency import DUE_TOLERANCE_S, compute_urgency_s
 _USER_COUNT = 3
 # A node whose cores all have long programs leaves another to the other nodes for this long.
 _BUSY_DELAY_S = 0.2
+# The time from the claim of a short program to its counts: the first guess, and the weight of each measurement.
+_INITIAL_TURNAROUND_S = 0.01
+_TURNAROUND_SMOOTHING = 0.25
 
 
 class HeldClaim(NamedTuple):
-    """`due_s` is the deadline on the event loop's clock, and `deadline_s` counts from the submission."""
+    """`claimed_s` and the deadline `due_s` are on the event loop's clock. `deadline_s` counts from the submission."""
 
     user: str
     sampling_class: SamplingClass
     cost_s: float
     deadline_s: float
     due_s: float
+    claimed_s: float = 0.0
 
     def compute_urgency_s(self, now_s: float) -> float:
         return compute_urgency_s(self.cost_s, self.deadline_s, self.due_s - now_s)
@@ -34,7 +38,7 @@ class HeldClaim(NamedTuple):
 
 def build_held_claim(claim: SamplingClaim, now_s: float) -> HeldClaim:
     due_s = math.inf if claim.remaining_s is None else now_s + claim.remaining_s
-    return HeldClaim(claim.user, claim.sampling_class, claim.cost_s, claim.deadline_s, due_s)
+    return HeldClaim(claim.user, claim.sampling_class, claim.cost_s, claim.deadline_s, due_s, now_s)
 
 
 class ClaimLimits:
@@ -47,12 +51,20 @@ class ClaimLimits:
             "long": core_count,
         }
         self._claims: list[HeldClaim] = []
+        self._turnaround_s = _INITIAL_TURNAROUND_S
 
     def add_claim(self, claim: HeldClaim) -> None:
         self._claims.append(claim)
 
-    def remove_claim(self, claim: HeldClaim) -> None:
+    def remove_claim(self, claim: HeldClaim, now_s: float) -> None:
         self._claims.remove(claim)
+        if claim.sampling_class == "short":
+            self._turnaround_s += _TURNAROUND_SMOOTHING * (now_s - claim.claimed_s - self._turnaround_s)
+
+    def estimate_wait_s(self, now_s: float) -> float:
+        """Return how long another short program would take here. That is long on a host that other roles saturate."""
+        ages_s = [now_s - claim.claimed_s for claim in self._claims if claim.sampling_class == "short"]
+        return max([self._turnaround_s, *ages_s]) * (1 + len(self._claims) / self._core_count)
 
     def build_filter(self, now_s: float) -> SamplingFilter:
         counts = Counter((claim.user, claim.sampling_class) for claim in self._claims)

@@ -96,7 +96,9 @@ class _SamplerNode:
         while replicas in self._groups:
             accepted, claim_ended = self._limits.build_filter(self._loop.time()), self._claim_ended
             is_filtered = accepted != SamplingFilter()
-            request = ClaimSamplingJob(0 if is_filtered else CLAIM_WAIT_MS, accepted)
+            request = ClaimSamplingJob(
+                0 if is_filtered else CLAIM_WAIT_MS, accepted, self._limits.estimate_wait_s(self._loop.time())
+            )
             try:
                 claim = await self._client.call(
                     replicas, request, SamplingClaim | None, request.wait_ms / 1e3 + REQUEST_TIMEOUT_S
@@ -125,7 +127,7 @@ class _SamplerNode:
         self._tasks.create_task(work.run(self._pool, partial(self._end_claim, held)))
 
     def _end_claim(self, held: HeldClaim) -> None:
-        self._limits.remove_claim(held)
+        self._limits.remove_claim(held, self._loop.time())
         self._claim_ended.set()
         self._claim_ended = asyncio.Event()
 
