@@ -32,7 +32,8 @@ def build_request(memory_bytes=0):
 
 def test_every_program_of_a_batch_starts_once_it_is_created():
     cluster = CatalogCluster()
-    cluster.call(build_request())
+    placements = cluster.call(build_request(), list[PlaceProgram])
+    assert [placement.program_id for placement in placements] == MEMBER_IDS
     programs = [cluster.create_program(program_id, build_demand()) for program_id in MEMBER_IDS]
     cluster.run_for(0.1)
     assert all(program.placement for program in programs)
@@ -44,16 +45,16 @@ def test_admissions_hold_their_memory_while_they_are_renewed():
     cluster.run_for(1)
     assert cluster.call(GetMemoryLimit(), int) == 875
     with pytest.raises(ProgramRefusedError, match="one user may hold"):
-        cluster.call(build_request(200))
-    cluster.call(build_request(100))
+        cluster.call(build_request(200), list)
+    cluster.call(build_request(100), list)
     other_request = AdmitBatch([BatchMember("0a", 0, 500)], "other", [build_demand()])
     for _ in range(4):
         cluster.run_for(2)
         cluster.call(RenewAdmissions(MEMBER_IDS))
     with pytest.raises(OverloadedError, match="memory: "):
-        cluster.call(other_request)
+        cluster.call(other_request, list)
     cluster.run_for(4)
-    cluster.call(other_request)
+    cluster.call(other_request, list)
     assert cluster.get_status().running_count == 1
 
 

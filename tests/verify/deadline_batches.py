@@ -77,7 +77,7 @@ def submit_batch(cluster, submission, program_count, user, deadlines_s=DEADLINES
     for deadline_s in deadlines_s:
         demand = replace(program.demand, deadline_s=deadline_s)
         try:
-            cluster.call(catalog, AdmitBatch(members, user, [demand]), NoneType)
+            cluster.call(catalog, AdmitBatch(members, user, [demand]), list)
         except ProgramRefusedError:
             continue
         return [cluster.submit(replace(program, demand=demand), user) for _ in members]

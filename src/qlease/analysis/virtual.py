@@ -163,7 +163,7 @@ async def _submit_programs(cluster: SimulatedCluster, programs: list[CompiledPro
         BatchMember(derive_program_id(_USER_NAME, str(index)), demands.index(program.demand), memory_bytes=0)
         for index, program in enumerate(programs)
     ]
-    await cluster.client.call(cluster.groups[0], AdmitBatch(members, _USER_NAME, demands), type(None))
+    await cluster.client.call(cluster.groups[0], AdmitBatch(members, _USER_NAME, demands), list)
     for program in programs:
         cluster.submit(program, _USER_NAME)
 

@@ -329,15 +329,21 @@ class CatalogService(ReplicatedService):
             self._queue_admission(leader, request, reply)
 
     def _queue_admission(self, leader: CatalogLeader, request: AdmitProgram | AdmitBatch, reply: Reply) -> None:
-        def find_placement() -> PlaceProgram | None:
-            return leader.keeper.find_first_placement(request) if isinstance(request, AdmitProgram) else None
+        def find_placement() -> PlaceProgram | list[PlaceProgram] | None:
+            placements = list(filter(None, map(leader.keeper.find_first_placement, programs)))
+            return next(iter(placements), None) if isinstance(request, AdmitProgram) else placements
+
+        def send_placements(_: object) -> None:
+            read = functools.partial(self.read, reply, find_placement)
+            # The later programs of a batch are placed while its admission commits, so they are in the next entry.
+            self.replica.read(read, lambda: self.redirect(reply)) if len(programs) > 1 else read()
 
         if leader.is_awaiting_measurement(programs := _list_programs(request)):
             self.redirect(reply)
         else:
             self.state.authorize_caller(request.caller_token_hash, request.user)
             add_task = functools.partial(leader.decisions.admit_program, programs)
-            self._queue_call(reply, add_task, lambda _: self.read(reply, find_placement))
+            self._queue_call(reply, add_task, send_placements)
 
     def _queue_call(
         self, reply: Reply, add_task: Callable[[Callable[[Any], None]], None], send_result: Callable[[Any], None]

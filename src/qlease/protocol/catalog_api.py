@@ -129,7 +129,10 @@ class BatchMember(msgspec.Struct, frozen=True, array_like=True):
 
 
 class AdmitBatch(CatalogRequest, frozen=True):
-    """Admit all of `members` as `AdmitProgram` does, or refuse and admit none -> None. The first is the largest."""
+    """Admit all of `members` as `AdmitProgram` does, or refuse and admit none. The first is the largest.
+
+    -> list[PlaceProgram] | None, with the placements of those that may start at once.
+    """
 
     members: list[BatchMember]
     user: str

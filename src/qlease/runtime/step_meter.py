@@ -14,7 +14,7 @@ MAX_WINDOW_S: Final = 3600
 RESOLUTION_NS: Final = MILLISECOND
 # The intervals of `StepMeter.run_ticker` after a tick in which the loop was busy for over a quarter, and otherwise.
 BUSY_TICK_S: Final = 0.004
-IDLE_TICK_S: Final = 0.02
+IDLE_TICK_S: Final = 0.04
 
 
 class GetLongestStep(msgspec.Struct, frozen=True, tag=True):

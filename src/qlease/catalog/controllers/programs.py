@@ -1,6 +1,7 @@
 """Keeps the leader's program table, the replicated records and the shards in agreement."""
 
 import logging
+import math
 from collections.abc import Callable, Iterable
 
 from qlease.catalog.controllers.sampling_backlog import SamplingBacklog
@@ -9,7 +10,7 @@ from qlease.catalog.controllers.timeouts import TimeoutMonitor
 from qlease.catalog.state.machine import CatalogEntry, CatalogState, PutProgram, RemovePrograms, encode_command
 from qlease.model.program import Demand
 from qlease.model.time_units import MICROSECOND, SECOND
-from qlease.protocol.catalog_api import ADMISSION_LAPSE_S, AdmitProgram
+from qlease.protocol.catalog_api import ADMISSION_LAPSE_S
 from qlease.protocol.layout import Layout
 from qlease.protocol.ledger_api import LostProgram, PlaceProgram, ProgramDemand, ProgramProgress
 from qlease.protocol.node import Environment
@@ -30,6 +31,8 @@ _MIN_PROGRESS_STEP = 0.05
 _MAX_PROGRESS_STEP = 0.2
 _PROGRESS_STEP_PER_PROGRAM = 0.00025
 _DEADLINE_PROGRESS_STEP = 0.005
+# The records of released programs are removed with the next admission, or after this long, which saves a log entry.
+_REMOVAL_DELAY_S = 0.2
 
 _logger = logging.getLogger(__name__)
 
@@ -71,6 +74,8 @@ class ProgramKeeper:
         self._state = state
         self._lapse_s = ADMISSION_LAPSE_S * max(layout.testbed.time_scale, 1.0)
         self._versions: dict[str, int] = {}
+        self._released_ids: list[str] = []
+        self._removal_due_s = math.inf
         self._shard_ids: list[set[str]] = [set() for _ in self.shards]
         # The admitted programs that a former owner of their ID stores.
         self._former_owners: dict[str, int] = {}
@@ -129,10 +134,10 @@ class ProgramKeeper:
             if (program := self.table.programs.get(program_id)) is not None:
                 program.renewed_at_s = self.read_time_s()
 
-    def find_first_placement(self, request: AdmitProgram) -> PlaceProgram | None:
+    def find_first_placement(self, program: ScheduledProgram) -> PlaceProgram | None:
         """Return the committed placement, for the gateway to deliver together with the program."""
-        record = self.get_committed_record(request.program_id)
-        if record is None or record.placement is None or (record.user, record.demand) != (request.user, request.demand):
+        record = self.get_committed_record(program.id)
+        if record is None or record.placement is None or (record.user, record.demand) != (program.user, program.demand):
             return None
         return record.build_request()
 
@@ -168,6 +173,8 @@ class ProgramKeeper:
                 shard.fetch_sampling_demand(program_id, self._add_sampling_program)
         if released:
             self._release_programs(released)
+        if self.read_time_s() >= self._removal_due_s:
+            self._commit_removals()
         assert shard.status is not None
         self.memory.update_shard(shard.index, shard.status.memory, shard.programs)
 
@@ -242,8 +249,14 @@ class ProgramKeeper:
             self._shard_ids[shard.index].discard(program.id)
             self._former_owners.pop(program.id, None)
             shard.forget_program(program.id)
-        self._replica.propose(encode_command(RemovePrograms([program.id for program in programs])))
+        self._released_ids += (program.id for program in programs)
+        self._removal_due_s = min(self._removal_due_s, self.read_time_s() + _REMOVAL_DELAY_S)
         self.needs_dispatch = True
+
+    def _commit_removals(self) -> None:
+        if self._released_ids:
+            self._replica.propose(encode_command(RemovePrograms(self._released_ids)))
+        self._released_ids, self._removal_due_s = [], math.inf
 
     def _restart_program(self, program: ScheduledProgram) -> None:
         _logger.warning("restarting program %s, whose run commits nothing", program.id)
@@ -256,6 +269,7 @@ class ProgramKeeper:
         return max(previous_version + 1, self._replica.read_log_time() // MICROSECOND)
 
     def _commit_program(self, program: ScheduledProgram, version: int) -> None:
+        self._commit_removals()
         self._track_program(program.id, version)
         placement = program.plan.placement if program.plan is not None and program.is_running else None
         record = CatalogEntry(

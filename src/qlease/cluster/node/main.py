@@ -255,7 +255,9 @@ async def serve_node(
         runner.start(client)
         probe_runner, probe_client = start_client(credentials, addresses.resolve_address, PROBE_PREFIX)
         cleanup.callback(probe_runner.close)
-        coroutines += (build_service(client, probe_client, addresses, maps, directory), runner.step_meter.run_ticker())
+        coroutines.append(build_service(client, probe_client, addresses, maps, directory))
+        if get_role(name) == "gateway":
+            coroutines.append(runner.step_meter.run_ticker())
     else:
         probes.router = node = build_protocol_node(runner, config, directory, cleanup)
         if config.layout.settings.real_time_priority:

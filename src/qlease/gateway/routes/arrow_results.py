@@ -14,9 +14,9 @@ from numpy.typing import NDArray
 
 from qlease.ledger.stored.condition_bits import unpack_condition_bits
 from qlease.ledger.stored.pages import (
-    _REASONS,
-    _STATES,
     NUMERIC_COLUMNS,
+    PAIR_REASONS,
+    PAIR_STATES,
     REMOTE_NUMERIC_COLUMNS,
     Page,
     PairPage,
@@ -62,8 +62,8 @@ def encode_pair_batch(page: PairPage, compression: str | None = None) -> bytes:
         _build_lists(_build_indices(link_ends[links].ravel()), np.full(len(links), 2)),
         _build_numbers(births_us / 1e6),
         _build_numbers((births_us + page.lifetime_us) / 1e6),
-        _PAIR_STATES.take(_build_numbers(outcomes)),
-        _PAIR_REASONS.take(_build_numbers(outcomes, outcomes > Outcome.CONSUMED)),
+        _STATE_NAMES.take(_build_numbers(outcomes)),
+        _REASON_NAMES.take(_build_numbers(outcomes, outcomes > Outcome.CONSUMED)),
         _build_numbers(finalized_us / 1e6, outcomes != Outcome.LIVE),
         *(_build_numbers(values, outcomes == Outcome.CONSUMED) for values in np.divmod(numbers, page.operation_count)),
     ]
@@ -212,5 +212,5 @@ def _pack_validity(is_valid: Mask | None) -> pa.Buffer | None:
 
 _GATE_NAMES = _build_strings(GATE_NAMES)
 _SEPARATOR = _build_strings(["-"])[0]
-_PAIR_STATES = _build_strings([_STATES.get(outcome, "discarded") for outcome in Outcome])
-_PAIR_REASONS = _build_strings([_REASONS.get(outcome, "") for outcome in Outcome])
+_STATE_NAMES = _build_strings([PAIR_STATES.get(outcome, "discarded") for outcome in Outcome])
+_REASON_NAMES = _build_strings([PAIR_REASONS.get(outcome, "") for outcome in Outcome])

@@ -9,6 +9,7 @@ import asyncio
 import hashlib
 import secrets
 from collections.abc import Awaitable, Iterable
+from itertools import repeat
 from typing import TypeVar
 
 from qlease.gateway.backend import Backend
@@ -59,12 +60,13 @@ class BatchSubmitter:
                 raise error_type(message, 1.0, "shard")
         admission = await submitter.admit_batch(attempts, compiled)
         async with submitter.hold_admissions(attempts):
-            first_program = await submitter.create_program(attempt, compiled[0].program, admission)
+            first_program = await submitter.create_program(attempt, compiled[0].program, admission, is_first=True)
             if len(list_member_ids(first_program)) != len(compiled):
                 raise UnavailableError("another request with this key has divided the batch differently")
             members = BatchMembers([item.program_id for item in attempts], {first_program.id: first_program})
             with convert_refusal(_PARTLY_STORED):
-                creations = map(submitter.create_program, attempts[1:], (item.program for item in compiled[1:]))
+                programs = (item.program for item in compiled[1:])
+                creations = map(submitter.create_program, attempts[1:], programs, repeat(admission))
                 await self._collect_members(members, attempts[1:], creations)
                 if members.deleted_ids:
                     await self._refresh_first_program(members, attempt)
@@ -80,9 +82,11 @@ class BatchSubmitter:
             compiled = await submitter.compile_batch(attempt.request, len(attempts), is_accepted=True)
             rows = [row for row in zip(attempts, compiled, strict=True) if row[0].program_id in uncreated_ids]
             attempts, compiled = [row[0] for row in rows], [row[1] for row in rows]
-            await submitter.admit_batch(attempts, compiled)
+            admission = await submitter.admit_batch(attempts, compiled)
             async with submitter.hold_admissions(attempts):
-                creations = map(submitter.create_program, attempts, (item.program for item in compiled))
+                creations = map(
+                    submitter.create_program, attempts, (item.program for item in compiled), repeat(admission)
+                )
                 await self._collect_members(members, attempts, creations)
             if members.deleted_ids:
                 await self._refresh_first_program(members, attempt)

@@ -79,7 +79,7 @@ class Admission(NamedTuple):
 
     request: AdmitProgram | AdmitBatch
     requested_at: float
-    placement: PlaceProgram | None
+    placements: dict[str, PlaceProgram]
 
 
 class SubmissionRequest(NamedTuple):
@@ -173,16 +173,20 @@ class Submitter:
     async def compile_batch(
         self, request: SubmissionRequest, max_program_count: int, is_accepted: bool = False
     ) -> list[CompileResponse]:
-        """With `is_accepted`, the whole batch has passed the memory limit, and admission checks only what it lacks."""
+        """With `is_accepted`, the batch has `max_program_count` programs, and has passed the memory limit."""
         user, body = request.identity.user, request.body
         await self._backend.call_catalog(CheckAdmission(user.name), NoneType)
         max_memory_bytes = None if is_accepted else await self._backend.call_catalog(GetMemoryLimit(), int | None)
         async with self._queue.hold_slot(user, len(body)):
-            payload = await self._encode_request(body, max_program_count, max_memory_bytes)
+            payload = await self._encode_request(body, max_program_count, max_memory_bytes, is_accepted)
             return msgspec.msgpack.decode(await self._run_compiler(payload), type=list[CompileResponse])
 
     async def _encode_request(
-        self, body: bytes, max_program_count: int | None = None, max_memory_bytes: int | None = None
+        self,
+        body: bytes,
+        max_program_count: int | None = None,
+        max_memory_bytes: int | None = None,
+        is_count_exact: bool = False,
     ) -> bytes:
         layout = self._backend.layout
         encode = partial(
@@ -192,6 +196,7 @@ class Submitter:
             max_program_count,
             layout.settings.correction_mode,
             max_memory_bytes,
+            is_count_exact,
         )
         return await asyncio.to_thread(encode) if len(body) > MAX_INLINE_BYTES else encode()
 
@@ -260,25 +265,26 @@ class Submitter:
             task.cancel()
 
     async def create_program(
-        self, attempt: SubmissionAttempt, program: PackedBlob, admission: Admission | None = None
+        self, attempt: SubmissionAttempt, program: PackedBlob, admission: Admission, is_first: bool = False
     ) -> ProgramStatus:
-        """Store an admitted program in its shard. The first of a submission needs its `admission` to hold."""
+        """Store an admitted program in its shard. Only the first of a submission needs its `admission` to hold."""
         if not attempt.request.may_be_retry:
             self._backend.skip_former_owners(attempt.program_id, attempt.request.arrived_at)
         return await self._backend.call_owner(
-            attempt.program_id, partial(self._store_program, attempt, program, admission)
+            attempt.program_id, partial(self._store_program, attempt, program, admission, is_first)
         )
 
     async def _store_program(
-        self, attempt: SubmissionAttempt, program: PackedBlob, admission: Admission | None, replicas: list[str]
+        self, attempt: SubmissionAttempt, program: PackedBlob, admission: Admission, is_first: bool, replicas: list[str]
     ) -> ProgramStatus:
         identity = attempt.request.identity
         program = await upload_program(self._backend, replicas, attempt.program_id, identity.user.name, program)
         lapse_s = ADMISSION_LAPSE_S * max(self._backend.layout.testbed.time_scale, 1.0)
-        if admission is not None and self._read_clock() - admission.requested_at > lapse_s:
+        placements = admission.placements
+        if self._read_clock() - admission.requested_at > lapse_s:
             # If this gateway was paused or cut off, the catalog has given the room to another program.
-            admission = await self._request_admission(admission.request)
-        placement = admission.placement if admission else None
+            placements = (await self._request_admission(admission.request)).placements if is_first else {}
+        placement = placements.get(attempt.program_id)
         try:
             return await self._send_creation(replicas, attempt, identity, program, placement)
         except StaleCredentialsError:
@@ -342,11 +348,13 @@ class Submitter:
         request = AdmitProgram(attempt.program_id, user.name, compiled.demand, token_hash, compiled.memory_bytes)
         admission = await self._request_admission(request)
         async with self.hold_admissions([attempt]):
-            return await self.create_program(attempt, compiled.program, admission)
+            return await self.create_program(attempt, compiled.program, admission, is_first=True)
 
     async def _request_admission(self, request: AdmitProgram | AdmitBatch) -> Admission:
         requested_at = self._read_clock()
-        return Admission(request, requested_at, await self._backend.call_catalog(request, PlaceProgram | None))
+        answer = await self._backend.call_catalog(request, list[PlaceProgram] | PlaceProgram | None)
+        placements = [answer] if isinstance(answer, PlaceProgram) else answer or []
+        return Admission(request, requested_at, {placement.program_id: placement for placement in placements})
 
     async def _send_creation(
         self,

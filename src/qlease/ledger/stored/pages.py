@@ -40,7 +40,7 @@ _MAX_SLICE_CONDITION_BITS = 1 << 17
 
 _encoder = msgspec.json.Encoder()
 
-_STATES: dict[int, Literal["live", "consumed", "expired"]] = {
+PAIR_STATES: dict[int, Literal["live", "consumed", "expired"]] = {
     Outcome.LIVE: "live",
     Outcome.CONSUMED: "consumed",
     Outcome.TIMEOUT: "expired",
@@ -49,7 +49,7 @@ _STATES: dict[int, Literal["live", "consumed", "expired"]] = {
 # The fields of an `OperationResult` from `pairs` to `measured_at`.
 _REMOTE_FIELD_COUNT = 9
 _BIT_PAIRS = [(value & 1, value >> 1) for value in range(4)]
-_REASONS = {outcome.value: outcome.name.lower() for outcome in Outcome if outcome > Outcome.CONSUMED}
+PAIR_REASONS = {outcome.value: outcome.name.lower() for outcome in Outcome if outcome > Outcome.CONSUMED}
 
 Links = dict[int, tuple[int, int, float]]
 
@@ -248,8 +248,8 @@ def iterate_pairs(page: PairPage) -> Iterator[PairRecord]:
             page.links[link][:2],
             birth_us / 1e6,
             (birth_us + page.lifetime_us) / 1e6,
-            _STATES.get(outcome, "discarded"),
-            _REASONS.get(outcome),
+            PAIR_STATES.get(outcome, "discarded"),
+            PAIR_REASONS.get(outcome),
             finalized_us / 1e6 if outcome else None,
             execution if is_consumed else None,
             operation if is_consumed else None,
