@@ -49,7 +49,10 @@ def test_only_new_structures_and_options_are_partitioned(monkeypatch):
     monkeypatch.setattr(pipeline, "choose_partition", lambda *values: calls.append(1) or choose_partition(*values))
     for structure_seed, shots, expected_count in ((0, 10, 1), (0, 10, 1), (1, 10, 2), (0, 20, 3), (0, 10, 3)):
         source = build_source(structure_seed, lambda: random.uniform(0.1, 1))
-        assert pipeline.compile_submission(Submission(source, shots=shots), testbed).shots == shots
+        assert (
+            pipeline.compile_submission(Submission(source, shots=shots, partition=[0, 0, 1, 1, 1]), testbed).shots
+            == shots
+        )
         assert len(calls) == expected_count
 
 

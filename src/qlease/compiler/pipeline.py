@@ -113,7 +113,9 @@ def _compile_point(submission: Submission, testbed: Testbed, corrections: Correc
         raise InvalidInputError("the circuit has no operations")
     if not has_small_structure(circuit):
         return _compile_circuit(circuit, submission, testbed, corrections)
-    options = msgspec.structs.replace(submission, source="", bindings=None, seed=None, name=None)
+    options = msgspec.msgpack.encode(
+        msgspec.structs.replace(submission, source="", bindings=None, seed=None, name=None)
+    )
     program = _compile_structure(extract_structure(circuit), options, testbed, corrections)
     circuit = restore_angles(program.circuit, program.source_operations, circuit)
     return msgspec.structs.replace(program, circuit=circuit, seed=submission.seed, name=submission.name)
@@ -121,9 +123,9 @@ def _compile_point(submission: Submission, testbed: Testbed, corrections: Correc
 
 @functools.lru_cache(maxsize=_CACHED_STRUCTURE_COUNT)
 def _compile_structure(
-    circuit: Circuit, options: Submission, testbed: Testbed, corrections: CorrectionMode
+    circuit: Circuit, options: bytes, testbed: Testbed, corrections: CorrectionMode
 ) -> CompiledProgram:
-    return _compile_circuit(circuit, options, testbed, corrections)
+    return _compile_circuit(circuit, msgspec.msgpack.decode(options, type=Submission), testbed, corrections)
 
 
 def _compile_circuit(
