@@ -3,12 +3,13 @@
 It runs in the simulator with the settings for one-core hosts. CPU time is the thread's, and excludes sockets and disks.
 With `--slowdown`, each replica is also delayed by that multiple of its CPU time, and for its frames and connections.
 
-Usage: python benchmarks/catalog_load.py [--rate 100] [--slowdown 2.5] [--fail leader] [--profile] [--set NAME=JSON ...]
+Usage: python benchmarks/catalog_load.py [--workload service] [--rate 100] [--slowdown 2.5] [--fail leader] [--profile]
 """
 
 import argparse
 import cProfile
 import gc
+import itertools
 import json
 import pstats
 import statistics
@@ -21,11 +22,11 @@ import msgspec
 
 from qlease.catalog.service import CatalogService
 from qlease.cluster.node.garbage import YOUNG_OBJECT_COUNT
+from qlease.cluster.options import build_default_settings
 from qlease.compiler.pipeline import compile_submission
 from qlease.gateway.options import GatewayLimits
 from qlease.gateway.submission.programs import PRECHECK_DURATION_S
 from qlease.model.errors import ProgramRefusedError
-from qlease.model.settings import Settings
 from qlease.model.testbed import BUILT_IN_TESTBEDS, Testbed
 from qlease.model.time_units import MICROSECOND, MILLISECOND, SECOND
 from qlease.protocol import catalog_api, ledger_api
@@ -34,21 +35,20 @@ from qlease.protocol.tokens import hash_token
 from qlease.raft.service import GetReplicaStatus, ReplicaStatus
 from qlease.runtime.rpc.client import compute_probe_interval_ns
 from qlease.runtime.rpc.requests import decode_request
+from qlease.scheduler.performance.footprint import estimate_nominal_times
 from qlease.storage.memory_storage import MemoryDisk, MemoryStorage
 from qlease.verify.simulated_cluster import build_layout
 from qlease.verify.simulation.client import SimulatedClient
 from qlease.verify.simulation.simulator import Simulator
 from qlease.workloads.generation import WorkloadOptions, generate_workload
+from qlease.workloads.service import ServiceStream
 
-SETTINGS = {
-    "election_timeout_ms": 400,
-    "max_running_programs": 1333,
-    "max_queued_programs": 667,
-}
-RUNNING_COUNT = 667
+ELECTION_TIMEOUT_MS = 400
 USER_COUNT = 300
-DEMAND_COUNT = 200
-WARM_UP_S, WINDOW_S, FAILURE_WINDOW_S = 24, 8, 20
+DEMAND_COUNT = 600
+# Under load, a program takes this multiple of its nominal duration.
+CONTENTION_FACTOR = 3
+WARM_UP_S, WINDOW_S, FAILURE_WINDOW_S = 8, 4, 20
 SHARD_COMMIT_NS = 25 * MILLISECOND
 SAMPLING_NS = 100 * MILLISECOND
 STATUS_INTERVAL_NS = SECOND
@@ -184,7 +184,8 @@ class ModelShard:
             return
         program.version, program.placement = request.version, request.placement
         routes = request.placement.routes if request.placement else ()
-        program.workers = {processor for edge in routes for route in edge for processor in route}
+        processors = {processor for edge in routes for route in edge for processor in route}
+        program.workers = {self._cluster.layout.processor_workers[processor] for processor in processors}
         self.update_run(program)
 
     def update_run(self, program):
@@ -235,7 +236,7 @@ class ModelShard:
             ],
             workers={worker: cluster.build_worker_status(worker) for worker in workers - request.omitted_workers},
             silent_workers=sorted(workers & cluster.get_silent_workers()),
-            counters={f"counter_{index}": now_ns for index in range(12)} | {"remote_operations": now_ns // 500_000},
+            counters={f"counter_{index}": now_ns for index in range(12)} | {"remote_operations": now_ns // 50_000},
             commit_latency_ns=SHARD_COMMIT_NS,
             last_commit_latency_ns=SHARD_COMMIT_NS,
             free_disk_bytes=1 << 40,
@@ -276,12 +277,11 @@ class ModelNode:
 
 
 class ModelCluster:
-    """The `large` testbed with a worker per processor, whose index is that processor's."""
+    """Five coordinators, and the shards and workers of `spec`."""
 
-    def __init__(self, shard_count, settings, slowdown):
-        spec = BUILT_IN_TESTBEDS["large"]
-        layout = build_layout(spec, None, shard_count=shard_count, gateway_count=6, settings=settings)
-        self.layout = msgspec.structs.replace(layout, link_workers=tuple(first for first, _ in spec.links))
+    def __init__(self, spec, worker_count, shard_count, settings, slowdown):
+        layout = build_layout(spec, worker_count, shard_count=shard_count, gateway_count=6, settings=settings)
+        self.layout = layout
         self.simulator = simulator = Simulator(1, 1300_000)
         self.counts = Counter()
         self.dead_workers = set()
@@ -328,7 +328,9 @@ class ModelCluster:
     def kill_hosts(self, kills_leader):
         """Kill the coordinator of the catalog's leader or the next one, and 2% of the workers."""
         coordinator = (get_coordinator(self.get_leader().environment.name) + (not kills_leader)) % len(self.catalog)
-        self.dead_workers = set(Random(3).sample(range(self.layout.worker_count), 7))
+        self.dead_workers = set(
+            Random(3).sample(range(1, self.layout.worker_count), max(self.layout.worker_count // 50, 1))
+        )
         self._failed_ns = self.simulator.time_ns
         for name in self.simulator.hosts:
             is_dead_worker = get_role(name) == "worker" and get_node_index(name) in self.dead_workers
@@ -382,21 +384,22 @@ class ModelCluster:
         return MeasuredCatalog(SlowEnvironment(process, self._slowdown), self.layout, storage, b"admin")
 
 
-def compile_demands():
-    spec = BUILT_IN_TESTBEDS["large"]
-    jobs = generate_workload("adjacent", WorkloadOptions(testbed=spec, burst=DEMAND_COUNT, duration_s=0)).jobs
+def compile_demands(workload, spec):
+    if workload == "service":
+        jobs = [chain[0] for chain in itertools.islice(ServiceStream(testbed=spec).iterate_chains(), DEMAND_COUNT)]
+    else:
+        jobs = generate_workload(workload, WorkloadOptions(testbed=spec, burst=DEMAND_COUNT, duration_s=0)).jobs
     testbed = Testbed(spec)
     return [compile_submission(job.submission, testbed).demand for job in jobs]
 
 
-async def generate_load(cluster, demands, rate, running_count):
-    """Submit at `rate` per second, with durations that keep `running_count` programs running."""
+async def generate_load(cluster, demands, rate):
     random, users = Random(1), [f"user-{rank}" for rank in range(USER_COUNT)]
     weights = [1 / rank for rank in range(1, USER_COUNT + 1)]
-    operation_ns = running_count * SECOND / rate / statistics.mean(demand.remote_operation_count for demand in demands)
+    network = cluster.get_leader().leader.keeper.dispatcher.network
     while True:
         demand, user = random.choice(demands), random.choices(users, weights)[0]
-        duration_ns = round(demand.remote_operation_count * operation_ns)
+        duration_ns = round(CONTENTION_FACTOR * estimate_nominal_times(network, demand)[1] * SECOND)
         cluster.client.start_task(
             cluster.submit_program(ModelProgram(random.randbytes(12).hex(), user, demand, duration_ns))
         )
@@ -428,7 +431,7 @@ def measure_window(cluster, duration_s):
 
 def print_placement_quality(leader):
     table = leader._leader.keeper.table
-    loads = table.running_load.utilization[: len(BUILT_IN_TESTBEDS["large"].links)]
+    loads = table.running_load.utilization[: leader._leader.keeper.dispatcher.network.link_count]
     hop_count = statistics.mean(program.plan.footprint.mean_hop_count for program in table.list_running())
     print(f"{hop_count:.3f} hops; link load {loads.mean():.2f}, deviation {loads.std():.3f}, highest {loads.max():.2f}")
 
@@ -436,22 +439,27 @@ def print_placement_quality(leader):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rate", type=float, default=100, help="programs per second")
-    parser.add_argument("--running", type=int, default=RUNNING_COUNT, help="programs that would run without a limit")
-    parser.add_argument("--shards", type=int, default=88)
+    parser.add_argument("--workload", choices=["adjacent", "service"], default="service")
+    parser.add_argument("--testbed", choices=BUILT_IN_TESTBEDS, default="xlarge")
+    parser.add_argument("--workers", type=int, default=64)
+    parser.add_argument("--shards", type=int, default=24)
     parser.add_argument("--slowdown", type=float, default=0, help="a host's CPU time per CPU time of this machine")
-    parser.add_argument("--fail", choices=["leader", "follower"], help="then kill its coordinator and 7 workers")
+    parser.add_argument("--fail", choices=["leader", "follower"], help="then kill its coordinator and some workers")
     parser.add_argument("--warm-up", type=int, default=WARM_UP_S, help="simulated seconds")
     parser.add_argument("--window", type=int, default=WINDOW_S, help="simulated seconds")
     parser.add_argument("--profile", action="store_true")
     parser.add_argument("--set", action="append", default=[], metavar="NAME=JSON")
     options = parser.parse_args()
     overrides = {name: json.loads(value) for name, value in (item.split("=") for item in options.set)}
-    cluster = ModelCluster(options.shards, Settings(**SETTINGS | overrides), options.slowdown)
+    spec = BUILT_IN_TESTBEDS[options.testbed]
+    settings = msgspec.structs.replace(build_default_settings(spec), election_timeout_ms=ELECTION_TIMEOUT_MS)
+    settings = msgspec.structs.replace(settings, **overrides)
+    cluster = ModelCluster(spec, options.workers, options.shards, settings, options.slowdown)
     for rank in range(USER_COUNT):
         request = catalog_api.CreateUser(catalog_api.User(f"user-{rank}"), hash_token(f"user-{rank}"))
         cluster.client.start_task(cluster.client.call(cluster.catalog, request, catalog_api.User))
     cluster.simulator.run_for(12 * SECOND)
-    cluster.client.start_task(generate_load(cluster, compile_demands(), options.rate, options.running))
+    cluster.client.start_task(generate_load(cluster, compile_demands(options.workload, spec), options.rate))
     cluster.client.start_task(cluster.poll_status())
     for _ in cluster.layout.list_gateways():
         cluster.client.start_task(cluster.refresh_credentials())

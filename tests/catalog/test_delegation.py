@@ -1,12 +1,14 @@
 """On a large testbed, followers plan for the leader."""
 
+from functools import partial
+
 import pytest
 
 from qlease.catalog.planning import delegation, standby
-from qlease.model.errors import ProgramRefusedError
+from qlease.model.errors import OverloadedError, ProgramRefusedError
 from qlease.model.testbed import BUILT_IN_TESTBEDS
 from qlease.model.time_units import SECOND
-from qlease.protocol.catalog_api import AdmitProgram, SetDrained
+from qlease.protocol.catalog_api import AdmitProgram, CheckAdmission, SetDrained
 from qlease.protocol.ledger_api import PlaceProgram
 from qlease.scheduler.reservations import dispatch
 from tests.catalog.harness import CatalogCluster
@@ -29,13 +31,13 @@ def planners(monkeypatch):
     return roles
 
 
-def admit_at_once(cluster, demands):
+def admit_at_once(cluster, demands, users=None):
     """Return the placements of programs whose admissions reach the leader together."""
     results, process = [], cluster.simulator.hosts["gateway-0-c0"].process
 
     def send_requests():
         for index, demand in enumerate(demands):
-            request = AdmitProgram(f"f{index:023x}", f"user-{index}", demand)
+            request = AdmitProgram(f"f{index:023x}", users[index] if users else f"user-{index}", demand)
             process.node.call(cluster.replicas, request, PlaceProgram | None, results.append, 10 * SECOND)
 
     process.call_later(0, send_requests)
@@ -55,6 +57,27 @@ def test_concurrent_followers_never_overcommit_data_qubits(planners):
     placements = admit_at_once(CatalogCluster(LARGE), [build_demand(qubit_count=LARGE.data_qubits)] * 40)
     assert len({processor for placement in placements for processor in placement.processors}) == 80
     assert "leader" in planners
+
+
+def test_flood_of_one_user_does_not_delay_the_plan_of_another():
+    demands = [build_demand(remote_count=1, qubit_count=1)] * 200 + [build_demand(pinned=(0, 5))]
+    placements = admit_at_once(CatalogCluster(LARGE), demands, ["flooder"] * 200 + ["light"])
+    assert [placement.processors for placement in placements].index((0, 5)) < 100
+
+
+def test_lasting_backlog_of_plans_refuses_its_user_and_no_other(monkeypatch):
+    monkeypatch.setattr(delegation.PlanDelegator, "send_batches", lambda _: None)
+    cluster = CatalogCluster(LARGE)
+    process = cluster.simulator.hosts["gateway-0-c0"].process
+    for index in range(100):
+        request = AdmitProgram(f"f{index:023x}", "flooder", build_demand())
+        process.call_later(0, partial(process.node.call, cluster.replicas, request, PlaceProgram, id, 10 * SECOND))
+    cluster.run_for(1)
+    cluster.call(CheckAdmission("flooder"))
+    cluster.run_for(2)
+    cluster.call(CheckAdmission("light"))
+    with pytest.raises(OverloadedError, match="100 programs are waiting to be placed"):
+        cluster.call(CheckAdmission("flooder"))
 
 
 def test_follower_plans_queued_and_displaced_programs(planners):

@@ -13,7 +13,8 @@ from qlease.scheduler.admission.decision import Admission
 from qlease.scheduler.performance.network import Network
 from qlease.scheduler.placement.planner import load_policy
 from qlease.scheduler.reservations.dispatch import Dispatcher
-from qlease.scheduler.reservations.table import ProgramTable, ScheduledProgram
+from qlease.scheduler.reservations.program import ScheduledProgram
+from qlease.scheduler.reservations.table import ProgramTable
 from qlease.workloads.topologies import apply_topology
 from tests.scheduler.demands import (
     build_demand,
@@ -42,6 +43,7 @@ class Scheduler:
         self.time_s += 0.001
         program = ScheduledProgram(str(next(self._ids)), user, demand or build_demand(), self.time_s)
         run_steps(self.admission.admit_program(program))
+        self.dispatcher.validate_state()
         return program
 
     def admit_until_refused(self, user, demand=None):
@@ -59,6 +61,7 @@ class Scheduler:
             self.dispatcher.remove_program(program)
         self.time_s += elapsed_s
         run_steps(self.dispatcher.dispatch_programs(self.time_s))
+        self.dispatcher.validate_state()
 
 
 @pytest.mark.parametrize("kind", ["chain", "complete", "pinned"])
@@ -114,12 +117,38 @@ def test_light_user_preempts_a_flood_that_fills_the_running_limit(demand, wait_s
     assert newest.is_running
 
 
-def test_users_with_small_shares_are_never_preempted():
+@pytest.mark.parametrize("demand", [BELL, build_demand()])
+def test_no_program_is_preempted_for_the_running_limit_while_others_keep_ending(demand):
+    scheduler = start_flood()
+    programs = scheduler.table.list_running()
+    lights = [scheduler.admit_program(f"light-{index}", demand) for index in range(8)]
+    for program, light in zip(programs, lights, strict=False):
+        scheduler.dispatcher.advance_time(scheduler.time_s + 1)
+        scheduler.finish_programs(program)
+        assert light.is_running
+    assert not any(program.preemption_count for program in programs)
+
+
+def test_short_program_preempts_one_of_many_users_once_no_program_ends():
     scheduler = Scheduler(max_running_programs=32)
     programs = [scheduler.admit_program(f"user-{index % 8}") for index in range(32)]
     bell = scheduler.admit_program("light", BELL)
-    scheduler.finish_programs(elapsed_s=100)
-    assert all(program.is_running for program in programs) and not bell.is_running
+    scheduler.finish_programs(elapsed_s=0.4)
+    assert bell.is_running and sum(program.preemption_count for program in programs) == 1
+
+
+def test_step_of_an_optimizer_passes_the_bulk_work_of_its_own_user():
+    scheduler = start_flood()
+    step = scheduler.admit_program("flooder", BELL)
+    scheduler.finish_programs(scheduler.table.list_running()[0], elapsed_s=0.01)
+    assert step.is_running
+
+
+def test_program_that_has_ended_cannot_start():
+    scheduler = Scheduler()
+    scheduler.finish_programs(program := scheduler.admit_program("ada"))
+    with pytest.raises(AssertionError, match="FINISHED cannot become"):
+        scheduler.dispatcher.bind_program(program, program.plan, scheduler.time_s)
 
 
 @pytest.mark.parametrize("pinned", [None, (2, 3)])
@@ -139,13 +168,15 @@ def test_program_that_holds_every_data_qubit_yields_to_a_short_one_and_keeps_its
     assert (wide.is_running, other.is_running) == (False, True)
 
 
-def test_a_few_short_programs_of_each_user_start_on_a_hot_link_and_on_slow_hosts():
+@pytest.mark.parametrize(("remote_count", "expected_counts"), [(1, range(25, 33)), (47, range(8, 9))])
+def test_a_few_short_programs_of_each_user_start_on_a_hot_link_and_on_slow_hosts(remote_count, expected_counts):
     scheduler = Scheduler()
     scheduler.admit_until_refused("flooder", build_demand(pinned=(0, 1), depth=10))
     running_count = scheduler.dispatcher.capacity.running_limit = scheduler.table.running_count
-    bell = msgspec.structs.replace(BELL, pinned_processors=(0, 1))
-    assert [scheduler.admit_program("light", bell).is_running for _ in range(9)] == [True] * 8 + [False]
-    assert scheduler.table.running_count == running_count + 8
+    demand = build_demand(pinned=(0, 1), remote_count=remote_count, depth=1, qubit_count=1)
+    while scheduler.admit_program("light", demand).is_running:
+        pass
+    assert scheduler.table.running_count - running_count in expected_counts
 
 
 def test_program_with_a_deadline_waits_only_for_the_next_free_position_and_in_its_users_turn():
@@ -172,7 +203,7 @@ def test_allowance_of_a_running_program_follows_its_users_load():
 
 
 @pytest.mark.parametrize(("user_count", "expected_ms"), [(2, 50), (6, 0)])
-def test_users_on_a_saturated_testbed_yield_only_with_a_quarter_of_the_programs(user_count, expected_ms):
+def test_users_on_a_saturated_testbed_yield_only_with_a_quarter_of_the_usage(user_count, expected_ms):
     scheduler, demand = Scheduler(), build_demand(list_chain_edges(6))
     programs = [scheduler.admit_program(f"user-{index % user_count}", demand) for index in range(198)]
     for _ in range(30):
@@ -269,7 +300,7 @@ def test_wide_program_does_not_starve_behind_a_stream_of_narrow_ones():
 def test_short_program_backfills_reserved_data_qubits():
     scheduler = Scheduler(build_line_spec(2, data_qubits=8))
     scheduler.admit_program("long", build_demand(qubit_count=2, remote_count=100_000))
-    scheduler.admit_program("wide", build_demand(qubit_count=8))
+    scheduler.admit_program("long", build_demand(qubit_count=8))
     scheduler.finish_programs(elapsed_s=10)
     assert scheduler.admit_program("short", build_demand(qubit_count=2)).is_running
     assert not scheduler.admit_program("long", build_demand(qubit_count=2, remote_count=100_000)).is_running
@@ -403,7 +434,12 @@ def test_table_is_empty_after_every_program_has_finished():
     table = scheduler.table
     assert not table.active_counts and not table.running_counts and not table.running_count
     load = table.running_load
-    assert not (load.utilization.any() or load.backlog_s.any() or load.data_qubits.any() or scheduler.dispatcher.queue)
+    assert not (
+        load.utilization.any()
+        or load.backlog_s.any()
+        or load.data_qubits.any()
+        or scheduler.dispatcher.shares.backlog_s
+    )
 
 
 def test_deadlines_of_one_user_are_refused_beyond_that_users_lease_window():

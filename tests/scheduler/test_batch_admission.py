@@ -6,7 +6,7 @@ from qlease.model.errors import OverloadedError, ProgramRefusedError
 from qlease.protocol.catalog_api import User
 from qlease.protocol.ledger_api import MemoryStatus
 from qlease.scheduler.performance.network import Network
-from qlease.scheduler.reservations.table import ScheduledProgram
+from qlease.scheduler.reservations.program import ScheduledProgram
 from tests.scheduler.demands import build_demand
 from tests.scheduler.steps import run_steps
 from tests.scheduler.test_admission import BELL, SMALL, Scheduler

@@ -6,7 +6,7 @@ from qlease.compiler.payload import decode_compile_response, encode_compile_requ
 from qlease.compiler.pipeline import compile_payload
 from qlease.model.testbed import BUILT_IN_TESTBEDS
 from qlease.scheduler.admission.conditions import estimate_circuit_bytes
-from qlease.scheduler.reservations.table import ScheduledProgram
+from qlease.scheduler.reservations.program import ScheduledProgram
 
 
 def test_disk_estimate_covers_a_circuit_with_random_angles():

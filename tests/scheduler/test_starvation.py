@@ -4,7 +4,6 @@ import pytest
 from msgspec.structs import replace
 
 from qlease.model.errors import OverloadedError
-from tests.expected_failures import expect_failure
 from tests.scheduler.demands import build_demand, build_line_spec
 from tests.scheduler.test_admission import Scheduler
 from tests.scheduler.test_deadline_guard import FLOOD, LINE, build_idle_demand, run_for
@@ -90,10 +89,6 @@ def test_link_hold_refuses_only_the_deadlines_that_would_extend_the_wait():
     assert scheduler.admit_program("carol", replace(tight, deadline_s=5.0)).is_running
 
 
-IGNORED_DURATION = "preemption ignores durations"
-
-
-@expect_failure(IGNORED_DURATION, "program.is_running and not")
 @pytest.mark.parametrize("duration_s", [0.01, 10])
 @pytest.mark.parametrize(("held_counts", "qubit_count"), [([9], 8), ([2] * 8, 1)], ids=["one holder", "eight holders"])
 def test_long_program_yields_data_qubits_to_a_user_who_needs_fewer(held_counts, qubit_count, duration_s):
@@ -111,7 +106,6 @@ def test_long_program_yields_data_qubits_to_a_user_who_needs_fewer(held_counts, 
     assert sum(holder.preemption_count for holder in holders) == 1
 
 
-@expect_failure(IGNORED_DURATION, "assert program.is_running")
 def test_long_programs_of_two_users_yield_to_one_program():
     scheduler = Scheduler(build_line_spec(2, data_qubits=16))
     for index in range(2):
@@ -121,19 +115,30 @@ def test_long_programs_of_two_users_yield_to_one_program():
     assert program.is_running
 
 
-@pytest.mark.parametrize(("holder_s", "claimant_s"), [(20, 0.01), (10_000, 5000)])
+@pytest.mark.parametrize(("holder_s", "claimant_s"), [(20, 0.5), (10_000, 5000)])
 def test_slightly_larger_holder_continues_if_it_ends_soon_or_the_claimant_is_long(holder_s, claimant_s):
     scheduler = Scheduler(build_line_spec(2, data_qubits=16))
     holder = scheduler.admit_program("ada", build_idle_demand(holder_s, (0,), 9))
     scheduler.admit_program("bob", build_idle_demand(claimant_s, (0,), 8))
-    run_for(scheduler, 15)
+    for second in range(15):
+        scheduler.table.set_remaining_fraction(holder, 1 - second / holder_s)
+        run_for(scheduler, 1)
     assert not holder.preemption_count
 
 
-@expect_failure(IGNORED_DURATION, "assert program.has_started")
 def test_short_program_starts_although_a_long_one_holds_fewer_data_qubits_than_it_needs():
     scheduler = Scheduler(build_line_spec(2, data_qubits=16))
     scheduler.admit_program("ada", build_idle_demand(10_000, (0,), 8))
     program = scheduler.admit_program("bob", build_idle_demand(0.01, (0,), 9))
     run_for(scheduler, 100)
     assert program.has_started
+
+
+def test_long_programs_that_do_not_fit_together_take_turns_of_many_time_slices():
+    scheduler = Scheduler(build_line_spec(2, data_qubits=16))
+    programs = [scheduler.admit_program(user, build_idle_demand(10_000, (0,), 9)) for user in ("ada", "bob")]
+    for tick in range(1200):
+        for program in programs:
+            program.acknowledged_count = tick
+        run_for(scheduler, 0.25)
+    assert all(2 <= program.preemption_count <= 6 for program in programs)

@@ -4,7 +4,7 @@ import pytest
 
 from qlease.model.testbed import TestbedSpec, build_grid_links
 from qlease.protocol.catalog_api import User
-from qlease.scheduler.reservations.priority_offset import OVERLOAD_ALLOWANCE_NS
+from qlease.scheduler.reservations.priority_offset import HEAVY_ALLOWANCE_NS
 from tests.scheduler.demands import build_demand, list_chain_edges
 from tests.scheduler.test_admission import Scheduler
 
@@ -15,9 +15,9 @@ def build_chain(remote_count=3000):
     return build_demand(list_chain_edges(6), remote_count=remote_count, depth=remote_count // 20)
 
 
-def saturate_links(users=(), **settings):
+def saturate_links(scheduler=None, **settings):
     """Eight users, none of whom runs a quarter of the programs, have five programs each."""
-    scheduler = Scheduler(GRID, users, **settings)
+    scheduler = scheduler or Scheduler(GRID, **settings)
     programs = [scheduler.admit_program(f"heavy-{index % 8}", build_chain()) for index in range(40)]
     assert programs[-1].blocker.message.endswith("saturate the links")
     return scheduler, programs
@@ -29,12 +29,12 @@ def test_light_user_starts_at_once_and_goes_first_although_the_queue_is_full():
     for _ in range(4):
         scheduler.dispatcher.allowances.update_allowances()
     assert light.is_running and light.delay_allowance_ns == 0
-    yielding = [program for program in programs if program.delay_allowance_ns > 0.8 * OVERLOAD_ALLOWANCE_NS]
+    yielding = [program for program in programs if program.delay_allowance_ns > 0.8 * HEAVY_ALLOWANCE_NS]
     assert len(yielding) >= 16
     scheduler.finish_programs(*scheduler.table.list_waiting())
     for _ in range(4):
         scheduler.dispatcher.allowances.update_allowances()
-    assert max(program.delay_allowance_ns for program in yielding) < 0.8 * OVERLOAD_ALLOWANCE_NS
+    assert max(program.delay_allowance_ns for program in yielding) < 0.8 * HEAVY_ALLOWANCE_NS
 
 
 def test_light_program_with_bookings_waits_while_the_links_are_saturated():
@@ -52,18 +52,16 @@ def test_light_user_waits_for_the_running_limit():
 
 @pytest.mark.parametrize(("idle_s", "weight", "is_light"), [(1, 1, False), (200, 1, True), (1, 10, True)])
 def test_ended_programs_count_until_their_cost_has_decayed(idle_s, weight, is_light):
-    scheduler, _ = saturate_links([User("ada", weight=weight)])
-    for _ in range(20):
-        if not (program := scheduler.admit_program("ada", build_chain(6000))).is_running:
-            break
-        scheduler.finish_programs(program, elapsed_s=0)
-    scheduler.finish_programs(*[p for p in scheduler.table.list_waiting() if p.user == "ada"], elapsed_s=idle_s)
-    assert scheduler.admit_program("ada", build_chain(6000 if weight == 1 else 600)).is_running == is_light
+    scheduler = Scheduler(GRID, [User("ada", weight=weight)])
+    programs = [scheduler.admit_program("ada", build_chain(6000)) for _ in range(10)]
+    scheduler.finish_programs(*programs, elapsed_s=idle_s)
+    saturate_links(scheduler)
+    assert scheduler.admit_program("ada", build_chain(600)).is_running == is_light
 
 
 def test_stream_of_ever_lighter_users_does_not_stop_the_queue():
     scheduler, programs = saturate_links()
     for index in range(120):
         scheduler.admit_program(f"light-{index}", build_chain(2900 - 10 * index))
-        scheduler.finish_programs(scheduler.table.list_running()[0], elapsed_s=0.01)
+        scheduler.finish_programs(scheduler.table.list_running()[0], elapsed_s=0.25)
     assert all(program.has_started for program in programs)

@@ -29,7 +29,7 @@ from qlease.scheduler.performance.route_model import RouteModel
 from qlease.scheduler.placement.planner import Steps
 from qlease.scheduler.policy import PlacementPolicy
 from qlease.scheduler.reservations.concurrency import ConcurrencyController, LoadSample
-from qlease.scheduler.reservations.table import ScheduledProgram
+from qlease.scheduler.reservations.program import ScheduledProgram
 
 TICK_NS = 250 * MILLISECOND
 _FIRST_STATUS_TICK_COUNT = 8

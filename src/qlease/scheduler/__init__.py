@@ -6,5 +6,5 @@ these packages:
     placement     has a `policy` choose its processors and routes
     performance   turns them into its `footprint`, the work on each link and processor; `load` sums the footprints
     admission     accepts or refuses it, by the cluster's `conditions`, the user's share and `deadlines`
-    reservations  starts it when `capacity` allows, in the order of `start_queue`, and suspends it by `preemption`
+    reservations  starts and suspends it in the cycle of `dispatch`, by the users' `shares`
 """

@@ -23,7 +23,8 @@ from qlease.scheduler.placement.affinity import ShardHomes
 from qlease.scheduler.placement.planner import Plan, Steps, measure_placement
 from qlease.scheduler.policy import PlacementPolicy
 from qlease.scheduler.reservations.dispatch import Dispatcher
-from qlease.scheduler.reservations.table import ProgramTable, ScheduledProgram
+from qlease.scheduler.reservations.program import ScheduledProgram, State
+from qlease.scheduler.reservations.table import ProgramTable
 
 # Backlogs need no finer resolution of a program's progress, and each step costs an update of the loads.
 # The step therefore grows with the number of running programs.
@@ -107,14 +108,14 @@ class ProgramKeeper:
         """Fill the table from the replicated records. `find_plan` may know a record's plan."""
         for index, record in enumerate(list(self._state.programs.values())):
             program = ScheduledProgram(record.program_id, record.user, record.demand, record.admitted_at_s)
-            program.has_started, program.delay_allowance_ns = record.version > 0, record.delay_allowance_ns
-            program.renewed_at_s = self.read_time_s()
+            program.delay_allowance_ns, program.renewed_at_s = record.delay_allowance_ns, self.read_time_s()
+            state = State.SUSPENDED if record.version else State.QUEUED
             if record.placement is not None:
                 program.plan = find_plan(record) or (
                     yield from measure_placement(self.dispatcher.network, record.demand, record.placement)
                 )
-                program.is_running = True
-            self.dispatcher.add_program(program)
+                state = State.RUNNING
+            self.dispatcher.add_program(program, state)
             self.dispatcher.quota_gate.add_program(program)
             if self._layout.former_shard_counts:
                 self._former_owners[program.id] = (
@@ -148,7 +149,8 @@ class ProgramKeeper:
     def handle_status(self, shard: ShardFollower) -> None:
         if self._layout.former_shard_counts:
             self._locate_programs(shard)
-        lapsed_before_s = self.read_time_s() - self._lapse_s
+        self.dispatcher.advance_time(now_s := self.read_time_s())
+        lapsed_before_s = now_s - self._lapse_s
         # A gateway may still be retrying the creation of a program that it could not store during an outage.
         can_lapse = not shard.has_returned_within(self._lapse_s)
         step = min(max(_PROGRESS_STEP_PER_PROGRAM * self.table.running_count, _MIN_PROGRESS_STEP), _MAX_PROGRESS_STEP)
@@ -203,8 +205,7 @@ class ProgramKeeper:
         if known is not None:
             self.dispatcher.remove_program(known)
         program = ScheduledProgram(progress.program_id, demand.user, demand.demand, self.read_time_s())
-        program.has_started = progress.placement_version > 0
-        self.dispatcher.add_program(program)
+        self.dispatcher.add_program(program, State.SUSPENDED if progress.placement_version else State.QUEUED)
         self.dispatcher.quota_gate.add_program(program)
         self._commit_program(program, self._choose_version(version) if version else 0)
         self.needs_dispatch = True

@@ -7,7 +7,8 @@ from qlease.catalog.controllers.shards import ShardFollower
 from qlease.protocol.layout import Layout
 from qlease.scheduler.admission.route_latency import describe_route_latency
 from qlease.scheduler.performance.route_model import RouteModel
-from qlease.scheduler.reservations.table import ProgramTable, ScheduledProgram
+from qlease.scheduler.reservations.program import ScheduledProgram
+from qlease.scheduler.reservations.table import ProgramTable
 
 # A step of a program outlasts this multiple of its expected duration with a negligible probability.
 STEP_TIMEOUT_FACTOR = 30

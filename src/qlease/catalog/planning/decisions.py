@@ -12,16 +12,20 @@ from qlease.catalog.refusal_log import RefusalLog
 from qlease.model.errors import ProgramRefusedError
 from qlease.model.fair_share import exceeds_share
 from qlease.model.program import Demand
-from qlease.model.time_units import MILLISECOND
+from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.estimates import AdmissionEstimate
 from qlease.raft.replica import Replica
 from qlease.scheduler.admission.conditions import build_refusal
 from qlease.scheduler.admission.decision import Admission
 from qlease.scheduler.admission.estimate import build_estimate
 from qlease.scheduler.placement.planner import Plan, Steps, is_costly_to_plan
-from qlease.scheduler.reservations.table import ProposedPlan, ScheduledProgram
+from qlease.scheduler.reservations.program import ProposedPlan, ScheduledProgram
 
 MAX_TASK_COUNT = 1024
+# That many absorb a burst, but a lasting backlog only adds latency and retransmissions. So once this many tasks have
+# waited throughout this time, a request is refused if twice as many would precede it.
+STANDING_TASK_COUNT = 32
+STANDING_DURATION_NS = 2 * SECOND
 # A backlog outside the slow lane gets several steps per turn. With one, its retries take most of the CPU time.
 _STEPS_PER_TASK = 4
 _MAX_TURN_STEP_COUNT = 64
@@ -42,6 +46,7 @@ class DecisionQueue:
         self._keeper = keeper
         self._admission = admission
         self._is_dispatching = False
+        self._backlog_since_ns: int | None = None
         keeper.dispatcher.request_proposal = self._request_start_proposal
 
     @property
@@ -62,6 +67,10 @@ class DecisionQueue:
         self._send_batches()
         self._run_steps()
         self._send_batches()
+        if self.tasks.count_prompt_tasks() + len(self.delegator.jobs) < STANDING_TASK_COUNT:
+            self._backlog_since_ns = None
+        elif self._backlog_since_ns is None:
+            self._backlog_since_ns = self._environment.read_clock()
 
     def check_admission(self, user: str, may_be_short: bool) -> None:
         with self._record_refusals(user):
@@ -103,8 +112,11 @@ class DecisionQueue:
                 return
 
     def _check_task_count(self, user: str) -> None:
-        count, own_count = len(self.tasks) + self.delegator.queued_count, self.tasks.count_user_tasks(user)
-        if exceeds_share(own_count + 1, count + 1, MAX_TASK_COUNT):
+        jobs, since_ns = self.delegator.jobs, self._backlog_since_ns
+        count, own_count = len(self.tasks) + len(jobs), self.tasks.count_user_tasks(user) + jobs.count_items(user)
+        is_standing = since_ns is not None and self._environment.read_clock() - since_ns > STANDING_DURATION_NS
+        ahead_count = self.tasks.count_tasks_ahead(user) + jobs.estimate_cost_ahead(user, 1.0) if is_standing else 0
+        if ahead_count > 2 * STANDING_TASK_COUNT or exceeds_share(own_count + 1, count + 1, MAX_TASK_COUNT):
             raise build_refusal("queue", f"{count} programs are waiting to be placed, {own_count} of user {user}", 1.0)
 
     def _request_proposal(self, program: ScheduledProgram, is_tentative: bool, on_proposal: Callable[[], None]) -> bool:
@@ -112,7 +124,9 @@ class DecisionQueue:
             self._keeper.dispatcher.accept_proposal(program, ProposedPlan(plan, self._keeper.read_time_s()))
             on_proposal()
 
-        return self.delegator.request_plan(PlanItem(program.id, program.demand, is_tentative), accept_plan)
+        return self.delegator.request_plan(
+            program.user, PlanItem(program.id, program.demand, is_tentative), accept_plan
+        )
 
     def _request_start_proposal(self, program: ScheduledProgram) -> bool:
         return self._request_proposal(program, False, self._keeper.request_dispatch)
@@ -139,12 +153,13 @@ class DecisionQueue:
     def _estimate_program(
         self, user: str, demand: Demand, callback: Callable[[AdmissionEstimate | ProgramRefusedError], None]
     ) -> Steps[None]:
+        program = ScheduledProgram("", user, demand, 0.0)
         try:
-            plan, blocker = yield from self._admission.plan_admission(ScheduledProgram("", user, demand, 0.0))
+            plan, blocker = yield from self._admission.plan_admission(program)
         except ProgramRefusedError as error:
             callback(error)
         else:
-            wait_s = 0.0 if blocker is None else self._admission.estimate_queue_wait_s(user)
+            wait_s = 0.0 if blocker is None else self._admission.estimate_queue_wait_s(program)
             keeper, conditions = self._keeper, self._admission.conditions
             commit_ns = conditions.commit_latency_ns
             callback(

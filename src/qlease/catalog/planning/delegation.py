@@ -1,10 +1,10 @@
 """The leader's side of planning on followers. See journal/catalog-failover.md."""
 
-from collections import deque
 from collections.abc import Callable
 from typing import NamedTuple
 
 from qlease.catalog.messages import HINT_INTERVAL_NS, PlanItem, PlanRequest, PlanResponse, send_message
+from qlease.model.fair_share import FairQueue
 from qlease.model.time_units import MILLISECOND
 from qlease.raft.replica import Replica
 from qlease.scheduler.performance.network import Network
@@ -43,22 +43,18 @@ class PlanDelegator:
         self._environment = replica.environment
         self._dispatcher = dispatcher
         self._ready_until_ns = dict.fromkeys(replica.peers, 0)
-        self._jobs: deque[_Job] = deque()
+        self.jobs: FairQueue[_Job] = FairQueue()
         self._calls: dict[str, _DelegatedCall] = {}
         self._last_id = replica.generate_id()
         self._is_enabled = bool(replica.peers) and is_planning_delegated(dispatcher.network)
         # The backlog of an election reaches a new leader before its followers have answered its first hints.
         self._grace_end_ns = self._environment.read_clock() + HINT_INTERVAL_NS
 
-    @property
-    def queued_count(self) -> int:
-        return len(self._jobs)
-
-    def request_plan(self, item: PlanItem, callback: Callable[[Plan | None], None]) -> bool:
+    def request_plan(self, user: str, item: PlanItem, callback: Callable[[Plan | None], None]) -> bool:
         """Return False if the leader must plan `item`. Otherwise `callback` runs later, with None on any failure."""
         if not self._is_enabled or is_costly_to_plan(item.demand):
             return False
-        self._jobs.append(_Job(item, callback))
+        self.jobs.push_item(user, _Job(item, callback), 1.0)
         return True
 
     def handle_ready(self, follower: str) -> None:
@@ -80,18 +76,18 @@ class PlanDelegator:
 
     def send_batches(self) -> None:
         """Without a follower, return one batch to the leader. The rest stays, in case a follower becomes ready."""
-        if not self._jobs:
+        if not self.jobs:
             return
         followers = self._list_ready_followers()
         if not followers and self._environment.read_clock() >= self._grace_end_ns:
             for job in self._take_batch():
                 job.callback(None)
         for follower in followers:
-            if follower not in self._calls and len(self._jobs) >= (BATCH_SIZE if self._calls else 1):
+            if follower not in self._calls and len(self.jobs) >= (BATCH_SIZE if self._calls else 1):
                 self._send_batch(follower)
 
     def _take_batch(self) -> list[_Job]:
-        return [self._jobs.popleft() for _ in range(min(len(self._jobs), BATCH_SIZE))]
+        return [job for _ in range(BATCH_SIZE) if (job := self.jobs.pop_item())]
 
     def _list_ready_followers(self) -> list[str]:
         now_ns = self._environment.read_clock()

@@ -60,6 +60,10 @@ class TaskQueue:
         """Return the number of tasks of `user` that wait for their turn."""
         return self._fast_backlog.count_items(user) + self._slow.count_items(user)
 
+    def count_tasks_ahead(self, user: str) -> float:
+        """Return the number of tasks in the fast lane that would precede a new one of `user`."""
+        return self._fast_backlog.estimate_cost_ahead(user, 1.0)
+
     def _run_fast_step(self) -> bool:
         if not self._fast:
             if (task := self._fast_backlog.pop_item()) is None:

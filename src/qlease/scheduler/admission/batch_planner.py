@@ -20,7 +20,8 @@ from qlease.scheduler.policy import PlacementPolicy
 from qlease.scheduler.reservations.capacity import Capacity, check_data_qubits, find_hot_resource
 from qlease.scheduler.reservations.deadline_guard import DeadlineGuard, get_batch_key
 from qlease.scheduler.reservations.deadline_schedule import DeadlineSchedule
-from qlease.scheduler.reservations.table import ProgramTable, ScheduledProgram
+from qlease.scheduler.reservations.program import ScheduledProgram
+from qlease.scheduler.reservations.table import ProgramTable
 
 # A batch gets no further plans once it needs at most this share of the time that its deadline leaves.
 _SUFFICIENT_TIME_SHARE = 0.25

@@ -9,7 +9,8 @@ from qlease.model.errors import OverloadedError, Resource
 from qlease.model.program import Demand
 from qlease.model.settings import Settings
 from qlease.protocol.low_disk import LOW_DISK_REMEDY, compute_usable_bytes
-from qlease.scheduler.reservations.table import ProgramTable, ScheduledProgram
+from qlease.scheduler.reservations.program import ScheduledProgram
+from qlease.scheduler.reservations.table import ProgramTable
 
 MIN_RETRY_AFTER_S = 1.0
 MAX_RETRY_AFTER_S = 60.0
@@ -81,6 +82,8 @@ class Conditions:
 
     def check_sampler_backlog(self, table: ProgramTable, user: str, max_backlog_s: float, max_count: int) -> None:
         """The count is limited too, because each such program stays in the memory of its shard."""
+        if sum(self.sampler_backlogs_s.values()) <= max_backlog_s and self.sampling_counts.total() <= max_count:
+            return
         if (wait_s := _sum_fair_shares(table, self.sampler_backlogs_s, user, 0.0)) > max_backlog_s:
             detail = f"the programs of user {user} wait for {wait_s:.0f} s of sampling (limit {max_backlog_s:g} s)"
             raise build_refusal("sampler backlog", detail, wait_s - max_backlog_s)

@@ -36,7 +36,7 @@ from qlease.scheduler.reservations.deadline_guard import DeadlineGuard
 from qlease.scheduler.reservations.deadline_schedule import TOLERANCE_S, DeadlineSchedule, Reservation
 from qlease.scheduler.reservations.dispatch import Dispatcher
 from qlease.scheduler.reservations.preemption import get_time_slice_s
-from qlease.scheduler.reservations.table import Blocker, ScheduledProgram
+from qlease.scheduler.reservations.program import Blocker, ScheduledProgram
 
 # With this many parallel operations on a link, a program keeps a backlog of requests there.
 _MIN_BACKLOG = 6
@@ -53,11 +53,11 @@ class DeadlineChecker:
     """
 
     def __init__(self, dispatcher: Dispatcher, network: Network, conditions: Conditions, shard_count: int) -> None:
-        self._queue = dispatcher.queue
+        self._shares = dispatcher.shares
         self._table = dispatcher.table
         self._capacity = dispatcher.capacity
         self._guard: DeadlineGuard = dispatcher.deadlines
-        self._link_hold = dispatcher.link_hold
+        self._reservations = dispatcher.reservations
         self._network = network
         self._max_backlog_s = network.model.settings.max_backlog_s * network.testbed.spec.time_scale
         self._conditions = conditions
@@ -169,9 +169,7 @@ class DeadlineChecker:
         time_s = count * DEADLINE_SAFETY_FACTOR * footprint.duration_s
         if time_s <= LONG_RESERVATION_FACTOR * self._max_backlog_s or program.demand.deadline_s is None:
             return 0.0
-        link_share = footprint.link_work_s / footprint.duration_s / max(self._network.link_count, 1)
-        share = max(self._queue.compute_qubit_share(program), link_share, 1 / self._capacity.max_running_count)
-        return share * time_s / program.demand.deadline_s
+        return self._shares.compute_share(program) * time_s / program.demand.deadline_s
 
     def _check_sampling(self, program: ScheduledProgram, count: int, slack_s: float) -> float:
         """Return the program's wait for a sampler. It must fit `slack_s`, and its sampling make no deadline late."""
@@ -212,7 +210,7 @@ class DeadlineChecker:
                 total_s = reservation.program.due_at_s - schedule.latest_starts_s[index]
                 detail = f"beside the earlier deadlines the program needs {total_s:.3g} s"
                 raise build_refusal("link", detail, lateness_s)
-            self._link_hold.check_deadline(schedule, index)
+            self._reservations.check_deadline(schedule, index)
 
     def _build_reservations(self, sequences: Sequence[ProgramSequence]) -> list[Reservation]:
         return [self._guard.build_reservation(items[0], plan.footprint, len(items)) for items, plan in sequences]
@@ -258,7 +256,7 @@ class DeadlineChecker:
         ends_s = heapq.nsmallest(rank, map(self._estimate_remaining_s, table.list_running()))
         wait_s = DEADLINE_SAFETY_FACTOR * max(ends_s, default=0.0)
         can_wait = blocker.resource != "data qubits" and blocker.device is None and len(ends_s) == rank
-        if not can_wait or wait_s > slack_s or not self._queue.is_next_in_turn(program.user):
+        if not can_wait or wait_s > slack_s or not self._shares.is_next_in_turn(program):
             detail = f"{blocker.message}, and the program would not start in time for its deadline"
             raise build_refusal(blocker.resource, detail, wait_s)
 

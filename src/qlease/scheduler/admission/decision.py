@@ -17,8 +17,9 @@ from qlease.scheduler.performance.footprint import Footprint
 from qlease.scheduler.performance.load import Load
 from qlease.scheduler.performance.network import Network
 from qlease.scheduler.placement.planner import Plan, Steps, plan_on_idle_network
-from qlease.scheduler.reservations.dispatch import MAX_INTERACTIVE_COUNT, Dispatcher
-from qlease.scheduler.reservations.table import Blocker, ScheduledProgram
+from qlease.scheduler.reservations.dispatch import Dispatcher
+from qlease.scheduler.reservations.program import Blocker, ScheduledProgram
+from qlease.scheduler.reservations.shares import Account
 
 # The share of the queue that a user may hold per unit of weight is (QUEUE_SHARE_FACTOR x its free share) to the power
 # of QUEUE_SHARE_EXPONENT. One user alone fills about 7/8 of it, and a user with none waiting is refused only when it is
@@ -45,10 +46,14 @@ class Admission:
         """Raise `OverloadedError` if a program of `user` would not be admitted now, whatever it needs."""
         self.conditions.check_disk(self._settings)
         self._check_quota(user)
-        is_interactive = may_be_short and self._table.short_running_counts[user] < MAX_INTERACTIVE_COUNT
-        blocker = self._dispatcher.capacity.check_running_count(ignores_soft_limits=is_interactive)
-        if blocker is not None and not self._dispatcher.can_bypass(blocker, user):
-            self._check_queue(user, blocker, is_interactive)
+        capacity, shares = self._dispatcher.capacity, self._dispatcher.shares
+        is_interactive = may_be_short and self._dispatcher.has_interactive_room(user)
+        if capacity.check_running_count(ignores_soft_limits=is_interactive) is None:
+            return
+        account = shares.get_account(user, may_be_short)
+        is_light = shares.is_light(shares.compute_usage_s(account))
+        if blocker := capacity.check_running_count(ignores_soft_limits=is_interactive, is_light=is_light):
+            self._check_queue(account, blocker, is_interactive)
 
     def exceeds_quota(self, user: str, new_count: int) -> bool:
         quota = self._table.get_user(user).max_active_programs
@@ -75,9 +80,9 @@ class Admission:
         if not (programs := [member for member in members if member.id not in table.programs]):
             return
         program, demand = programs[0], programs[0].demand
-        self._dispatcher.deadlines.advance_time(program.admitted_at_s)
+        self._dispatcher.advance_time(program.admitted_at_s)
         self.memory.check_programs(programs)
-        self.check_user(program.user, may_be_short=self._dispatcher.is_interactive(program))
+        self.check_user(program.user, may_be_short=table.is_short(program))
         network, batches, copies = self._dispatcher.network, self._dispatcher.batches, list[Plan]()
         if demand.deadline_s is not None:
             copies = yield from self._plan_deadline(programs, demand.deadline_s)
@@ -110,14 +115,12 @@ class Admission:
             for sequence in sequences:
                 table.set_sequence(*sequence)
         if blocker is None:
-            self._dispatcher.start_program(program, plan, program.admitted_at_s)
+            self._dispatcher.bind_program(program, plan, program.admitted_at_s)
 
-    def estimate_queue_wait_s(self, user: str) -> float:
+    def estimate_queue_wait_s(self, program: ScheduledProgram) -> float:
         """Return the time until one running program has ended, plus that of the programs which start first."""
-        running = self._table.list_running()
-        return min((program.remaining_s for program in running), default=0.0) + self._dispatcher.queue.estimate_wait_s(
-            user
-        )
+        shares, first_s = self._dispatcher.shares, min((p.remaining_s for p in self._table.list_running()), default=0.0)
+        return first_s + shares.estimate_wait_s(shares.find_account(program))
 
     def _plan_deadline(self, programs: list[ScheduledProgram], deadline_s: float) -> Steps[list[Plan]]:
         """Raise if an idle testbed would miss `deadline_s`. Return the plans that may run beside the first program."""
@@ -174,29 +177,34 @@ class Admission:
                 return
             shortage = Blocker("data qubits", f"the data qubits do not suffice for all {count} programs of the batch")
             blocker = dispatcher.capacity.check_running_count(count - 1) or shortage
-        pinned_wait_s = dispatcher.queue.estimate_pinned_wait_s(program)
-        self._check_queue(program.user, blocker, dispatcher.is_interactive(program), pinned_wait_s, waiting_count)
+        account, pinned_wait_s = (
+            dispatcher.shares.find_account(program),
+            dispatcher.shares.estimate_pinned_wait_s(program),
+        )
+        self._check_queue(account, blocker, dispatcher.is_interactive(program), pinned_wait_s, waiting_count)
 
     def _check_queue(
-        self, user: str, blocker: Blocker, is_interactive: bool, pinned_wait_s: float = 0.0, new_count: int = 1
+        self, account: Account, blocker: Blocker, is_interactive: bool, pinned_wait_s: float = 0.0, new_count: int = 1
     ) -> None:
         """The queue also takes the programs that only a lowered running limit keeps from running.
 
         A few interactive programs of each user may exceed its limit, up to twice that in all.
         """
-        queue, capacity, limit = self._dispatcher.queue, self._dispatcher.capacity, self._settings.max_queued_programs
+        shares, capacity, limit = self._dispatcher.shares, self._dispatcher.capacity, self._settings.max_queued_programs
         if limit:
             limit += capacity.max_running_count - capacity.running_limit
-        count, own_count = self._table.waiting_count, queue.count_programs(user)
-        if is_interactive and own_count + new_count <= MAX_INTERACTIVE_COUNT and count + new_count <= 2 * limit:
+        user, count = account.user, self._table.waiting_count
+        has_room = len(account.waiting) + new_count <= self._dispatcher.max_interactive_count
+        if is_interactive and has_room and count + new_count <= 2 * limit:
             return
+        own_count = self._table.active_counts[user] - self._table.running_counts[user]
         share = (QUEUE_SHARE_FACTOR * (limit - count - new_count + 1) / max(limit, 1)) ** QUEUE_SHARE_EXPONENT
         if own_count + new_count - 1 >= share * limit * self._table.get_user(user).weight:
             detail = f"{blocker.message}, and the queue holds {count} of {limit} programs, {own_count} of user {user}"
             detail += f", but {new_count} programs of the batch would wait" if new_count > 1 else ""
-            raise build_refusal(blocker.resource, detail, queue.total_cost_s / QUEUE_SHARE_FACTOR)
-        is_long = own_count > 0 and queue.total_cost_s > self._max_backlog_s
-        if (wait_s := max(queue.estimate_wait_s(user) if is_long else 0.0, pinned_wait_s)) > self._max_backlog_s:
+            raise build_refusal(blocker.resource, detail, shares.backlog_s / QUEUE_SHARE_FACTOR)
+        is_long = bool(account.waiting) and shares.backlog_s > self._max_backlog_s
+        if (wait_s := max(shares.estimate_wait_s(account) if is_long else 0.0, pinned_wait_s)) > self._max_backlog_s:
             detail = (
                 f"{blocker.message}, and another program of user {user} would wait {wait_s:.0f} s "
                 f"(max_backlog_s is {self._max_backlog_s:g} s)"

@@ -7,7 +7,8 @@ from qlease.model.errors import ProgramRefusedError
 from qlease.model.fair_share import MAX_HELD_PER_FREE_UNIT, exceeds_share
 from qlease.protocol.ledger_api import MemoryStatus
 from qlease.scheduler.admission.conditions import MIN_RETRY_AFTER_S, build_refusal
-from qlease.scheduler.reservations.table import ProgramTable, ScheduledProgram
+from qlease.scheduler.reservations.program import ScheduledProgram
+from qlease.scheduler.reservations.table import ProgramTable
 
 _MIB = 1 << 20
 # Each user may hold this much of a budget even when others have exhausted it.

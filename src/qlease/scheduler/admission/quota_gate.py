@@ -5,7 +5,8 @@ A shard also stores a program whose admission has lapsed. It has been accepted, 
 
 from collections import Counter
 
-from qlease.scheduler.reservations.table import Blocker, ProgramTable, ScheduledProgram
+from qlease.scheduler.reservations.program import Blocker, ScheduledProgram
+from qlease.scheduler.reservations.table import ProgramTable
 
 
 class QuotaGate:

@@ -1,6 +1,6 @@
 """Tells whether the real network is too slow for a program's routes to deliver a pair in time."""
 
-from functools import partial
+from functools import lru_cache, partial
 
 from msgspec.structs import replace
 
@@ -54,5 +54,6 @@ def _sum_round_trips_ns(model: RouteModel, route: Route) -> int:
     return int(round_trips.controller_ns[processors].max() + round_trips.relays_ns[processors].max())
 
 
+@lru_cache(16)
 def _compute_allowance_ns(testbed: Testbed, settings: Settings) -> int:
     return round(USABLE_TIME_SHARE * (compute_max_lookahead_ns(testbed, settings) + testbed.lifetime_ns))

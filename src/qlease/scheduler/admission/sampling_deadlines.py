@@ -11,7 +11,8 @@ import numpy as np
 
 from qlease.model.program import Demand
 from qlease.protocol.sampling_urgency import URGENT_LATENCY_S, URGENT_SHARE, compute_horizon_s, compute_urgency_s
-from qlease.scheduler.reservations.table import ProgramTable, ScheduledProgram
+from qlease.scheduler.reservations.program import ScheduledProgram
+from qlease.scheduler.reservations.table import ProgramTable
 
 _ROUNDING_ERROR_S = 1e-6
 

@@ -5,17 +5,16 @@ import numpy as np
 from qlease.scheduler.performance.footprint import Footprint
 from qlease.scheduler.performance.network import FloatArray, IntArray, Network
 from qlease.scheduler.performance.queueing import compute_usable_link_share
-from qlease.scheduler.reservations.table import Blocker, ProgramTable
+from qlease.scheduler.reservations.program import Blocker
+from qlease.scheduler.reservations.table import ProgramTable
 
 # Fewer programs than this could not keep every link busy, so link load never limits the testbed to fewer.
 PROGRAMS_PER_LINK = 1.25
 MIN_PROGRAM_COUNT = 32
 # Beyond this mean link load more programs add no goodput, and fragment the data qubits, which costs hops.
 SATURATED_UTILIZATION = 1.25
-# A user is light while the programs of users who are no heavier are fewer than this share of those that saturate the
-# links. Light programs count toward saturation up to the second share, which leaves the rest to the start queue.
-LIGHT_SHARE = 0.35
-MAX_COUNTED_LIGHT_SHARE = 0.75
+# This share of the running programs, in the order of their ranks, is light. That many may start beyond saturation.
+LIGHT_SHARE = 0.25
 # Behind hubs, the same load on the links' usable capacity needs fewer programs. They fill the data qubits of the best
 # connected processors, so it is a limit too once this share of all processors has reached the occupancy.
 FULL_PROCESSOR_SHARE = 0.03
@@ -38,12 +37,9 @@ class Capacity:
         self._saturating_count = max(MIN_PROGRAM_COUNT, PROGRAMS_PER_LINK * network.link_count)
         self._usable_link_share = compute_usable_link_share(network)
 
-    @property
-    def max_light_count(self) -> float:
-        """The number of running programs, in the order of their users' usage, that count as light."""
-        return LIGHT_SHARE * min(self._saturating_count, max(self._table.running_count, 1))
-
-    def check_running_count(self, starting_count: int = 0, *, ignores_soft_limits: bool = False) -> Blocker | None:
+    def check_running_count(
+        self, starting_count: int = 0, *, ignores_soft_limits: bool = False, is_light: bool = False
+    ) -> Blocker | None:
         """Return what keeps another program from running, once `starting_count` more have started."""
         count = self._table.running_count + starting_count
         if count >= self.max_running_count and (ignores_soft_limits or self.running_limit == self.max_running_count):
@@ -53,8 +49,7 @@ class Capacity:
         if count >= self.running_limit:
             message = f"the hosts' CPU time limits the cluster to {self.running_limit} running programs"
             return Blocker("worker CPU", message)
-        excess_count = max(self._table.light_count - round(MAX_COUNTED_LIGHT_SHARE * self._saturating_count), 0)
-        if self._is_saturated(count - excess_count):
+        if self._is_saturated(count - is_light * round(LIGHT_SHARE * self._saturating_count)):
             return Blocker("link", f"{count} running programs saturate the links")
         return None
 

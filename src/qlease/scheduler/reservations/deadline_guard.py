@@ -20,7 +20,8 @@ from qlease.scheduler.performance.load import Load
 from qlease.scheduler.performance.network import IntArray, Network
 from qlease.scheduler.reservations.capacity import check_data_qubits
 from qlease.scheduler.reservations.deadline_schedule import TOLERANCE_S, Conflict, DeadlineSchedule, Reservation
-from qlease.scheduler.reservations.table import Blocker, ProgramTable, ScheduledProgram
+from qlease.scheduler.reservations.program import Blocker, ScheduledProgram
+from qlease.scheduler.reservations.table import ProgramTable
 
 # A program starts beside a deadline only if it can finish, or run for this long, before it has to be suspended.
 _MIN_RUN_S = 1.5
@@ -41,12 +42,15 @@ class DeadlineGuard:
         self.sampling = SamplingDeadlines(table, network.model.failover_ns / SECOND)
         self._network = network
         self._table = table
+        self._time_scale = network.testbed.spec.time_scale
         self._idle_load = Load(network)
         self._run_times_s: dict[Footprint, float] = {}
         self._schedule = DeadlineSchedule(network, [])
         self._batch_indexes: dict[BatchKey, int] = {}
         self._revision = (table.deadline_revision, self.sampling.revision)
         self._expires_at_s = np.inf
+        # No deadline is urgent before this log time, as of this `ProgramTable.tightening_revision`.
+        self._urgent_at_s, self._tightening_revision = np.inf, table.tightening_revision
 
     def advance_time(self, now_s: float) -> None:
         self.now_s = max(self.now_s, now_s)
@@ -59,7 +63,8 @@ class DeadlineGuard:
             self._run_times_s = {item.footprint: self._run_times_s[item.footprint] for item in reservations}
             self._schedule = self._build_schedule(reservations)
             self._batch_indexes = {get_batch_key(item.program): index for index, item in enumerate(reservations)}
-            self._revision = revision
+            self._revision, self._tightening_revision = revision, self._table.tightening_revision
+            self._urgent_at_s = self._schedule.latest_starts_s.min(initial=np.inf) - self._schedule.reaction_s
             self._expires_at_s = min((item.program.due_at_s for item in reservations), default=np.inf)
         return self._schedule
 
@@ -101,6 +106,8 @@ class DeadlineGuard:
 
     def check_start(self, program: ScheduledProgram, footprint: Footprint) -> Blocker | None:
         """Return the blocker if starting `program` with `footprint` would put a deadline at risk."""
+        if program.demand.deadline_s is None and not self._may_be_urgent(_MIN_RUN_S * self._time_scale):
+            return None
         if not self.get_schedule().reservations:
             return None
         if self._has_deadline(program) and (blocker := self._check_reservation(program, footprint)):
@@ -111,7 +118,7 @@ class DeadlineGuard:
     def find_start_conflict(self, program: ScheduledProgram, footprint: Footprint) -> Conflict | None:
         """Return a deadline for which `program` would be suspended soon after a start with `footprint`."""
         schedule, has_deadline = self.get_schedule(), self._has_deadline(program)
-        run_s = min(_MIN_RUN_S * self._network.testbed.spec.time_scale, footprint.duration_s)
+        run_s = min(_MIN_RUN_S * self._time_scale, footprint.duration_s)
         indexes = schedule.list_urgent(self.now_s + run_s)
         if has_deadline:
             key = get_batch_key(program)
@@ -137,12 +144,13 @@ class DeadlineGuard:
             return schedule.is_yielding(program, claimant_index)
         return bool(schedule.latest_starts_s[index] > self.now_s + schedule.reaction_s + duration_s)
 
-    def list_urgent(self) -> list[ScheduledProgram]:
-        """Return the programs that can wait no longer and their successors, the earliest deadline first."""
+    def is_urgent(self, program: ScheduledProgram) -> bool:
+        """Return whether `program`, or the sequence that it is in, can wait no longer."""
+        if program.demand.deadline_s is None:
+            return False
         schedule = self.get_schedule()
-        urgent = [schedule.reservations[index].program for index in schedule.list_urgent(self.now_s)]
-        programs = [member for program in urgent for member in program.sequence or [program]]
-        return sorted(programs, key=lambda program: program.due_at_s)
+        index = schedule.indexes.get(program.sequence[0] if program.sequence else program)
+        return index is not None and bool(schedule.latest_starts_s[index] < self.now_s + schedule.reaction_s)
 
     def list_yielding(self, program: ScheduledProgram) -> list[ScheduledProgram]:
         """Return the running programs that may be suspended for `program`: the newest first, deadlines last."""
@@ -184,6 +192,12 @@ class DeadlineGuard:
             reservations = [item._replace(sampling_wait_s=waits_s.get(item.program.id, 0.0)) for item in reservations]
         return DeadlineSchedule(self._network, reservations)
 
+    def _may_be_urgent(self, duration_s: float) -> bool:
+        """Return False if no deadline is urgent within `duration_s`. Progress and ends need no new schedule."""
+        if (self._tightening_revision, self._revision[1]) != (self._table.tightening_revision, self.sampling.revision):
+            self.get_schedule()
+        return bool(self._urgent_at_s < self.now_s + duration_s)
+
     def _has_deadline(self, program: ScheduledProgram) -> bool:
         return self.now_s < program.due_at_s < np.inf
 
@@ -196,7 +210,7 @@ class DeadlineGuard:
         if blocker := check_data_qubits(footprint, self.compute_unreserved_qubits(program)):
             return blocker._replace(message=f"beside the programs with deadlines, {blocker.message}")
         # Admission checks the placement of a new program.
-        if own is None and not self._table.is_waiting(program):
+        if own is None and not program.is_waiting:
             return None
         late = self.extend_schedule([self.build_reservation(program, footprint, own.wave_count if own else 1.0)])[1]
         if late is None:

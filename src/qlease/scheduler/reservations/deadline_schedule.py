@@ -14,7 +14,7 @@ from qlease.protocol.pacing import DEADLINE_SAFETY_FACTOR
 from qlease.scheduler.performance.footprint import Footprint
 from qlease.scheduler.performance.load import Load
 from qlease.scheduler.performance.network import FloatArray, IntArray, Network
-from qlease.scheduler.reservations.table import ScheduledProgram
+from qlease.scheduler.reservations.program import ScheduledProgram
 
 # The time from a delay of a program until its competitors have stopped: a report, a status, a review and two commits.
 REACTION_S = 0.5

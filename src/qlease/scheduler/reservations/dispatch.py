@@ -1,12 +1,11 @@
-"""Starts and suspends the admitted programs.
+"""The scheduling cycle, through which every program starts: sort, filter, preempt, bind.
 
-`start_queue` gives the order, `capacity` the limits, and `preemption` the programs that make room. A program that
-cannot start never holds back those behind it, except through a `qubit_hold`. The `deadline_guard` overrides them all.
+`shares` gives the order, `capacity` and the `deadline_guard` the filters, and `preemption` the programs that make room.
+A program that cannot start never holds back those behind it, except through a reservation in `backfill`.
 """
 
 import itertools
 import math
-from collections import defaultdict
 from collections.abc import Callable, Iterator
 
 import numpy as np
@@ -18,27 +17,28 @@ from qlease.scheduler.performance.footprint import Footprint
 from qlease.scheduler.performance.network import IntArray, Network
 from qlease.scheduler.placement.planner import Plan, Steps, describe_qubit_shortage, is_costly_to_plan, plan_program
 from qlease.scheduler.policy import PlacementPolicy
+from qlease.scheduler.reservations.backfill import ReservationTable
 from qlease.scheduler.reservations.capacity import Capacity, check_data_qubits
-from qlease.scheduler.reservations.deadline_guard import BatchKey, DeadlineGuard, get_batch_key
-from qlease.scheduler.reservations.link_reservation import LinkHold
+from qlease.scheduler.reservations.deadline_guard import DeadlineGuard, get_batch_key
 from qlease.scheduler.reservations.preemption import (
-    PreemptionClaim,
+    TIME_SLICE_S,
     Preemptor,
     add_data_qubits,
     record_preemption,
     select_qubit_holders,
 )
 from qlease.scheduler.reservations.priority_offset import AllowanceReview
-from qlease.scheduler.reservations.qubit_reservation import QubitHold
-from qlease.scheduler.reservations.start_queue import StartQueue
-from qlease.scheduler.reservations.table import Blocker, ProgramTable, ProposedPlan, ScheduledProgram
-from qlease.scheduler.reservations.usage import UsageRanking
+from qlease.scheduler.reservations.program import Blocker, ProposedPlan, ScheduledProgram, State
+from qlease.scheduler.reservations.shares import FairShare
+from qlease.scheduler.reservations.table import ProgramTable
 
-MAX_INTERACTIVE_COUNT = 8
+# Soft limits do not apply to a user's short programs until they last as long together as this many of the longest. On
+# a large testbed the number is this share of `max_running_programs`.
+_MIN_INTERACTIVE_COUNT = 8
+_INTERACTIVE_SHARE = 0.02
 _REPLAN_INTERVAL_S = 1.0
-# While no further program can start, all waiting ones are examined only this often, or after a short one has arrived.
+# While no further program can start, the waiting ones are examined only this often, or after a short one has arrived.
 _REVIEW_INTERVAL_S = 0.2
-_SHORT_CLAIM_INTERVAL_S = 0.05
 # An older proposal no longer reflects the load. Proposals are requested for at most this many queued programs at once.
 PROPOSAL_LIFETIME_S = 0.5
 _MAX_AWAITING_COUNT = 12
@@ -61,11 +61,11 @@ class Dispatcher:
         self.capacity = Capacity(network, table)
         self.deadlines = DeadlineGuard(network, table)
         self.batches = BatchPlanner(network, policy, table, self.capacity, self.deadlines, get_home_hop_counts)
-        self.link_hold = LinkHold(network, table, self.deadlines)
-        self.queue = StartQueue(network, table, self.capacity)
+        self.shares = FairShare(network, table, self.capacity)
+        self.reservations = ReservationTable(network, table, self.shares, self.deadlines)
         self.quota_gate = QuotaGate(table)
-        self._usages = UsageRanking(network, table, self.queue.compute_cost_s)
-        self.allowances = AllowanceReview(network, table, self.capacity, self._usages, on_change)
+        self.allowances = AllowanceReview(network, table, self.shares, on_change)
+        self.max_interactive_count = max(_MIN_INTERACTIVE_COUNT, _INTERACTIVE_SHARE * self.capacity.max_running_count)
         # A program that is not pinned gets these only if it fits nowhere else.
         self.avoided_processors: list[int] = []
         # Returns whether another process will plan a queued program, and then call `accept_proposal`.
@@ -75,44 +75,40 @@ class Dispatcher:
         self._on_change = on_change
         self._get_home_hop_counts = get_home_hop_counts
         self._time_scale = network.testbed.spec.time_scale
-        self._preemptor = Preemptor(network, table, self.deadlines)
-        self._qubit_hold = QubitHold(network, table, self.queue.compute_qubit_share)
+        self._preemptor = Preemptor(network, table, self.shares, self.deadlines)
 
-    def add_program(self, program: ScheduledProgram) -> None:
-        """Add a program that waits, or that an earlier leader has started."""
+    def advance_time(self, now_s: float) -> None:
+        self.deadlines.advance_time(now_s)
+        self.shares.now_s = self.deadlines.now_s
+
+    def add_program(self, program: ScheduledProgram, state: State = State.QUEUED) -> None:
+        """Add a new program, or one that an earlier leader has left in `state`."""
         program.waiting_since_s = program.admitted_at_s
-        self.table.add_program(program)
-        self._usages.add_program(program)
-        self.link_hold.record_blocker(program)
-        if not program.has_started:
-            self.queue.add_program(program)
+        self.advance_time(program.admitted_at_s)
+        self._set_state(program, state, program.plan)
         if program.blocker is not None and self.is_interactive(program):
             self._next_review_at_s = 0.0
 
     def remove_program(self, program: ScheduledProgram) -> None:
-        self.queue.remove_program(program, is_starting=False)
-        self._qubit_hold.release_hold(program)
+        if program.is_running:
+            self._preemptor.released_at_s = self.deadlines.now_s
         self.quota_gate.remove_program(program)
-        self.table.remove_program(program)
-        self._usages.remove_program(program)
+        self._set_state(program, State.FINISHED if program.has_started else State.WITHDRAWN, program.plan)
         if program.demand.deadline_s is not None:
             # An outdated tentative plan must not become the reservation of the remaining batch.
             for other in self._list_unassigned():
                 if other.plan is not None and get_batch_key(other) == get_batch_key(program):
-                    self.table.set_plan(other, None, is_running=False)
+                    self.table.set_plan(other, None)
                     other.next_attempt_at_s = 0.0
 
-    def start_program(self, program: ScheduledProgram, plan: Plan, now_s: float) -> None:
-        self.queue.remove_program(program, is_starting=True)
-        self._qubit_hold.release_hold(program)
-        self.link_hold.record_start(program)
+    def bind_program(self, program: ScheduledProgram, plan: Plan, now_s: float) -> None:
         program.start_acknowledged_count = program.acknowledged_count or 0
-        program.delay_allowance_ns = self.allowances.compute_allowance_ns(program, plan.footprint)
         program.is_light = self._goes_first(program)
-        program.blocker, program.has_started, program.started_at_s = None, True, now_s
+        program.blocker, program.started_at_s = None, now_s
         if program.waiting_since_s > -math.inf:
             program.slice_started_at_s = now_s
-        self.table.set_plan(program, plan, is_running=True)
+        self._set_state(program, State.RUNNING, plan)
+        program.delay_allowance_ns = self.allowances.compute_allowance_ns(program, plan.footprint)
         self._on_change(program)
 
     def restart_program(self, program: ScheduledProgram, now_s: float) -> None:
@@ -128,7 +124,7 @@ class Dispatcher:
         for program in self.table.list_waiting():
             program.next_attempt_at_s = 0.0
             if program.plan is None or not self._is_in_service(program.plan.footprint):
-                self.table.set_plan(program, None, is_running=False)
+                self.table.set_plan(program, None)
                 program.blocker = None
         for program in self.table.list_running():
             plan = program.plan
@@ -138,71 +134,28 @@ class Dispatcher:
                 self._suspend_program(program, None, now_s)
 
     def shed_programs(self, now_s: float) -> None:
-        """Suspend the newest programs of the users with the most load, down to the running limit. Short ones stay."""
-        loads: defaultdict[str, float] = defaultdict(float)
-        ranks = {}
-        for program in sorted(self.table.list_running(), key=lambda program: program.admitted_at_s):
-            if program.plan is not None and not self.table.is_short(program):
-                footprint = program.plan.footprint
-                # A program without remote operations loads the hosts too, and counts as one busy link.
-                load = max(footprint.link_work_s / footprint.duration_s, 1.0)
-                loads[program.user] += load / self.table.get_user(program.user).weight
-                ranks[program] = (program.demand.deadline_s is None, loads[program.user])
-        for program in sorted(ranks, key=ranks.__getitem__)[self.capacity.running_limit :]:
+        """Suspend the programs with the highest ranks, down to the running limit. Short ones stay."""
+        self.advance_time(now_s)
+        ranks_s = self.shares.rank_running()
+        programs = [program for program in ranks_s if not self.table.is_short(program)]
+        programs.sort(key=lambda program: (program.demand.deadline_s is None, ranks_s[program]))
+        for program in programs[self.capacity.running_limit :]:
             self._suspend_program(program, program.plan, now_s)
 
     def dispatch_programs(self, now_s: float) -> Steps[None]:
         """Start every waiting program that can run, or that may preempt others, and make room for the deadlines."""
-        self.deadlines.advance_time(now_s)
+        self.advance_time(now_s)
         if is_review := now_s >= self._next_review_at_s:
             self._next_review_at_s = now_s + _REVIEW_INTERVAL_S * self._time_scale
-            self._qubit_hold.update(now_s)
-            self._usages.decay_usages(now_s)
+            self.shares.refresh_accounts()
+            self.reservations.update_reservations()
         yield from self._restore_sequences()
-        yield from self._start_urgent_programs(now_s)
-        yield from self._start_waiting_programs(now_s, is_review)
-        if is_review:
-            yield from self._start_urgent_successors(now_s)
-            while competitor := self.deadlines.find_competitor():
-                self._preempt_program(competitor[0], self.deadlines.describe_conflict(competitor[1]), now_s, now_s)
-                yield
-
-    def _start_waiting_programs(self, now_s: float, is_review: bool) -> Steps[None]:
-        count_blocker, may_preempt = self.capacity.check_running_count(), True
-        if count_blocker is not None and not is_review:
-            return
-        for program in self._iterate_waiting():
-            if count_blocker is not None and not is_review:
-                return
-            if not self.table.is_waiting(program):
-                continue
-            if quota_blocker := self.quota_gate.check_program(program):
-                program.blocker = quota_blocker
-                continue
-            # One without a plan is planned in any case, because that tells whether it lacks a device.
-            if (
-                count_blocker is None
-                or program.plan is None
-                or self.is_interactive(program)
-                or self._can_bypass_with(count_blocker, program, program.plan.footprint)
-            ):
-                if not (yield from self._try_start(program, now_s)):
-                    return
-                count_blocker = self.capacity.check_running_count()
-            else:
-                program.blocker = count_blocker
-            claim = PreemptionClaim(program, self.table.is_short(program), now_s) if is_review and may_preempt else None
-            if claim is None or not self.table.is_waiting(program) or not self._preemptor.is_due(claim):
-                continue
-            interval_s = _SHORT_CLAIM_INTERVAL_S if claim.is_short else _REPLAN_INTERVAL_S
-            program.next_claim_at_s = now_s + interval_s * self._time_scale
-            if not (yield from self._preempt_programs(claim)):
-                # Later programs have no better claim on the running limit.
-                may_preempt = count_blocker is None or claim.is_short
-            elif count_blocker is None:
-                # The programs that were passed over may now fit too.
-                yield from self._start_waiting_programs(now_s, False)
-                return
+        if (yield from self._run_cycle(now_s, is_review)):
+            # The programs that were passed over may fit beside one that has preempted others.
+            yield from self._run_cycle(now_s, False)
+        while is_review and (competitor := self.deadlines.find_competitor()):
+            self._preempt_program(competitor[0], self.deadlines.describe_conflict(competitor[1]), now_s, False)
+            yield
 
     def accept_proposal(self, program: ScheduledProgram, proposal: ProposedPlan) -> None:
         """Make `proposal` the next plan of `program`, provided that it then fits."""
@@ -236,91 +189,188 @@ class Dispatcher:
 
     def is_interactive(self, program: ScheduledProgram) -> bool:
         """Return whether `program` is short and one of few such that its user runs. Soft limits do not apply to it."""
-        return self.table.short_running_counts[program.user] < MAX_INTERACTIVE_COUNT and self.table.is_short(program)
+        return self.table.is_short(program) and self.has_interactive_room(program.user)
 
-    def can_bypass(self, count_blocker: Blocker | None, user: str, program: ScheduledProgram | None = None) -> bool:
-        """Return whether `count_blocker` is the saturation of the links, and `user` is light even with `program`."""
-        return count_blocker is not None and count_blocker.resource == "link" and self._is_user_light(user, program)
+    def has_interactive_room(self, user: str) -> bool:
+        duration_s = self.shares.get_account(user, True).running_duration_s
+        return duration_s <= (self.max_interactive_count - 1) * self.table.short_duration_s
 
-    def _can_bypass_with(self, count_blocker: Blocker | None, program: ScheduledProgram, footprint: Footprint) -> bool:
-        """Bookings precede every one-hop request, so more of them would stall the other programs on saturated links."""
-        return footprint.mean_hop_count <= 1 and self.can_bypass(count_blocker, program.user, program)
+    def validate_state(self) -> None:
+        """Assert the invariants of the scheduler's state. That takes time in proportion to the programs."""
+        self.table.validate_state()
+        self.shares.validate_state()
+        self.reservations.validate_state()
 
-    def _goes_first(self, program: ScheduledProgram) -> bool:
-        """Return whether `program` would now start as a light one."""
-        if self.table.is_overloaded(program):
-            return self._is_user_light(program.user, program)
-        return self.can_bypass(self.capacity.check_running_count(), program.user, program)
+    def _run_cycle(self, now_s: float, is_review: bool) -> Steps[bool]:
+        """Return whether a program has preempted others. Outside a review, only an urgent deadline does."""
+        has_preempted, may_preempt = False, is_review
+        for program in self._sort_waiting():
+            if not program.is_waiting:
+                continue
+            is_urgent = self.deadlines.is_urgent(program)
+            if not (is_review or is_urgent) and self.capacity.check_running_count():
+                break
+            if is_urgent and (plan := self._get_reserved_plan(program)):
+                self._start_with_victims(program, plan, self.deadlines.list_yielding(program), now_s)
+                yield
+                continue
+            if plan := (yield from self._filter_program(program, now_s)):
+                self.bind_program(program, plan, now_s)
+                yield
+            elif len(self._awaiting_proposal) >= _MAX_AWAITING_COUNT:
+                break
+            elif may_preempt and (candidates := self._list_candidates(program, now_s)) is not None:
+                is_started = bool(candidates) and (yield from self._preempt_programs(program, candidates, now_s))
+                has_preempted |= is_started
+                if not (is_started or is_urgent or self.table.is_short(program)):
+                    # Later programs have no better claim on the running limit.
+                    may_preempt = self.capacity.check_running_count() is None
+        return has_preempted
 
-    def _is_user_light(self, user: str, program: ScheduledProgram | None) -> bool:
-        return self._usages.count_lighter_programs(user, program) < self.capacity.max_light_count
-
-    def _get_reserved_plan(self, program: ScheduledProgram) -> Plan | None:
-        return program.plan if self.deadlines.is_reserved(program) else None
-
-    def _iterate_waiting(self) -> Iterator[ScheduledProgram]:
-        """Return the programs with a qubit hold, those with deadlines, the suspended ones, and the queue."""
-        holds = self._qubit_hold.indexes
-        first = [p for p in self.table.list_waiting() if p.has_started or p.demand.deadline_s is not None or p in holds]
-        first.sort(key=lambda p: (holds.get(p, math.inf), p.is_successor, p.due_at_s, not p.has_started))
+    def _sort_waiting(self) -> Iterator[ScheduledProgram]:
+        """Return the urgent deadlines, the reservations, the other deadlines, the suspended programs, and the rest."""
+        indexes, is_urgent = self.reservations.indexes, self.deadlines.is_urgent
+        first = [
+            program
+            for program in self.table.list_waiting()
+            if program.state is State.SUSPENDED or program.demand.deadline_s is not None or program in indexes
+        ]
+        first.sort(
+            key=lambda p: (not is_urgent(p), p.is_successor, indexes.get(p, math.inf), p.due_at_s, not p.has_started)
+        )
         excluded = set(first)
-        return itertools.chain(first, (program for program in self.queue if program not in excluded))
+        return itertools.chain(first, (program for program in self.shares.iterate_waiting() if program not in excluded))
 
-    def _try_start(self, program: ScheduledProgram, now_s: float) -> Steps[bool]:
-        """Start `program` if it can run. Return False if no further program can be planned for now."""
-        if now_s < program.next_attempt_at_s or self._lacks_data_qubits(program):
-            return True
+    def _filter_program(self, program: ScheduledProgram, now_s: float) -> Steps[Plan | None]:
+        """Return the plan with which `program` can start now. Otherwise record what it waits for."""
+        blocker = self.quota_gate.check_program(program)
+        # One without a plan is planned in any case, because that tells whether it lacks a device.
+        if blocker is None and program.plan is not None:
+            blocker = self._check_running_count(program, program.plan.footprint)
+            if blocker is None and now_s >= program.next_attempt_at_s:
+                shortage = describe_qubit_shortage(program.demand, self._get_free_qubits(program))
+                blocker = Blocker("data qubits", shortage) if shortage else None
+        if blocker is not None or now_s < program.next_attempt_at_s:
+            program.blocker = blocker or program.blocker
+            return None
         reserved = self._get_reserved_plan(program)
         needs_plan = reserved is None or self._find_blocker(program, reserved.footprint) is not None
         if needs_plan and self._await_proposal(program, now_s):
-            return len(self._awaiting_proposal) < _MAX_AWAITING_COUNT
+            return None
         plan, blocker = yield from self.plan_start(program)
-        if self.table.is_waiting(program):
-            if plan is not None and blocker is None:
-                self.start_program(program, plan, now_s)
-            else:
-                self.table.set_plan(program, plan, is_running=False)
-                program.blocker = blocker
-                self.link_hold.record_blocker(program)
-                if plan is None or not (self.capacity.check_running_count() or self.is_interactive(program)):
-                    program.next_attempt_at_s = now_s + _REPLAN_INTERVAL_S * self._time_scale
-                elif blocker is not None and blocker.device is not None:
-                    program.next_attempt_at_s = now_s + _REVIEW_INTERVAL_S * self._time_scale
-            yield
-        return True
+        if not program.is_waiting:
+            return None
+        if blocker is None:
+            return plan
+        self.table.set_plan(program, plan)
+        self.shares.update_program(program)
+        program.blocker = blocker
+        if plan is None or not (self.capacity.check_running_count() or self.is_interactive(program)):
+            program.next_attempt_at_s = now_s + _REPLAN_INTERVAL_S * self._time_scale
+        elif blocker.device is not None:
+            program.next_attempt_at_s = now_s + _REVIEW_INTERVAL_S * self._time_scale
+        yield
+        return None
 
-    def _preempt_programs(self, claim: PreemptionClaim) -> Steps[bool]:
-        """Start the claim's program in place of programs of a user who holds much of what it lacks."""
-        program, network = claim.program, self.network
-        if program.plan is None or program.blocker is None:
-            return False
-        if not (candidates := self._preemptor.list_candidates(claim, program.blocker)):
-            return False
-        free = self._get_free_qubits(program)
-        if program.blocker.resource != "data qubits" and not describe_qubit_shortage(program.demand, free):
-            victims, available = candidates[:1], free
-        else:
-            victims, available = [], add_data_qubits(free, candidates)
+    def _list_candidates(self, program: ScheduledProgram, now_s: float) -> list[ScheduledProgram] | None:
+        """Return the programs that `program` may preempt, or None if it is not its time to try."""
+        if not program.is_waiting or program.plan is None or program.blocker is None:
+            return None
+        if self.deadlines.is_urgent(program):
+            has_capacity = len(self.deadlines.get_schedule().reservations) < self.capacity.running_limit
+            return self.deadlines.list_yielding(program) if has_capacity else None
+        if not self._preemptor.is_due(program, program.blocker):
+            return None
+        if not self.table.is_short(program):
+            program.next_preemption_at_s = now_s + _REPLAN_INTERVAL_S * self._time_scale
+        return self._preemptor.list_candidates(program, program.blocker)
+
+    def _preempt_programs(
+        self, program: ScheduledProgram, candidates: list[ScheduledProgram], now_s: float
+    ) -> Steps[bool]:
+        """Start `program` in place of some `candidates`. Its tentative plan does not allow for later starts."""
+        network, available, blocker = self.network, self._get_preferred_qubits(program), program.blocker
+        if (blocker and blocker.resource == "data qubits") or describe_qubit_shortage(program.demand, available):
+            available = add_data_qubits(available, candidates)
+        plan = self._get_reserved_plan(program)
         try:
-            plan = self._get_reserved_plan(program)
             if plan is None or check_data_qubits(plan.footprint, available):
                 plan = yield from self._plan_with_qubits(program, available)
         except ProgramRefusedError:
             return False
-        candidates = [candidate for candidate in candidates if self.table.is_running(candidate)]
-        free = self._get_free_qubits(program)
-        victims = victims or select_qubit_holders(candidates, plan.footprint, free)
-        is_current = network is self.network and self.table.is_waiting(program) and set(victims) <= set(candidates)
-        if not is_current or not victims or check_data_qubits(plan.footprint, add_data_qubits(free, victims)):
+        if network is not self.network or not program.is_waiting or self.deadlines.check_start(program, plan.footprint):
             return False
-        if self.deadlines.check_start(program, plan.footprint):
+        return self._start_with_victims(program, plan, [other for other in candidates if other.is_running], now_s)
+
+    def _start_with_victims(
+        self, program: ScheduledProgram, plan: Plan, candidates: list[ScheduledProgram], now_s: float
+    ) -> bool:
+        """Suspend as few of `candidates` as `plan` needs, and bind it. An urgent deadline overrides reservations."""
+        is_urgent, blocker = self.deadlines.is_urgent(program), program.blocker
+        free = self._get_free_qubits(program, ignores_reservations=is_urgent)
+        if is_urgent:
+            blocker = self.capacity.check_running_count()
+            # The saturation of the links only protects goodput, so it does not hold back a reserved plan.
+            blocker = None if blocker and blocker.resource == "link" and not program.is_successor else blocker
+        victims = select_qubit_holders(candidates, plan.footprint, free)
+        if (
+            not victims
+            and blocker is not None
+            and blocker.resource != "data qubits"
+            and not (victims := candidates[:1])
+        ):
             return False
+        if not victims and not is_urgent and self._check_running_count(program, plan.footprint):
+            return False
+        if check_data_qubits(plan.footprint, add_data_qubits(free, victims)):
+            return False
+        blocker = check_data_qubits(plan.footprint, free) or blocker
         for victim in victims:
-            # After a short program the victim continues its time slice, and its data qubits stay held.
-            self._preempt_program(victim, program.blocker, claim.now_s, -math.inf if claim.is_short else claim.now_s)
-        self.start_program(program, plan, claim.now_s)
-        self._qubit_hold.update(claim.now_s)
+            self._preempt_program(victim, blocker, now_s, not is_urgent and self.table.is_short(program))
+        self.bind_program(program, plan, now_s)
+        if victims:
+            self.reservations.update_reservations()
         return True
+
+    def _preempt_program(
+        self, program: ScheduledProgram, blocker: Blocker | None, now_s: float, keeps_time_slice: bool
+    ) -> None:
+        """A run that ends within its time slice does not reset the wait for a reservation."""
+        record_preemption(program, now_s)
+        is_within_slice = now_s < program.slice_started_at_s + TIME_SLICE_S * self._time_scale
+        since_s = program.waiting_since_s if is_within_slice else now_s
+        self._suspend_program(program, program.plan, -math.inf if keeps_time_slice else since_s)
+        program.blocker = blocker
+
+    def _suspend_program(self, program: ScheduledProgram, plan: Plan | None, waiting_since_s: float) -> None:
+        self._set_state(program, State.SUSPENDED, plan)
+        program.next_attempt_at_s, program.waiting_since_s = 0.0, waiting_since_s
+        self._on_change(program)
+
+    def _set_state(self, program: ScheduledProgram, state: State, plan: Plan | None) -> None:
+        self.table.set_state(program, state, plan)
+        self.shares.update_program(program)
+        self.reservations.update_program(program)
+
+    def _check_running_count(
+        self, program: ScheduledProgram, footprint: Footprint, starting_count: int = 0
+    ) -> Blocker | None:
+        """Bookings precede every one-hop request, so a light program with any waits for saturated links too."""
+        check, is_interactive = self.capacity.check_running_count, self.is_interactive(program)
+        blocker = check(starting_count, ignores_soft_limits=is_interactive)
+        if blocker is None or blocker.resource != "link" or footprint.mean_hop_count > 1:
+            return blocker
+        return check(starting_count, is_light=True) if self._is_light(program) else blocker
+
+    def _is_light(self, program: ScheduledProgram) -> bool:
+        return self.shares.is_light(self.shares.compute_start_rank_s(program))
+
+    def _goes_first(self, program: ScheduledProgram) -> bool:
+        """Return whether the programs that are not light would yield to `program` on the links."""
+        return self.table.is_overloaded(program) and self._is_light(program)
+
+    def _get_reserved_plan(self, program: ScheduledProgram) -> Plan | None:
+        return program.plan if self.deadlines.is_reserved(program) else None
 
     def _list_unassigned(self) -> list[ScheduledProgram]:
         """Return the programs with deadlines that have neither started nor a sequence."""
@@ -331,63 +381,6 @@ class Dispatcher:
         for program in unassigned.values():
             allowed_qubits = self._get_preferred_qubits(program)
             yield from self.batches.restore_sequences(program, allowed_qubits, lambda: self.network)
-
-    def _start_urgent_programs(self, now_s: float) -> Steps[None]:
-        """Start the reserved plans that would otherwise miss their deadlines, in place of programs that yield."""
-        if all(program.is_running for program in self.table.list_with_deadline()):
-            return
-        for program, plan in [(p, self._get_reserved_plan(p)) for p in self.deadlines.list_urgent()]:
-            if plan is not None and plan is program.plan and self.table.is_waiting(program):
-                self._force_start(program, plan, now_s)
-                yield
-
-    def _start_urgent_successors(self, now_s: float) -> Steps[None]:
-        """Start the successors in sequences that can wait no longer, while that makes no deadline late."""
-        blocked_batches: set[BatchKey] = set()
-        # Each start gives the rest of its sequence more slack.
-        while program := next(
-            (p for p in self.deadlines.list_urgent() if p.is_successor and get_batch_key(p) not in blocked_batches),
-            None,
-        ):
-            plan = yield from self._plan_urgent_successor(program)
-            if plan is None or not self._force_start(program, plan, now_s):
-                blocked_batches.add(get_batch_key(program))
-            yield
-
-    def _plan_urgent_successor(self, program: ScheduledProgram) -> Steps[Plan | None]:
-        """Plan again, because a tentative plan does not allow for the programs that have started since."""
-        network, available = self.network, self._get_preferred_qubits(program)
-        if describe_qubit_shortage(program.demand, available):
-            available = add_data_qubits(available, self.deadlines.list_yielding(program))
-        try:
-            plan = yield from self._plan_with_qubits(program, available)
-        except ProgramRefusedError:
-            return None
-        is_current = network is self.network and self.table.is_waiting(program) and program.is_successor
-        has_capacity = len(self.deadlines.get_schedule().reservations) < self.capacity.running_limit
-        return plan if is_current and has_capacity and not self.deadlines.check_start(program, plan.footprint) else None
-
-    def _force_start(self, program: ScheduledProgram, plan: Plan, now_s: float) -> bool:
-        free = self.network.data_qubits - self.table.running_load.data_qubits
-        if blocker := check_data_qubits(plan.footprint, free) or self.capacity.check_running_count():
-            # The saturation of the links only protects goodput, so it does not hold back a reserved plan.
-            needs_victim = blocker.resource != "link" or program.is_successor
-            candidates = self.deadlines.list_yielding(program) if needs_victim else []
-            victims = select_qubit_holders(candidates, plan.footprint, free) or candidates[:1]
-            if check_data_qubits(plan.footprint, add_data_qubits(free, victims)) or (needs_victim and not victims):
-                return False
-            for victim in victims:
-                self._preempt_program(victim, blocker, now_s, now_s)
-        self.start_program(program, plan, now_s)
-        return True
-
-    def _preempt_program(
-        self, program: ScheduledProgram, blocker: Blocker | None, now_s: float, waiting_since_s: float
-    ) -> None:
-        record_preemption(program, now_s)
-        self._suspend_program(program, program.plan, waiting_since_s)
-        program.blocker = blocker
-        self.link_hold.record_blocker(program)
 
     def _await_proposal(self, program: ScheduledProgram, now_s: float) -> bool:
         """Request a proposal unless `program` has a recent one. Return whether one is on its way."""
@@ -418,38 +411,28 @@ class Dispatcher:
         home = self._get_home_hop_counts(program.id)
         return plan_program(self.policy, self.network, program.demand, load, free_data_qubits, home)
 
-    def _lacks_data_qubits(self, program: ScheduledProgram) -> bool:
-        """Check what needs no new plan."""
-        shortage = program.plan and describe_qubit_shortage(program.demand, self._get_free_qubits(program))
-        if shortage:
-            program.blocker = Blocker("data qubits", shortage)
-        return bool(shortage)
-
     def _find_blocker(self, program: ScheduledProgram, footprint: Footprint) -> Blocker | None:
         # A new program must not take the turn of the queued ones that only wait for their proposals.
-        starting_count = 0 if self.table.is_waiting(program) else len(self._awaiting_proposal)
+        starting_count = 0 if program.is_waiting else len(self._awaiting_proposal)
         if program.demand.deadline_s is not None and not self.deadlines.is_reserved(program):
             # It may not yield to the reserved programs, so it must leave them their share of the running limit.
             starting_count += len(self.batches.list_waiting_footprints())
-        is_interactive = self.is_interactive(program)
-        count_blocker = self.capacity.check_running_count(starting_count, ignores_soft_limits=is_interactive)
-        if self._can_bypass_with(count_blocker, program, footprint):
-            count_blocker = None
+        count_blocker = self._check_running_count(program, footprint, starting_count)
         # A deadline may be admitted to wait for the running count alone, so that must not hide another blocker.
         if count_blocker is not None and program.demand.deadline_s is None:
             return count_blocker
         return (
             check_data_qubits(footprint, self._get_free_qubits(program))
-            or (None if is_interactive else self.capacity.check_hot_resources(footprint))
+            or (None if self.is_interactive(program) else self.capacity.check_hot_resources(footprint))
             or self.deadlines.check_start(program, footprint)
             or count_blocker
         )
 
-    def _get_free_qubits(self, program: ScheduledProgram) -> IntArray:
+    def _get_free_qubits(self, program: ScheduledProgram, *, ignores_reservations: bool = False) -> IntArray:
         """Return the data qubits of each processor that `program` may take, or -1 if it is out of service."""
         free = self.network.data_qubits - self.table.running_load.data_qubits
-        if self._qubit_hold.indexes:
-            self._qubit_hold.subtract_qubits(free, program, is_interactive=self.is_interactive(program))
+        if not ignores_reservations:
+            self.reservations.subtract_qubits(free, program)
         return np.where(self.network.is_processor_available, np.maximum(free, 0), -1)
 
     def _get_preferred_qubits(self, program: ScheduledProgram) -> IntArray:
@@ -475,8 +458,3 @@ class Dispatcher:
         return bool(
             network.is_processor_available[footprint.processors].all() and network.is_link_available[links].all()
         )
-
-    def _suspend_program(self, program: ScheduledProgram, plan: Plan | None, waiting_since_s: float) -> None:
-        self.table.set_plan(program, plan, is_running=False)
-        program.next_attempt_at_s, program.waiting_since_s = 0.0, waiting_since_s
-        self._on_change(program)

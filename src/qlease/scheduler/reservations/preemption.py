@@ -3,85 +3,62 @@
 A suspended program later resumes from its committed results.
 """
 
-from collections.abc import Callable
-from typing import NamedTuple
-
 from qlease.scheduler.performance.footprint import Footprint
 from qlease.scheduler.performance.network import IntArray, Network
 from qlease.scheduler.reservations.deadline_guard import DeadlineGuard
-from qlease.scheduler.reservations.table import Blocker, ProgramTable, ScheduledProgram
+from qlease.scheduler.reservations.program import Blocker, ScheduledProgram
+from qlease.scheduler.reservations.shares import FairShare
+from qlease.scheduler.reservations.table import ProgramTable
 
-# A user loses programs only while they hold this share of the resource, and per unit of weight this multiple of what
-# the other user would then hold. So two users never take a resource back and forth.
-MIN_HOLDER_SHARE = 0.25
-MIN_HOLDING_RATIO = 2.0
-# A short program preempts at once, and any other after this wait.
-PREEMPTION_WAIT_S = 2.0
+# A program yields only to one whose rank is this many times lower, so two users rarely take a resource back and forth.
+MIN_RANK_RATIO = 3.0
+# A program that is not short waits this long before it preempts others or gets a reservation.
+MIN_WAIT_S = 2.0
 # The time for which a program runs before it yields to a short program, and to any other.
 MIN_RUN_S = 0.3
 TIME_SLICE_S = 5.0
 
 
-class PreemptionClaim(NamedTuple):
-    """A waiting `program` at log time `now_s`."""
-
-    program: ScheduledProgram
-    is_short: bool
-    now_s: float
-
-
 class Preemptor:
-    """Only reads `table`."""
+    """Only reads `table`. `released_at_s` is the log time at which a running program last ended."""
 
-    def __init__(self, network: Network, table: ProgramTable, deadlines: DeadlineGuard) -> None:
+    def __init__(self, network: Network, table: ProgramTable, shares: FairShare, deadlines: DeadlineGuard) -> None:
+        self.released_at_s = 0.0
         self._deadlines = deadlines
         self._table = table
+        self._shares = shares
         self._time_scale = network.testbed.spec.time_scale
+        self._max_wait_s = network.model.settings.max_backlog_s * self._time_scale
 
-    def is_due(self, claim: PreemptionClaim) -> bool:
-        if claim.now_s < claim.program.next_claim_at_s:
+    def is_due(self, claimant: ScheduledProgram, blocker: Blocker) -> bool:
+        """While programs keep ending, the order of the queue suffices to share the running limit."""
+        now_s, is_short = self._deadlines.now_s, self._table.is_short(claimant)
+        if now_s < claimant.next_preemption_at_s or blocker.resource in ("devices", "quota"):
             return False
-        waited_s = claim.now_s - claim.program.waiting_since_s
-        return claim.is_short or waited_s >= PREEMPTION_WAIT_S * self._time_scale
-
-    def list_candidates(self, claim: PreemptionClaim, blocker: Blocker) -> list[ScheduledProgram]:
-        """Return the programs that may yield the resource of `blocker`, in the order in which they do."""
-        table, demand, resource = self._table, claim.program.demand, blocker.device
-        if blocker.resource == "data qubits":
-            processors = list(demand.pinned_processors) if demand.pinned_processors else slice(None)
-            holdings = {user: float(load.data_qubits[processors].sum()) for user, load in table.user_loads.items()}
-            return self._list_programs_of_holder(claim, holdings, sum(demand.qubit_counts), lambda footprint: True)
-        if resource is None:
-            return self._list_programs_of_holder(claim, dict(table.running_counts), 1, lambda footprint: True)
-        holdings = {user: float(load.program_counts[resource]) for user, load in table.user_loads.items()}
-        return self._list_programs_of_holder(claim, holdings, 1, lambda footprint: resource in footprint.resources)
-
-    def _list_programs_of_holder(
-        self, claim: PreemptionClaim, holdings: dict[str, float], needed: float, is_user: Callable[[Footprint], bool]
-    ) -> list[ScheduledProgram]:
-        get_user, claimant = self._table.get_user, claim.program.user
-        holder = max(holdings, key=lambda user: holdings[user] / get_user(user).weight, default=claimant)
-        if holder == claimant or holdings[holder] < MIN_HOLDER_SHARE * sum(holdings.values()):
-            return []
-        claimed = (holdings.get(claimant, 0) + needed) / get_user(claimant).weight
-        if holdings[holder] / get_user(holder).weight < MIN_HOLDING_RATIO * claimed:
-            return []
-        programs = [
-            program
-            for program in self._table.list_running()
-            if program.user == holder
-            and program.plan
-            and is_user(program.plan.footprint)
-            and self._is_preemptible(program, claim)
-        ]
-        return sorted(programs, key=lambda program: (program.demand.deadline_s is not None, -program.admitted_at_s))
-
-    def _is_preemptible(self, program: ScheduledProgram, claim: PreemptionClaim) -> bool:
-        if program.is_repeating_step(claim.now_s):
+        wait_s = self._table.short_duration_s if is_short else MIN_WAIT_S * self._time_scale
+        if blocker.is_running_count and now_s - self.released_at_s < wait_s:
             return False
-        since_s = program.started_at_s if claim.is_short else program.slice_started_at_s
-        slice_s = get_time_slice_s(claim.is_short) * self._time_scale
-        return claim.now_s - since_s >= slice_s and self._deadlines.can_suspend(program, claim.program, slice_s)
+        return is_short or now_s - claimant.waiting_since_s >= wait_s
+
+    def list_candidates(self, claimant: ScheduledProgram, blocker: Blocker) -> list[ScheduledProgram]:
+        """Return the programs that may yield the resource of `blocker`: the highest rank first, deadlines last."""
+        ranks_s = self._shares.rank_running(MIN_RANK_RATIO * self._shares.compute_rank_s(claimant))
+        programs = [program for program in ranks_s if self._is_preemptible(program, claimant, blocker)]
+        return sorted(programs, key=lambda program: (program.demand.deadline_s is not None, -ranks_s[program]))
+
+    def _is_preemptible(self, program: ScheduledProgram, claimant: ScheduledProgram, blocker: Blocker) -> bool:
+        """A suspension is a rollback. So only a short claimant preempts a holder that ends within its longest wait."""
+        now_s, is_short = self._deadlines.now_s, self._table.is_short(claimant)
+        slice_s = get_time_slice_s(is_short) * self._time_scale
+        since_s = program.started_at_s if is_short else program.slice_started_at_s
+        if now_s - since_s < slice_s or program.is_repeating_step(now_s):
+            return False
+        wait_s = now_s + program.remaining_s - max(claimant.admitted_at_s, claimant.suspended_at_s)
+        if not (is_short or blocker.is_running_count or wait_s > self._max_wait_s):
+            return False
+        assert program.plan is not None
+        is_holder = blocker.device is None or blocker.device in program.plan.footprint.resources
+        return is_holder and self._deadlines.can_suspend(program, claimant, slice_s)
 
 
 def get_time_slice_s(is_claimant_short: bool) -> float:

@@ -2,27 +2,27 @@
 
 from collections.abc import Callable
 
+import numpy as np
+
 from qlease.model.time_units import MILLISECOND
 from qlease.scheduler.performance.footprint import Footprint
-from qlease.scheduler.performance.network import FloatArray, Network
-from qlease.scheduler.reservations.capacity import Capacity
-from qlease.scheduler.reservations.preemption import MIN_HOLDER_SHARE
-from qlease.scheduler.reservations.table import ProgramTable, ScheduledProgram
-from qlease.scheduler.reservations.usage import UsageRanking
+from qlease.scheduler.performance.network import Network
+from qlease.scheduler.reservations.program import ScheduledProgram
+from qlease.scheduler.reservations.shares import FairShare
+from qlease.scheduler.reservations.table import ProgramTable
 
-# Priorities cost goodput, most of all where they differ between a user's programs (journal/fair-share.md). So a user
-# who runs `MIN_HOLDER_SHARE` of the programs on contended links gets one small allowance for all of them.
-HOLDER_ALLOWANCE_NS = 50 * MILLISECOND
+# Priorities cost goodput, because a program that is slowed on one link idles its others (journal/one-share-measure.md).
+# So on contended links, all but the light programs get the first allowance while programs wait. Otherwise only an
+# account with this fraction of all usage gets the second.
+HEAVY_ALLOWANCE_NS = 130 * MILLISECOND
+DOMINANT_ALLOWANCE_NS = 50 * MILLISECOND
+DOMINANT_USAGE_FRACTION = 0.25
 # A user who floods single links gets more. That grows with the load that their other programs put on a program's
 # resources per unit of weight, beyond FREE_UTILIZATION plus FREE_MEAN_FACTOR times the mean load of a link.
 FREE_UTILIZATION = 0.5
 FREE_MEAN_FACTOR = 2.0
 ALLOWANCE_PER_UTILIZATION_NS = 260 * MILLISECOND
 MAX_ALLOWANCE_NS = 400 * MILLISECOND
-# While programs wait and the links are saturated, light users go first. The allowance rises to this value as the number
-# of lighter users' running programs goes from this share of `Capacity.max_light_count` to all of it.
-OVERLOAD_ALLOWANCE_NS = 220 * MILLISECOND
-OVERLOAD_FREE_SHARE = 0.6
 # An update costs a commit in the catalog and one in the shard, so smaller changes are not made.
 _MIN_CHANGE_NS = 40 * MILLISECOND
 # One review covers, and changes, the allowances of at most this many programs.
@@ -36,33 +36,27 @@ class AllowanceReview:
     """Follows the users' load, since a flood's first programs start while their user still looks light."""
 
     def __init__(
-        self,
-        network: Network,
-        table: ProgramTable,
-        capacity: Capacity,
-        usages: UsageRanking,
-        on_change: Callable[[ScheduledProgram], None],
+        self, network: Network, table: ProgramTable, shares: FairShare, on_change: Callable[[ScheduledProgram], None]
     ) -> None:
-        self._capacity = capacity
-        self._usages = usages
+        self._shares = shares
         self._network = network
         self._table = table
         self._on_change = on_change
         self._unreviewed: list[ScheduledProgram] = []
 
     def compute_allowance_ns(self, program: ScheduledProgram, footprint: Footprint) -> int:
-        """Return the allowance of a program that runs, or is about to start, with `footprint`."""
-        table, user = self._table, program.user
+        """Return the allowance of a program that runs with `footprint`."""
+        table, shares, account = self._table, self._shares, self._shares.find_account(program)
         if program.demand.deadline_s is not None:
             return 0
-        allowance_ns = 0.0
-        if (load := table.user_loads.get(user)) is not None:
-            others = load.utilization[footprint.resources] - program.is_running * footprint.utilization
-            allowance_ns = _compute_share_allowance_ns(table, user, others)
-        if table.is_overloaded(program) and not table.is_short(program):
-            rank = self._usages.count_lighter_programs(user, program) / self._capacity.max_light_count
-            share = (min(rank, 1) - OVERLOAD_FREE_SHARE) / (1 - OVERLOAD_FREE_SHARE)
-            allowance_ns = max(allowance_ns, share * OVERLOAD_ALLOWANCE_NS)
+        excess_ns = self._compute_excess_load(program, footprint) * ALLOWANCE_PER_UTILIZATION_NS
+        allowance_ns = min(excess_ns, MAX_ALLOWANCE_NS)
+        if not account.is_short and table.get_mean_utilization() > 1:
+            if table.waiting_count:
+                is_heavy = not shares.is_light(shares.compute_rank_s(program))
+                allowance_ns = max(allowance_ns, is_heavy * HEAVY_ALLOWANCE_NS)
+            elif shares.compute_usage_fraction(account) >= DOMINANT_USAGE_FRACTION:
+                allowance_ns = max(allowance_ns, DOMINANT_ALLOWANCE_NS)
         return self._network.testbed.scale(allowance_ns)
 
     def update_allowances(self) -> None:
@@ -72,7 +66,7 @@ class AllowanceReview:
         for _ in range(min(len(self._unreviewed), _MAX_REVIEW_COUNT)):
             if update_count >= _MAX_UPDATE_COUNT:
                 return
-            if not self._table.is_running(program := self._unreviewed.pop()) or program.plan is None:
+            if not (program := self._unreviewed.pop()).is_running or program.plan is None:
                 continue
             allowance_ns = self.compute_allowance_ns(program, program.plan.footprint)
             if abs(allowance_ns - program.delay_allowance_ns) >= min_change_ns:
@@ -80,9 +74,18 @@ class AllowanceReview:
                 self._on_change(program)
                 update_count += 1 + len(program.demand.edges) // _EDGES_PER_UPDATE
 
-
-def _compute_share_allowance_ns(table: ProgramTable, user: str, utilization: FloatArray) -> float:
-    weight, mean_utilization = table.get_user(user).weight, table.get_mean_utilization()
-    excess = float(utilization.max(initial=0)) / weight - FREE_UTILIZATION - FREE_MEAN_FACTOR * mean_utilization
-    is_holder = mean_utilization > 1 and table.running_counts[user] >= MIN_HOLDER_SHARE * weight * table.running_count
-    return min(max(excess * ALLOWANCE_PER_UTILIZATION_NS, is_holder * HOLDER_ALLOWANCE_NS), MAX_ALLOWANCE_NS)
+    def _compute_excess_load(self, program: ScheduledProgram, footprint: Footprint) -> float:
+        """The load of all other programs bounds that of the account's, and rarely exceeds the free one."""
+        table, others = self._table, self._shares.find_account(program).running
+        if len(others) < 2 or not len(footprint.resources):
+            return 0.0
+        weight = table.get_user(program.user).weight
+        free_load = weight * (FREE_UTILIZATION + FREE_MEAN_FACTOR * table.get_mean_utilization())
+        if (table.running_load.utilization[footprint.resources] - footprint.utilization).max() <= free_load:
+            return 0.0
+        footprints = [other.plan.footprint for other in others if other.plan and other is not program]
+        resources = np.concatenate([item.resources for item in footprints])
+        loads = np.bincount(
+            resources, np.concatenate([i.utilization for i in footprints]), self._network.resource_count
+        )
+        return max(float(loads[footprint.resources].max()) - free_load, 0.0) / weight
