@@ -57,6 +57,22 @@ def test_workers_report_less_often_to_a_busy_shard_which_still_answers_promptly(
     assert auditor.audit_after_recovery().violations == []
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_idle_shard_does_not_hold_the_last_report_of_a_program(seed):
+    cluster, times_ns = create_cluster(coordinator_count=1, seed=seed), []
+    service = cluster.simulator.get_node(cluster.groups[1][0])
+
+    def record_report(_, __, payload):
+        times_ns.extend([cluster.time_ns] * (payload[0] == Kind.REPORT))
+        return payload
+
+    cluster.simulator.interceptor = record_report
+    submit_mirror_program(cluster, (0, 1), gate_count=20)
+    assert cluster.simulator.wait_until(lambda: service.state.live_runs, 5 * SECOND)
+    assert cluster.simulator.wait_until(lambda: not service.state.live_runs, 5 * SECOND)
+    assert cluster.time_ns - times_ns[-1] < 6 * MILLISECOND
+
+
 def test_slow_commits_and_many_workers_lengthen_the_batches_up_to_a_limit():
     idle = choose_pacing(1, 2, MILLISECOND)
     assert idle < choose_pacing(1, 2, 10 * MILLISECOND) < choose_pacing(1, 90, MILLISECOND)

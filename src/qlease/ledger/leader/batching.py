@@ -24,6 +24,9 @@ MAX_UNAPPLIED_BATCH_COUNT: Final = 3
 # The limit on unapplied reports until a new leader has measured its speed.
 INITIAL_UNAPPLIED_BYTES: Final = 8 << 10
 LATENCY_SAMPLE_COUNT: Final = 16
+# With so few runs, the reports of a program's last operations are not held.
+MAX_IDLE_RUN_COUNT: Final = 2
+FINAL_OPERATION_COUNT: Final = 128
 # A batch follows the end of a round of reports by this time, so the next round may end that much later and stay whole.
 ROUND_MARGIN_NS: Final = 10 * MILLISECOND
 # For at least this long, a new leader logs as promptly as an idle one, because reports and requests have waited for it.
@@ -55,7 +58,7 @@ class ReportBatcher:
         """The time at which the held reports are to be proposed, if the log has room for them."""
         if not (self.queue and self._has_room()):
             return None
-        if self.has_backlog or self.queue.byte_count >= MAX_BATCH_BYTES:
+        if self.has_backlog or self.queue.byte_count >= MAX_BATCH_BYTES or self._is_finishing():
             return self.proposed_ns
         due_ns, end_ns = self.proposed_ns + self.pacing.hold_ns, self.queue.round_end_ns
         is_round_complete = self.pacing == BUSIEST_PACING and end_ns > self.proposed_ns
@@ -105,6 +108,14 @@ class ReportBatcher:
         self._replica.propose(encode_command(sweep), self._record_latency)
         if self.pacing == BUSIEST_PACING:
             self._replica.end_batch_interval()
+
+    def _is_finishing(self) -> bool:
+        """Return whether the shard is nearly idle, and a report may be the last of its program."""
+        programs = self._state.live_runs.values()
+        return len(programs) <= MAX_IDLE_RUN_COUNT and any(
+            program.compiled.demand.operation_count - program.record.progress.committed_count <= FINAL_OPERATION_COUNT
+            for program in programs
+        )
 
     def _has_room(self) -> bool:
         return self._proposed_bytes - self.applied_bytes <= min(
