@@ -23,7 +23,7 @@ def test_created_user_authenticates_and_only_the_hash_leaves_the_gateway(gateway
     response = gateway.admin.post("/v1/users", json={"name": "carol", "weight": 2})
     token = response.json()["token"]
     assert response.status_code == 201
-    expected = {"name": "carol", "role": "user", "weight": 2.0, "max_active_programs": None}
+    expected = {"name": "carol", "role": "user", "weight": 2.0, "max_active_programs": None, "max_stored_mib": None}
     assert gateway.create_client(token).get("/v1/me").json() == expected
     assert expected in gateway.admin.get("/v1/users").json()["users"]
     assert gateway.cluster.token_hashes["carol"] == hashlib.sha256(token.encode()).digest()
@@ -46,7 +46,7 @@ def test_update_changes_only_the_given_fields(gateway):
     gateway.alice.get("/v1/me")
     gateway.admin.patch("/v1/users/alice", json={"weight": 3, "max_active_programs": 5})
     gateway.admin.patch("/v1/users/alice", json={"max_active_programs": None, "role": "admin"})
-    expected = {"name": "alice", "role": "admin", "weight": 3.0, "max_active_programs": None}
+    expected = {"name": "alice", "role": "admin", "weight": 3.0, "max_active_programs": None, "max_stored_mib": None}
     assert gateway.alice.get("/v1/me").json() == expected
     assert_error(gateway.admin.patch("/v1/users/nobody", json={}), 404, "not_found")
 

@@ -50,7 +50,7 @@ CHAIN = "cx q[0],q[1]; h q[0]; cx q[0],q[1]; h q[1];"
 class Shard:
     def __init__(self):
         records = {}
-        self.store = Mock(put=lambda key, value, *_: records.update({key: value}), get=records.get)
+        self.store = Mock(put=lambda key, value, *_: records.update({key: value}) or len(value), get=records.get)
         self.state = LedgerState(LAYOUT, 0, self.store)
         self.time_ns, self.sequence, self.incarnation = 0, 0, 1
         self.apply_entry(commands.encode_command(commands.SetIncarnation(0, 1)))

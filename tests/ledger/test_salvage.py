@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from qlease.ledger.salvage import get_last_time_ns, rebuild_snapshot_state
+from qlease.ledger.state.commands import Create, encode_command
 from qlease.model.errors import ConflictError, NotFoundError
 from qlease.model.program import ProgramStatus
 from qlease.model.time_units import SECOND
@@ -19,6 +20,7 @@ from qlease.storage.quarantine import quarantine_files
 from qlease.storage.records.table import RecordTable
 from qlease.storage.salvage import iterate_kept_commands
 from qlease.verify.audit.replica_reader import export_simulated_replica
+from tests.archive import harness as archive_harness
 from tests.verify.harness import create_cluster, submit_mirror_program
 
 
@@ -213,3 +215,25 @@ def test_equal_rows_give_equal_bytes_and_another_shard_is_refused(cluster):
     assert len(states) == 1
     with pytest.raises(StorageError, match="expected shard 1"):
         rebuild_snapshot_state(cluster.layout, 1, create_table(rows))
+
+
+@pytest.mark.parametrize("lost_key", ["", "archive-summary/", "archive-index/"])
+def test_archived_programs_outlast_a_salvage(cluster, lost_key):
+    with archive_harness.use_small_limits():
+        deleted, *jobs = archive_harness.close_programs(cluster, ["researcher"] * 6)
+        archive_harness.archive_programs(cluster)
+        call_shard(cluster, api.DeleteProgram(deleted.id, None))
+        expected, stored_bytes = [read_program(cluster, job) for job in jobs], archive_harness.get_stored_bytes(cluster)
+        list_keys(cluster)
+        # The entries of a lost node would be lost too.
+        while archive_harness.get_leader(cluster).state.records.get("archive-index/"):
+            archive_harness.close_programs(cluster, ["colleague"])
+            list_keys(cluster)
+        commands = [encode_command(Create(archive_harness.build_creation(job), 0)) for job in (deleted, *jobs)]
+        salvage_shard(cluster, [row for row in read_rows(cluster) if row.key != lost_key], commands)
+        archive_harness.close_programs(cluster, ["colleague"])
+        archive_harness.archive_programs(cluster)
+        assert [read_program(cluster, job) for job in jobs] == expected
+        assert archive_harness.list_ids(cluster, "researcher") == [job.id for job in reversed(jobs)]
+        assert archive_harness.get_stored_bytes(cluster) == stored_bytes
+        assert call_shard(cluster, api.HasTombstone(deleted.id), bool)

@@ -38,6 +38,8 @@ class History:
             archive.extractall(directory)
         self.directory, self.releases = directory, archive_path.name.removesuffix(".tar.xz").split("-")
         self.expected = json.loads((directory / "expected.json").read_text())
+        for user in self.expected["users"].values():
+            user.setdefault("max_stored_mib", None)
         self.layout = read_config(directory / "cluster.json").layout
 
     def read_catalog(self, coordinator):
@@ -110,7 +112,7 @@ def test_catalog_replicas_replay_to_the_changes_that_were_acknowledged(history):
 def test_follower_adopts_the_deltas_of_a_leader_that_replays_the_log(history):
     files = DiskFileSystem(history.directory / "nodes" / "ledger-0-c0")
     entries = read_log(files, Position()).entries
-    leader, follower = (Applier(LedgerState(history.layout, 0, Mock()), Mock()) for _ in range(2))
+    leader, follower = (Applier(LedgerState(history.layout, 0, Mock(put=lambda *_: 0)), Mock()) for _ in range(2))
     leader.state_machine.track_changes(True)
     for start in range(0, len(entries), 20):
         for entry in entries[start : start + 20]:

@@ -38,6 +38,7 @@ from qlease.protocol.catalog_api import (
     CreateUser,
     Credentials,
     EstimateProgram,
+    GetArchivePolicy,
     GetClusterStatus,
     GetCredentials,
     GetMap,
@@ -49,6 +50,7 @@ from qlease.protocol.catalog_api import (
     ListUsers,
     RenewAdmissions,
     Retention,
+    SetArchivePolicy,
     SetDrained,
     SetRetentionPeriod,
     SetToken,
@@ -89,6 +91,8 @@ _Request = (
     | SetDrained
     | SetRetentionPeriod
     | GetRetention
+    | SetArchivePolicy
+    | GetArchivePolicy
     | GetTestbed
     | GetMap
     | ChangeMap
@@ -243,7 +247,7 @@ class CatalogService(ReplicatedService):
             self.redirect(reply)
             return
         match request:
-            case CreateUser() | UpdateUser() | SetToken() | SetRetentionPeriod():
+            case CreateUser() | UpdateUser() | SetToken() | SetRetentionPeriod() | SetArchivePolicy():
                 self.commit(encode_command(request), reply)
             case SetDrained():
                 self._validate_drain(request)
@@ -256,6 +260,8 @@ class CatalogService(ReplicatedService):
                 self.redirect(reply)
             case GetRetention():
                 self.read(reply, lambda: self._get_retention(leader))
+            case GetArchivePolicy():
+                self.read(reply, lambda: self.state.administration.archive_policy)
             case GetTestbed(version):
                 self.read(reply, lambda: self._get_testbed(version))
             case GetMap():

@@ -27,6 +27,9 @@ WeightOption = Annotated[float | None, typer.Option("--weight", help="Fair share
 QuotaOption = Annotated[
     str | None, typer.Option("--max-active-programs", metavar="N|none", help="Quota of queued plus running programs.")
 ]
+StorageQuotaOption = Annotated[
+    str | None, typer.Option("--max-stored-mib", metavar="N|none", help="Quota of stored programs, also archived ones.")
+]
 
 
 def register_commands(app: typer.Typer) -> None:
@@ -47,11 +50,12 @@ def create_user(
     role: RoleOption = None,
     weight: WeightOption = None,
     quota: QuotaOption = None,
+    storage_quota: StorageQuotaOption = None,
     as_json: options.JsonOption = False,
 ) -> None:
     """Create a user and print their token. It cannot be read again."""
     with options.connect(url) as client:
-        _print_token(name, client.create_user(name, **_build_user_options(role, weight, quota)), as_json)
+        _print_token(name, client.create_user(name, **_build_user_options(role, weight, quota, storage_quota)), as_json)
 
 
 def list_users(url: options.UrlOption = None, as_json: options.JsonOption = False) -> None:
@@ -66,12 +70,13 @@ def update_user(
     role: RoleOption = None,
     weight: WeightOption = None,
     quota: QuotaOption = None,
+    storage_quota: StorageQuotaOption = None,
     as_json: options.JsonOption = False,
 ) -> None:
-    """Change a user's role, weight or quota."""
-    changes = _build_user_options(role, weight, quota)
+    """Change a user's role, weight or quotas."""
+    changes = _build_user_options(role, weight, quota, storage_quota)
     if not changes:
-        raise InvalidInputError("pass at least one of --role, --weight and --max-active-programs")
+        raise InvalidInputError("pass at least one of --role, --weight, --max-active-programs and --max-stored-mib")
     with options.connect(url) as client:
         user = client.update_user(name, **changes)
     if as_json:
@@ -123,7 +128,7 @@ def set_retention(
     url: options.UrlOption = None,
 ) -> None:
     """Print or set how long finished programs are kept (admin)."""
-    retention_s = requested_s = None if period is None else _parse_period(period)
+    retention_s = requested_s = None if period is None else parse_period(period)
     with options.connect(url) as client:
         if period is None:
             retention = client.get_retention()
@@ -141,7 +146,7 @@ def _format_period(period_s: float | None) -> str:
     return "until their owner deletes them" if period_s is None else f"for {period_s:,.10g} s after submission"
 
 
-def _parse_period(period: str) -> float | None:
+def parse_period(period: str) -> float | None:
     if period.lower() == "none":
         return None
     match = re.fullmatch(r"([0-9]+(?:\.[0-9]+)?)([smhd])", period)
@@ -152,17 +157,25 @@ def _parse_period(period: str) -> float | None:
     return float(match[1]) * _SECONDS_PER_UNIT[match[2]]
 
 
-def _build_user_options(role: UserRole | None, weight: float | None, quota: str | None) -> "UserOptions":
+def _build_user_options(
+    role: UserRole | None, weight: float | None, quota: str | None, storage_quota: str | None
+) -> "UserOptions":
     changes: UserOptions = {}
     if role is not None:
         changes["role"] = "admin" if role is UserRole.ADMIN else "user"
     if weight is not None:
         changes["weight"] = weight
     if quota is not None:
-        if not (quota.isdecimal() or quota.lower() == "none"):
-            raise InvalidInputError(f"--max-active-programs must be a non-negative integer or `none`, not {quota!r}")
-        changes["max_active_programs"] = int(quota) if quota.isdecimal() else None
+        changes["max_active_programs"] = _parse_quota("--max-active-programs", quota)
+    if storage_quota is not None:
+        changes["max_stored_mib"] = _parse_quota("--max-stored-mib", storage_quota)
     return changes
+
+
+def _parse_quota(option: str, quota: str) -> int | None:
+    if not (quota.isdecimal() or quota.lower() == "none"):
+        raise InvalidInputError(f"{option} must be a non-negative integer or `none`, not {quota!r}")
+    return int(quota) if quota.isdecimal() else None
 
 
 def _print_token(name: str, token: str, as_json: bool) -> None:
@@ -173,5 +186,14 @@ def _print_token(name: str, token: str, as_json: bool) -> None:
 
 
 def _print_users(users: "list[User]") -> None:
-    rows = [(user.name, user.role, f"{user.weight:g}", str(user.max_active_programs).lower()) for user in users]
-    output.print_table([("NAME", "ROLE", "WEIGHT", "MAX ACTIVE PROGRAMS"), *rows])
+    rows = [
+        (
+            user.name,
+            user.role,
+            f"{user.weight:g}",
+            str(user.max_active_programs).lower(),
+            str(user.max_stored_mib).lower(),
+        )
+        for user in users
+    ]
+    output.print_table([("NAME", "ROLE", "WEIGHT", "MAX ACTIVE PROGRAMS", "MAX STORED MIB"), *rows])

@@ -4,14 +4,14 @@ from typing import Annotated
 
 import typer
 
-from qlease.cli import admin, analysis, bench, cluster, experiments, programs, testbed, verify
+from qlease.cli import admin, analysis, bench, cluster, experiments, programs, storage, testbed, verify
 
-COMMAND_MODULES = (programs, analysis, admin, testbed, cluster, bench, verify, experiments)
+COMMAND_MODULES = (programs, analysis, admin, storage, testbed, cluster, bench, verify, experiments)
 
 # Every other command starts or controls a cluster's processes.
 _PORTABLE_COMMANDS = (
     *("run", "rerun", "submit", "estimate", "status", "results", "cancel", "delete", "list"),
-    *("explain", "plot", "export", "sweep", "user", "drain", "retention", "testbed"),
+    *("explain", "plot", "export", "sweep", "user", "drain", "retention", "archive", "usage", "testbed"),
 )
 
 

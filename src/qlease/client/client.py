@@ -21,8 +21,10 @@ from qlease.model.batch import BatchStatus
 from qlease.model.errors import ConflictError, InvalidInputError, OverloadedError, UnavailableError
 from qlease.model.program import ProgramStatus, Submission
 from qlease.model.testbed import TestbedSpec
+from qlease.protocol.archive import ArchiveReport
 from qlease.protocol.catalog_api import User
 from qlease.protocol.estimates import Estimate
+from qlease.protocol.storage_usage import UserStorage
 from qlease.protocol.tokens import MIN_SECRET_KEY_LENGTH
 
 if TYPE_CHECKING:
@@ -37,11 +39,12 @@ _PAGE_SIZE = 500
 
 
 class UserOptions(TypedDict, total=False):
-    """`weight` is the user's fair share. A `max_active_programs` of None removes the quota."""
+    """`weight` is the user's fair share. A `max_active_programs` or `max_stored_mib` of None removes that quota."""
 
     role: Literal["admin", "user"]
     weight: float
     max_active_programs: int | None
+    max_stored_mib: int | None
 
 
 class SourceEstimate(Estimate, frozen=True):
@@ -76,6 +79,10 @@ class VersionedTestbed(msgspec.Struct, frozen=True):
 class _ProgramPage(msgspec.Struct):
     programs: list[ProgramStatus]
     missing_shards: list[int] = []
+
+
+class _StoragePage(msgspec.Struct):
+    users: list[UserStorage]
 
 
 class _UserPage(msgspec.Struct):
@@ -322,6 +329,19 @@ class Client(Runner):
     def set_retention(self, retention_s: float | None) -> None:
         """Delete finished programs `retention_s` after their submission; None keeps them. Needs the admin role."""
         self._send_change("PUT", "/v1/retention", dict, {"retention_s": retention_s})
+
+    def list_storage(self) -> list[UserStorage]:
+        """Return what the caller's programs store, and the quota. An admin gets every user's."""
+        return self._connection.call("GET", "/v1/storage", _StoragePage).users
+
+    def get_archive(self) -> ArchiveReport:
+        """Needs the admin role."""
+        return self._connection.call("GET", "/v1/archive", ArchiveReport)
+
+    def set_archive(self, url: str | None, *, after_s: float | None = None) -> ArchiveReport:
+        """Move finished programs to `url`, `after_s` after their submission, or none. Needs the admin role."""
+        body = {"url": url} if after_s is None else {"url": url, "after_s": after_s}
+        return self._send_change("PUT", "/v1/archive", ArchiveReport, body)
 
     def _send_change(self, method: str, path: str, response_type: type[T], body: object) -> T:
         """All attempts share a key, so each gets the outcome of the first and none undoes a later change."""

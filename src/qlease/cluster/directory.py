@@ -26,6 +26,7 @@ class ClusterDirectory:
         self.map_file = self.path / "cluster-map"
         self.admin_token_file = self.path / "admin.token"
         self.credentials = self.path / "credentials"
+        self.archive_credentials_file = self.credentials / "archive.env"
         self.secret_file = self.credentials / "cluster.secret"
         self.ca_certificate_file = self.credentials / "ca.crt"
         self.node_key_file = self.credentials / "node.pem"

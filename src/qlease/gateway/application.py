@@ -12,7 +12,15 @@ from qlease.gateway.context import Call, Gateway, Handler, convert_uncommitted_r
 from qlease.gateway.middleware.connection import HttpConnection
 from qlease.gateway.middleware.headers import answer_preflight
 from qlease.gateway.middleware.responses import build_error_response
-from qlease.gateway.routes import batch_routes, cluster_routes, pair_routes, program_routes, stream_routes, user_routes
+from qlease.gateway.routes import (
+    batch_routes,
+    cluster_routes,
+    pair_routes,
+    program_routes,
+    storage_routes,
+    stream_routes,
+    user_routes,
+)
 from qlease.gateway.routes.public_routes import PublicRoutes
 from qlease.model.errors import InvalidInputError, NotFoundError, QleaseError
 
@@ -30,7 +38,15 @@ def build_application(gateway: Gateway) -> web.Application:
     application = web.Application(middlewares=[_handle_request])
     application[GATEWAY_KEY] = gateway
     application.add_routes(PublicRoutes(gateway).list_routes())
-    for module in (program_routes, batch_routes, stream_routes, pair_routes, user_routes, cluster_routes):
+    for module in (
+        program_routes,
+        batch_routes,
+        stream_routes,
+        pair_routes,
+        user_routes,
+        cluster_routes,
+        storage_routes,
+    ):
         for method, path, handler in module.ROUTES:
             application.router.add_route(method, path, _require_token(gateway, handler))
     application.on_response_prepare.append(lambda request, response: gateway.headers.add_headers(request, response))

@@ -16,6 +16,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from qlease.ledger.archive.salvage import ROW_PREFIXES, ArchiveSalvage
 from qlease.ledger.state.commands import Create, decode_command
 from qlease.ledger.state.losses import build_lost_program
 from qlease.ledger.state.records import RowWrite, ShardRecord
@@ -87,6 +88,8 @@ class _StateBuilder:
         self._counters: Counter[str] = Counter()
         self._writes: dict[str, RowWrite] = {}
         self._lost_users: dict[str, str] = {}
+        self._archive = ArchiveSalvage(records)
+        self._user_bytes: Counter[str] = Counter()
 
     def add_command(self, data: bytes) -> None:
         with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
@@ -95,7 +98,9 @@ class _StateBuilder:
 
     def add_row(self, row: Row) -> None:
         kind, _, name = row.key.partition("/")
-        if kind in ("results", "pairs", "blob"):
+        if row.key.startswith(ROW_PREFIXES):
+            self._archive.add_row(row)
+        elif kind in ("results", "pairs", "blob"):
             self._add_piece(kind, row)
         elif kind == "program":
             self._add_program(name, row)
@@ -128,6 +133,12 @@ class _StateBuilder:
         )
         record.counters = dict(sorted(counters.items()))
         record.lost_programs = [LostProgram(*item, record.time_us) for item in sorted(self._lost_users.items())]
+        self._user_bytes.update(self._archive.stored_bytes)
+        record.user_bytes = dict(sorted((+self._user_bytes).items()))
+        record.archive_revision = self._archive.summary.period_count
+        record.last_submitted_us = max(record.last_submitted_us, self._archive.summary.end_us)
+        record.time_us = max(record.time_us, record.last_submitted_us)
+        self._writes |= {write.key: write for write in self._archive.list_writes()}
         record.pending_writes = [self._writes[key] for key in sorted(self._writes)]
         return record
 
@@ -145,7 +156,7 @@ class _StateBuilder:
             )
 
     def _add_created_program(self, program_id: str, user: str) -> None:
-        if self._records.get_row(f"program/{program_id}") is None and not self._has_value(f"deleted/{program_id}"):
+        if self._records.get_row(f"program/{program_id}") is None and not self._is_known(program_id):
             self._lost_users[program_id] = user
 
     def _add_program(self, program_id: str, row: Row) -> None:
@@ -173,6 +184,8 @@ class _StateBuilder:
             self._write_row(f"counts/{program_id}", msgspec.msgpack.encode(None))
         record = self._record
         record.closed_count += 1
+        self._user_bytes[program.status.user] += program.stored_bytes
+        self._counters.update(program.count_storage())
         record.run_count += len(program.runs)
         record.last_submitted_us = max(record.last_submitted_us, row.order)
         record.time_us = max(record.time_us, row.order, round(1e6 * (program.status.finished_at or 0.0)))
@@ -191,8 +204,12 @@ class _StateBuilder:
     def _add_tombstone(self, program_id: str, tombstone: bytes) -> None:
         """Keep the ID from being used again. A deletion takes precedence over a loss."""
         key = f"deleted/{program_id}"
-        if not self._has_value(key) and (key not in self._writes or tombstone == DELETED_TOMBSTONE):
+        if not self._is_known(program_id) and (key not in self._writes or tombstone == DELETED_TOMBSTONE):
             self._write_row(key, tombstone)
+
+    def _is_known(self, program_id: str) -> bool:
+        """Return whether the ID has a tombstone, or has moved to the archive."""
+        return self._has_value(f"deleted/{program_id}") or bool(self._archive.index.list_periods(program_id))
 
     def _write_row(self, key: str, value: bytes | None) -> None:
         self._writes[key] = RowWrite(key, value)

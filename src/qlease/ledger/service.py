@@ -8,9 +8,11 @@ Uploads and reads wait in per-user queues, and long polls until their condition 
 from collections.abc import Callable, Hashable
 from functools import partial
 
+from qlease.ledger.archive.service import ArchiveLeader, ArchiveService
 from qlease.ledger.finality import compute_failover_ns, compute_timeouts
 from qlease.ledger.leader.bulk_queues import ReadQueue, WriteQueue
 from qlease.ledger.leader.commit_latency import CommitLatency
+from qlease.ledger.leader.deletion import ProgramDeleter
 from qlease.ledger.leader.leasing import LeaseService
 from qlease.ledger.leader.listing_feed import ListingFeed
 from qlease.ledger.leader.long_polls import LongPolls
@@ -22,7 +24,7 @@ from qlease.ledger.state.commands import encode_command
 from qlease.ledger.state.losses import build_awaiting_error
 from qlease.ledger.state.machine import LedgerState
 from qlease.ledger.state.program import Program
-from qlease.ledger.stored.programs import ClosedProgram
+from qlease.ledger.stored.programs import LOST_TOMBSTONE
 from qlease.model.errors import (
     ConflictError,
     InvalidInputError,
@@ -48,9 +50,7 @@ from qlease.runtime.rpc.requests import Reply
 from qlease.storage.job_queue import NEVER
 from qlease.storage.replica_storage import Storage
 
-RETENTION_INTERVAL_NS = SECOND
 RECORD_WRITE_INTERVAL_NS = 500 * MILLISECOND
-RETENTION_BATCH_SIZE = 200
 POLL_INTERVAL_NS = 50 * MILLISECOND
 # A leader sleeps for this fraction of the time for which it holds reports, unless that is below the minimum.
 COALESCING_DIVISOR = 8
@@ -78,6 +78,10 @@ Request = (
     | api.FailProgram
     | api.RecordLosses
     | api.SetRetention
+    | api.GetStorageUsage
+    | api.StoreArchivePolicy
+    | api.ProbeArchive
+    | api.GetArchiveStatus
     | api.RevokeCredentials
     | api.RefuseProgram
     | api.GetRefusal
@@ -103,7 +107,6 @@ class LedgerService(ReplicatedService):
         shard = get_node_index(environment.name)
         members = layout.rank_ledger_replicas(shard)
         self.state = self.state_type(layout, shard, storage.records)
-        self.queries = LedgerQueries(self.state)
         timeouts = compute_timeouts(self.state.testbed, layout.settings)
         super().__init__(
             environment,
@@ -115,6 +118,9 @@ class LedgerService(ReplicatedService):
             preferred_leader=members[0],
         )
         self.replica.max_snapshot_grace_ns, self.replica.max_load_grace_ns = 0, timeouts.max_grace_ns
+        self.archive = ArchiveService(self.replica, self.state)
+        self.archive_leader: ArchiveLeader | None = None
+        self.queries = LedgerQueries(self.state, self.archive.reader)
         self._leases: LeaseService | None = None
         # The driver sets this. For the given time before a deadline, it then lets no message wake the process.
         self.set_coalescing: Callable[[int], None] | None = None
@@ -130,7 +136,7 @@ class LedgerService(ReplicatedService):
         self._polled_index = 0
         self._has_new_report = False
         self._due_ns = environment.read_clock()
-        self._polled_ns = self._retention_due_ns = environment.read_clock()
+        self._polled_ns = environment.read_clock()
         self._commit_latency = CommitLatency(environment)
         # After a restart of the whole shard, a replica that still had to do this could win the election.
         self.replica.replay_log()
@@ -170,6 +176,9 @@ class LedgerService(ReplicatedService):
         self._leases = (
             self.lease_service_type(self.environment, self.replica, self.state, self._heralds) if is_leader else None
         )
+        if self.archive_leader is not None:
+            self.archive_leader.runner.close()
+        self.archive_leader = self.archive.start_term() if is_leader else None
         for queue in (self._long_polls, self._reads, self._writes):
             for reply in queue.list_replies():
                 self.redirect(reply)
@@ -220,6 +229,8 @@ class LedgerService(ReplicatedService):
         if payload[0] == Kind.RELAY_INPUT:
             self._forwarder.accept_payload(payload)
             self._forwarder.send_due_batches(is_forced=True)
+        elif payload[0] == Kind.ARCHIVE:
+            self.archive.verifier.handle_message(sender, payload)
         elif self._leases is not None and payload[0] == Kind.HEARTBEAT:
             self._leases.handle_heartbeat(get_node_index(sender), payload)
         elif self._leases is not None and payload[0] == Kind.HERALD_RESPONSE:
@@ -228,7 +239,7 @@ class LedgerService(ReplicatedService):
             self._heralds.handle_message(sender, payload)
 
     def advance_leader(self) -> int:
-        assert self._leases is not None
+        assert self._leases is not None and self.archive_leader is not None
         now_ns = self.environment.read_clock()
         due_ns = self._leases.advance()
         if self.replica.applied_index != self._polled_index or now_ns - self._polled_ns >= POLL_INTERVAL_NS:
@@ -237,13 +248,15 @@ class LedgerService(ReplicatedService):
             if self.state.record.blobs.garbage:
                 # Each entry deletes some of it.
                 self.replica.read(lambda: None)
-        if now_ns >= self._retention_due_ns:
-            self._retention_due_ns = now_ns + RETENTION_INTERVAL_NS
-            self._delete_expired_programs()
+        due_ns = min(due_ns, self.archive_leader.runner.advance())
         due_ns = min(due_ns, self._long_polls.answer_expired_polls(now_ns), self._reads.advance())
-        return min(due_ns, self._polled_ns + POLL_INTERVAL_NS if self._long_polls else self._retention_due_ns)
+        return min(due_ns, self._polled_ns + POLL_INTERVAL_NS) if self._long_polls else due_ns
 
     def handle_request(self, request: Request, reply: Reply) -> None:
+        assert self.archive_leader is not None
+        self.archive_leader.handle_request(partial(self._dispatch_request, self.archive_leader, request), reply)
+
+    def _dispatch_request(self, archive: ArchiveLeader, request: Request, reply: Reply) -> None:
         queries = self.queries
         if self.state.layout.former_shard_counts:
             self._check_ownership(request)
@@ -288,21 +301,27 @@ class LedgerService(ReplicatedService):
                 assert self._leases is not None
                 self._leases.batcher.propose_confirmations()
                 self._read_in_turn(reply, user, lambda: queries.read_pairs(program_id, user, start))
-            case api.ListPrograms(user, limit, before, is_unfinished):
-                limit = min(limit, api.MAX_LISTED_PROGRAMS)
-                self._read_in_turn(reply, user, lambda: queries.list_statuses(user, limit, before, is_unfinished))
+            case api.ListPrograms(user):
+                list_programs = partial(self._list_programs, archive, request, reply)
+                self._after_barrier(reply, lambda: self._reads.add_read(user, reply, list_programs))
+            case api.GetStorageUsage(user):
+                self._read_in_turn(reply, user or LISTING_ACCOUNT, lambda: queries.measure_storage(user))
+            case api.GetArchiveStatus():
+                reply.send(archive.archiver.build_status())
+            case api.ProbeArchive(url):
+                archive.probe_store(url, reply)
             case api.ListChanges():
                 self._read_in_turn(reply, LISTING_ACCOUNT, partial(self._list_changes, request))
             case api.CancelProgram():
                 self._after_barrier(reply, lambda: self._cancel_program(request, reply))
             case api.DeleteProgram():
-                self._after_barrier(reply, lambda: self._delete_program(request, reply))
+                self._after_barrier(reply, lambda: self._delete_program(archive.deleter, request, reply))
             case api.AbandonProgram():
                 self._after_barrier(reply, lambda: self._abandon_program(request, reply))
             case api.RecordLosses():
                 self._after_barrier(reply, lambda: self._record_losses(request, reply))
             case api.HasTombstone(program_id, user):
-                self._read_in_turn(reply, user, lambda: self.state.program_store.is_deleted(program_id))
+                self._read_in_turn(reply, user, lambda: isinstance(queries.locate_program(program_id), bytes))
             case api.GetDemand(program_id):
                 # A demand never changes, so it needs no read barrier.
                 reply.send(queries.get_demand(program_id, self.replica.read_log_time()))
@@ -340,20 +359,29 @@ class LedgerService(ReplicatedService):
                     raise LimitExceededError(f"a command of {len(command):,} bytes exceeds {MAX_COMMAND_BYTES:,}")
                 self.commit(command, reply)
 
+    def _list_programs(self, archive: ArchiveLeader, request: api.ListPrograms, reply: Reply) -> None:
+        user, before, limit = request.user, request.before, min(request.limit, api.MAX_LISTED_PROGRAMS)
+        with fail_on_error(reply):
+            statuses = self.queries.list_statuses(user, limit, before, request.is_unfinished)
+            if request.is_unfinished:
+                reply.send(statuses)
+            else:
+                archive.send_listing(reply, user, limit, None if before is None else round(before * 1e6), statuses)
+
     def _list_changes(self, request: api.ListChanges) -> api.ListingChanges:
         self._listing_feed = self._listing_feed or ListingFeed(self.state, self.replica.term)
         return self._listing_feed.list_changes(request)
 
     def _check_ownership(self, request: Request) -> None:
         """A seal is final, so no read barrier is needed. The state machine repeats the check for a creation."""
-        state, store = self.state, self.state.program_store
+        state = self.state
         if isinstance(request, api.ListPrograms | api.ListChanges | api.RevokeCredentials):
             if (request.shard_count or state.layout.shard_count) < state.layout.shard_count:
                 raise UnavailableError("the gateway has not received the cluster map with the added shards yet")
         elif (program_id := getattr(request, "program_id", None)) and (error := state.find_move_error(program_id)):
             if state.record.is_awaiting_losses:
                 raise build_awaiting_error()
-            if store.find_program(program_id) is None and not store.is_deleted(program_id):
+            if self.queries.locate_stored_program(program_id) is None:
                 raise error
 
     def _after_barrier(self, reply: Reply, action: Callable[[], None]) -> None:
@@ -429,7 +457,7 @@ class LedgerService(ReplicatedService):
         try:
             self.queries.find_program(request.program_id, None, request.digest)
         except NotFoundError:
-            command = commands.Create(request, self.state.record.closed_count, self.state.layout.shard_count)
+            command = commands.Create(request, self.state.record.closed_count, self.state.layout.shard_count, True)
             self._commit_then_answer(command, reply, get_status)
         except QleaseError as error:
             reply.fail(error)
@@ -437,28 +465,22 @@ class LedgerService(ReplicatedService):
             self.read(reply, get_status)
 
     def _abandon_program(self, request: api.AbandonProgram, reply: Reply) -> None:
-        program_store, program_id = self.state.program_store, request.program_id
-        if program_store.is_deleted(program_id) or program_store.find_program(program_id) is not None:
+        if self.queries.locate_stored_program(program_id := request.program_id) is not None:
             reply.send(None)
         else:
             command = commands.Abandon(program_id, self.state.record.closed_count, request.caller)
             self.commit(encode_command(command), reply)
 
     def _record_losses(self, request: api.RecordLosses, reply: Reply) -> None:
-        program_store = self.state.program_store
-        programs = [
-            program
-            for program in request.programs
-            if program_store.is_lost(program.program_id)
-            or not (program_store.is_deleted(program.program_id) or program_store.find_program(program.program_id))
-        ]
+        locate = self.queries.locate_stored_program
+        programs = [program for program in request.programs if locate(program.program_id) in (None, LOST_TOMBSTONE)]
         self.commit(encode_command(api.RecordLosses(programs)), reply)
 
     def _cancel_program(self, request: api.CancelProgram, reply: Reply) -> None:
         self.queries.find_program(request.program_id, request.user)
         self._commit_then_answer(request, reply, lambda: self.queries.get_status(request.program_id, None))
 
-    def _delete_program(self, request: api.DeleteProgram, reply: Reply) -> None:
+    def _delete_program(self, deleter: ProgramDeleter, request: api.DeleteProgram, reply: Reply) -> None:
         def confirm_eviction(result: object) -> None:
             if isinstance(result, QleaseError):
                 reply.fail(result)
@@ -468,26 +490,15 @@ class LedgerService(ReplicatedService):
                 self.redirect(reply)
 
         program = self.queries.find_program(request.program_id, request.user)
-        if not isinstance(program, Program):
-            self.commit(encode_command(_build_deletion(program, request.caller)), reply)
+        if request.program_id in deleter.locked_ids:
+            self._after_barrier(reply, lambda: self._delete_program(deleter, request, reply))
+        elif not isinstance(program, Program):
+            deleter.delete_program(program, request.caller, lambda result: self.answer(reply, lambda: result))
         elif program.record.finished_us is None:
             raise ConflictError(f"program {request.program_id} is {program.record.state}; cancel it before deleting it")
         else:
             eviction = encode_command(commands.Evict(request.program_id, request.caller))
             self.replica.propose(eviction, confirm_eviction, lambda: self.redirect(reply))
-
-    def _delete_expired_programs(self) -> None:
-        retention_s = self.state.record.retention_s
-        if retention_s is not None:
-            before_us = max(self.replica.compute_time_before(round(retention_s * SECOND)) // 1000, 0)
-            try:
-                expired = self.state.program_store.list_programs(
-                    None, before_us, RETENTION_BATCH_SIZE, oldest_first=True
-                )
-            except UnavailableError:
-                return
-            for program in expired:
-                self.replica.propose(encode_command(_build_deletion(program)))
 
     def _get_refusal(self, program_id: str) -> api.StoredRefusal | None:
         time_us = self.state.record.refusals.get(program_id)
@@ -545,6 +556,7 @@ class LedgerService(ReplicatedService):
             credential_version=max(state.record.min_credential_versions.values(), default=0),
             generation=state.layout.generation,
             next_run=state.next_run,
+            archive_policy=state.record.archive_policy,
             last_testbed_version=state.layouts.history.last_version,
             recovery_age_ns=now_ns - 1000 * state.record.recovered_us if state.record.is_awaiting_losses else None,
         )
@@ -557,10 +569,6 @@ def _check_batch(batch: PackedBlob | bytes) -> int:
     if (cost := batch.cost) > MAX_BATCH_COST:
         raise LimitExceededError(f"a batch of a blob has cost {cost:,}, above the limit of {MAX_BATCH_COST:,}")
     return cost
-
-
-def _build_deletion(program: ClosedProgram, caller: api.Caller | None = None) -> commands.Delete:
-    return commands.Delete(program.status.id, program.result_starts, program.pair_starts, program.blobs, caller)
 
 
 def _has_results(program: Program, start: int) -> bool:

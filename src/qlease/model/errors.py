@@ -139,6 +139,12 @@ class ProgramMovedError(QleaseError):
     code = "moved"
 
 
+class ArchiveDamagedError(QleaseError):
+    """An object of the archive is missing, or fails its checksum."""
+
+    code = "archive_damaged"
+
+
 def _list_subclasses(base: type[QleaseError]) -> list[type[QleaseError]]:
     return [base, *(error for child in base.__subclasses__() for error in _list_subclasses(child))]
 

@@ -16,12 +16,16 @@ ADMISSION_LAPSE_S = 3.0
 
 
 class User(msgspec.Struct, frozen=True):
-    """`weight` is the user's fair share. `max_active_programs` limits queued plus running programs."""
+    """`weight` is the user's fair share. `max_active_programs` limits queued plus running programs.
+
+    `max_stored_mib` limits what their programs store.
+    """
 
     name: str
     role: Literal["admin", "user"] = "user"
     weight: float = 1.0
     max_active_programs: int | None = None
+    max_stored_mib: int | None = None
 
 
 class CatalogRequest(msgspec.Struct, frozen=True, tag=True):
@@ -171,7 +175,20 @@ class SetRetentionPeriod(_Change, frozen=True):
     caller_token_hash: bytes | None = None
 
 
-ChangeRequest = CreateUser | UpdateUser | SetToken | SetDrained | SetRetentionPeriod
+class SetArchivePolicy(_Change, frozen=True):
+    """Replace the `ArchivePolicy` -> None. An `after_s` of None keeps the present one."""
+
+    url: str | None
+    after_s: float | None = None
+    seen_change_count: int | None = None
+    caller_token_hash: bytes | None = None
+
+
+class GetArchivePolicy(CatalogRequest, frozen=True):
+    """-> ArchivePolicy."""
+
+
+ChangeRequest = CreateUser | UpdateUser | SetToken | SetDrained | SetRetentionPeriod | SetArchivePolicy
 
 
 class GetTestbed(CatalogRequest, frozen=True):

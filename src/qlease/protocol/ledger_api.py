@@ -7,6 +7,7 @@ read is linearizable. `wait_ms` lets the shard hold the response until there is 
 import msgspec
 
 from qlease.model.program import Counts, Demand, Placement, ProgramStatus
+from qlease.protocol.archive import ArchivePolicy
 from qlease.protocol.blobs import Blob, PackedBlob
 from qlease.protocol.sampling_filter import SamplingClass, SamplingFilter
 
@@ -264,6 +265,28 @@ class SetRetention(LedgerRequest, frozen=True, tag="SetRetention5"):
     version: int = 0
 
 
+class GetStorageUsage(LedgerRequest, frozen=True):
+    """-> dict[str, StorageUsage], of `user` or, for None, of every user who has stored something."""
+
+    user: str | None
+
+
+class StoreArchivePolicy(LedgerRequest, frozen=True):
+    """-> None. The catalog sends it. The shard ignores a version that is below its own."""
+
+    policy: ArchivePolicy
+
+
+class ProbeArchive(LedgerRequest, frozen=True):
+    """-> None, or an `InvalidInputError` with the reason why the shard cannot use `url` as its archive."""
+
+    url: str
+
+
+class GetArchiveStatus(LedgerRequest, frozen=True):
+    """-> ArchiveStatus. It needs no read barrier."""
+
+
 class ClaimSamplingJob(LedgerRequest, frozen=True):
     """-> SamplingClaim | None. A claim lapses unless `RenewSamplingClaim` arrives every second.
 
@@ -417,7 +440,8 @@ class ShardStatus(msgspec.Struct, frozen=True):
 
     `counters` are replicated and cumulative: `operations`, `remote_operations`, `reservations`, `rollbacks`,
     `pairs_heralded`, `pairs_consumed`, `pairs_expired`, `pairs_discarded`, `programs_completed`, `programs_failed`,
-    `programs_cancelled`, `deadlines_met`, `deadlines_missed`. `workers` covers the workers that its programs use.
+    `programs_cancelled`, `deadlines_met`, `deadlines_missed`. `stored_bytes`, `stored_programs` and
+    `stored_remote_operations` cover the closed programs. `workers` covers the workers that its programs use.
     `commit_latency_ns` is a moving average of `last_commit_latency_ns`, the duration of the last read barrier.
     `finished_ids` are the programs that have finished and are not closed yet, which takes at least 2 s.
     """
@@ -443,3 +467,4 @@ class ShardStatus(msgspec.Struct, frozen=True):
     # If the shard was rebuilt from its records and needs a `RecordLosses`, the time since its first entry.
     recovery_age_ns: int | None = None
     last_testbed_version: int = 1
+    archive_policy: ArchivePolicy = ArchivePolicy()

@@ -6,7 +6,9 @@ from typing import Final, Protocol
 from qlease.model.settings import Settings
 from qlease.protocol.outage import StorageStatus, is_unwritable
 
-LOW_DISK_REMEDY: Final = "Add disk space, or delete programs with `qlease delete` or `qlease retention`"
+LOW_DISK_REMEDY: Final = (
+    "Add disk space, use `qlease archive`, or delete programs with `qlease delete` or `qlease retention`"
+)
 _MAX_NAMED_COUNT: Final = 6
 
 

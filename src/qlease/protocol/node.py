@@ -29,6 +29,7 @@ class Kind:
     HERALD_RESPONSE: Final = 25
     HERALD_DETOUR: Final = 26
     REPORT: Final = 32
+    ARCHIVE: Final = 37
     MAP: Final = 40
     GENERATION: Final = 41
 

@@ -42,6 +42,7 @@ from qlease.storage.replica_storage import DEFAULT_LIMITS, Limits
 from qlease.storage.voter_record import RECORD_BYTES, VoterRecord
 from qlease.verify.simulation.client import SimulatedClient
 from qlease.verify.simulation.job import SimulatedJob
+from qlease.verify.simulation.object_store import SimulatedObjectStore
 from qlease.verify.simulation.simulator import NEVER, Process, Simulator
 
 READ_TIMEOUT_NS: Final = 30 * SECOND
@@ -127,6 +128,7 @@ class SimulatedCluster:
         self.layout = layout
         self.testbed = Testbed(layout.testbed)
         self.simulator = Simulator(seed, latency_ns, jitter_ns)
+        self.object_store = SimulatedObjectStore(self.simulator)
         self.jobs: list[SimulatedJob] = []
         self.traces: list[TracedRecord] = []
         # The latest map that any node has, and by node the one that its next process reads.
@@ -354,6 +356,7 @@ class SimulatedCluster:
         if role == "ledger":
             router = RoutedNode(process, layout, lambda environment: types.ledger(environment, layout, storage))
             router.node.follow_maps(router.maps)
+            router.node.archive.driver = self.object_store.build_driver(process)
             return router
         arguments = (layout, storage, hash_token("admin"))
         return CatalogNode(process, layout, lambda environment: types.catalog(environment, *arguments))

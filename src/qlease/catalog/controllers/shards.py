@@ -19,7 +19,6 @@ from qlease.protocol.ledger_api import (
     ProgramDemand,
     ProgramProgress,
     RecordLosses,
-    SetRetention,
     ShardStatus,
 )
 from qlease.protocol.node import Environment
@@ -159,13 +158,10 @@ class ShardFollower:
         if program_id in self.programs and program_id not in self._pending_ids:
             self._call_for_program(program_id, FailProgram(program_id, reason), None, lambda *_: None)
 
-    def send_retention(self, request: SetRetention) -> None:
-        self._send_unless_pending(request)
-
     def reconcile_testbeds(self, layouts: LayoutHistory) -> None:
         """Send the first of the committed versions that the shard lacks."""
         if self.status is not None and self.status.last_testbed_version < layouts.last_version:
-            self._send_unless_pending(AddTestbed(layouts.later_versions[self.status.last_testbed_version - 1]))
+            self.send_unless_pending(AddTestbed(layouts.later_versions[self.status.last_testbed_version - 1]))
 
     def fetch_sampling_demand(self, program_id: str, on_success: Callable[[str, ProgramDemand], None]) -> None:
         """Ask for the demand of a program that an earlier leader has released, unless it finishes meanwhile."""
@@ -183,7 +179,7 @@ class ShardFollower:
         self._confirmed_ids.discard(program_id)
         self._delivered_versions.pop(program_id, None)
 
-    def _send_unless_pending(self, request: SetRetention | AddTestbed) -> None:
+    def send_unless_pending(self, request: LedgerRequest | AddTestbed) -> None:
         if type(request) not in self._pending_types:
             self._pending_types.add(type(request))
             self._call(request, None, lambda _: self._pending_types.discard(type(request)))

@@ -1,4 +1,4 @@
-"""What admins have set: users, tokens, drained devices and the retention period."""
+"""What admins have set: users, tokens, drained devices, the retention period and the archive."""
 
 import math
 
@@ -11,6 +11,7 @@ from qlease.model.errors import (
     NotFoundError,
     PermissionDeniedError,
 )
+from qlease.protocol.archive import ArchivePolicy
 from qlease.protocol.catalog_api import Retention, User
 
 ADMIN_NAME = "admin"
@@ -30,6 +31,7 @@ class Administration(msgspec.Struct):
     drained_processors: set[int] = set()
     drained_links: set[tuple[int, int]] = set()
     retention: Retention = Retention()
+    archive_policy: ArchivePolicy = ArchivePolicy()
 
     def get_caller(self, token_hash: bytes) -> str:
         if token_hash not in self.token_owners:

@@ -6,9 +6,11 @@ import msgspec
 
 from qlease.catalog.state.administration import Administration, format_drain_subject
 from qlease.model.errors import ConflictError, ErrorDetail, QleaseError, SupersededError, UnavailableError, build_error
+from qlease.protocol.archive import ArchivePolicy
 from qlease.protocol.catalog_api import (
     ChangeRequest,
     CreateUser,
+    SetArchivePolicy,
     SetDrained,
     SetRetentionPeriod,
     SetToken,
@@ -102,6 +104,11 @@ class ChangeLog(msgspec.Struct):
                 state.set_drained(request.is_drained, request.processor, request.link)
             case SetRetentionPeriod():
                 state.retention = state.retention.replace_period(request.retention_s, time_us)
+            case SetArchivePolicy(url, after_s):
+                # As for retention, the version also exceeds those of a log that was lost.
+                old = state.archive_policy
+                version = max(old.version + 1, time_us)
+                state.archive_policy = ArchivePolicy(url, old.after_s if after_s is None else after_s, version)
         for subject in subjects:
             # Users who keep changing their own token or role must not delay its withdrawal.
             if subject not in (f"token/{caller}", f"user/{caller}/role"):
@@ -119,4 +126,6 @@ def _list_subjects(request: ChangeRequest) -> list[str]:
             return [format_drain_subject(request.processor, request.link)]
         case SetRetentionPeriod():
             return ["retention"]
+        case SetArchivePolicy():
+            return ["archive"]
     return []

@@ -10,7 +10,16 @@ from qlease.migrations.catalog import format2
 from qlease.model.errors import QleaseError
 from qlease.model.program import Demand, Placement
 from qlease.model.time_units import MICROSECOND
-from qlease.protocol.catalog_api import ChangeRequest, Credentials, Retention, SetDrained, SetRetentionPeriod, User
+from qlease.protocol.archive import ArchivePolicy
+from qlease.protocol.catalog_api import (
+    ChangeRequest,
+    Credentials,
+    Retention,
+    SetArchivePolicy,
+    SetDrained,
+    SetRetentionPeriod,
+    User,
+)
 from qlease.protocol.cluster_map import CommitMap
 from qlease.protocol.layout_history import AddTestbed, AdoptLayout, LayoutHistory
 from qlease.protocol.ledger_api import PlaceProgram
@@ -72,6 +81,12 @@ class AdoptRetention(Command, frozen=True):
     retention: Retention
 
 
+class AdoptArchivePolicy(Command, frozen=True):
+    """Replace the policy if this one, which a shard has, is later."""
+
+    policy: ArchivePolicy
+
+
 class ConfirmRetention(Command, frozen=True):
     """Every shard has the retention period of `version`."""
 
@@ -125,6 +140,7 @@ _command_decoder: msgspec.msgpack.Decoder[object] = msgspec.msgpack.Decoder(
     | ApplyChange
     | AdoptAdministration
     | AdoptRetention
+    | AdoptArchivePolicy
     | ConfirmRetention
     | RaiseCredentialVersion
     | PutProgram
@@ -249,11 +265,13 @@ class CatalogState:
                 self._invalidate_credentials()
             case ApplyChange(request):
                 user = self.change_log.apply_request(state, request, self._time_us)
-                if not isinstance(request, SetDrained | SetRetentionPeriod):
+                if not isinstance(request, SetDrained | SetRetentionPeriod | SetArchivePolicy):
                     self._invalidate_credentials()
                 return user
             case AdoptRetention(expected_version, retention) if expected_version == state.retention.version:
                 state.retention = retention
+            case AdoptArchivePolicy(policy) if policy.version > state.archive_policy.version:
+                state.archive_policy = policy
             case ConfirmRetention(version) if version == state.retention.version:
                 state.retention = Retention(state.retention.period_s, state.retention.period_s, version, version)
             case RaiseCredentialVersion(version) if version > self._credential_version:

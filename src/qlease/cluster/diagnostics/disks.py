@@ -10,7 +10,7 @@ from qlease.cluster.handle import QUERY_TIMEOUT_S, ClusterHandle, NodeStatus
 from qlease.cluster.queries import query_leader
 from qlease.model.errors import QleaseError
 from qlease.protocol.archive import ArchivePolicy
-from qlease.protocol.catalog_api import GetClusterStatus
+from qlease.protocol.catalog_api import GetArchivePolicy, GetClusterStatus
 from qlease.protocol.low_disk import collect_free_bytes
 
 
@@ -24,6 +24,7 @@ def forecast_cluster_disks(cluster: ClusterHandle, nodes: Sequence[NodeStatus]) 
         with contextlib.suppress(QleaseError):
             status = query_leader(cluster.directory, leaders, GetClusterStatus(), ClusterStatus, QUERY_TIMEOUT_S)
             goodputs["present"], cost = status.goodput, measure_storage_cost(status.counters)
+            policy = query_leader(cluster.directory, leaders, GetArchivePolicy(), ArchivePolicy, QUERY_TIMEOUT_S)
     return {
         load: forecast_disk(cluster.config, free_bytes_by_host, goodput, cost, policy)
         for load, goodput in goodputs.items()

@@ -152,13 +152,17 @@ def _build_replica(runner: SocketRunner, config: ClusterConfig, directory: Clust
     )
     if is_ledger:
         from qlease.cluster.node.memory_limit import find_replica_memory_limit
+        from qlease.ledger.archive.service import ArchiveDriver, build_thread_executor
         from qlease.ledger.memory import PROCESS_MEMORY
         from qlease.ledger.service import LedgerService
+        from qlease.storage.object_store import open_object_store
 
         limit_bytes = find_replica_memory_limit(config, runner.name)
         PROCESS_MEMORY.set_limit(limit_bytes, directory.get_node_directory(runner.name))
         router = RoutedNode(runner, layout, lambda environment: LedgerService(environment, layout, storage))
         router.node.follow_maps(router.maps)
+        open_store = partial(open_object_store, directory.archive_credentials_file, not config.is_local)
+        router.node.archive.driver = ArchiveDriver(open_store, build_thread_executor(runner.call_soon_threadsafe))
         router.node.set_coalescing = partial(_set_coalescing, runner)
         return router
 

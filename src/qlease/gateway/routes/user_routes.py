@@ -21,6 +21,7 @@ MAX_NAME_LENGTH = 128
 Role = Literal["admin", "user"]
 Weight = Annotated[float, Meta(ge=0.001, le=1000)]
 ProgramCount = Annotated[int, Meta(ge=0, le=10**9)]
+Mebibytes = Annotated[int, Meta(ge=0, le=10**12)]
 
 
 class NewUser(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -28,12 +29,14 @@ class NewUser(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     role: Role = "user"
     weight: Weight = 1.0
     max_active_programs: ProgramCount | None = None
+    max_stored_mib: Mebibytes | None = None
 
 
 class UserChanges(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     role: Role | UnsetType = UNSET
     weight: Weight | UnsetType = UNSET
     max_active_programs: ProgramCount | UnsetType | None = UNSET
+    max_stored_mib: Mebibytes | UnsetType | None = UNSET
 
 
 async def get_current_user(call: Call) -> web.Response:

@@ -12,6 +12,7 @@ from collections.abc import Awaitable, Iterable
 from itertools import repeat
 from typing import TypeVar
 
+from qlease.compiler.payload import CompileResponse
 from qlease.gateway.backend import Backend
 from qlease.gateway.monitoring.health import HealthMonitor
 from qlease.gateway.submission.batch_members import BatchMembers
@@ -58,6 +59,11 @@ class BatchSubmitter:
                 error_type = UnavailableError if attempt.request.may_be_retry else OverloadedError
                 message = f"shard: ledger shard {shard}, which would store a part of the batch, is unreachable"
                 raise error_type(message, 1.0, "shard")
+        async with submitter.storage_quotas.reserve_storage(user, compiled):
+            return await self._create_batch(attempts, compiled)
+
+    async def _create_batch(self, attempts: list[SubmissionAttempt], compiled: list[CompileResponse]) -> BatchMembers:
+        submitter, attempt = self._submitter, attempts[0]
         admission = await submitter.admit_batch(attempts, compiled)
         async with submitter.hold_admissions(attempts):
             first_program = await submitter.create_program(attempt, compiled[0].program, admission, is_first=True)

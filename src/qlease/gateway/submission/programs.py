@@ -23,6 +23,7 @@ from qlease.gateway.options import MIB
 from qlease.gateway.submission.compile_queue import CompileQueue
 from qlease.gateway.submission.digests import MAX_INLINE_BYTES, BodyDigests, Digester
 from qlease.gateway.submission.refusals import ConnectionHistory, convert_refusal, offer_retry_key
+from qlease.gateway.submission.storage_quotas import StorageQuotas
 from qlease.ledger.blob_client import upload_program
 from qlease.model.errors import (
     AuthenticationError,
@@ -127,6 +128,7 @@ class Submitter:
         read_clock: Callable[[], float] = time.monotonic,
     ):
         self.digester = Digester()
+        self.storage_quotas = StorageQuotas(backend)
         self._backend = backend
         self._authenticator = authenticator
         self._health = health
@@ -346,9 +348,10 @@ class Submitter:
             return status
         token_hash = attempt.request.identity.token_hash
         request = AdmitProgram(attempt.program_id, user.name, compiled.demand, token_hash, compiled.memory_bytes)
-        admission = await self._request_admission(request)
-        async with self.hold_admissions([attempt]):
-            return await self.create_program(attempt, compiled.program, admission, is_first=True)
+        async with self.storage_quotas.reserve_storage(user, [compiled]):
+            admission = await self._request_admission(request)
+            async with self.hold_admissions([attempt]):
+                return await self.create_program(attempt, compiled.program, admission, is_first=True)
 
     async def _request_admission(self, request: AdmitProgram | AdmitBatch) -> Admission:
         requested_at = self._read_clock()

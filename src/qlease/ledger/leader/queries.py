@@ -1,18 +1,28 @@
-"""Reads of a shard's programs, whether they are in memory or closed."""
+"""Reads of a shard's programs, whether they are in memory, closed or archived."""
 
 from collections import Counter
 from collections.abc import Iterator
 
 import msgspec
 
+from qlease.ledger.archive.reader import ArchivedProgram, ArchiveReader
 from qlease.ledger.leader.sampling_claims import compute_sampling_time_s
 from qlease.ledger.memory import PROCESS_MEMORY, estimate_program_bytes
 from qlease.ledger.state.losses import build_awaiting_error
 from qlease.ledger.state.machine import LedgerState
 from qlease.ledger.state.program import Program
-from qlease.ledger.stored.blob_store import PROGRAM_BLOB, UNSTORED_NUMBER, StoredBlob, is_migrated
+from qlease.ledger.stored.blob_store import PROGRAM_BLOB, UNSTORED_NUMBER, StoredBlob, is_migrated, read_blob_batch
 from qlease.ledger.stored.pages import EpochLease, PairPage, ResultPage, repair_executed_times
-from qlease.ledger.stored.programs import UNKNOWN_DIGEST, ClosedProgram, StoredCircuit
+from qlease.ledger.stored.programs import (
+    LOST_TOMBSTONE,
+    UNKNOWN_DIGEST,
+    ClosedProgram,
+    RowReader,
+    StoredCircuit,
+    read_circuit,
+    read_page,
+    read_status,
+)
 from qlease.model.errors import ConflictError, NotFoundError
 from qlease.model.program import Counts, ProgramStatus
 from qlease.protocol.blobs import PackedBlob, take_batch
@@ -20,18 +30,30 @@ from qlease.protocol.ledger_api import MemoryStatus, ProgramDemand, ProgramProgr
 from qlease.protocol.program_codec import SOURCE_SECTION
 from qlease.protocol.sampling_filter import classify_sampling
 from qlease.protocol.source_codec import decode_source_section
+from qlease.protocol.storage_usage import StorageUsage, estimate_stored_bytes
 
 
 class LedgerQueries:
     """A `user` of None may read every program. Another user's program is reported as missing."""
 
-    def __init__(self, state: LedgerState) -> None:
+    def __init__(self, state: LedgerState, archive: ArchiveReader | None = None) -> None:
         self._state = state
         self._program_store = state.program_store
+        self._archive = archive or ArchiveReader(state)
+
+    def locate_program(self, program_id: str) -> Program | ClosedProgram | bytes | None:
+        """Return the program, or the value of its tombstone."""
+        return self._state.programs.get(program_id) or self.locate_stored_program(program_id)
+
+    def locate_stored_program(self, program_id: str) -> ClosedProgram | bytes | None:
+        store = self._program_store
+        return (
+            store.find_program(program_id) or store.find_tombstone(program_id) or self._archive.find_program(program_id)
+        )
 
     def find_program(self, program_id: str, user: str | None, digest: bytes | None = None) -> Program | ClosedProgram:
-        program = self._state.programs.get(program_id) or self._program_store.find_program(program_id)
-        if program is not None:
+        program = self.locate_program(program_id)
+        if isinstance(program, Program | ClosedProgram):
             owner = program.record.user if isinstance(program, Program) else program.status.user
             if user in (None, owner):
                 stored_digest = program.record.digest if isinstance(program, Program) else program.digest
@@ -40,8 +62,8 @@ class LedgerQueries:
                 return program
         elif self._state.record.is_awaiting_losses:
             raise build_awaiting_error()
-        elif self._program_store.is_deleted(program_id):
-            is_lost = self._program_store.is_lost(program_id)
+        elif program is not None:
+            is_lost = program == LOST_TOMBSTONE
             cause = "lost in a forced recovery" if is_lost else "deleted"
             if digest is not None:
                 raise ConflictError(
@@ -59,7 +81,11 @@ class LedgerQueries:
 
     def get_status(self, program_id: str, user: str | None, digest: bytes | None = None) -> ProgramStatus:
         program = self.find_program(program_id, user, digest)
-        status = program.build_status() if isinstance(program, Program) else self._program_store.get_status(program)
+        status = (
+            program.build_status()
+            if isinstance(program, Program)
+            else read_status(self._get_row_reader(program), program)
+        )
         return extrapolate_fidelity(status)
 
     def get_demand(self, program_id: str, log_time_ns: int) -> ProgramDemand:
@@ -97,9 +123,24 @@ class LedgerQueries:
             upload_bytes[program_id] += estimate_program_bytes(packed, 0)
         return MemoryStatus(PROCESS_MEMORY.budget_bytes, dict(user_bytes), dict(upload_bytes))
 
+    def measure_storage(self, user: str | None) -> dict[str, StorageUsage]:
+        record = self._state.record
+        names = record.user_bytes if user is None else [user]
+        usages = {name: StorageUsage(record.user_bytes.get(name, 0)) for name in names}
+        for program_id, stored_bytes in record.program_bytes.items():
+            program = self._state.programs[program_id]
+            if user in (None, program.record.user):
+                usage = usages.setdefault(program.record.user, StorageUsage())
+                usage.stored_bytes += stored_bytes
+                usage.reserved_bytes += max(
+                    estimate_stored_bytes(program.compiled.demand, program.packed) - stored_bytes, 0
+                )
+        return usages
+
     def list_statuses(
         self, user: str | None, limit: int, before: float | None, is_unfinished: bool = False
     ) -> list[ProgramStatus]:
+        """Return the newest programs that are not archived."""
         before_us = None if before is None else round(before * 1e6)
         live = [
             program
@@ -118,15 +159,15 @@ class LedgerQueries:
 
     def is_result_stored(self, program_id: str, sequence: int) -> bool:
         """Return whether a stored page, which never changes, holds the result `sequence`."""
-        program = self._state.programs.get(program_id) or self._program_store.find_program(program_id)
-        return program is not None and sequence < _get_result_starts(program)[-1]
+        program = self.locate_program(program_id)
+        return isinstance(program, Program | ClosedProgram) and sequence < _get_result_starts(program)[-1]
 
     def read_results(self, program_id: str, user: str | None, start: int) -> ResultPage:
         """Return a page that begins with sequence `start`. It is empty if that result does not exist yet."""
         program = self.find_program(program_id, user)
         starts = _get_result_starts(program)
         if start < starts[-1]:
-            page = self._program_store.get_page("results", ResultPage, program_id, starts, start)
+            page = read_page(self._get_row_reader(program), "results", ResultPage, program_id, starts, start)
         elif isinstance(program, Program):
             page = program.history.build_result_page(start)
         else:
@@ -140,7 +181,7 @@ class LedgerQueries:
         program = self.find_program(program_id, user)
         starts = program.record.history.pair_starts if isinstance(program, Program) else program.pair_starts
         if start < starts[-1]:
-            page = self._program_store.get_page("pairs", PairPage, program_id, starts, start)
+            page = read_page(self._get_row_reader(program), "pairs", PairPage, program_id, starts, start)
             if page.next_start < starts[-1] or isinstance(program, Program):
                 return page
         elif isinstance(program, Program):
@@ -170,7 +211,7 @@ class LedgerQueries:
             return PackedBlob(program.packed.blob, take_batch(pieces[first_index:]), first_index)
         if (stored := _find_stored_blob(program, name)) is None:
             raise NotFoundError(f"program {program_id} has no output named {name[:64]!r}")
-        return self._state.blobs.read_batch(stored, first_index)
+        return read_blob_batch(self._get_row_reader(program), stored, first_index)
 
     def build_sampling_claim(self, program: Program, waited_s: float = 0.0) -> SamplingClaim:
         record, demand = program.record, program.compiled.demand
@@ -191,22 +232,37 @@ class LedgerQueries:
 
     def load_circuit(self, program_id: str) -> StoredCircuit:
         """Return a program's circuit. Like `load_status`, this takes too long for a running replica."""
-        if (stored := _find_stored_blob(self.find_program(program_id, None), PROGRAM_BLOB)) is None:
-            return self._program_store.get_circuit(program_id)
-        program = decode_source_section(self._load_section(stored))
-        return StoredCircuit(program.circuit, program.parts)
+        read_row = self._get_row_reader(program := self.find_program(program_id, None))
+        if (stored := _find_stored_blob(program, PROGRAM_BLOB)) is None:
+            return read_circuit(read_row, program_id)
+        source = decode_source_section(_load_section(read_row, stored))
+        return StoredCircuit(source.circuit, source.parts)
 
     def load_status(self, program_id: str) -> ProgramStatus:
         """Return a program's status with its counts, even if they are an output."""
         program, status = self.find_program(program_id, None), self.get_status(program_id, None)
         stored = _find_stored_blob(program, "counts") or _find_stored_blob(program, "point_counts")
-        return status.with_counts(msgspec.json.decode(self._load_section(stored), type=Counts)) if stored else status
+        if stored is None:
+            return status
+        return status.with_counts(
+            msgspec.json.decode(_load_section(self._get_row_reader(program), stored), type=Counts)
+        )
 
-    def _load_section(self, stored: StoredBlob) -> memoryview:
-        pieces: list[memoryview] = []
-        while len(pieces) < len(stored.blob.get_piece_range(0)):
-            pieces += self._state.blobs.read_batch(stored, len(pieces)).pieces
-        return PackedBlob(stored.blob, pieces).unpack_section()
+    def _get_row_reader(self, program: Program | ClosedProgram) -> RowReader:
+        return program.read_row if isinstance(program, ArchivedProgram) else self._state.records.get
+
+
+def merge_statuses(local: list[ProgramStatus], archived: list[ProgramStatus], limit: int) -> list[ProgramStatus]:
+    """Return the newest of a result of `list_statuses` and of archived programs, which may have moved since."""
+    statuses = {status.id: status for status in (*map(extrapolate_fidelity, archived), *local)}
+    return sorted(statuses.values(), key=lambda status: -status.submitted_at)[:limit]
+
+
+def _load_section(read_row: RowReader, stored: StoredBlob) -> memoryview:
+    pieces: list[memoryview] = []
+    while len(pieces) < len(stored.blob.get_piece_range(0)):
+        pieces += read_blob_batch(read_row, stored, len(pieces)).pieces
+    return PackedBlob(stored.blob, pieces).unpack_section()
 
 
 def _find_stored_blob(program: Program | ClosedProgram, name: str) -> StoredBlob | None:

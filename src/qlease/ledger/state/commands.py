@@ -2,6 +2,7 @@
 
 import msgspec
 
+from qlease.ledger.state.records import RowWrite
 from qlease.ledger.stored.blob_store import StoredBlob
 from qlease.protocol import ledger_api
 from qlease.protocol.layout_history import AddTestbed, AdoptLayout, ShardMap
@@ -12,11 +13,13 @@ class Create(msgspec.Struct, tag=True):
     """`closed_count` is the shard's when the leader found no such program in the record store.
 
     `time_stride` is the number of shards, whose submission times it keeps distinct. Up to format 4 it was 1.
+    From format 6 on a program `is_metered`, so that it counts toward its user's quota.
     """
 
     request: ledger_api.CreateProgram
     closed_count: int = msgspec.field(name="archived_count")
     time_stride: int = 1
+    is_metered: bool = False
 
 
 class Abandon(msgspec.Struct, tag=True):
@@ -28,12 +31,26 @@ class Abandon(msgspec.Struct, tag=True):
 
 
 class Delete(msgspec.Struct, tag=True):
-    """Delete a closed program whose pages begin at these rows, and its `blobs`."""
+    """Delete a closed program whose pages begin at these rows, and its `blobs`. `released_bytes` is by user."""
 
     program_id: str
     result_starts: list[int]
     pair_starts: list[int]
     blobs: dict[str, StoredBlob] = {}
+    caller: ledger_api.Caller | None = None
+    released_bytes: dict[str, int] = {}
+
+
+class UpdateArchive(msgspec.Struct, tag=True):
+    """Write rows that the leader has computed, and drop those of the `moved` programs without a tombstone.
+
+    The writes make the archived programs `deleted_ids` deleted, which releases `released_bytes` by user.
+    """
+
+    writes: list[RowWrite]
+    moved: list[Delete] = []
+    deleted_ids: list[str] = []
+    released_bytes: dict[str, int] = {}
     caller: ledger_api.Caller | None = None
 
 
@@ -115,6 +132,8 @@ Command = (
     | Abandon
     | Delete
     | Evict
+    | UpdateArchive
+    | ledger_api.StoreArchivePolicy
     | SetIncarnation
     | Sweep
     | Format4Sweep

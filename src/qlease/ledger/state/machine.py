@@ -6,6 +6,8 @@ programs, `RunController` their leases, `ReportIntake` accepts each report once,
 reports into results.
 """
 
+from operator import attrgetter
+
 import msgspec
 
 from qlease.ledger.state import access, commands
@@ -48,7 +50,7 @@ class LedgerState:
     def __init__(self, layout: Layout, shard: int, records: RecordStore) -> None:
         self.layouts = ShardLayouts(LayoutHistory(), layout)
         self.program_store = ProgramStore(records)
-        self._records = records
+        self.records = records
         self.shard = shard
         self.changed_workers: set[int] = set()
         self.extended_runs: set[int] = set()
@@ -114,7 +116,7 @@ class LedgerState:
         record = msgspec.msgpack.decode(data, type=ShardRecord)
         for program_id, rows in commits.items():
             record.programs[program_id].progress.commits = rows
-        blobs = BlobStore(record.blobs, self._records)
+        blobs = BlobStore(record.blobs, self.records)
         for program_id, packed in programs:
             blobs.cache_batch(program_id, packed)
         record.format_version = SNAPSHOT_VERSION
@@ -197,6 +199,7 @@ class LedgerState:
 
     def _load_record(self, record: ShardRecord, blobs: BlobStore) -> None:
         self._record, self.blobs = record, blobs
+        self.program_store.program_bytes = record.program_bytes
         self._mirror = self._delta_writer = None
         self.extended_runs.clear()
         self._joiner: ReportJoiner = ReportJoiner(record.joining, self.layouts)
@@ -245,6 +248,10 @@ class LedgerState:
                 self._registry.record_losses(command)
             case commands.Delete():
                 self._registry.delete_records(command)
+            case commands.UpdateArchive():
+                self._registry.update_archive(command)
+            case ledger_api.StoreArchivePolicy(policy):
+                self.record.archive_policy = max(self.record.archive_policy, policy, key=attrgetter("version"))
             case ledger_api.WriteBlob():
                 return self._registry.write_blob(command)
             case ledger_api.CommitCounts() if not self._registry.has_outputs(command):

@@ -7,8 +7,8 @@ from qlease.ledger.state import access, commands, losses
 from qlease.ledger.state.joining import ReportJoiner
 from qlease.ledger.state.layouts import ShardLayouts
 from qlease.ledger.state.program import Program
-from qlease.ledger.state.records import HistoryRecord, LiveProgramRecord, ProgressRecord, ShardRecord
-from qlease.ledger.stored.blob_store import PROGRAM_BLOB, BlobStore, StoredBlob
+from qlease.ledger.state.records import HistoryRecord, LiveProgramRecord, ProgressRecord, RowWrite, ShardRecord
+from qlease.ledger.stored.blob_store import PROGRAM_BLOB, BlobStore, Upload, is_migrated
 from qlease.ledger.stored.programs import ClosedProgram, ProgramStore
 from qlease.migrations.ledger import format2
 from qlease.model.errors import ProgramMovedError, QleaseError, UnavailableError
@@ -75,7 +75,7 @@ class ProgramRegistry:
             return error
         if request.testbed_version > self._layouts.history.last_version:
             return UnavailableError(f"the shard has not received version {request.testbed_version} of the testbed yet")
-        if (stored := self._store_program(request)) is None:
+        if (upload := self._store_program(request)) is None:
             return UnavailableError(f"the upload of program {request.program_id} was interrupted for too long")
         self._blobs.finish_deletions(request.program_id)
         submitted_us = self._allocate_submission_time(record.time_us, command.time_stride)
@@ -90,10 +90,12 @@ class ProgramRegistry:
                 unconfirmed_count=None if record.report_timeout_us is None else 0,
                 has_bounded_pages=record.run_limit is not None,
             ),
-            blobs={PROGRAM_BLOB: stored},
+            blobs={PROGRAM_BLOB: upload.stored},
             weight=request.weight,
             testbed_version=request.testbed_version,
         )
+        if command.is_metered:
+            record.program_bytes[request.program_id] = upload.stored_bytes
         self.programs[request.program_id] = program = self._build_program(program_record)
         record.revision += 1
         return program
@@ -144,8 +146,9 @@ class ProgramRegistry:
         program.record.counts, program.record.reduction = command.counts, command.reduction
         program.record.fidelity = command.fidelity
         program.record.exhausted_shot_count = command.exhausted_shot_count
-        stored = {blob: self._blobs.finish_upload(command.program_id, blob) for blob in {*command.outputs.values()}}
-        program.record.blobs |= {name: stored[blob] for name, blob in command.outputs.items()}
+        uploads = {blob: self._blobs.finish_upload(command.program_id, blob) for blob in {*command.outputs.values()}}
+        program.record.blobs |= {name: uploads[blob].stored for name, blob in command.outputs.items()}
+        self._program_store.count_bytes(command.program_id, sum(upload.stored_bytes for upload in uploads.values()))
 
     def store_if_closed(self, program: Program, now_us: int) -> None:
         """Close `program` if it is finished, no herald of it can still arrive, and its final states are dated."""
@@ -167,6 +170,29 @@ class ProgramRegistry:
 
     def delete_records(self, command: commands.Delete) -> None:
         self._program_store.delete(command.program_id)
+        self._delete_pages(command)
+        self._release_bytes(command.released_bytes)
+
+    def update_archive(self, command: commands.UpdateArchive) -> None:
+        self._record.archive_revision += 1
+        self._program_store.put_rows(command.writes)
+        self._program_store.report_deletions(command.deleted_ids)
+        self._release_bytes(command.released_bytes)
+        self._program_store.put_rows([RowWrite(f"program/{item.program_id}", None) for item in command.moved])
+        if command.moved:
+            self._blobs.delete_records("counts", [item.program_id for item in command.moved])
+            self._blobs.delete_records(
+                "circuit", [item.program_id for item in command.moved if is_migrated(item.blobs)]
+            )
+        for item in command.moved:
+            self._delete_pages(item)
+
+    def _release_bytes(self, released_bytes: dict[str, int]) -> None:
+        for user, byte_count in released_bytes.items():
+            if (remaining_bytes := self._record.user_bytes.pop(user, 0) - byte_count) > 0:
+                self._record.user_bytes[user] = remaining_bytes
+
+    def _delete_pages(self, command: commands.Delete) -> None:
         self._blobs.delete_records(f"results/{command.program_id}", command.result_starts[:-1])
         self._blobs.delete_records(f"pairs/{command.program_id}", command.pair_starts[:-1])
         for stored in command.blobs.values():
@@ -200,14 +226,14 @@ class ProgramRegistry:
         parts = (self._program_store, self._joiner.attempts, self._layouts.has_controller)
         return Program(record, self._blobs, layout, testbed, *parts)
 
-    def _store_program(self, request: ledger_api.CreateProgram) -> StoredBlob | None:
-        """Return the program's blob, or None if some of its batches are missing."""
+    def _store_program(self, request: ledger_api.CreateProgram) -> Upload | None:
+        """Return the upload of the program's blob, or None if some of its batches are missing."""
         program_id, batch = request.program_id, request.program
         if isinstance(batch, bytes):
             stored = format2.migrate_program(program_id, batch, self._blobs)
             source = self._blobs.get_pieces(program_id, stored.blob).unpack_section(SOURCE_SECTION)
             self._program_store.put_circuit(program_id, bytes(source))
-            return stored
+            return Upload(stored, 0, 0)
         if self.write_blob(ledger_api.WriteBlob(program_id, request.user, batch, True)) < batch.blob.piece_count:
             return None
         return self._blobs.finish_upload(program_id, batch.blob)
@@ -226,12 +252,17 @@ class ProgramRegistry:
             blobs=record.blobs,
         )
         self._program_store.put_program(closed, record.counts, record.submitted_us)
+        if closed.stored_bytes:
+            user_bytes, counters = self._record.user_bytes, self._record.counters
+            user_bytes[record.user] = user_bytes.get(record.user, 0) + closed.stored_bytes
+            counters |= {name: counters.get(name, 0) + count for name, count in closed.count_storage().items()}
         self._remove_program(program)
 
     def _remove_program(self, program: Program) -> None:
         record, program_id = self._record, program.record.program_id
         record.counters = _add_events(record.counters, [program])
         del self.programs[program_id], record.programs[program_id]
+        record.program_bytes.pop(program_id, None)
         self._blobs.release_program(program_id, program.packed.blob)
         for run in program.record.runs:
             del self._joiner.runs[run]

@@ -4,6 +4,7 @@ import msgspec
 
 from qlease.ledger.stored.blob_store import BlobRecord, StoredBlob
 from qlease.model.program import Counts, Placement, ProgramState
+from qlease.protocol.archive import ArchivePolicy
 from qlease.protocol.ledger_api import LostProgram
 from qlease.protocol.ordering import ChangeOrder
 from qlease.protocol.pooling import Reservation
@@ -217,4 +218,11 @@ class ShardRecord(msgspec.Struct):
     pending_writes: list[RowWrite] = []
     is_awaiting_losses: bool = False
     recovered_us: int = 0
+    # The bytes on disk of each program in memory, by ID, and of the closed programs, by user. They leave out the
+    # programs of releases up to 0.6.0.
+    program_bytes: dict[str, int] = {}
+    user_bytes: dict[str, int] = {}
+    archive_policy: ArchivePolicy = ArchivePolicy()
+    # It changes with the archive's rows, and is 0 while there are none.
+    archive_revision: int = 0
     lost_programs: list[LostProgram] = []

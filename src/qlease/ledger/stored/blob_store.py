@@ -6,7 +6,7 @@ blob goes to the record store. All pieces of a program also stay in memory while
 must not read the record store. A snapshot refers to them without copying them.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable
 from typing import Final
 
 import msgspec
@@ -39,13 +39,14 @@ class Upload(msgspec.Struct, array_like=True):
     stored: StoredBlob
     piece_count: int
     written_us: int
+    stored_bytes: int = 0
 
 
 class Garbage(msgspec.Struct, array_like=True):
     """The records `{prefix}/{suffix}` that remain to be deleted."""
 
     prefix: str
-    suffixes: list[int]
+    suffixes: list[int | str]
 
 
 class BlobRecord(msgspec.Struct):
@@ -83,7 +84,7 @@ def get_upload_key(program_id: str, blob: Blob) -> str:
 
 
 class BlobStore:
-    """A view of a `BlobRecord`, and the programs' pieces in memory. Only `read_batch` reads the record store."""
+    """A view of a `BlobRecord`, and the programs' pieces in memory. It never reads the record store."""
 
     def __init__(self, record: BlobRecord, records: RecordStore) -> None:
         self.record = record
@@ -104,7 +105,7 @@ class BlobStore:
         upload = record.uploads[key]
         if batch.first_index <= upload.piece_count < batch.next_index:
             for index in range(upload.piece_count, min(batch.next_index, batch.blob.get_piece_range(0).stop)):
-                self._records.put(
+                upload.stored_bytes += self._records.put(
                     f"blob/{upload.stored.number}/{index}", bytes(batch.pieces[index - batch.first_index]), owner
                 )
             upload.piece_count, upload.written_us = batch.next_index, now_us
@@ -114,9 +115,9 @@ class BlobStore:
         upload = self.record.uploads.get(get_upload_key(program_id, blob))
         return upload is not None and upload.piece_count == blob.piece_count
 
-    def finish_upload(self, program_id: str, blob: Blob) -> StoredBlob:
+    def finish_upload(self, program_id: str, blob: Blob) -> Upload:
         """End a complete upload. From now on, the caller must pass the blob to `delete_blob` in the end."""
-        return self.record.uploads.pop(get_upload_key(program_id, blob)).stored
+        return self.record.uploads.pop(get_upload_key(program_id, blob))
 
     def cache_batch(self, program_id: str, batch: PackedBlob) -> None:
         """Keep a batch of a program's own blob in memory. This is idempotent, and changes no record."""
@@ -152,16 +153,11 @@ class BlobStore:
         """Return each program ID with the pieces in memory, in an order that is equal on all replicas."""
         return [(key.partition("/")[0], self._programs[key].packed) for key in sorted(self._programs)]
 
-    def read_batch(self, stored: StoredBlob, first_index: int) -> PackedBlob:
-        """Return a batch of the blob's first section."""
-        indices = stored.blob.get_piece_range(0)[first_index:]
-        return PackedBlob(stored.blob, take_batch(self._read_pieces(stored.number, indices)), first_index)
-
     def delete_blob(self, stored: StoredBlob, piece_count: int | None = None) -> None:
         if stored.number != UNSTORED_NUMBER:
             self.delete_records(f"blob/{stored.number}", stored.blob.get_piece_range(0)[:piece_count])
 
-    def delete_records(self, prefix: str, suffixes: Iterable[int]) -> None:
+    def delete_records(self, prefix: str, suffixes: Iterable[int | str]) -> None:
         """Delete the records `{prefix}/{suffix}` at the end of this entry and, if they are many, of the next ones."""
         self.record.garbage.append(Garbage(prefix, list(suffixes)))
 
@@ -201,8 +197,14 @@ class BlobStore:
             self._records.delete(f"{garbage.prefix}/{suffix}")
         return len(suffixes)
 
-    def _read_pieces(self, number: int, indices: range) -> Iterator[memoryview]:
-        for index in indices:
-            if (piece := self._records.get(f"blob/{number}/{index}")) is None:
-                raise NotFoundError(f"piece {index} of blob {number} does not exist; its program was deleted")
-            yield memoryview(piece)
+
+def read_blob_batch(read_row: Callable[[str], bytes | None], stored: StoredBlob, first_index: int) -> PackedBlob:
+    """Return a batch of the blob's first section."""
+
+    def read_piece(index: int) -> memoryview:
+        if (piece := read_row(f"blob/{stored.number}/{index}")) is None:
+            raise NotFoundError(f"piece {index} of blob {stored.number} does not exist; its program was deleted")
+        return memoryview(piece)
+
+    pieces = map(read_piece, stored.blob.get_piece_range(0)[first_index:])
+    return PackedBlob(stored.blob, take_batch(pieces), first_index)

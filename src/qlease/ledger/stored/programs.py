@@ -7,17 +7,20 @@ from typing import Final, Literal, TypeVar
 import msgspec
 
 from qlease.ledger.state.records import FORMAT_VERSION, RowWrite, RunRecord
-from qlease.ledger.stored.blob_store import StoredBlob, is_migrated
+from qlease.ledger.stored.blob_store import UNSTORED_NUMBER, StoredBlob, is_migrated
 from qlease.ledger.stored.pages import Page
 from qlease.model.circuit import Circuit
 from qlease.model.errors import NotFoundError
 from qlease.model.program import Counts, ProgramStatus
+from qlease.protocol.storage_usage import PROGRAM_ROW_BYTES
 from qlease.storage.records.store import RecordStore
 
 PageType = TypeVar("PageType", bound=Page)
 PageKind = Literal["results", "pairs"]
+# Returns the value of a key, from the record store or from the archive.
+RowReader = Callable[[str], bytes | None]
 
-# The values of a `deleted/` row.
+# The values of a `deleted/` row. A forced recovery leaves the second for a program whose user it does not know.
 DELETED_TOMBSTONE: Final = b"\x01"
 LOST_TOMBSTONE: Final = b"\x02"
 # That of a lost program, which matches every submission.
@@ -34,7 +37,8 @@ class StoredCircuit(msgspec.Struct):
 class ClosedProgram(msgspec.Struct):
     """A finished program that has left memory. `status` lacks the counts.
 
-    The `*_starts` lists give each page's first row, then the number of rows.
+    The `*_starts` lists give each page's first row, then the number of rows. `stored_bytes` is what the program
+    counts toward its user's quota.
     """
 
     status: ProgramStatus
@@ -44,6 +48,13 @@ class ClosedProgram(msgspec.Struct):
     runs: list[RunRecord]
     format_version: int = FORMAT_VERSION
     blobs: dict[str, StoredBlob] = {}
+    stored_bytes: int = 0
+
+    def count_storage(self) -> dict[str, int]:
+        """Return what this program adds to the shard's counters."""
+        remote_count = self.status.acknowledged_remote_operation_count
+        counts = {"stored_bytes": self.stored_bytes, "stored_programs": 1, "stored_remote_operations": remote_count}
+        return counts if self.stored_bytes else {}
 
 
 class ProgramStore:
@@ -51,6 +62,8 @@ class ProgramStore:
 
     def __init__(self, records: RecordStore) -> None:
         self._records = records
+        # That of the `ShardRecord`.
+        self.program_bytes: dict[str, int] = {}
         # A leader's listener for each closed program's status, and for None at its deletion. It changes no state.
         self.handle_change: Callable[[str, ProgramStatus | None], None] | None = None
 
@@ -58,11 +71,19 @@ class ProgramStore:
         self._records.put(f"circuit/{program_id}", encoded_circuit)
 
     def put_page(self, kind: PageKind, page: Page) -> None:
-        self._records.put(f"{kind}/{page.program_id}/{page.first}", msgspec.msgpack.encode(page))
+        key = f"{kind}/{page.program_id}/{page.first}"
+        self.count_bytes(page.program_id, self._records.put(key, msgspec.msgpack.encode(page)))
+
+    def count_bytes(self, program_id: str, byte_count: int) -> None:
+        if program_id in self.program_bytes:
+            self.program_bytes[program_id] += byte_count
 
     def put_program(self, program: ClosedProgram, counts: Counts | None, submitted_us: int) -> None:
+        """Store `program`, and set its `stored_bytes`."""
         status = program.status
-        self._records.put(f"counts/{status.id}", msgspec.msgpack.encode(counts))
+        counts_bytes = self._records.put(f"counts/{status.id}", msgspec.msgpack.encode(counts))
+        self.count_bytes(status.id, counts_bytes + PROGRAM_ROW_BYTES)
+        program.stored_bytes = self.program_bytes.get(status.id, 0)
         self._records.put(f"program/{status.id}", msgspec.msgpack.encode(program), status.user, submitted_us)
         if self.handle_change is not None:
             self.handle_change(status.id, status)
@@ -86,49 +107,64 @@ class ProgramStore:
         self._records.put(f"deleted/{program_id}", DELETED_TOMBSTONE)
         for kind in ("program", "counts", "circuit"):
             self._records.delete(f"{kind}/{program_id}")
+        self.report_deletions([program_id])
+
+    def report_deletions(self, program_ids: list[str]) -> None:
         if self.handle_change is not None:
-            self.handle_change(program_id, None)
+            for program_id in program_ids:
+                self.handle_change(program_id, None)
 
-    def is_deleted(self, program_id: str) -> bool:
-        return self._records.get(f"deleted/{program_id}") is not None
-
-    def is_lost(self, program_id: str) -> bool:
-        """Return whether the program's tombstone is from a forced recovery, which also lost the name of its user."""
-        return self._records.get(f"deleted/{program_id}") == LOST_TOMBSTONE
+    def find_tombstone(self, program_id: str) -> bytes | None:
+        return self._records.get(f"deleted/{program_id}")
 
     def find_program(self, program_id: str) -> ClosedProgram | None:
         data = self._records.get(f"program/{program_id}")
-        return None if data is None else _decode_program(data)
+        return None if data is None else decode_program(data)
 
     def list_programs(
         self, user: str | None, before_us: int | None, limit: int, oldest_first: bool = False
     ) -> list[ClosedProgram]:
         rows = self._records.scan("program/", user, before_us, limit, oldest_first=oldest_first)
-        return [_decode_program(data) for _, _, data in rows]
-
-    def get_circuit(self, program_id: str) -> StoredCircuit:
-        return msgspec.msgpack.decode(self._get(f"circuit/{program_id}"), type=StoredCircuit)
-
-    def get_status(self, program: ClosedProgram) -> ProgramStatus:
-        return program.status.with_counts(msgspec.msgpack.decode(self._get(f"counts/{program.status.id}")))
-
-    def get_page(
-        self, kind: PageKind, page_type: type[PageType], program_id: str, starts: list[int], start: int
-    ) -> PageType:
-        """Return the stored page that holds row `start`, which must be below `starts[-1]`."""
-        first = starts[bisect_right(starts, start) - 1]
-        page = msgspec.msgpack.decode(self._get(f"{kind}/{program_id}/{first}"), type=page_type)
-        page.start = start
-        return page
-
-    def _get(self, key: str) -> bytes:
-        data = self._records.get(key)
-        if data is None:
-            raise NotFoundError(f"record {key} does not exist")
-        return data
+        return [decode_program(data) for _, _, data in rows]
 
 
-def _decode_program(data: bytes) -> ClosedProgram:
+def read_circuit(read_row: RowReader, program_id: str) -> StoredCircuit:
+    return msgspec.msgpack.decode(_get_row(read_row, f"circuit/{program_id}"), type=StoredCircuit)
+
+
+def read_status(read_row: RowReader, program: ClosedProgram) -> ProgramStatus:
+    return program.status.with_counts(msgspec.msgpack.decode(_get_row(read_row, f"counts/{program.status.id}")))
+
+
+def read_page(
+    read_row: RowReader, kind: PageKind, page_type: type[PageType], program_id: str, starts: list[int], start: int
+) -> PageType:
+    """Return the stored page that holds row `start`, which must be below `starts[-1]`."""
+    first = starts[bisect_right(starts, start) - 1]
+    page = msgspec.msgpack.decode(_get_row(read_row, f"{kind}/{program_id}/{first}"), type=page_type)
+    page.start = start
+    return page
+
+
+def list_row_keys(program: ClosedProgram) -> list[str]:
+    """Return the keys of the program's rows, apart from `program/ID`."""
+    program_id = program.status.id
+    keys = [f"counts/{program_id}", *([f"circuit/{program_id}"] if is_migrated(program.blobs) else [])]
+    for kind, starts in (("results", program.result_starts), ("pairs", program.pair_starts)):
+        keys += (f"{kind}/{program_id}/{first}" for first in starts[:-1])
+    for stored in dict.fromkeys(program.blobs.values()):
+        if stored.number != UNSTORED_NUMBER:
+            keys += (f"blob/{stored.number}/{index}" for index in stored.blob.get_piece_range(0))
+    return keys
+
+
+def _get_row(read_row: RowReader, key: str) -> bytes:
+    if (value := read_row(key)) is None:
+        raise NotFoundError(f"record {key} does not exist")
+    return value
+
+
+def decode_program(data: bytes) -> ClosedProgram:
     program = msgspec.msgpack.decode(data, type=ClosedProgram)
     if is_migrated(program.blobs):
         # Releases 0.4.0 and 0.5.0 stored one only on the replicas that replayed the program.

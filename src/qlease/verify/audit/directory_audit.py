@@ -38,6 +38,7 @@ from qlease.model.time_units import SECOND
 from qlease.protocol.layout import get_node_index
 from qlease.protocol.layout_history import check_layout
 from qlease.runtime.network.framing import ProtocolError
+from qlease.storage.object_store import open_object_store
 from qlease.verify.audit.audit_records import (
     has_node_stopped,
     read_client_records,
@@ -214,6 +215,7 @@ class _Auditor:
                 name in self._running_nodes,
                 committed_only,
                 self._work_directory,
+                functools.partial(open_object_store, self._cluster.directory.archive_credentials_file, False),
             )
             for name in names
         }

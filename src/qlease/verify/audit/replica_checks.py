@@ -11,11 +11,13 @@ from typing import Final, NamedTuple
 import msgspec
 
 from qlease.cluster.checked_records import load_replica_superblock
+from qlease.ledger.archive.reader import StoreOpener, refuse_store
 from qlease.model.errors import QleaseError
 from qlease.protocol.layout import Layout, get_role
 from qlease.raft.inspection import InconsistentReplicaError, verify_replica
 from qlease.storage.encoding import NewerFormatError
 from qlease.storage.log_reader import SNAPSHOT_FILE
+from qlease.storage.object_store import StoreUnavailableError
 from qlease.storage.quarantine import DAMAGED_PREFIX
 from qlease.verify.audit.evidence import Violation
 from qlease.verify.audit.replica_reader import ReplicaExport, export_replica
@@ -33,7 +35,12 @@ class ReplicaReading(NamedTuple):
 
 
 def read_replica(
-    directory: Path, layout: Layout, is_running: bool, committed_only: bool, work_directory: Path
+    directory: Path,
+    layout: Layout,
+    is_running: bool,
+    committed_only: bool,
+    work_directory: Path,
+    open_store: StoreOpener = refuse_store,
 ) -> ReplicaReading:
     """Verify and export a replica. Each program goes to a file that is named by its digest, so equal copies share one.
 
@@ -56,9 +63,11 @@ def read_replica(
                 verify_replica(source)
             if get_role(directory.name) != "ledger":
                 return ReplicaReading(is_intact_catalog=True)
-            return ReplicaReading(export_replica(source, layout, committed_only, store_program))
+            return ReplicaReading(export_replica(source, layout, committed_only, store_program, open_store))
         except NewerFormatError as error:
             raise NewerFormatError(f"{directory}: {error.message}") from None
+        except StoreUnavailableError:
+            raise
         except (QleaseError, msgspec.DecodeError) as error:
             had_transfer |= load_replica_superblock(source).is_catching_up
             if had_transfer and isinstance(error, InconsistentReplicaError):

@@ -8,6 +8,7 @@ from typing import Final, NamedTuple
 
 import msgspec
 
+from qlease.ledger.archive.reader import ArchiveReader, StoreOpener, refuse_store
 from qlease.ledger.leader.queries import LedgerQueries
 from qlease.ledger.state.machine import LedgerState
 from qlease.ledger.stored.pages import PairPage, ResultPage, iterate_pairs, iterate_results
@@ -54,22 +55,30 @@ class _ProgramPages(msgspec.Struct):
 
 
 def export_replica(
-    directory: Path, layout: Layout, committed_only: bool, store_program: Callable[[bytes], bytes]
+    directory: Path,
+    layout: Layout,
+    committed_only: bool,
+    store_program: Callable[[bytes], bytes],
+    open_store: StoreOpener = refuse_store,
 ) -> ReplicaExport:
     """Replay the replica in `directory`. `programs` holds what `store_program` returns for each encoded program."""
     create_state = partial(LedgerState, layout, get_node_index(directory.name))
     with contextlib.closing(load_replica(directory, create_state, committed_only=committed_only)) as replica:
-        export = _export_programs(replica, store_program)
+        export = _export_programs(replica, store_program, open_store)
     segments = read_detached_segments(DiskFileSystem(directory))
     return export._replace(detached_indices=tuple(range(item.previous[1] + 1, item.end[1] + 1) for item in segments))
 
 
 def export_simulated_replica(
-    disk: MemoryDisk, layout: Layout, shard: int, state_type: type[LedgerState] = LedgerState
+    disk: MemoryDisk,
+    layout: Layout,
+    shard: int,
+    state_type: type[LedgerState] = LedgerState,
+    open_store: StoreOpener = refuse_store,
 ) -> ReplicaExport:
     """Replay the replica on `disk`. `programs` holds the encoded programs."""
     with contextlib.closing(load_memory_disk(disk, partial(state_type, layout, shard))) as replica:
-        return _export_programs(replica, bytes)
+        return _export_programs(replica, bytes, open_store)
 
 
 def decode_program(encoded: bytes) -> StoredProgram:
@@ -85,29 +94,38 @@ def decode_program(encoded: bytes) -> StoredProgram:
     )
 
 
-def _export_programs(replica: LoadedReplica[LedgerState], store_program: Callable[[bytes], bytes]) -> ReplicaExport:
+def _export_programs(
+    replica: LoadedReplica[LedgerState], store_program: Callable[[bytes], bytes], open_store: StoreOpener
+) -> ReplicaExport:
     state = replica.state_machine
-    # A program that a forced recovery lost counts as missing.
-    statuses = [
-        status
-        for status in LedgerQueries(state).list_statuses(None, _ALL_PROGRAMS, None)
-        if (closed := state.program_store.find_program(status.id)) is None or closed.digest != UNKNOWN_DIGEST
-    ]
+    queries = LedgerQueries(state, archive := ArchiveReader(state, open_store))
+    program_ids = [status.id for status in queries.list_statuses(None, _ALL_PROGRAMS, None)]
     # Tombstones are not in the index, which a prefix without its separator bypasses.
     tombstones = replica.records.scan("deleted", None, None, _ALL_PROGRAMS)
+    deleted_ids = {key.removeprefix("deleted/") for key, _, value in tombstones if value == DELETED_TOMBSTONE}
+    for _, _, manifest in archive.iterate_manifests():
+        program_ids += manifest.programs
+        deleted_ids.update(key for key, value in manifest.tombstones.items() if value == DELETED_TOMBSTONE)
+    programs, submission_times = {}, {}
+    for program_id in program_ids:
+        if (program := queries.locate_program(program_id)) == DELETED_TOMBSTONE:
+            deleted_ids.add(program_id)
+        # A program that a forced recovery lost counts as missing.
+        elif not (isinstance(program, ClosedProgram) and program.digest == UNKNOWN_DIGEST):
+            submission_times[program_id] = queries.get_status(program_id, None).submitted_at
+            programs[program_id] = store_program(_encode_program(state, queries, program_id))
     return ReplicaExport(
         (replica.last_term, replica.applied_index),
         replica.commit_index,
         state.record.time_us / 1e6,
-        {status.id: store_program(_encode_program(state, status.id)) for status in statuses},
-        {status.id: status.submitted_at for status in statuses},
-        frozenset(key.removeprefix("deleted/") for key, _, value in tombstones if value == DELETED_TOMBSTONE),
+        programs,
+        submission_times,
+        frozenset(deleted_ids),
         layouts=state.layouts.history,
     )
 
 
-def _encode_program(state: LedgerState, program_id: str) -> bytes:
-    queries = LedgerQueries(state)
+def _encode_program(state: LedgerState, queries: LedgerQueries, program_id: str) -> bytes:
     program = queries.find_program(program_id, None)
     runs = program.runs if isinstance(program, ClosedProgram) else program.record.runs.values()
     readable_pair_count = list(_iterate_pair_pages(queries, program_id))[-1].next_start

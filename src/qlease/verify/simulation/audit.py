@@ -58,7 +58,13 @@ class SimulatedAuditor:
         homes: dict[str, int] = {}
         for shard, monitor in enumerate(self._monitors):
             replicas = {
-                name: export_simulated_replica(self._cluster.disks[name], layout, shard, self._state_type)
+                name: export_simulated_replica(
+                    self._cluster.disks[name],
+                    layout,
+                    shard,
+                    self._state_type,
+                    self._cluster.object_store.open_without_faults,
+                )
                 for name in layout.list_ledger_replicas(shard)
             }
             newest = max(replicas, key=lambda name: replicas[name].position)

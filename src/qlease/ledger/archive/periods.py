@@ -1,0 +1,153 @@
+"""The rows through which a shard finds its bundles, and those that list its pending work in the archive.
+
+A *period* has the bundles of the programs that were submitted from its `start_us` to that of the next. It has several
+if some of its programs finished late. A period of tombstones has no time, and a `start_us` of 0.
+"""
+
+from collections.abc import Iterator, Mapping
+from typing import Final, TypeVar
+
+import msgspec
+
+from qlease.ledger.archive.bundles import Bundle
+from qlease.ledger.state.records import RowWrite
+from qlease.storage.records.rows import PERMANENT_PREFIX
+from qlease.storage.records.store import RecordStore
+
+SUMMARY_KEY: Final = f"{PERMANENT_PREFIX}summary/"
+PERIOD_PREFIX: Final = f"{PERMANENT_PREFIX}period/"
+USER_PREFIX: Final = f"{PERMANENT_PREFIX}user/"
+ERASURE_PREFIX: Final = "erasure/"
+SWEEP_PREFIX: Final = "sweep/"
+PERIODS_PER_USER_ROW = 4096
+# The owner of each period that still has a program.
+_OCCUPIED: Final = "occupied"
+_ALL_ROWS: Final = 1 << 40
+
+T = TypeVar("T")
+
+
+class Summary(msgspec.Struct):
+    """`end_us` is the last submission in any period. `full_paths` are the nodes of the index that await a flush."""
+
+    period_count: int = 0
+    end_us: int = 0
+    program_count: int = 0
+    tombstone_count: int = 0
+    byte_count: int = 0
+    full_paths: list[str] = []
+
+    def count_bundle(self, bundle: Bundle, sign: int) -> None:
+        self.program_count += sign * bundle.program_count
+        self.tombstone_count += sign * bundle.tombstone_count
+        self.byte_count += sign * bundle.byte_count
+
+    def build_write(self) -> RowWrite:
+        return RowWrite(SUMMARY_KEY, msgspec.msgpack.encode(self))
+
+
+class Period(msgspec.Struct, array_like=True):
+    number: int
+    start_us: int
+    bundles: list[Bundle] = []
+
+    def build_write(self) -> RowWrite:
+        owner = _OCCUPIED if any(bundle.program_count for bundle in self.bundles) else ""
+        return RowWrite(f"{PERIOD_PREFIX}{self.number}", msgspec.msgpack.encode(self), owner, self.start_us)
+
+
+class UserPeriods(msgspec.Struct, array_like=True):
+    """Of `PERIODS_PER_USER_ROW` consecutive periods: a bit for each that has a program of one user, and their bytes."""
+
+    mask: bytes = b""
+    stored_bytes: int = 0
+
+
+class Erasure(msgspec.Struct, frozen=True, array_like=True):
+    """A deleted program that its bundle still holds. It has already left its user's quota."""
+
+    user: str
+    stored_bytes: int
+
+    def build_write(self, program_id: str, period: int) -> RowWrite:
+        return RowWrite(ERASURE_PREFIX + program_id, msgspec.msgpack.encode(self), str(period), period + 1)
+
+
+class Sweep(msgspec.Struct, frozen=True, array_like=True):
+    """A prefix that may have unused objects. It is committed before each upload, in the log of `history_id`."""
+
+    url: str
+    prefix: str
+    period: int
+    history_id: int
+
+    def build_write(self, time_us: int | None) -> RowWrite:
+        """A `time_us` of None deletes the row."""
+        key = SWEEP_PREFIX + self.prefix
+        return RowWrite(key, None) if time_us is None else RowWrite(key, msgspec.msgpack.encode(self), "", time_us)
+
+
+class PeriodRows:
+    def __init__(self, records: RecordStore) -> None:
+        self._records = records
+
+    def get_summary(self) -> Summary:
+        return self._find_row(SUMMARY_KEY, Summary) or Summary()
+
+    def find_period(self, number: int) -> Period | None:
+        return self._find_row(f"{PERIOD_PREFIX}{number}", Period)
+
+    def find_last_period(self, before_us: int | None, is_occupied: bool = False) -> Period | None:
+        """Return the last period that starts before `before_us`. With `is_occupied`, it must have a program."""
+        rows = self._records.scan(PERIOD_PREFIX, _OCCUPIED if is_occupied else None, before_us, 1)
+        return msgspec.msgpack.decode(rows[0][2], type=Period) if rows else None
+
+    def iterate_periods(self, user: str | None, before_us: int | None) -> Iterator[Period]:
+        """Yield the periods that start before `before_us` and have a program of `user`, newest first."""
+        period = self.find_last_period(before_us, is_occupied=True)
+        if user is None:
+            while period is not None:
+                yield period
+                period = self.find_last_period(period.start_us, is_occupied=True)
+        elif period is not None:
+            yield from filter(None, map(self.find_period, self._iterate_user_periods(user, period.number)))
+
+    def plan_user_writes(self, period: int, byte_changes: Mapping[str, int], users: set[str]) -> Iterator[RowWrite]:
+        """Yield a write for each user in `byte_changes`. Of those, only `users` have a program in `period`."""
+        index, bit = divmod(period, PERIODS_PER_USER_ROW)
+        for user, byte_count in byte_changes.items():
+            row = self._find_row(key := f"{USER_PREFIX}{index}/{user}", UserPeriods) or UserPeriods()
+            mask = int.from_bytes(row.mask) & ~(1 << bit) | (user in users) << bit
+            row = UserPeriods(mask.to_bytes(-(-mask.bit_length() // 8)), row.stored_bytes + byte_count)
+            yield RowWrite(key, msgspec.msgpack.encode(row), user, index + 1 if mask else 0)
+
+    def is_erased(self, program_id: str) -> bool:
+        return self._records.get(ERASURE_PREFIX + program_id) is not None
+
+    def list_erased_ids(self, period: int) -> set[str]:
+        rows = self._records.scan(ERASURE_PREFIX, str(period), None, _ALL_ROWS)
+        return {key.removeprefix(ERASURE_PREFIX) for key, _, _ in rows}
+
+    def find_last_erasure(self, before_period: int | None) -> int | None:
+        """Return the last period below `before_period` that has an erasure."""
+        rows = self._records.scan(ERASURE_PREFIX, None, None if before_period is None else before_period + 1, 1)
+        return rows[0][1] - 1 if rows else None
+
+    def list_sweeps(self, before_us: int, limit: int) -> list[Sweep]:
+        rows = self._records.scan(SWEEP_PREFIX, None, before_us, limit, oldest_first=True)
+        return [msgspec.msgpack.decode(value, type=Sweep) for _, _, value in rows]
+
+    def _iterate_user_periods(self, user: str, last_number: int) -> Iterator[int]:
+        order = last_number // PERIODS_PER_USER_ROW + 2
+        while rows := self._records.scan(USER_PREFIX, user, order, 1):
+            _, order, value = rows[0]
+            first_number = (order - 1) * PERIODS_PER_USER_ROW
+            mask = int.from_bytes(msgspec.msgpack.decode(value, type=UserPeriods).mask)
+            mask &= (2 << min(last_number - first_number, PERIODS_PER_USER_ROW)) - 1
+            while mask:
+                yield first_number + (bit := mask.bit_length() - 1)
+                mask ^= 1 << bit
+
+    def _find_row(self, key: str, row_type: type[T]) -> T | None:
+        value = self._records.get(key)
+        return None if value is None else msgspec.msgpack.decode(value, type=row_type)

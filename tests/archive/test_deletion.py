@@ -1,0 +1,144 @@
+"""Deletion and retention follow programs into the archive, and so do tombstones."""
+
+from types import NoneType
+
+import pytest
+
+from qlease.model.errors import ConflictError, NotFoundError
+from qlease.model.program import ProgramStatus
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol import ledger_api as api
+from qlease.protocol.catalog_api import SetRetentionPeriod
+from qlease.storage.memory_storage import MemoryDisk
+from qlease.verify.simulated_cluster import SimulatedCluster
+from qlease.verify.simulation.scenario import SMALL_LIMITS
+from tests.archive import harness
+from tests.archive.harness import archive_programs, call_shard, close_programs, get_leader, wait_until
+
+
+def assert_is_deleted(cluster, job):
+    with pytest.raises(NotFoundError):
+        call_shard(cluster, api.GetProgram(job.id, None), ProgramStatus)
+    with pytest.raises(ConflictError, match="was deleted"):
+        call_shard(cluster, harness.build_creation(job), ProgramStatus)
+    assert call_shard(cluster, api.HasTombstone(job.id), bool)
+    assert job.id not in harness.list_ids(cluster) + harness.list_ids(cluster, job.user)
+
+
+def is_in_store(cluster, job):
+    return job.id.encode() in harness.read_pack_contents(cluster)
+
+
+def test_deleted_program_leaves_the_store_and_its_neighbors_stay(cluster):
+    jobs = close_programs(cluster, ["researcher", "colleague", "researcher", "researcher"])
+    deleted, expected = jobs.pop(1), [harness.read_program(cluster, job) for job in jobs]
+    archive_programs(cluster)
+    cluster.object_store.latency_ns = (500 * MILLISECOND,) * 2
+    with pytest.raises(NotFoundError):
+        call_shard(cluster, api.DeleteProgram(deleted.id, "researcher"))
+    call_shard(cluster, api.DeleteProgram(deleted.id, "colleague"))
+    assert is_in_store(cluster, deleted) and harness.get_stored_bytes(cluster, "colleague") == 0
+    cluster.object_store.latency_ns = (MILLISECOND,) * 2
+    assert_is_deleted(cluster, deleted)
+    wait_until(cluster, lambda: not is_in_store(cluster, deleted))
+    harness.restart_shard(cluster)
+    assert_is_deleted(cluster, deleted)
+    assert [harness.read_program(cluster, job) for job in jobs] == expected
+
+
+@pytest.mark.parametrize("delay_ms", range(0, 200, 25))
+def test_deletion_during_the_move_is_not_undone(cluster, delay_ms):
+    deleted, kept = close_programs(cluster, ["colleague", "researcher"])
+    harness.set_archive(cluster)
+    assert cluster.simulator.wait_until(lambda: cluster.object_store.objects, harness.TIMEOUT_NS)
+    cluster.simulator.run_for(delay_ms * MILLISECOND)
+    call_shard(cluster, api.DeleteProgram(deleted.id, None))
+    assert_is_deleted(cluster, deleted)
+    cluster.simulator.run_for(4 * SECOND)
+    assert_is_deleted(cluster, deleted)
+    assert not is_in_store(cluster, deleted) and is_in_store(cluster, kept)
+    assert harness.get_stored_bytes(cluster, "colleague") == 0 < harness.get_stored_bytes(cluster)
+
+
+def test_concurrent_deletions_release_the_quota_once(cluster):
+    deleted, _ = close_programs(cluster, ["researcher"] * 2)
+    leader, outcomes = get_leader(cluster), []
+    expected = harness.get_stored_bytes(cluster) - leader.queries.find_program(deleted.id, None).stored_bytes
+
+    async def delete_program():
+        try:
+            outcomes.append(await cluster.client.call(cluster.groups[1], api.DeleteProgram(deleted.id, None), NoneType))
+        except NotFoundError:
+            outcomes.append("missing")
+
+    for _ in range(3):
+        cluster.client.start_task(delete_program())
+    wait_until(cluster, lambda: len(outcomes) == 3)
+    assert outcomes.count(None) == 1 and harness.get_stored_bytes(cluster) == expected
+
+
+def test_retention_deletes_archived_programs_and_only_expired_ones(cluster):
+    old = close_programs(cluster, ["researcher"] * 6)
+    cluster.run_until(30 * SECOND)
+    new = close_programs(cluster, ["colleague"] * 3)
+    archive_programs(cluster)
+    cluster.call(cluster.groups[0], SetRetentionPeriod(25), NoneType)
+    wait_until(cluster, lambda: not any(is_in_store(cluster, job) for job in old))
+    assert harness.list_ids(cluster) == [job.id for job in reversed(new)]
+    assert harness.get_stored_bytes(cluster) == 0 < harness.get_stored_bytes(cluster, "colleague")
+    wait_until(cluster, lambda: not harness.read_pack_contents(cluster))
+    for job in old + new:
+        assert_is_deleted(cluster, job)
+    assert (harness.get_status(cluster).program_count, harness.get_status(cluster).tombstone_count) == (0, 9)
+
+
+def test_damaged_bundle_does_not_keep_others_from_being_erased(cluster):
+    jobs = close_programs(cluster, ["researcher"] * 8)
+    archive_programs(cluster)
+    for job in (jobs[0], jobs[7]):
+        cluster.get_status(job)
+    objects = cluster.object_store.objects
+    del objects[[name for name in objects if name.endswith("manifest")][1]]
+    for job in (jobs[7], jobs[0]):
+        call_shard(cluster, api.DeleteProgram(job.id, None))
+    wait_until(cluster, lambda: not is_in_store(cluster, jobs[0]))
+    assert "is missing" in harness.get_status(cluster).error
+
+
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_replica_that_missed_the_purged_tombstones_restores_no_program(cluster, disk):
+    cluster = SimulatedCluster(cluster.layout, storage_limits=SMALL_LIMITS)
+    deleted, kept = close_programs(cluster, ["researcher"] * 2)
+    cluster.simulator.run_for(SECOND)
+    name = get_leader(cluster).replica.peers[0]
+    cluster.crash_node(name)
+    call_shard(cluster, api.DeleteProgram(deleted.id, None))
+    for _ in range(3):
+        close_programs(cluster, ["colleague"] * 4)
+        archive_programs(cluster)
+    table = get_leader(cluster).storage.records.reader
+    wait_until(cluster, lambda: table.get_row(f"deleted/{deleted.id}") is table.get_row(f"program/{kept.id}") is None)
+    if disk == "empty":
+        cluster.disks[name] = MemoryDisk()
+    cluster.start_node(name)
+    wait_until(cluster, lambda: get_leader(cluster).replica.transfer_leadership(name))
+    assert cluster.simulator.wait_until(lambda: cluster.find_leader(cluster.groups[1]) == name, 5 * SECOND)
+    assert harness.list_program_keys(get_leader(cluster)) == []
+    assert_is_deleted(cluster, deleted)
+    assert cluster.get_status(kept).state == "completed"
+
+
+def test_restored_disks_read_a_bundle_that_was_rewritten_after_their_backup(cluster):
+    deleted, kept = close_programs(cluster, ["researcher"] * 2)
+    expected = harness.read_program(cluster, kept)
+    archive_programs(cluster)
+    cluster.simulator.run_for(2 * SECOND)
+    backup = {name: cluster.disks[name].clone() for name in cluster.groups[1]}
+    call_shard(cluster, api.DeleteProgram(deleted.id, None))
+    wait_until(cluster, lambda: not is_in_store(cluster, deleted))
+    cluster.disks |= backup
+    harness.restart_shard(cluster)
+    assert harness.read_program(cluster, kept) == expected
+    assert_is_deleted(cluster, deleted)
+    call_shard(cluster, api.DeleteProgram(kept.id, None))
+    wait_until(cluster, lambda: not harness.read_pack_contents(cluster))

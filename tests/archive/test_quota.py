@@ -1,0 +1,79 @@
+"""Storage quotas, through the production path of a gateway."""
+
+from types import NoneType
+
+import pytest
+
+from qlease.model.errors import OverloadedError
+from qlease.model.program import Submission
+from qlease.model.time_units import SECOND
+from qlease.protocol import ledger_api as api
+from qlease.protocol.catalog_api import UpdateUser, User
+from qlease.protocol.storage_usage import StorageUsage
+from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
+from qlease.verify.simulation.gateway import SimulatedGateway
+from tests.archive import harness
+from tests.cluster.harness import CIRCUIT
+from tests.verify.harness import build_line_testbed
+
+MIB = 1 << 20
+
+
+@pytest.fixture
+def cluster():
+    layout = build_layout(build_line_testbed(2), coordinator_count=1, shard_count=2, gateway_count=2)
+    cluster = SimulatedCluster(layout, create_gateway=SimulatedGateway)
+    run_programs(cluster, 1, 1)
+    set_quota(cluster, 1)
+    return cluster
+
+
+def set_quota(cluster, max_stored_mib):
+    request = UpdateUser(User("researcher", max_stored_mib=max_stored_mib), fields=("max_stored_mib",))
+    cluster.call(cluster.groups[0], request, User)
+    cluster.simulator.run_for(3 * SECOND)
+
+
+def run_programs(cluster, count, shots, user="researcher", interval_ns=0, **options):
+    """Each shot adds about 64 bytes to a program."""
+    source = 'OPENQASM 2.0; include "qelib1.inc"; qreg q[500]; creg c[500]; h q; measure q -> c;'
+    submission = Submission(source if shots > 1 else CIRCUIT, shots=shots, ideal=True)
+    jobs = [cluster.submit(submission, user, at_ns=cluster.time_ns + i * interval_ns, **options) for i in range(count)]
+    assert cluster.run_until_done()
+    cluster.simulator.run_for(3 * SECOND)
+    return jobs
+
+
+def sum_usage(cluster):
+    usages = [cluster.call(group, api.GetStorageUsage(None), dict[str, StorageUsage]) for group in cluster.groups[1:]]
+    return sum(usage.get("researcher", StorageUsage()).stored_bytes for usage in usages)
+
+
+def delete_program(cluster, job):
+    cluster.call(cluster.groups[1 + cluster.layout.get_shard(job.id)], api.DeleteProgram(job.id, None), NoneType)
+
+
+def test_user_is_refused_at_the_quota_until_a_deletion_or_a_larger_quota(cluster):
+    jobs = run_programs(cluster, 14, 1000, retry_overload=True)
+    accepted, refusal = [job for job in jobs if job.status], next(job.refusal for job in jobs if job.refusal)
+    assert MIB / 3 < sum_usage(cluster) <= MIB and not isinstance(refusal, OverloadedError)
+    assert "of max_stored_mib = 1, and the submission needs up to" in refusal.message and refusal.resource == "quota"
+    assert run_programs(cluster, 1, 1000, "colleague")[0].status
+    delete_program(cluster, accepted[0])
+    assert [job.status is None for job in run_programs(cluster, 2, 1000, interval_ns=5 * SECOND)] == [False, True]
+    set_quota(cluster, None)
+    assert run_programs(cluster, 1, 1000)[0].status
+
+
+def test_program_that_alone_exceeds_the_quota_is_refused(cluster):
+    assert "quota: user researcher stores 0.00 MiB" in run_programs(cluster, 1, 15_000)[0].refusal.message
+
+
+def test_usage_is_the_size_of_the_rows_and_returns_to_zero(cluster):
+    run_programs(cluster, 3, 1000, interval_ns=5 * SECOND)
+    tables = [harness.get_leader(cluster, shard).storage.records.reader for shard in range(2)]
+    row_bytes = sum(row.estimate_size() for table in tables for row in table.iterate_rows())
+    assert sum_usage(cluster) == pytest.approx(row_bytes, rel=0.03)
+    for job in cluster.jobs:
+        delete_program(cluster, job)
+    assert sum_usage(cluster) == 0
