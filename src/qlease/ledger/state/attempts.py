@@ -186,20 +186,22 @@ class AttemptTable:
             pack_pair_rows(pairs, pair_epochs, now_us, Outcome.CONSUMED),
         )
 
-    def remove_overdue_attempts(self, oldest_us: int) -> tuple[list[OpenPair], set[int]]:
+    def remove_overdue_attempts(self, oldest_us: int) -> tuple[dict[int, RemovedPairs], set[int]]:
         """Remove the attempts that began by `oldest_us`.
 
-        Return their pairs, and the runs in which one of them has touched a data qubit.
+        Return their pairs by run, and the runs in which one of them has touched a data qubit.
         """
         rows = self._rows
         is_overdue = rows["deadline_us"] <= oldest_us + self.timeout_us
         if not is_overdue.any():
-            return [], set()
+            return {}, set()
         is_start = np.ones(len(rows), np.bool_)
         is_start[1:] = (rows["key"][1:] != rows["key"][:-1]) | (rows["run"][1:] != rows["run"][:-1])
         is_overdue = np.logical_or.reduceat(is_overdue, is_start.nonzero()[0])[is_start.cumsum() - 1]
         used_runs = set(rows["run"][is_overdue & (rows["kind"] == RowKind.END)].tolist())
-        return self._remove_rows(is_overdue).list_pairs(), used_runs
+        ordinals, heralds = self._remove_rows(is_overdue)
+        masks = {run: heralds["run"] == run for run in set(heralds["run"].tolist())}
+        return {run: RemovedPairs(ordinals[mask], heralds.compress(mask)) for run, mask in masks.items()}, used_runs
 
     def remove_run(self, run: int) -> RemovedPairs:
         """Return the live pairs of `run`, none of whose rows may be queued."""

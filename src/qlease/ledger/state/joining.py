@@ -1,6 +1,6 @@
 """Joins the reports of one log entry, for all programs of a shard at once, and turns them into results."""
 
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Callable
 from functools import partial
 from itertools import pairwise
@@ -13,7 +13,7 @@ from qlease.ledger.state.frontier import NUMBER_MASK, Commits, Frontier
 from qlease.ledger.state.layouts import ShardLayouts
 from qlease.ledger.state.program import Program
 from qlease.ledger.state.progress import encode_states
-from qlease.ledger.state.records import JoinRecord, OpenPair
+from qlease.ledger.state.records import JoinRecord
 from qlease.ledger.tables import (
     HOP_ROW,
     PAIR_ROW,
@@ -110,14 +110,6 @@ class ReportJoiner:
             order = commits.ids.searchsorted(reorder(commits.ids))
             commits = Commits(*(column[order] for column in commits))
         return self._append_results(commits, joined, now_us)
-
-    def remove_overdue_attempts(self, oldest_us: int) -> tuple[dict[int, list[OpenPair]], set[int]]:
-        """Return the pairs of overdue attempts by run, and the runs in which such an attempt touched a data qubit."""
-        pairs, used_runs = self.attempts.remove_overdue_attempts(oldest_us)
-        pairs_by_run = defaultdict(list)
-        for pair in pairs:
-            pairs_by_run[pair.herald.run].append(pair)
-        return pairs_by_run, used_runs
 
     def list_revoked_heralds(self, heralds: Rows, now_us: int) -> Rows:
         """List the heralds of revoked runs as discarded by the present entry, and return the others."""

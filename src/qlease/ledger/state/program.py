@@ -6,13 +6,14 @@ from itertools import chain, pairwise
 import msgspec
 
 from qlease.ledger.memory import estimate_program_bytes
-from qlease.ledger.state.attempts import AttemptTable
+from qlease.ledger.state.attempts import AttemptTable, RemovedPairs
 from qlease.ledger.state.history import History
 from qlease.ledger.state.pooling import PoolLedger
 from qlease.ledger.state.progress import Progress
 from qlease.ledger.state.records import LiveProgramRecord, OpenPair, RunRecord
 from qlease.ledger.stored.blob_store import PROGRAM_BLOB, BlobStore, is_migrated
 from qlease.ledger.stored.programs import ProgramStore
+from qlease.ledger.tables import pack_pair_rows
 from qlease.model.program import Placement, PointRange, ProgramState, ProgramStatus
 from qlease.model.testbed import Testbed
 from qlease.protocol.layout import Layout
@@ -58,6 +59,10 @@ class Program:
     @property
     def is_sampling(self) -> bool:
         return self.record.finished_us is None and self.record.operations_finished_us is not None
+
+    @property
+    def is_fully_leased(self) -> bool:
+        return self.record.rank_limit == self.progress.total_count
 
     @property
     def last_run(self) -> RunRecord | None:
@@ -130,10 +135,14 @@ class Program:
         self.history.store_results()
         record.epoch += 1
 
-    def expire_pairs(self, overdue_pairs: list[OpenPair], now_us: int, timeout_us: int) -> None:
+    def expire_pairs(self, overdue: RemovedPairs | None, now_us: int, timeout_us: int) -> None:
         """Finalize the pairs of overdue attempts, and the unreserved pairs that have expired."""
-        expired_pairs = self.pool.remove_expired_pairs(now_us, timeout_us) if self.pool else []
-        self._finalize_pairs(overdue_pairs + expired_pairs, Outcome.TIMEOUT, now_us)
+        if self.pool is not None:
+            expired_pairs = self.pool.remove_expired_pairs(now_us, timeout_us)
+            self._finalize_pairs(expired_pairs + (overdue.list_pairs() if overdue else []), Outcome.TIMEOUT, now_us)
+        elif overdue is not None:
+            rows = pack_pair_rows(overdue.heralds, self.record.epoch, now_us, Outcome.TIMEOUT)
+            self.history.add_final_pairs(rows, [Outcome.TIMEOUT] * len(overdue.heralds))
 
     def list_live_pairs(self) -> list[HeraldReport]:
         run, unreserved = self.record.run, self.record.pool.pairs.values()

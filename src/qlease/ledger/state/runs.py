@@ -248,20 +248,22 @@ class RunController:
         self._record.swept_us, oldest_us = now_us, now_us - (early_timeout_us or self._report_timeout_us)
         late_workers = {index for index, worker in self._record.workers.items() if worker.complete_us < oldest_us}
         attempt_timeout_us = early_timeout_us or self._joiner.attempts.timeout_us
-        overdue_pairs, used_runs = self._joiner.remove_overdue_attempts(now_us - attempt_timeout_us)
+        overdue_pairs, used_runs = self._joiner.attempts.remove_overdue_attempts(now_us - attempt_timeout_us)
         # Older logs must replay as they were written.
         user_run_counts, is_format4 = self._count_user_runs(), self._record.run_limit is not None
         for program in list(self._registry.programs.values()):
             record = program.record
             if (run := record.run) is not None:
                 if run in overdue_pairs or self._is_pooling:
-                    program.expire_pairs(overdue_pairs.get(run, []), now_us, attempt_timeout_us)
+                    program.expire_pairs(overdue_pairs.get(run), now_us, attempt_timeout_us)
                 is_late = not late_workers.isdisjoint(program.workers) and record.runs[run].started_us < oldest_us
                 is_stalled = now_us - record.progress_us > self.stall_timeout_us << record.stall_count
                 record.stall_count += is_stalled
                 if run in used_runs or is_stalled or is_late:
                     self._roll_back(program, should_defer=is_format4)
-                elif program.extend_lease(self._compute_window(program, user_run_counts)):
+                elif not program.is_fully_leased and program.extend_lease(
+                    self._compute_window(program, user_run_counts)
+                ):
                     self._extended_runs.add(run)
             program.history.store_full_pages(is_final=is_format4 and not program.is_executing)
             self._registry.store_if_closed(program, now_us)
