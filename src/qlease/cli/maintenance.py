@@ -49,7 +49,7 @@ def restart_cluster_nodes(
 
 
 def back_up_cluster(backup_directory: BackupArgument, data_directory: DataDirectoryOption) -> None:
-    """Copy everything acknowledged so far to a new directory. The cluster may keep running."""
+    """Copy everything acknowledged so far to a new directory, apart from the archive. The cluster may keep running."""
     from qlease.cluster.backup.backups import create_backup
 
     names = create_backup(open_handle(data_directory), backup_directory)

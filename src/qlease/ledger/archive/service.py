@@ -135,7 +135,9 @@ class ArchiveLeader:
                 await self._access.call_store(url, lambda store: store.list_objects(_PROBE_PREFIX))
                 await self._access.call_store(url, lambda store: store.delete_object(f"{_PROBE_PREFIX}/{name}"))
             except QleaseError as error:
-                raise InvalidInputError(f"the archive is not changed, because {error.message}") from None
+                refusal = InvalidInputError(f"the archive is not changed, because {error.message}")
+                refusal.is_state_dependent = True
+                raise refusal from None
 
         self._start_request(reply, run_probe, reply.send)
 
