@@ -200,11 +200,15 @@ def test_program_without_progress_fails_with_the_reason_unless_its_links_are_tha
     assert (program.error or "").startswith("no operation committed for 6 s") == is_failed
 
 
-def test_link_is_down_if_its_ends_cannot_reach_each_other_although_its_generator_is_elsewhere():
+@pytest.mark.parametrize(("peer", "down_links"), [("worker-0", {0}), ("worker-2", set())])
+def test_link_is_down_only_if_an_end_cannot_reach_the_controller(peer, down_links):
+    """Executors exchange nothing but through the relays."""
     cluster = SimulatedCluster(build_layout(build_line_spec(3), None))
     cluster.wait_until_ready()
     catalog = cluster.simulator.get_node(cluster.find_leader(cluster.groups[0]))
-    cluster.simulator.partition_network([get_host_name(cluster, 0)], [get_host_name(cluster, 1)])
-    submit_mirror_program(cluster, partition=(0, 2))
+    cluster.simulator.partition_network([get_host_name(cluster, 0)], [peer])
+    job = submit_mirror_program(cluster, partition=(0, 2))
     cluster.simulator.run_for(6 * SECOND)
-    assert (catalog.leader.workers.down_links, catalog.leader.workers.down_processors) == ({0}, set())
+    assert get_host_name(cluster, 1) == "worker-2"
+    assert (catalog.leader.workers.down_links, catalog.leader.workers.down_processors) == (down_links, set())
+    assert job.is_done == (not down_links)

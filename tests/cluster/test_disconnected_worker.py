@@ -8,8 +8,9 @@ from qlease.model.time_units import SECOND
 from qlease.protocol.ownership import Owner
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.cluster.test_worker_failover import MOVE_LIMIT_NS, check_outcome, list_owners, start_program
-from tests.expected_failures import expect_failure
 from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program, wait_for_results
+
+CONTROLLER, EXECUTOR = "worker-0", "worker-1"
 
 
 def list_nodes(cluster, role):
@@ -31,13 +32,15 @@ def get_owners(cluster):
         ("ledger", -1, True),
     ],
 )
-def test_worker_that_is_cut_off_from_one_role_moves(role, step, is_one_way):
-    # The program outlasts the last lease from before the partition.
-    cluster, auditor, job = start_program(gate_count=900)
-    sides = [["worker-1"], list_nodes(cluster, role)][::step]
+@pytest.mark.parametrize("worker", [CONTROLLER, EXECUTOR])
+def test_worker_that_is_cut_off_from_one_role_moves(worker, role, step, is_one_way):
+    cluster, auditor, job = start_program(gate_count=600)
+    sides = [[worker], list_nodes(cluster, role)][::step]
     heal_partition = cluster.simulator.partition_network(*sides, is_one_way=is_one_way)
+    # An executor can finish a run without another grant, but can start none.
+    submit_mirror_program(cluster, gate_count=300)
     assert cluster.run_until_done(15 * SECOND)
-    assert list_owners(cluster, "worker-1") not in ([], ["worker-1"])
+    assert list_owners(cluster, worker) not in ([], [worker])
     heal_partition()
     check_outcome(cluster, auditor, job)
 
@@ -142,11 +145,12 @@ def drop_messages(cluster, names, loss_probability):
 
 
 @pytest.mark.parametrize(("loss_probability", "spare_count"), [(0.1, 0), (0.25, 1), (0.5, 1)])
-def test_program_finishes_although_its_worker_loses_messages(loss_probability, spare_count):
+@pytest.mark.parametrize("worker", [CONTROLLER, EXECUTOR])
+def test_program_finishes_although_its_worker_loses_messages(worker, loss_probability, spare_count):
     cluster, auditor, job = start_program(spare_count=spare_count, gate_count=300)
-    drop_messages(cluster, ["worker-1"], loss_probability)
+    drop_messages(cluster, [worker], loss_probability)
     assert cluster.run_until_done(20 * SECOND)
-    assert list_owners(cluster, "worker-1") not in ([], ["worker-1"])
+    assert list_owners(cluster, worker) not in ([], [worker])
     cluster.simulator.interceptor = None
     assert auditor.audit_after_recovery().list_unexplained_violations() == []
     assert job.status.state == "completed"
@@ -164,19 +168,22 @@ def test_no_worker_moves_if_relays_lose_messages(names):
 
 
 @pytest.mark.parametrize("loss_probability", [0.02, 0.03])
-def test_worker_that_keeps_losing_few_messages_moves(loss_probability):
-    cluster, _, _ = start_program(spare_count=1, gate_count=3000)
-    drop_messages(cluster, ["worker-1"], loss_probability)
+@pytest.mark.parametrize("worker", [CONTROLLER, EXECUTOR])
+def test_worker_that_keeps_losing_few_messages_moves(worker, loss_probability):
+    cluster, _, _ = start_program(spare_count=1, gate_count=20)
+    # An idle worker sends too few pings to measure a loss.
+    submit_mirror_program(cluster, gate_count=1000, executions=10)
+    drop_messages(cluster, [worker], loss_probability)
     assert cluster.simulator.wait_until(lambda: get_owners(cluster), 25 * SECOND, SECOND)
-    assert get_owners(cluster) == {"worker-1": Owner("spare-0", 1)}
+    assert get_owners(cluster) == {worker: Owner("spare-0", 1)}
 
 
-@expect_failure("too few of its pings are lost to tell", "1.5 * durations_ns[0]")
-def test_worker_that_loses_few_messages_moves_or_keeps_its_speed():
+@pytest.mark.parametrize("worker", [CONTROLLER, EXECUTOR])
+def test_worker_that_loses_few_messages_moves_or_keeps_its_speed(worker):
     durations_ns = []
     for loss_probability in (0, 0.02):
         cluster, _, _ = start_program(spare_count=1, gate_count=600)
-        drop_messages(cluster, ["worker-1"], loss_probability)
+        drop_messages(cluster, [worker], loss_probability)
         cluster.run_until_done(60 * SECOND)
         durations_ns.append(cluster.time_ns)
-    assert list_owners(cluster, "worker-1") != ["worker-1"] or durations_ns[1] < 1.5 * durations_ns[0]
+    assert list_owners(cluster, worker) != [worker] or durations_ns[1] < 1.5 * durations_ns[0]

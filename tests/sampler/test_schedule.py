@@ -41,10 +41,14 @@ def get_times_ns(job):
     return np.frombuffer(job.executed_times_ns, np.int64)
 
 
-def restart_worker(cluster):
-    cluster.crash_node("worker-1")
+def restart_worker(cluster, worker="worker-1"):
+    cluster.crash_node(worker)
     cluster.simulator.run_for(200 * MILLISECOND)
-    cluster.start_node("worker-1")
+    cluster.start_node(worker)
+
+
+def step_clock(cluster, worker):
+    cluster.simulator.get_node(worker)._clock.adopt_network_time(3600 * SECOND)
 
 
 def pause_nodes(cluster, names, duration_ms):
@@ -71,13 +75,14 @@ def suspend_program(cluster):
 
 FAULTS = {
     "worker restart": restart_worker,
+    "controller restart": lambda cluster: restart_worker(cluster, "worker-0"),
+    "controller paused": lambda cluster: pause_worker_repeatedly(cluster, "worker-0"),
     "one worker paused": lambda cluster: pause_worker_repeatedly(cluster, "worker-1"),
     "its neighbor paused": lambda cluster: pause_worker_repeatedly(cluster, "worker-2"),
     "relays paused": lambda cluster: pause_nodes(cluster, cluster.layout.list_relays(), 300),
     "election": lambda cluster: cluster.crash_node(cluster.find_leader(cluster.groups[1])),
     "shard paused beyond its leases": lambda cluster: pause_nodes(cluster, cluster.groups[1], 3000),
     "suspension": suspend_program,
-    "clock step": lambda cluster: cluster.simulator.get_node("worker-0")._clock.adopt_network_time(3600 * SECOND),
 }
 
 
@@ -148,19 +153,37 @@ def test_fault_is_left_out_of_a_chain_on_three_hops(sampling_jobs, fault):
     assert np.abs(actual_ns - expected_ns).max() < 0.05 * pause_ns
 
 
-@pytest.mark.parametrize("fault", ["worker restart", "one worker paused", "its neighbor paused", "suspension"])
+@pytest.mark.parametrize(
+    "fault", ["worker restart", "controller paused", "one worker paused", "its neighbor paused", "suspension"]
+)
 def test_fault_is_left_out_of_the_queue_of_a_link(sampling_jobs, fault):
     expected_ns, actual_ns, _ = compare_runs(sampling_jobs, repeat(CONTENDED_GATES, 100), (1, 2), fault)
     assert actual_ns.max() == pytest.approx(expected_ns.max(), rel=0.01)
 
 
-@pytest.mark.parametrize("fault", ["one worker paused", "election", "shard paused beyond its leases"])
+@pytest.mark.parametrize("fault", ["one worker paused", "controller paused", "shard paused beyond its leases"])
 def test_fault_is_left_out_of_the_waits_for_reservations(sampling_jobs, fault):
     settings = {"policy": "reserve-after-herald"}
     expected_ns, actual_ns, pause_ns = compare_runs(
         sampling_jobs, repeat(CONTENDED_GATES, 60), (1, 2), fault, **settings
     )
     assert actual_ns.max() == pytest.approx(expected_ns.max(), abs=min(pause_ns / 2, 150 * MILLISECOND))
+
+
+@pytest.mark.parametrize("worker", ["worker-0", "worker-1"])
+@pytest.mark.parametrize("partition", [(1, 2), (0, 3)])
+def test_clock_step_changes_no_time(sampling_jobs, partition, worker):
+    for inject_fault in (None, lambda cluster: step_clock(cluster, worker)):
+        run_program(repeat(FEED_FORWARD, 30), partition, inject_fault, lease_window=4)
+    expected_ns, actual_ns = map(get_times_ns, sampling_jobs)
+    assert actual_ns.tolist() == expected_ns.tolist()
+
+
+def test_election_changes_no_wait_for_a_reservation(sampling_jobs):
+    for inject_fault in (None, FAULTS["election"]):
+        run_program(repeat(CONTENDED_GATES, 60), (1, 2), inject_fault, policy="reserve-after-herald")
+    expected_ns, actual_ns = map(get_times_ns, sampling_jobs)
+    assert actual_ns.tolist() == expected_ns.tolist()
 
 
 @pytest.mark.parametrize(

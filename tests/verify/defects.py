@@ -12,6 +12,7 @@ from qlease.ledger.leader.leasing import LeaseService
 from qlease.ledger.state.attempts import AttemptTable
 from qlease.ledger.state.intake import ReportIntake
 from qlease.ledger.state.progress import Progress
+from qlease.model.clifford import FIRST_PHASE, classify_gates
 from qlease.model.part_graph import Role, decode_part_graph
 from qlease.protocol.copies import DiskCopy
 from qlease.raft.replica import Replica
@@ -117,7 +118,7 @@ def skip_frame_wait(monkeypatch):
 
 def propagate_frame_wrongly(monkeypatch):
     """The frame passes an S gate unchanged."""
-    monkeypatch.setattr(frame, "FIRST_PHASE", 0)
+    monkeypatch.setattr(frame, "classify_gates", lambda circuit: classify_gates(circuit) & ~np.uint8(FIRST_PHASE))
 
 
 def drop_frame_bit(monkeypatch):

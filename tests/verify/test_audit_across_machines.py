@@ -129,15 +129,17 @@ def test_skew_of_network_time_causes_no_violation(tmp_path):
 
 
 @pytest.mark.parametrize("kept_fraction", [0, 0.5])
-def test_lost_tail_is_excused_only_after_an_unclean_exit(directory, kept_fraction):
-    path, records = read_trace(directory, "worker-1")
+@pytest.mark.parametrize(("worker", "promises"), [("worker-0", {"P1", "P5"}), ("worker-1", {"P1"})])
+def test_lost_tail_is_excused_only_after_an_unclean_exit(directory, worker, promises, kept_fraction):
+    """Only the controller traces heralds."""
+    path, records = read_trace(directory, worker)
     write_trace(path, records[: int(kept_fraction * len(records))], is_closed=False)
     report = audit_cluster(directory.path)
     assert report.violations == []
     assert report.counts["pairs_with_lost_traces"] > 0
-    assert audit_cluster(directory.path, has_complete_traces=True).violation_counts.keys() == {"P1", "P5"}
+    assert audit_cluster(directory.path, has_complete_traces=True).violation_counts.keys() == promises
     write_trace(path, records[: int(kept_fraction * len(records))])
-    assert audit_cluster(directory.path).violation_counts.keys() == {"P1", "P5"}
+    assert audit_cluster(directory.path).violation_counts.keys() == promises
 
 
 @pytest.mark.parametrize(("options", "exit_status"), [([], 0), (["--complete-traces"], 1)])

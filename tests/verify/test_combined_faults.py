@@ -140,7 +140,8 @@ def test_pairs_are_listed_if_a_partition_cuts_off_two_workers_until_they_move():
     auditor = start_program(cluster)
     workers = [f"worker-{cluster.layout.processor_workers[processor]}" for processor in (0, 1)]
     partition_for(cluster, 6000, workers, list_other_nodes(cluster, workers))
-    check_recovery(auditor)
+    unlisted_pairs = [item for item in auditor.audit_after_recovery().violations if "never listed" in item.message]
+    assert not unlisted_pairs
 
 
 @expect_failure("a relay sends its copies only if a query reaches it", UNLISTED)

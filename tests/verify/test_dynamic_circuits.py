@@ -8,7 +8,6 @@ from random import Random
 import pytest
 import stim
 
-from qlease.compiler import frame
 from qlease.model import clifford
 from qlease.model.circuit import Gate
 from qlease.model.program import Submission
@@ -150,7 +149,9 @@ def test_wrong_frame_gives_counts_that_differ_from_aer(plant_defect, monkeypatch
 
 
 def test_replay_catches_a_wrong_rule_that_the_devices_share_with_the_sampler(monkeypatch):
-    monkeypatch.setitem(clifford._ACTIONS_BY_GATE, Gate.SX, frame.EXCHANGE)
+    actions = clifford._FIXED_ACTIONS.copy()
+    actions[Gate.SX] = clifford.EXCHANGE
+    monkeypatch.setattr(clifford, "_FIXED_ACTIONS", actions)
     with pytest.raises(AssertionError):
         for seed in range(10):
             check_dynamic_circuit(seed, "frame", checks=("replay",))

@@ -159,10 +159,11 @@ def test_herald_times_stay_right_after_log_time_stood_still(options):
     assert last_pair.heralded_at < last_pair.finalized_at
 
 
-@pytest.mark.parametrize(("settings", "executions"), [(WAITING_SETTINGS, 4), ({}, 16)])
+@pytest.mark.parametrize(("settings", "executions"), [(WAITING_SETTINGS, 10), ({}, 40)])
 @pytest.mark.parametrize("is_outgoing", [False, True])
 @pytest.mark.parametrize("role", ["ledger", "relay", "worker"])
 def test_program_leaves_a_worker_that_stays_cut_off_from_one_role(role, is_outgoing, settings, executions):
+    """The program outlasts the detection of each partition, including those through which an executor goes on."""
     cluster = create_cluster(BUILT_IN_TESTBEDS["small"], worker_count=4, **settings)
     auditor = SimulatedAuditor(cluster)
     program = generate_mirror_program(Random(1), (0, 1, 2) * 2, 100, executions=executions)

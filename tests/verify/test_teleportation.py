@@ -24,10 +24,10 @@ def build_submission(gate, hop_count, is_reversed=False, **fields):
     return Submission(source, partition=ends * 2, pinned=True, seed=1, **{"executions": 1, **fields})
 
 
-def create_line_cluster(hop_count, swapping="parallel", **testbed_fields):
+def create_line_cluster(hop_count, swapping="parallel", corrections="frame", **testbed_fields):
     # Short round trips and fast links leave time for 12 sequential hops.
     fields = {"coordinator_round_trip_ms": (5, 10), "success_probability": 0.2} | testbed_fields
-    return create_cluster(build_line_testbed(hop_count + 1, **fields), 3, coordinator_count=1, swapping=swapping)
+    return create_cluster(build_line_testbed(hop_count + 1, **fields), 3, 1, swapping=swapping, corrections=corrections)
 
 
 def list_remote_results(cluster, job):
@@ -52,10 +52,13 @@ def test_remote_gates_are_exact_on_superpositions(hop_count, swapping):
 
 
 @pytest.mark.parametrize("gate", OUTCOMES)
-@pytest.mark.parametrize("plant_defect", [defects.drop_corrections, defects.swap_corrections])
-def test_wrong_correction_gives_a_wrong_answer(gate, plant_defect, monkeypatch):
+@pytest.mark.parametrize(
+    ("plant_defect", "corrections"),
+    [(defects.drop_corrections, "wait"), (defects.swap_corrections, "wait"), (defects.drop_frame_bit, "frame")],
+)
+def test_wrong_correction_gives_a_wrong_answer(gate, plant_defect, corrections, monkeypatch):
     plant_defect(monkeypatch)
-    cluster = create_line_cluster(2)
+    cluster = create_line_cluster(2, corrections=corrections)
     job = cluster.submit(build_submission(gate, 2, executions=32, shots=32, ideal=True))
     assert cluster.run_until_done()
     assert 4 <= job.status.counts["0000"] <= 28
