@@ -16,6 +16,7 @@ from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol import ledger_api as api
 from qlease.protocol.node import Kind
 from qlease.protocol.pacing import MAX_REPORT_INTERVAL_NS, choose_pacing
+from qlease.raft.replica import Replica
 from qlease.verify.circuits import generate_mirror_program
 from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.verify.harness import create_cluster, submit_mirror_program, use_longest_report_interval
@@ -82,17 +83,15 @@ def test_slow_commits_and_many_workers_lengthen_the_batches_up_to_a_limit():
 @pytest.mark.parametrize("seed", range(3))
 def test_busiest_shard_joins_the_reports_of_all_workers_once_per_interval(monkeypatch, seed):
     use_longest_report_interval(monkeypatch)
-    cluster, times_ns, join_reports = (
-        create_cluster(worker_count=4, coordinator_count=1, seed=seed),
-        [],
-        ReportJoiner.join_reports,
-    )
+    cluster = create_cluster(worker_count=4, coordinator_count=1, seed=seed)
+    times_ns, join_reports = [], ReportJoiner.join_reports
     auditor = SimulatedAuditor(cluster)
-    submit_mirror_program(cluster, (0, 1, 2, 3) * 2, gate_count=200, executions=10)
+    submit_mirror_program(cluster, (0, 1, 2, 3) * 2, gate_count=200, executions=20)
     cluster.simulator.run_for(SECOND // 2)
     for index, name in enumerate(cluster.layout.list_workers()):
         cluster.simulator.pause_node(name, (100 + 25 * index) * MILLISECOND)
-    cluster.simulator.run_for(SECOND)
+    # Reports wait for the lookahead, which takes this long to shrink again.
+    cluster.simulator.run_for(3 * SECOND)
     monkeypatch.setattr(
         ReportJoiner, "join_reports", lambda *items: times_ns.append(cluster.time_ns) or join_reports(*items)
     )
@@ -101,7 +100,9 @@ def test_busiest_shard_joins_the_reports_of_all_workers_once_per_interval(monkey
     assert auditor.audit_after_recovery().violations == []
 
 
-def test_no_entry_joins_more_than_a_batch_of_local_operations(monkeypatch):
+@pytest.mark.parametrize(("grace_ms", "max_count"), [(0, 1024), (50, 384)])
+def test_no_entry_joins_more_than_a_batch_of_local_operations(monkeypatch, grace_ms, max_count):
+    monkeypatch.setattr(Replica, "load_grace_ns", grace_ms * MILLISECOND)
     monkeypatch.setattr(open_report, "MAX_REPORTED_LOCAL_OPERATIONS", 256)
     monkeypatch.setattr(batching, "MAX_BATCH_BYTES", 16 * 1024)
     counts, commit_operations = [], Frontier.commit_operations
@@ -114,4 +115,4 @@ def test_no_entry_joins_more_than_a_batch_of_local_operations(monkeypatch):
     cluster = create_cluster(coordinator_count=1)
     job = cluster.submit(Submission('include "qelib1.inc"; qreg q[200];' + "x q;" * 100, shots=0, optimize=False))
     assert cluster.run_until_done() and (job.status.state, job.status.rollback_count) == ("completed", 0)
-    assert sum(counts) == 20_000 and max(counts) <= 1024
+    assert sum(counts) == 20_000 and max(counts) <= max_count

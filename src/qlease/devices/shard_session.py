@@ -173,10 +173,6 @@ class ShardSession:
             if replica != self._leader:
                 self._send(replica, payload)
 
-    def reserve_herald_number(self) -> int:
-        self.next_herald_number += 1
-        return self.next_herald_number - 1
-
     def create_herald_copy(self, shard: int, origin: tuple[int, int], number: int, birth_us: int) -> HeraldCopy:
         """Return an empty copy that begins with herald `number` of `origin`, which is born at `birth_us`."""
         header = (*origin, shard, self._seen, self.log_offset_ns // 1000)
@@ -225,11 +221,6 @@ class ShardSession:
         is_due = is_leased and time_ns + self.report_interval_ns - self._complete_ns > MAX_REPORT_INTERVAL_NS
         if is_due or self.report != self._empty_report:
             self._complete_ns, self.report.complete_us = time_ns, time_ns // 1000
-
-    def _encode_report(self, report: OpenReport) -> tuple[int, bytes]:
-        """Give `report` the next sequence, and return that and the payload."""
-        max_lag_us = self._number_report(report)
-        return report.sequence, report.encode(max_lag_us)
 
     def _number_report(self, report: OpenReport) -> int:
         """Give `report` the next sequence and its offset. Return the most by which that may be too low."""

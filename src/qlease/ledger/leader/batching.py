@@ -19,6 +19,8 @@ from qlease.raft.replica import Replica
 
 # A log entry takes at most this many bytes of uncompressed reports, which a fast core joins in about 10 ms.
 MAX_BATCH_BYTES: Final = 1 << 20
+# A leader whose steps have been late takes this share of that, because its host may stall it again within a step.
+LATE_BATCH_SHARE: Final = 3 / 8
 # Whatever the measured speed, at most this many full entries precede a command. The speed can fall at any time.
 MAX_UNAPPLIED_BATCH_COUNT: Final = 3
 # The limit on unapplied reports until a new leader has measured its speed.
@@ -58,7 +60,7 @@ class ReportBatcher:
         """The time at which the held reports are to be proposed, if the log has room for them."""
         if not (self.queue and self._has_room()):
             return None
-        if self.has_backlog or self.queue.byte_count >= MAX_BATCH_BYTES or self._is_finishing():
+        if self.has_backlog or self.queue.byte_count >= self._get_max_batch_bytes() or self._is_finishing():
             return self.proposed_ns
         due_ns, end_ns = self.proposed_ns + self.pacing.hold_ns, self.queue.round_end_ns
         is_round_complete = self.pacing == BUSIEST_PACING and end_ns > self.proposed_ns
@@ -92,7 +94,8 @@ class ReportBatcher:
         later reports wait for the speed that those measure.
         """
         self.propose_confirmations()
-        entry_bytes = min(MAX_BATCH_BYTES, self._max_unapplied_bytes / 2 + 1) if self.applied_bytes else MAX_BATCH_BYTES
+        max_bytes = self._get_max_batch_bytes()
+        entry_bytes = min(max_bytes, self._max_unapplied_bytes / 2 + 1) if self.applied_bytes else max_bytes
         start_bytes, cost_per_byte = self._proposed_bytes, self._replica.limits.message_bytes / entry_bytes
         while self.queue and self._has_room():
             payload, byte_count = self.queue.pop_report()
@@ -116,6 +119,9 @@ class ReportBatcher:
             program.compiled.demand.operation_count - program.record.progress.committed_count <= FINAL_OPERATION_COUNT
             for program in programs
         )
+
+    def _get_max_batch_bytes(self) -> float:
+        return MAX_BATCH_BYTES * (LATE_BATCH_SHARE if self._replica.load_grace_ns else 1)
 
     def _has_room(self) -> bool:
         return self._proposed_bytes - self.applied_bytes <= min(

@@ -116,7 +116,6 @@ _shard_decoder = msgspec.msgpack.Decoder(ShardRecord)
 
 class DeltaWriter:
     def __init__(self, programs: dict[str, Program]) -> None:
-        self.new_numbers = None
         self._marks = {program_id: _mark_program(program) for program_id, program in programs.items()}
         self._compressor = zstandard.ZstdCompressor(_COMPRESSION_LEVEL)
 

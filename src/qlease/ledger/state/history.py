@@ -123,10 +123,11 @@ class History:
 
     def store_full_pages(self, is_final: bool = False) -> None:
         """With `is_final`, a shorter page of pairs is stored too. Most of a snapshot would otherwise be such rows."""
-        pair_count = PAGE_ROW_COUNT // 4 if is_final and not self._tail.unconfirmed_count else PAGE_ROW_COUNT
-        if len(self._tail.results) >= RESULT_ROW.itemsize * PAGE_ROW_COUNT:
+        tail = self._tail
+        if len(tail.results) >= RESULT_ROW.itemsize * PAGE_ROW_COUNT:
             self.store_results()
-        if self.count_confirmed_bytes() >= PAIR_ROW.size * pair_count:
+        size = PAIR_ROW.size * (PAGE_ROW_COUNT // 4 if is_final and not tail.unconfirmed_count else PAGE_ROW_COUNT)
+        if len(tail.pairs) >= size and self.count_confirmed_bytes() >= size:
             self.store_pairs()
 
     def store_results(self) -> None:

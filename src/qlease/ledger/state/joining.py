@@ -42,7 +42,6 @@ class ReportJoiner:
         self.attempts = AttemptTable(record, layouts.get_view(1).testbed)
         self.runs: dict[int, Program] = {}
         self.live_runs: dict[int, Program] = {}
-        self.new_numbers = None
 
     @property
     def has_reports(self) -> bool:

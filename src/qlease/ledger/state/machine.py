@@ -150,8 +150,7 @@ class LedgerState:
             record.finalized_us = now_us
 
     def track_changes(self, is_enabled: bool) -> None:
-        writer = DeltaWriter(self.programs) if is_enabled else None
-        self._delta_writer, self._joiner.new_numbers = writer, None if writer is None else writer.new_numbers
+        self._delta_writer = DeltaWriter(self.programs) if is_enabled else None
 
     def create_delta(self) -> bytes:
         assert self._delta_writer is not None
@@ -188,7 +187,8 @@ class LedgerState:
     def confirm_commit(self, entry_us: int, commit_us: int) -> None:
         """Date the final states of the entries up to `entry_us`, which makes them visible."""
         for program in self.programs.values():
-            program.confirm_commit(entry_us, commit_us, is_backdating=not self.record.has_herald_numbers)
+            if program.has_unconfirmed_states:
+                program.confirm_commit(entry_us, commit_us, is_backdating=not self.record.has_herald_numbers)
 
     def _start_step(self, time_ns: int) -> None:
         record = self.record

@@ -171,11 +171,12 @@ class Program:
 
     @property
     def has_unconfirmed_states(self) -> bool:
-        runs = reversed(self.record.runs.values())
-        last_revoked = next((run for run in runs if run.revoked_us is not None), None)
-        return bool(self.record.history.unconfirmed_count) or (
-            last_revoked is not None and not last_revoked.finalized_us
-        )
+        if self.record.history.unconfirmed_count:
+            return True
+        for run in reversed(self.record.runs.values()):
+            if run.revoked_us is not None:
+                return not run.finalized_us
+        return False
 
     def confirm_commit(self, entry_us: int, commit_us: int, is_backdating: bool) -> None:
         for run in reversed(self.record.runs.values()):
