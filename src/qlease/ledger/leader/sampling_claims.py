@@ -13,6 +13,8 @@ from qlease.protocol.sampling_filter import SamplingClass, SamplingFilter, class
 from qlease.protocol.sampling_urgency import compute_urgency_s
 
 CLAIM_DURATION_NS = 3 * SECOND
+# Sampling a short program twice costs less than waiting for a sampler whose host has failed or was removed.
+SHORT_CLAIM_DURATION_NS = SECOND
 
 
 def compute_sampling_time_s(program: Program) -> float:
@@ -47,7 +49,8 @@ class SamplingClaims:
     """
 
     def __init__(self, failover_ns: int = 0) -> None:
-        self._deadline_claim_ns = failover_ns - SAMPLER_TAKEOVER_NS if failover_ns else CLAIM_DURATION_NS
+        deadline_ns = failover_ns - SAMPLER_TAKEOVER_NS if failover_ns else CLAIM_DURATION_NS
+        self._durations_ns = {"deadline": deadline_ns, "short": SHORT_CLAIM_DURATION_NS, "long": CLAIM_DURATION_NS}
         self._queues = {sampling_class: FairQueue[SamplingEntry]() for sampling_class in get_args(SamplingClass)}
         self._entries: dict[str, SamplingEntry] = {}
         self._expiries_ns: dict[str, int] = {}
@@ -96,8 +99,7 @@ class SamplingClaims:
             return False
         if program_id not in self._expiries_ns:
             self._queues[entry.sampling_class].remove_item(entry.user, entry, is_served=True)
-        duration_ns = self._deadline_claim_ns if entry.sampling_class == "deadline" else CLAIM_DURATION_NS
-        self._expiries_ns[program_id] = now_ns + duration_ns
+        self._expiries_ns[program_id] = now_ns + self._durations_ns[entry.sampling_class]
         return True
 
     def release_claim(self, program_id: str) -> None:
