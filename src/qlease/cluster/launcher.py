@@ -25,7 +25,7 @@ from qlease.cluster.layout_seal import check_seal, seal_config
 from qlease.cluster.options import ClusterOptions, build_local_config, count_usable_cores, update_local_config
 from qlease.cluster.supervisor.control import SupervisorOptions, build_supervisor_command, lock_directory
 from qlease.cluster.supervisor.ports import PortBindings
-from qlease.cluster.voter_records import remove_local_records
+from qlease.cluster.voter_records import carry_local_records
 from qlease.migrations.cluster.conversion_space import check_conversion_space
 from qlease.migrations.cluster.row_comparison import request_rebuild_of_incomplete_replicas
 from qlease.model.errors import InvalidInputError
@@ -149,8 +149,7 @@ def _store_offline_change(directory: ClusterDirectory, cluster_map: ClusterMap, 
 def _renew_credentials(directory: ClusterDirectory, config: ClusterConfig) -> None:
     """Each start has its own cluster secret, so that the nodes of a copied directory cannot join the original's."""
     if directory.secret_file.exists():
-        remove_local_records(directory, config)
-        with tolerate_full_disk(directory.secret_file):
+        with carry_local_records(directory, config), tolerate_full_disk(directory.secret_file):
             create_cluster_secret(directory)
     else:
         create_cluster_secret(directory)

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Final
 
 from qlease.cluster.checked_records import load_replica_superblock, update_replica_superblock
-from qlease.cluster.config import ClusterConfig, list_replicas
+from qlease.cluster.config import ClusterConfig
 from qlease.cluster.directory import ClusterDirectory
 from qlease.protocol.copies import NO_ENTRY, EntryId
 from qlease.storage.encoding import StorageError
@@ -19,6 +19,8 @@ from qlease.storage.superblock import Superblock
 from qlease.storage.voter_record import RECORD_BYTES, VoterRecord
 
 SHARED_MEMORY_DIRECTORY: Final = Path("/dev/shm")
+# A symbolic link beside the records of a stopped local cluster, to a file in its directory.
+_OWNER_SUFFIX: Final = ".owner"
 
 logger = logging.getLogger(__name__)
 
@@ -78,25 +80,59 @@ def read_stored_end(path: Path, directory: ClusterDirectory, superblock: Superbl
         return VoterRecord(bytearray(file.read(RECORD_BYTES))).get_stored_end(superblock)
 
 
-def remove_local_records(directory: ClusterDirectory, config: ClusterConfig) -> None:
-    """Remove the records of a stopped local cluster. Its replicas start together, so they need none to vote."""
-    with scope_local_records(directory, config):
-        pass
+@contextlib.contextmanager
+def carry_local_records(directory: ClusterDirectory, config: ClusterConfig) -> Iterator[None]:
+    """Keep the records of a stopped local cluster while the block replaces its secret, on which their paths depend."""
+    old_prefix = get_record_path(directory, config, "")
+    yield
+    for name, path in _list_records(old_prefix, directory).items():
+        with contextlib.suppress(OSError, StorageError):
+            _copy_stored_end(path, directory, directory.get_node_directory(name))
+            # An admin who has emptied a directory gets what a reboot gives.
+            if any(directory.get_node_directory(name).glob("*")):
+                path.replace(get_record_path(directory, config, name))
+    if old_prefix != get_record_path(directory, config, ""):
+        _remove_records(old_prefix)
 
 
 @contextlib.contextmanager
-def scope_local_records(directory: ClusterDirectory, config: ClusterConfig) -> Iterator[None]:
-    """Remove a local cluster's records after it has run, even if its directory has been deleted by then."""
-    names = list_replicas(config.layout) if config.is_local else []
-    paths = {name: get_record_path(directory, config, name) for name in names}
+def scope_local_records(directory: ClusterDirectory, config: ClusterConfig, outlives_stop: bool) -> Iterator[None]:
+    """Remove a local cluster's records after it has run, even if its directory has been deleted by then.
+
+    With `outlives_stop` they stay for its next start. Any local cluster removes them once that directory is gone.
+    """
+    prefix = get_record_path(directory, config, "") if config.is_local else None
     try:
         yield
     finally:
-        for name, path in paths.items():
-            with contextlib.suppress(OSError, StorageError):
-                _copy_stored_end(path, directory, directory.get_node_directory(name))
-            with contextlib.suppress(OSError):
-                path.unlink()
+        if prefix is not None:
+            _end_local_records(prefix, directory, outlives_stop)
+
+
+def _end_local_records(prefix: Path, directory: ClusterDirectory, outlives_stop: bool) -> None:
+    for name, path in _list_records(prefix, directory).items():
+        with contextlib.suppress(OSError, StorageError):
+            _copy_stored_end(path, directory, directory.get_node_directory(name))
+    with contextlib.suppress(OSError):
+        if outlives_stop:
+            prefix.with_name(prefix.name + _OWNER_SUFFIX).symlink_to(directory.secret_file.resolve())
+        else:
+            _remove_records(prefix)
+    for link in SHARED_MEMORY_DIRECTORY.glob(f"qlease-*-{_OWNER_SUFFIX}"):
+        with contextlib.suppress(OSError):
+            if is_trusted(link, directory) and not link.exists():
+                _remove_records(link.with_name(link.name.removesuffix(_OWNER_SUFFIX)))
+
+
+def _list_records(prefix: Path, directory: ClusterDirectory) -> dict[str, Path]:
+    paths = (path for path in prefix.parent.glob(f"{prefix.name}*") if not path.suffix and is_trusted(path, directory))
+    return {path.name.removeprefix(prefix.name): path for path in paths}
+
+
+def _remove_records(prefix: Path) -> None:
+    for path in prefix.parent.glob(f"{prefix.name}*"):
+        with contextlib.suppress(OSError):
+            path.unlink()
 
 
 def _copy_stored_end(path: Path, directory: ClusterDirectory, node_directory: Path) -> None:

@@ -42,6 +42,7 @@ from qlease.cluster.supervisor.shard_drain import drain_shards
 from qlease.cluster.voter_records import scope_local_records
 from qlease.model.errors import InvalidInputError, QleaseError
 from qlease.protocol.layout import DEVICE_ROLES, get_role
+from qlease.protocol.quorum import count_majority
 from qlease.runtime.logs import configure_logging
 from qlease.runtime.processes.controls import adopt_orphans, exit_with_parent
 
@@ -118,7 +119,7 @@ class Supervisor:
         """Return the running replicas of each shard of which this machine runs a majority."""
         layout, names = self._config.layout, {name for name, node in self._nodes.items() if node.pid is not None}
         groups = ([*names.intersection(layout.list_ledger_replicas(shard))] for shard in range(layout.shard_count))
-        return [sorted(group) for group in groups if 2 * len(group) > layout.coordinator_count]
+        return [sorted(group) for group in groups if len(group) >= count_majority(layout.coordinator_count)]
 
     def _start_all_nodes(self) -> None:
         """Fork every node. What several nodes import is imported here first, so that they share its time and memory."""
@@ -350,5 +351,5 @@ def run_supervisor(options: SupervisorOptions) -> None:
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (min(hard_limit, 1 << 16), hard_limit))
     directory = ClusterDirectory(options.data_directory)
-    with scope_local_records(directory, read_config(directory.cluster_file)):
+    with scope_local_records(directory, read_config(directory.cluster_file), outlives_stop=options.owner_pid is None):
         Supervisor(options).run()
