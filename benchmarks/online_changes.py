@@ -4,15 +4,17 @@ Clients submit Bell circuits in a closed loop, and one follows the results of lo
 that any of them has waited for a program or a result. The script fails if a program fails or has a wrong outcome, if an
 earlier result or idempotency key changes, or if the audit finds a violation.
 
-Usage: python benchmarks/online_changes.py local|deployment|upgrade [--testbed small] [--set KEY=VALUE]
+Usage: python benchmarks/online_changes.py local|deployment|upgrade|members [--testbed small] [--set KEY=VALUE]
 """
 
 import argparse
 import contextlib
 import itertools
+import json
 import os
 import secrets
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -26,6 +28,7 @@ from random import Random
 from qlease.client.client import Client
 from qlease.cluster.config import list_replica_groups
 from qlease.cluster.launcher import open_cluster
+from qlease.cluster.voter_records import get_record_path
 from qlease.verify.circuits import generate_mirror_program
 
 BELL = 'OPENQASM 2.0; include "qelib1.inc"; qreg q[2]; creg c[2]; x q[0]; cx q[0], q[1]; measure q -> c;'
@@ -151,6 +154,7 @@ def change_local_cluster(root, options):
             ("--workers", (4, 2)),
             ("--relays", (2, 1)),
             ("--gateways", (2, 1)),
+            ("--coordinators", (5, 3, 7, 3)),
         ):
             for count in counts:
                 session.change("resize", option, count)
@@ -174,34 +178,102 @@ def upgrade_local_cluster(root, options):
         hidden_release.rename(later_release)
 
 
+class Deployment(Session):
+    """Runs a supervisor for each of `hosts`, which are loopback addresses."""
+
+    def __init__(self, root, hosts, options):
+        super().__init__(root, root / "plan")
+        self.supervisors = {}
+        (root / "hosts.toml").write_text(f"hosts = {json.dumps(hosts)}\ncores = 2\nmemory_gib = 8\n")
+        options += ["--inventory", root / "hosts.toml", "--output", self.data_directory, "--base-port", 16200]
+        self.run_command("cluster", "plan", "--no-tls", "--shards", 1, "--spares", 0, "--compilers", 1, *options)
+
+    def start_hosts(self, hosts=None, waits=True):
+        for host in hosts or open_cluster(self.data_directory).config.group_nodes_by_host():
+            arguments = ["--config-dir", self.data_directory, "--data-dir", self.root / host, "--host", host]
+            with (self.root / f"{host}.log").open("a") as log:
+                self.supervisors[host] = self.start_command("node", *arguments, stderr=log)
+        if waits:
+            open_cluster(self.data_directory).wait_until_ready()
+
+    def add_hosts(self, coordinators, waits=True):
+        for host, index in coordinators.items():
+            self.run_command("cluster", "add-host", host, "--coordinator", index, "--data-dir", self.data_directory)
+        self.start_hosts(coordinators, waits)
+
+    def stop_hosts(self, hosts=None, signal_number=signal.SIGTERM):
+        """The kernel kills the nodes of a killed supervisor."""
+        processes = [self.supervisors.pop(host) for host in list(hosts or self.supervisors)]
+        for process in processes:
+            process.send_signal(signal_number)
+        for process in processes:
+            process.wait()
+
+    def close(self):
+        """Stop every host, and do to the voter records what a reboot does."""
+        self.stop_hosts()
+        cluster = open_cluster(self.data_directory)
+        for name in cluster.config.addresses:
+            get_record_path(cluster.directory, cluster.config, name).unlink(missing_ok=True)
+
+    def find_host(self, coordinator):
+        (cluster := open_cluster(self.data_directory)).check_connection()
+        return cluster.config.addresses[cluster.layout.list_catalog_replicas()[coordinator]].host
+
+    def wait_for_gateway(self):
+        cluster = open_cluster(self.data_directory)
+        cluster.wait_until_ready(cluster.layout.list_gateways()[:1])
+
+    def wait_for_repair(self, coordinator, dead_host):
+        while self.find_host(coordinator) == dead_host:
+            time.sleep(0.5)
+        cluster = open_cluster(self.data_directory)
+        cluster.wait_until_ready(cluster.layout.list_replicas())
+
+
+def change_members(root, options):
+    hosts = [f"127.0.0.{number}" for number in range(31, 42)]
+    with contextlib.closing(session := Deployment(root, hosts[:5], options)):
+        session.start_hosts()
+        with session.run_load():
+            session.add_hosts(dict(zip(hosts[5:7], (3, 4), strict=True)))
+            session.change("resize", "--coordinators", 5, "--shards", 4)
+            session.change("set", "repair_after_s=5")
+            session.add_hosts(dict(zip(hosts[7:10], (4, 1, 2), strict=True)))
+            for coordinator in (4, 1):
+                with session.measure_step(f"kill the host of coordinator {coordinator}, until it is replaced"):
+                    session.stop_hosts([host := session.find_host(coordinator)], signal.SIGKILL)
+                    session.wait_for_repair(coordinator, host)
+                session.change("remove-host", host)
+            session.change("remove-host", host := session.find_host(2))
+            session.stop_hosts([host])
+            assert "falls from 2 to 1" in session.change("resize", "--coordinators", 3)
+        keys, lost_host = session.keys[:: len(session.keys) // 20], session.find_host(2)
+        expected_bodies, live_hosts = session.read_results(keys), set(session.supervisors) - {lost_host}
+        session.stop_hosts()
+        session.start_hosts(live_hosts, waits=False)
+        session.wait_for_gateway()
+        assert session.read_results(keys) == expected_bodies
+        print("After a clean stop, two of three coordinators serve.")
+        session.stop_hosts(signal_number=signal.SIGKILL)
+        session.close()
+        session.start_hosts(live_hosts, waits=False)
+        print(session.run_command("cluster", "remove-host", lost_host, "--lost", "--data-dir", root / "plan"), end="")
+        session.wait_for_gateway()
+        assert session.read_results(keys) == expected_bodies
+        session.add_hosts({hosts[10]: 2}, waits=False)
+        session.wait_for_repair(2, lost_host)
+        print("After a power failure, `--lost` has restored service, and a later spare the third coordinator.")
+
+
 def change_deployment(root, options):
-    session = Session(root, root / "plan")
-    (root / "hosts.toml").write_text('hosts = ["127.0.0.[21-25]"]\ncores = 2\nmemory_gib = 8\n')
-    options += [
-        "--inventory",
-        root / "hosts.toml",
-        "--output",
-        session.data_directory,
-        "--no-tls",
-        "--base-port",
-        16200,
-    ]
-    session.run_command("cluster", "plan", "--shards", 1, "--spares", 0, "--compilers", 1, *options)
-    with contextlib.ExitStack() as stack:
-
-        def start_hosts(hosts):
-            for host in hosts:
-                log = stack.enter_context((root / f"{host}.log").open("w"))
-                arguments = ["--config-dir", session.data_directory, "--data-dir", root / host, "--host", host]
-                stack.callback(stack.enter_context(session.start_command("node", *arguments, stderr=log)).terminate)
-            open_cluster(session.data_directory).wait_until_ready()
-
-        start_hosts(open_cluster(session.data_directory).config.group_nodes_by_host())
+    with contextlib.closing(session := Deployment(root, HOSTS[:5], options)):
+        session.start_hosts()
         with session.run_load():
             session.change("set", "max_running_programs=100")
             session.change("add-host", HOSTS[5])
             session.change("add-host", HOSTS[6], "--coordinator", 1)
-            start_hosts(HOSTS[5:])
+            session.start_hosts(HOSTS[5:])
             session.change("resize", "--shards", 2, "--gateways", 2, "--workers", 4)
             session.change("remove-host", HOSTS[5])
             session.change("resize", "--gateways", 1, "--workers", 2)
@@ -212,20 +284,25 @@ def change_deployment(root, options):
         backed_up_hosts = {config.addresses[group[0]].host for group in list_replica_groups(config.layout)}
         for host in backed_up_hosts:
             session.run_command("cluster", "backup", root / f"backup-{host}", "--data-dir", root / host)
-        stack.close()
+        session.stop_hosts()
         for host in config.group_nodes_by_host():
             shutil.rmtree(root / host)
         for host in backed_up_hosts:
             session.run_command(
                 "cluster", "restore", root / f"backup-{host}", "--data-dir", root / host, "--host", host
             )
-        start_hosts(config.group_nodes_by_host())
+        session.start_hosts()
         assert session.read_results(session.keys[:: len(session.keys) // 20]) == expected_bodies
         print("The backup of one coordinator has restored the resized deployment.")
 
 
 def main():
-    scenarios = {"local": change_local_cluster, "deployment": change_deployment, "upgrade": upgrade_local_cluster}
+    scenarios = {
+        "local": change_local_cluster,
+        "deployment": change_deployment,
+        "upgrade": upgrade_local_cluster,
+        "members": change_members,
+    }
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenario", choices=scenarios)
     parser.add_argument("--testbed", default="small")

@@ -585,3 +585,31 @@ def test_replaced_host_that_still_runs_takes_over_with_new_processes(tmp_path, c
         wait_until(lambda: old_pids.isdisjoint(process.pid for process in get_processes().values()), 30)
         (cluster := open_cluster(tmp_path / "plan")).wait_until_ready()
         assert set(get_processes()) == set(names) and read_counts(cluster, program_id) == {"11": 10}
+
+
+def test_lost_host_is_removed_after_a_power_failure_and_a_later_spare_replaces_it(tmp_path):
+    hosts, options = list(write_plan(tmp_path, "--no-tls")["hosts"]), ["--data-dir", tmp_path / "plan"]
+    cluster = open_cluster(tmp_path / "plan")
+    lost_host = cluster.config.addresses["catalog-c2"].host
+    with contextlib.ExitStack() as stack:
+        for host in hosts:
+            stack.enter_context(run_host(tmp_path, host))
+        cluster.wait_until_ready()
+        program_id = run_circuit(cluster)
+        assert (
+            "is not lost"
+            in run_qlease("cluster", "remove-host", lost_host, "--lost", *options, expected_status=1).stderr
+        )
+    simulate_reboot(cluster)
+    with contextlib.ExitStack() as stack:
+        for host in set(hosts) - {lost_host}:
+            stack.enter_context(run_host(tmp_path, host))
+        wait_until(lambda: len(cluster.query_replicas(list_replicas(cluster.layout))) == 4)
+        assert "remove-host HOST --lost" in read_error_message(cluster, "/readyz", 503)
+        assert "falls from 1 to 0" in run_qlease("cluster", "remove-host", lost_host, "--lost", *options).stdout
+        assert read_counts(cluster, program_id) == {"11": 10}
+        run_qlease("cluster", "add-host", HOSTS[4], "--coordinator", 2, *options)
+        stack.enter_context(run_host(tmp_path, HOSTS[4]))
+        wait_until(lambda: cluster.check_connection() or "catalog-c2r1" in list_replicas(cluster.layout))
+        cluster.wait_until_ready(list_replicas(cluster.layout))
+        assert cluster.config.addresses["ledger-0-c2r1"].host == HOSTS[4]

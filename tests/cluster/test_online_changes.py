@@ -1,21 +1,26 @@
 """The commands that change a running cluster of real processes."""
 
+import dataclasses
 import json
+import shutil
 
 import pytest
 from msgspec.structs import replace
 
 from qlease.cluster.backup.backups import create_backup, restore_backup
+from qlease.cluster.checked_records import update_replica_superblock
 from qlease.cluster.config import read_config, store_cached_map, write_config
 from qlease.cluster.deployment.hosts import _vacate_host
 from qlease.cluster.deployment.inventory import Host
 from qlease.cluster.deployment.placement import allocate_address, place_new_nodes
 from qlease.cluster.deployment.planner import plan_deployment
 from qlease.cluster.directory import ClusterDirectory
-from qlease.cluster.launcher import ClusterOptions, start_cluster
+from qlease.cluster.handle import StorageOutageError
+from qlease.cluster.launcher import ClusterOptions, open_cluster, start_cluster
+from qlease.cluster.voter_records import get_record_path, scope_local_records
 from qlease.model.errors import ConflictError
 from qlease.verify.audit.directory_audit import audit_cluster
-from tests.cluster.harness import CIRCUIT, OPTIONS, SLOW_TESTBED, connect, run_qlease
+from tests.cluster.harness import CIRCUIT, OPTIONS, SLOW_TESTBED, connect, read_counts, run_circuit, run_qlease
 
 
 @pytest.fixture
@@ -94,3 +99,28 @@ def test_cache_keeps_the_latest_map_and_the_cluster_file_its_first_layout(plan, 
     write_config(config, directory.cluster_file)
     directory.map_file.write_bytes(directory.map_file.read_bytes()[:-9])
     assert read_config(directory.cluster_file) == plan
+
+
+@pytest.mark.cluster
+def test_majority_of_a_resized_cluster_serves_after_a_clean_stop(tmp_path):
+    options, data_directory = dataclasses.replace(OPTIONS, is_owned=False), tmp_path / "data"
+    with start_cluster(data_directory, options) as cluster:
+        program_id = run_circuit(cluster)
+        run_qlease("cluster", "resize", "--data-dir", data_directory, "--coordinators", 5)
+    # A replica of another history runs, but takes part in no election.
+    update_replica_superblock(cluster.directory.get_node_directory("ledger-0-c0"), history_id=7)
+    try:
+        with pytest.raises(StorageOutageError, match="ledger-0-c0 waits"):
+            start_cluster(data_directory)
+        assert read_counts(open_cluster(data_directory), program_id) == {"11": 10}
+        shrinking = run_qlease(
+            "cluster", "resize", "--data-dir", data_directory, "--coordinators", 3, expected_status=1
+        )
+        assert "ledger-0-c0 would remain" in shrinking.stderr
+    finally:
+        open_cluster(data_directory).stop()
+    record_path = get_record_path(cluster.directory, cluster.config, "catalog-c4")
+    other_directory = ClusterDirectory(shutil.move(data_directory, tmp_path / "moved"))
+    with scope_local_records(other_directory, cluster.config, outlives_stop=False):
+        pass
+    assert not record_path.exists()

@@ -8,11 +8,13 @@ from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.quorum import is_majority
 from qlease.raft.membership import Membership
 from qlease.raft.messages import Append, TransferChunk
+from qlease.raft.replica import Replica
 from qlease.storage.memory_storage import MemoryDisk
 from tests.raft.changing_group import ChangingGroup
 from tests.raft.disks import back_up_disks, restore_disk
 from tests.raft.harness import SMALL_LIMITS
 from tests.raft.membership_faults import create_run
+from tests.raft.random_faults import find_safety_violation
 
 
 def start_group(size=3, command_count=3, **options):
@@ -64,6 +66,15 @@ def test_every_member_is_replaced_including_the_leader():
     group.change_members(replaced="abc")
     finish_change(group)
     assert set(reboot(group).wait_for_convergence().replica.voters) == {"ar1", "br1", "cr1"}
+
+
+def test_outgoing_leader_hands_over_before_its_replacement_runs():
+    group = start_group()
+    group.add_target(group.build_target(replaced="a"))
+    group.publish_target()
+    group.run_for(10_000)
+    assert group.find_leader().name != "a" and len(group.leaders) == 2
+    assert group.find_leader().replica.describe_membership().unreachable == ("ar1",)
 
 
 def test_learner_counts_toward_no_majority():
@@ -150,6 +161,14 @@ def test_old_configuration_elects_nobody_while_hosts_know_the_new_members():
     finish_change(group.start("d", "e"))
 
 
+def test_group_that_has_stored_no_commit_elects_a_leader_with_an_empty_replacement():
+    group = ChangingGroup(3).start()
+    group.wait_for_leader()
+    group.crash()
+    group.change_members(replaced="c")
+    finish_change(group.start("a", "b", "c"))
+
+
 def test_empty_replacements_found_no_new_group():
     group = start_group()
     group.crash()
@@ -213,3 +232,8 @@ def test_target_with_two_members_in_one_failure_domain_is_refused():
 def test_no_acknowledged_command_is_lost_while_members_change(first_seed):
     for seed in range(first_seed, first_seed + 7):
         assert create_run(seed).run().acknowledged
+
+
+def test_majority_that_includes_learners_is_detected(monkeypatch):
+    monkeypatch.setattr(Replica, "has_quorum", lambda self, names: 2 * len(names) > len(self.voters))
+    assert find_safety_violation(map(create_run, range(300)))

@@ -151,5 +151,5 @@ def write_trace_file(node_directory, records, start_ns, end_ns):
 
 
 class ClusterWithoutSampler(SimulatedCluster):
-    async def _run_sampler(self, replicas):
+    async def _run_sampler(self, shard):
         pass

@@ -1,5 +1,6 @@
 """Changes of the cluster map on a whole simulated cluster."""
 
+import itertools
 from types import NoneType
 
 import pytest
@@ -260,3 +261,16 @@ def test_map_of_a_later_release_is_read_without_its_new_fields(cluster):
     cluster_map = ClusterMap(3, replace(cluster.layout, origin=cluster.layout))
     encoded = encode_map(cluster_map).replace(b'"trace":', b'"new_setting":1,"trace":')
     assert decode_map(encoded.replace(b'"generation":', b'"new_count":1,"generation":')) == cluster_map
+
+
+def test_coordinators_grow_and_shrink_under_load_and_no_member_id_returns(cluster):
+    auditor, job = SimulatedAuditor(cluster), submit_mirror_program(cluster, executions=60)
+    wait_for_results(cluster, job, TIMEOUT_NS)
+    for count in (5, 3, 7):
+        layout = cluster.layout.resize_coordinators(count)
+        change_layout(cluster, coordinator_count=count, removed_replicas=layout.removed_replicas)
+        for group in cluster.groups:
+            assert {*cluster.simulator.get_node(group[0]).replica.voters} == {*group} and len(group) == count
+    assert cluster.groups[0][2:6] == ["catalog-c2", "catalog-c3r1", "catalog-c4r1", "catalog-c5"]
+    assert_no_violation(auditor.audit_after_recovery())
+    assert max(later - earlier for earlier, later in itertools.pairwise(job.read_times_ns)) < 2 * SECOND

@@ -102,6 +102,12 @@ _Request = (
 )
 
 
+def _choose_members(layout: Layout) -> tuple[list[str], str | None]:
+    """The last coordinator leads the fewest shards. With many shards, preferring it is not worth a handover's pause."""
+    replicas = layout.list_catalog_replicas()
+    return replicas, None if has_many_shards(layout) else replicas[-1]
+
+
 class CatalogService(ReplicatedService):
     """`admin_token_hash` becomes the token of the user `admin` when a new cluster elects its first leader.
 
@@ -131,7 +137,7 @@ class CatalogService(ReplicatedService):
         # A user at their quota may have seen a program finish before the leader has, so the decision waits until the
         # given monotonic time.
         self._held_admissions: deque[tuple[int, _AdmissionRequest, Reply]] = deque()
-        replicas = layout.list_catalog_replicas()
+        replicas, preferred_leader = _choose_members(layout)
         super().__init__(
             environment,
             replicas,
@@ -139,9 +145,7 @@ class CatalogService(ReplicatedService):
             self.state,
             _Request,
             election_timeout_ns=self._compute_election_timeout_ns(),
-            # Shard i prefers coordinator i, so the last coordinator has the fewest leaders. With many shards that
-            # is not worth the pause of a handover.
-            preferred_leader=None if has_many_shards(layout) else replicas[-1],
+            preferred_leader=preferred_leader,
             batch_interval_ns=MILLISECOND,
         )
         replay_covered_log(self.state, storage)
@@ -153,6 +157,7 @@ class CatalogService(ReplicatedService):
     def follow_maps(self, maps: MapFollower) -> None:
         """Use the copy of the cluster map that receives this node's messages."""
         self.map_controller = MapController(maps, self.replica, self.state, lambda: self._leader)
+        self.follow_members(maps, lambda cluster_map: _choose_members(cluster_map.layout))
         maps.subscribe(self.apply_map)
 
     def apply_map(self, cluster_map: ClusterMap) -> None:

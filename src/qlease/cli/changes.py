@@ -117,12 +117,20 @@ def add_cluster_hosts(
 
 
 def remove_cluster_host(
-    name: Annotated[str, typer.Argument(metavar="NAME")], plan_directory: PlanOption, timeout_s: TimeoutOption = 600
+    name: Annotated[str, typer.Argument(metavar="NAME")],
+    plan_directory: PlanOption,
+    is_lost: Annotated[
+        bool, typer.Option("--lost", help="Declare its disks gone for good, so that no election waits for them.")
+    ] = False,
+    timeout_s: TimeoutOption = 600,
 ) -> None:
     """Move a host's nodes to the other hosts of a deployment."""
-    from qlease.cluster.deployment.hosts import remove_host
+    from qlease.cluster.deployment.hosts import remove_host, remove_lost_host
 
-    steps = remove_host(open_handle(plan_directory), name, _build_wait(timeout_s))
+    steps = (remove_lost_host if is_lost else remove_host)(open_handle(plan_directory), name, _build_wait(timeout_s))
+    if steps is None:
+        print(f"The cluster serves without {name}. Its replicas move to the next spare host: run `cluster add-host`.")
+        return
     print(
         f"Removed {name}. Disable the service qlease-node@{name} there.",
         *(f"Also: {step}." for step in steps),
@@ -141,4 +149,8 @@ def activate_installed_release(data_directory: DataDirectoryOption, timeout_s: T
 def _build_wait(timeout_s: float) -> "ChangeWait":
     from qlease.cluster.changes import ChangeWait
 
-    return ChangeWait(timeout_s, lambda progress: print(describe_progress(progress), flush=True))
+    return ChangeWait(
+        timeout_s,
+        lambda progress: print(describe_progress(progress), flush=True),
+        lambda message: print(message, flush=True),
+    )

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from qlease.cluster.config import store_cached_map
 from qlease.cluster.deployment.placement import place_new_nodes
 from qlease.cluster.handle import ClusterHandle
+from qlease.cluster.membership import check_remaining_replicas, describe_tolerance_change
 from qlease.cluster.options import ClusterOptions, apply_setting_overrides, assign_workers
 from qlease.cluster.queries import query_leader
 from qlease.model.errors import ConflictError, InvalidInputError, QleaseError, UnavailableError
@@ -32,6 +33,7 @@ class ChangeWait:
 
     timeout_s: float = 600.0
     report_progress: Callable[[MapProgress], None] = lambda progress: None
+    report_warning: Callable[[str], None] = lambda message: None
 
 
 DEFAULT_WAIT: Final = ChangeWait()
@@ -115,6 +117,11 @@ def resize_cluster(cluster: ClusterHandle, options: ClusterOptions, wait: Change
     }
     if not (arguments := [f"--{name} {count}" for name, count in counts.items() if count is not None]):
         raise InvalidInputError(f"give at least one of {', '.join(f'--{name}' for name in counts)}")
+    cluster.check_connection()
+    layout = fetch_map(cluster).target_layout
+    if (count := options.coordinator_count or layout.coordinator_count) < layout.coordinator_count:
+        check_remaining_replicas(cluster, layout.resize_coordinators(count))
+        wait.report_warning(describe_tolerance_change(layout.coordinator_count, count))
     old_gateways = cluster.layout.list_gateways()
     request_change(
         cluster,
@@ -128,8 +135,7 @@ def resize_cluster(cluster: ClusterHandle, options: ClusterOptions, wait: Change
 
 
 def resize_layout(layout: Layout, options: ClusterOptions) -> Layout:
-    if options.coordinator_count not in (None, layout.coordinator_count):
-        raise InvalidInputError("the number of coordinators cannot change")
+    layout = layout.resize_coordinators(options.coordinator_count or layout.coordinator_count)
     if options.worker_count not in (None, layout.worker_count):
         processor_workers, link_workers = assign_workers(layout.testbed, options.worker_count)
         layout = replace(layout, processor_workers=processor_workers, link_workers=link_workers)

@@ -97,7 +97,7 @@ def list_peers(layout: Layout, replica_name: str) -> list[str]:
 
 
 def list_replicas(layout: Layout) -> list[str]:
-    return [name for group in list_replica_groups(layout) for name in group]
+    return layout.list_replicas()
 
 
 def list_node_names(layout: Layout) -> list[str]:

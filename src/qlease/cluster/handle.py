@@ -9,8 +9,8 @@ from typing import Final, Self
 
 import msgspec
 
-from qlease.cluster.config import list_node_names, list_replica_groups, list_replicas, read_config
-from qlease.cluster.diagnostics.probe import GetNodeStatistics, NodeStatistics
+from qlease.cluster.config import list_node_names, list_replica_groups, list_replicas, read_config, store_cached_map
+from qlease.cluster.diagnostics.probe import GetLaterMap, GetNodeStatistics, NodeStatistics
 from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.group_markers import mark_group
 from qlease.cluster.identity import IdentityChecker
@@ -18,6 +18,7 @@ from qlease.cluster.queries import is_gateway_ready, query_nodes
 from qlease.cluster.supervisor.control import ControlCommand, NotRunningError, ProcessStatus, send_command
 from qlease.model.errors import ConflictError, QleaseError
 from qlease.protocol import versions
+from qlease.protocol.cluster_map import decode_map
 from qlease.protocol.layout import get_coordinator, get_group_name, get_role
 from qlease.protocol.ledger_api import GetWorkerStatus, WorkerStatus
 from qlease.protocol.outage import (
@@ -28,6 +29,7 @@ from qlease.protocol.outage import (
     is_unwritable,
 )
 from qlease.protocol.ownership import Owner, merge_owners
+from qlease.protocol.quorum import is_majority
 from qlease.raft.inspection import needs_migration
 from qlease.raft.messages import RecoveryStatus
 from qlease.raft.service import GetRecoveryStatus, GetReplicaStatus, ReplicaStatus
@@ -38,6 +40,7 @@ QUERY_TIMEOUT_S: Final = 1.0
 CONNECTION_TIMEOUT_S: Final = 2.0
 POLL_INTERVAL_S: Final = 0.02
 STOP_TIMEOUT_S: Final = 60.0
+_MAX_ASKED_SPARE_COUNT: Final = 16
 MAX_CRASH_COUNT: Final = 3
 STORAGE_CHECK_INTERVAL_S: Final = 2.0
 
@@ -117,10 +120,10 @@ class ClusterHandle:
         except NotRunningError:
             if self.config.is_local:
                 raise
-            if self.query_statistics(catalog := self.layout.list_catalog_replicas(), CONNECTION_TIMEOUT_S):
+            if self._update_plan_map():
                 return
             # A ready gateway has reached a leader of every group.
-            gateways = self.layout.list_gateways()[: len(catalog)]
+            gateways = self.layout.list_gateways()[: self.layout.coordinator_count]
             if any(is_gateway_ready(self.directory, self.config, name, QUERY_TIMEOUT_S) for name in gateways):
                 raise ConflictError(
                     f"the cluster serves, but its nodes do not answer this command: they run a release without "
@@ -249,7 +252,7 @@ class ClusterHandle:
         ready = {name for name, status in statuses.items() if is_writable_voter(status) and not status.is_replaying}
         ready.intersection_update(led_replicas)
         for group in groups if skips_unwritable else ():
-            if 2 * len(ready.intersection(group)) > len(group):
+            if is_majority(ready, group):
                 ready.update(name for name in group if name in statuses and is_unwritable(statuses[name].storage))
         ready.update(name for name in names if get_role(name) == "gateway")
         workers = {name: GetWorkerStatus() for name in names if get_role(name) == "worker"}
@@ -283,6 +286,22 @@ class ClusterHandle:
                     message += f"; {describe_unwritable_disks(unwritable)}"
                 raise QleaseError(message)
             time.sleep(POLL_INTERVAL_S)
+
+    def _update_plan_map(self) -> bool:
+        """Cache the latest map of the catalog's replicas, and return whether one has answered.
+
+        A repair changes the map without this plan, and the catalog may have no leader. A spare outlasts the repairs.
+        """
+        request, spares = GetLaterMap(self.config.cluster_map.version), self.layout.list_spares()
+        for names in (self.layout.list_catalog_replicas(), spares[-_MAX_ASKED_SPARE_COUNT:]):
+            requests = dict.fromkeys(names, request)
+            if answers := query_nodes(self.directory, requests, bytes, CONNECTION_TIMEOUT_S, PROBE_PREFIX):
+                for encoded_map in filter(None, answers.values()):
+                    with contextlib.suppress(OSError):
+                        store_cached_map(self.directory, decode_map(encoded_map))
+                self.reload_config()
+                return True
+        return False
 
     def _list_storage_outages(self, names: Collection[str]) -> list[str]:
         statuses = self.query_replicas(replicas := [name for name in list_replicas(self.layout) if name in names])

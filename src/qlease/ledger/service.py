@@ -145,6 +145,7 @@ class LedgerService(ReplicatedService):
         self._map = ClusterMap(0, layout.origin or layout)
 
     def follow_maps(self, maps: MapFollower) -> None:
+        self.follow_members(maps, self._choose_members)
         maps.subscribe(self.apply_map)
         maps.is_committed = lambda: self._leases is not None and not self._has_uncommitted_map()
 
@@ -156,6 +157,11 @@ class LedgerService(ReplicatedService):
         self.replica.max_load_grace_ns = timeouts.max_grace_ns
         if self._leases is not None:
             self._propose_map()
+
+    def _choose_members(self, cluster_map: ClusterMap) -> tuple[list[str], str]:
+        shard = get_node_index(self.environment.name)
+        layout = cluster_map.layout if shard < cluster_map.layout.shard_count else cluster_map.target_layout
+        return (members := layout.rank_ledger_replicas(shard)), members[0]
 
     def _has_uncommitted_map(self) -> bool:
         layout, history = self._map.layout, self.state.layouts.history

@@ -61,6 +61,8 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     lease_duration_ms: Annotated[float, Meta(ge=1000, le=3_600_000)] = 1500.0
     worker_timeout_ms: Annotated[float, Meta(ge=300, le=3_600_000)] = 450.0
     election_timeout_ms: Annotated[float, Meta(ge=50, le=3_600_000)] = 150.0
+    # How long a deployment's host is dead before its replicas move to a spare host. With 0 they never do.
+    repair_after_s: Annotated[float, Meta(ge=0)] = 300.0
 
     # Admission
     # `load-aware`, `shortest-path`, or "module:Class" naming a subclass of `scheduler.policy.PlacementPolicy`.

@@ -10,7 +10,8 @@ from typing import Any, Literal
 import msgspec
 
 from qlease.model.settings import Settings
-from qlease.protocol.layout import Layout, get_coordinator, get_role
+from qlease.protocol.layout import Layout, get_coordinator, get_group_name, get_role
+from qlease.protocol.quorum import MembershipStatus
 from qlease.protocol.versions import FIRST_GATED_VERSION
 
 
@@ -68,6 +69,13 @@ class ClusterMap(msgspec.Struct, frozen=True):
         """Return the nodes that must run."""
         return list(dict.fromkeys(name for layout in self.list_layouts() for name in layout.list_node_names()))
 
+    def list_replica_groups(self) -> list[list[str]]:
+        """Return each group's replicas in both layouts."""
+        groups: dict[str, list[str]] = {}
+        for name in dict.fromkeys(name for layout in self.list_layouts() for name in layout.list_replicas()):
+            groups.setdefault(get_group_name(name), []).append(name)
+        return list(groups.values())
+
     def list_hosts(self) -> dict[str, int | None]:
         """Return the failure domain of each host that has a node."""
         hosts: dict[str, int | None] = {}
@@ -88,12 +96,14 @@ class MapStatus(msgspec.Struct, frozen=True, tag=True):
     """A node runs with map `version`. With `is_committed`, it leads a shard whose log has that map's values too.
 
     `encoded_map` is sent to a catalog that has an earlier version, as after a forced recovery.
+    The leader of a group reports its `membership`.
     """
 
     version: int
     max_protocol_version: int
     is_committed: bool = False
     encoded_map: bytes | None = None
+    membership: MembershipStatus | None = None
 
 
 class CommitMap(msgspec.Struct, frozen=True, tag=True):

@@ -1,7 +1,8 @@
 """The logical shape of a cluster: which nodes exist and which devices each worker hosts."""
 
 import hashlib
-from itertools import pairwise
+import itertools
+from collections.abc import Collection
 from typing import Final
 
 import msgspec
@@ -22,6 +23,7 @@ class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     The cluster map changes a layout, and keeps that of the cluster file as `origin`. `generation` counts the changes of
     shards and devices. A worker takes leases only of its own generation, whose run numbers begin at `first_run`.
+    A replica's name is its member ID, so `catalog-c2r1` follows a `catalog-c2` that is among the `removed_replicas`.
     """
 
     testbed: TestbedSpec
@@ -39,6 +41,7 @@ class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     former_shard_counts: tuple[int, ...] = ()
     generation: int = 0
     first_run: int = 0
+    removed_replicas: tuple[str, ...] = ()
     origin: "Layout | None" = None
 
     @property
@@ -62,10 +65,26 @@ class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return [f"spare-{index}" for index in range(self.spare_count)]
 
     def list_catalog_replicas(self) -> list[str]:
-        return [f"catalog-c{coordinator}" for coordinator in range(self.coordinator_count)]
+        return self.list_members("catalog")
 
     def list_ledger_replicas(self, shard: int) -> list[str]:
-        return [f"ledger-{shard}-c{coordinator}" for coordinator in range(self.coordinator_count)]
+        return self.list_members(f"ledger-{shard}")
+
+    def list_members(self, group: str) -> list[str]:
+        names = [f"{group}-c{coordinator}" for coordinator in range(self.coordinator_count)]
+        return [self._find_successor(name) if name in self.removed_replicas else name for name in names]
+
+    def list_replicas(self) -> list[str]:
+        shards = (name for shard in range(self.shard_count) for name in self.list_ledger_replicas(shard))
+        return [*self.list_catalog_replicas(), *shards]
+
+    def replace_replicas(self, names: Collection[str]) -> "Layout":
+        """Return the layout with a new member in place of each of `names`."""
+        return msgspec.structs.replace(self, removed_replicas=tuple(sorted({*self.removed_replicas, *names})))
+
+    def resize_coordinators(self, coordinator_count: int) -> "Layout":
+        layout = msgspec.structs.replace(self, coordinator_count=coordinator_count)
+        return layout.replace_replicas(set(self.list_replicas()).difference(layout.list_replicas()))
 
     def rank_ledger_replicas(self, shard: int) -> list[str]:
         """Return a shard's replicas in the order in which they campaign. The first is the preferred leader.
@@ -88,8 +107,7 @@ class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def list_node_names(self) -> list[str]:
         """Return every node in start order: the roles that are slowest to start come first."""
-        shards = (name for shard in range(self.shard_count) for name in self.list_ledger_replicas(shard))
-        services = [*self.list_gateways(), *self.list_catalog_replicas(), *shards, *self.list_samplers()]
+        services = [*self.list_gateways(), *self.list_replicas(), *self.list_samplers()]
         return services + self.list_relays() + self.list_workers() + self.list_spares()
 
     def get_shard(self, program_id: str) -> int:
@@ -103,11 +121,15 @@ class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         """
         counts = (*self.former_shard_counts, self.shard_count)
         owners = [int(program_id, 16) % counts[0]]
-        for former_count, count in pairwise(counts):
+        for former_count, count in itertools.pairwise(counts):
             digest = hashlib.blake2b(f"{count}/{program_id}".encode(), digest_size=8).digest()
             if (slot := int.from_bytes(digest) % count) >= former_count:
                 owners.append(slot)
         return owners
+
+    def _find_successor(self, name: str) -> str:
+        successors = (f"{name}r{generation}" for generation in itertools.count(1))
+        return next(successor for successor in successors if successor not in self.removed_replicas)
 
     def _list_per_coordinator(self, role: str, count: int) -> list[str]:
         coordinators = range(self.coordinator_count)
@@ -130,7 +152,7 @@ def get_node_index(node_name: str) -> int:
 
 def get_coordinator(node_name: str) -> int | None:
     """Return the coordinator that a node belongs to, or None for a worker or a spare."""
-    return None if get_role(node_name) in DEVICE_ROLES else int(node_name.rpartition("-c")[2])
+    return None if get_role(node_name) in DEVICE_ROLES else int(node_name.rpartition("-c")[2].partition("r")[0])
 
 
 def get_group_name(replica_name: str) -> str:

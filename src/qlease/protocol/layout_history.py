@@ -25,6 +25,7 @@ MUTABLE_SETTINGS: Final = frozenset(
         "lease_duration_ms",
         "worker_timeout_ms",
         "election_timeout_ms",
+        "repair_after_s",
         "placement",
         "max_running_programs",
         "max_queued_programs",

@@ -125,5 +125,6 @@ def describe_group_outage(
         cause += f"; {describe_unwritable_disks(sorted(unwritable))}"
     return (
         f"{cause}. Start each missing replica, even on an empty disk: `qlease cluster start-node {missing[0]} "
-        f"--data-dir {data_directory}` on its host. Replace a lost host with `qlease cluster replace-host OLD NEW`"
+        f"--data-dir {data_directory}` on its host. Replace a lost host with `qlease cluster replace-host OLD NEW`, "
+        "or give up its disks with `qlease cluster remove-host HOST --lost`"
     )

@@ -35,6 +35,16 @@ class Configuration(msgspec.Struct, frozen=True, omit_defaults=True):
         return self.voters + self.learners
 
 
+class MembershipStatus(msgspec.Struct, frozen=True):
+    """Only a leader reports `unreachable` members, and `is_settled`: no election needs a member outside `target`."""
+
+    voters: tuple[str, ...]
+    learners: tuple[str, ...]
+    target: tuple[str, ...]
+    unreachable: tuple[str, ...] = ()
+    is_settled: bool = False
+
+
 def get_failure_domain(member: str) -> str:
     """Return the part of a name that a member shares with its replacements: `catalog-c2` for `catalog-c2r1`."""
     return _GENERATION_PATTERN.sub("", member)

@@ -131,9 +131,13 @@ class Leader:
             progress.handle_reply(reply, now_ns)
             self._required_index = max(self._required_index, progress.recovery_index)
 
-    def list_follower_free_bytes(self) -> list[int]:
+    def list_unreachable_peers(self) -> list[str]:
         oldest_ns = self._member.environment.read_clock() - _QUORUM_TIMEOUT_FACTOR * self._member.election_timeout_ns
-        followers = (progress for progress in self._progress.values() if progress.contact_ns >= oldest_ns)
+        return [peer for peer, progress in self._progress.items() if progress.contact_ns < oldest_ns]
+
+    def list_follower_free_bytes(self) -> list[int]:
+        unreachable_peers = self.list_unreachable_peers()
+        followers = (progress for peer, progress in self._progress.items() if peer not in unreachable_peers)
         return [follower.free_disk_bytes for follower in followers if follower.free_disk_bytes is not None]
 
     def count_copies_per_disk(self) -> int:
@@ -269,6 +273,10 @@ class Leader:
             return
         planned = None
         if self._is_changing_members():
+            # Callers know only the target, so it leads as soon as it can.
+            target = member.membership.list_target()
+            if member.name not in target and any(self.request_handover(now_ns, peer) for peer in target):
+                return
             followers = self._list_storing_followers(now_ns)
             caught_up = [peer for peer in followers if self._has_recent_log(self._progress[peer])]
             planned = member.membership.plan_change(member.name, [member.name, *followers], [member.name, *caught_up])

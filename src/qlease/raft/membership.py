@@ -3,20 +3,10 @@
 from collections.abc import Collection, Iterator, Sequence
 from functools import lru_cache
 
-import msgspec
 from msgspec.structs import replace
 
 from qlease.protocol.quorum import Configuration, get_failure_domain, is_majority
 from qlease.storage.replica_storage import Storage
-
-
-class MembershipStatus(msgspec.Struct, frozen=True):
-    """Only a leader reports `is_settled`: its voters are the `target`, and no election needs a removed member."""
-
-    voters: tuple[str, ...]
-    learners: tuple[str, ...]
-    target: tuple[str, ...]
-    is_settled: bool
 
 
 class Membership:
@@ -49,7 +39,7 @@ class Membership:
     @property
     def preferred_leader(self) -> str | None:
         name = self._preferred_leader
-        return name if name in self.configuration.voters and name not in self.lost_names else None
+        return name if name in self.configuration.voters and name in self.list_target() else None
 
     @property
     def has_replacement(self) -> bool:

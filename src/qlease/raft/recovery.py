@@ -78,23 +78,25 @@ class Recovery:
 
     def accept_message(self, sender: str, message: Message) -> bool:
         """Return whether the replica should handle `message`, after adopting its history if the disk is blank."""
-        member = self._member
+        # The sender may have joined in entries that this replica lacks.
+        member, is_own_group = self._member, get_group_name(sender) == get_group_name(self._member.name)
         if isinstance(message, RecoveryQuery):
             member.send(sender, RecoveryReport(member.term, self.build_status()))
         elif isinstance(message, RecoveryReport):
             self._reports[sender] = message.status, member.environment.read_clock()
         elif isinstance(message, MergeRequest):
-            if sender in member.peers:
+            if is_own_group:
                 answer_merge_request(member, sender, message)
         elif isinstance(message, MergeReply):
             if self._merge is not None:
                 self._merge.handle_reply(sender, message)
-        elif get_group_name(sender) == get_group_name(member.name) and not self.is_suspended:
-            # The sender may have joined in entries that this replica lacks.
+        elif is_own_group and not self.is_suspended:
             if isinstance(message, VoteRequest) and message.founding_end == NO_ENTRY:
                 # An empty candidate would begin a history of its own.
                 is_own_history = message.history_id == member.storage.superblock.history_id
-                return not self.is_erased and (is_own_history or member.is_blank)
+                # A replacement knows only that the group has had a leader, which may have committed nothing.
+                is_refused = self.is_erased and (self.has_had_data or message.history_id == NO_HISTORY)
+                return not is_refused and (is_own_history or member.is_blank)
             if message.history_id in (member.storage.superblock.history_id, NO_HISTORY):
                 self._foreign_peers.pop(sender, None)
                 return True

@@ -6,13 +6,13 @@ from typing import Final
 
 from qlease.model.time_units import MILLISECOND
 from qlease.protocol.node import Environment
+from qlease.protocol.quorum import MembershipStatus
 from qlease.raft import messages
 from qlease.raft.election import Election
 from qlease.raft.follower import Follower
 from qlease.raft.leader import NO_QUORUM, Leader
 from qlease.raft.log_clock import subtract_age
 from qlease.raft.member import Member
-from qlease.raft.membership import MembershipStatus
 from qlease.raft.recovery import Recovery
 from qlease.raft.replication.deltas import DeltaReceiver, DeltaSender, DeltaStateMachine
 from qlease.raft.replication.proposals import Proposal
@@ -102,8 +102,9 @@ class Replica(Member):
         return self.estimate_backlog_ns() > self.election_timeout_ns
 
     def describe_membership(self) -> MembershipStatus:
-        configuration, is_settled = self.membership.configuration, self._leader is not None and self._leader.is_settled
-        return MembershipStatus(configuration.voters, configuration.learners, self.membership.list_target(), is_settled)
+        configuration, leader = self.membership.configuration, self._leader
+        progress = (tuple(leader.list_unreachable_peers()), leader.is_settled) if leader else ((), False)
+        return MembershipStatus(configuration.voters, configuration.learners, self.membership.list_target(), *progress)
 
     def get_min_free_bytes(self) -> int:
         """Return the least free disk space of this replica and, if it leads, of the followers that keep writing."""

@@ -9,13 +9,15 @@ import msgspec
 
 from qlease.model.errors import ConflictError, QleaseError
 from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.cluster_map import ClusterMap
 from qlease.protocol.node import Environment, Kind
 from qlease.protocol.outage import StorageStatus
-from qlease.raft.membership import MembershipStatus
+from qlease.protocol.quorum import MembershipStatus
 from qlease.raft.messages import RecoveryOrder
 from qlease.raft.reachability import CountReachable, ReachabilityMonitor
 from qlease.raft.replica import DEFAULT_BATCH_INTERVAL_NS, DEFAULT_ELECTION_TIMEOUT_NS, Replica
 from qlease.raft.state_machine import StateMachine
+from qlease.runtime.map_follower import MapFollower
 from qlease.runtime.rpc.requests import Reply, decode_forwarded, decode_request, encode_forwarded
 from qlease.storage.replica_storage import Storage
 
@@ -131,6 +133,18 @@ class ReplicatedService:
     def list_suspect_nodes(self) -> list[str]:
         """Return the nodes that this leader needs now and does not hear from. A follower that does may take over."""
         return []
+
+    def follow_members(
+        self, maps: MapFollower, choose_members: Callable[[ClusterMap], tuple[Sequence[str], str | None]]
+    ) -> None:
+        """Make the members that `choose_members` finds in each map, with the preferred leader, the group's target."""
+
+        def set_target(cluster_map: ClusterMap) -> None:
+            members, preferred_leader = choose_members(cluster_map)
+            self.replica.membership.set_target(members, cluster_map.version, preferred_leader)
+
+        maps.subscribe(set_target)
+        maps.describe_membership = lambda: self.replica.describe_membership() if self.replica.is_leader else None
 
     def commit(self, command: bytes, reply: Reply) -> None:
         """Replicate `command` and reply with the result of `apply`. A returned `QleaseError` fails the reply."""

@@ -8,6 +8,7 @@ import msgspec
 from qlease.protocol.cluster_map import ClusterMap, MapProbe, MapStatus, decode_map, encode_map
 from qlease.protocol.layout import Layout
 from qlease.protocol.node import Environment, Kind, encode_payload
+from qlease.protocol.quorum import MembershipStatus
 from qlease.protocol.versions import MAX_PROTOCOL_VERSION, check_protocol_version
 
 _decoder: msgspec.msgpack.Decoder[MapProbe | MapStatus] = msgspec.msgpack.Decoder(MapProbe | MapStatus)
@@ -16,12 +17,13 @@ _decoder: msgspec.msgpack.Decoder[MapProbe | MapStatus] = msgspec.msgpack.Decode
 class MapFollower:
     """`layout` is that with which the node was built. Its driver then passes the cached map to `adopt_map`.
 
-    A ledger replica replaces `is_committed`, and a catalog replica `handle_status`.
+    A replica replaces `describe_membership`, a ledger replica `is_committed`, and a catalog replica `handle_status`.
     """
 
     def __init__(self, environment: Environment, layout: Layout) -> None:
         self.current = ClusterMap(0, layout)
         self.is_committed: Callable[[], bool] = lambda: False
+        self.describe_membership: Callable[[], MembershipStatus | None] = lambda: None
         self.handle_status: Callable[[str, MapStatus], None] = lambda sender, status: None
         self._environment = environment
         self._subscribers: list[Callable[[ClusterMap], None]] = []
@@ -46,7 +48,9 @@ class MapFollower:
             self.handle_status(sender, message)
         else:
             encoded_map = encode_map(self.current) if self.current.version > message.version else None
-            status = MapStatus(self.current.version, MAX_PROTOCOL_VERSION, self.is_committed(), encoded_map)
+            status = MapStatus(
+                self.current.version, MAX_PROTOCOL_VERSION, self.is_committed(), encoded_map, self.describe_membership()
+            )
             self._environment.send(sender, encode_payload(Kind.MAP, status))
 
     def intercept_messages(self, node: Any) -> None:

@@ -158,7 +158,7 @@ class SimulatedCluster:
         self.client = SimulatedClient(self.simulator, layout.list_gateways(), create_gateway=self._create_node)
         self._has_gateways = create_gateway is not None
         for shard in range(layout.shard_count):
-            self.client.start_task(self._run_sampler(layout.list_ledger_replicas(shard)))
+            self.client.start_task(self._run_sampler(shard))
 
     @property
     def time_ns(self) -> int:
@@ -306,7 +306,7 @@ class SimulatedCluster:
         self.simulator.schedule(self.time_ns + SUPERVISOR_DELAY_NS, self._supervise_nodes)
         for shard in range(shard_count, self.layout.shard_count):
             self.handle_new_shard(shard)
-            self.client.start_task(self._run_sampler(self.groups[1 + shard]))
+            self.client.start_task(self._run_sampler(shard))
 
     def _supervise_nodes(self) -> None:
         """Start the nodes that the map adds, and stop those that it removes. A sampler's node only follows maps."""
@@ -387,8 +387,9 @@ class SimulatedCluster:
             environment, layout, trace, set_coalescing=process.set_coalescing, discard_traces=discard_traces
         )
 
-    async def _run_sampler(self, replicas: list[str]) -> None:
+    async def _run_sampler(self, shard: int) -> None:
         while True:
+            replicas = self.groups[1 + shard]
             claim = await self.client.call(replicas, ClaimSamplingJob(wait_ms=1000), SamplingClaim | None)
             if claim is not None:
                 self.client.start_task(self._sample_program(replicas, claim))

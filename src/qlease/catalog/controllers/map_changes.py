@@ -4,7 +4,7 @@ A change is stored in the map, so any leader continues it.
 """
 
 import logging
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from typing import Final
 
 from msgspec.structs import replace
@@ -15,9 +15,10 @@ from qlease.model.errors import ConflictError, SupersededError
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.catalog_api import ChangeMap, MapProgress
 from qlease.protocol.cluster_map import ClusterMap, CommitMap, MapChange, MapProbe, MapStatus, decode_map, encode_map
-from qlease.protocol.layout import Layout, get_node_index, get_role
+from qlease.protocol.layout import Layout, get_group_name, get_node_index, get_role
 from qlease.protocol.layout_changes import derive_next_layout
 from qlease.protocol.node import Kind, encode_payload
+from qlease.protocol.quorum import MembershipStatus
 from qlease.raft.replica import Replica
 from qlease.runtime.map_follower import MapFollower
 from qlease.scheduler.placement.planner import load_policy
@@ -35,6 +36,9 @@ _HERALD_FETCH_TICKS: Final = 20
 _RUN_MARGIN: Final = 1 << 16
 _MAX_LISTED_NODE_COUNT: Final = 10
 
+# Takes the map, the seconds for which each silent node has been so, and the report of each group's leader.
+RepairPlanner = Callable[[ClusterMap, Mapping[str, float], Mapping[str, MembershipStatus]], ClusterMap | None]
+
 _logger = logging.getLogger(__name__)
 
 
@@ -46,6 +50,8 @@ class MapController:
     ) -> None:
         self.maps = maps
         self.statuses: dict[str, MapStatus] = {}
+        # A deployment sets this. Its nodes are then probed even if the map has never changed.
+        self.plan_repair: RepairPlanner | None = None
         self._replica = replica
         self._environment = replica.environment
         self._state = state
@@ -65,7 +71,8 @@ class MapController:
         now_ns, stored = self._environment.read_clock(), self._state.stored_map
         if stored.version > self.maps.current.version:
             self.maps.adopt_map(decode_map(stored.encoded_map))
-        if not self.maps.current.version or self._replica.leader not in (None, self._environment.name):
+        is_needed = self.maps.current.version or self.plan_repair
+        if not is_needed or self._replica.leader not in (None, self._environment.name):
             self.statuses.clear()
             self._probe_ticks.clear()
             self._ready_tick_count = 0
@@ -75,6 +82,8 @@ class MapController:
             self._probe_nodes()
             if (leader := self._get_leader()) is not None and not self._is_proposing:
                 self._continue_change(leader)
+                if self._tick % _CYCLE_TICKS == 0 and not self._is_proposing:
+                    self._repair_host()
         return self._next_tick_ns
 
     def is_silent(self, name: str) -> bool:
@@ -82,7 +91,8 @@ class MapController:
 
     def build_progress(self) -> MapProgress:
         if (change := (current := self.maps.current).change) is None:
-            return MapProgress(current.version)
+            blockers = [*self._describe_unsettled_groups(self._list_groups())]
+            return MapProgress(current.version, *(("repair", "switching", blockers) if blockers else ()))
         return MapProgress(current.version, change.description, change.phase, [*self._list_blockers(current, change)])
 
     def begin_change(self, request: ChangeMap) -> None:
@@ -163,6 +173,29 @@ class MapController:
         switching = replace(change, phase="switching", other_layout=current.layout)
         self.propose_map(replace(current, layout=layout, change=switching))
 
+    def _repair_host(self) -> None:
+        if self.plan_repair is None:
+            return
+        silent_names = filter(self.is_silent, self._names)
+        silences_s = {name: (self._tick - self._probe_ticks[name]) * _TICK_NS / SECOND for name in silent_names}
+        if (repaired := self.plan_repair(current := self.maps.current, silences_s, self._list_groups())) is not None:
+            names = sorted(set(repaired.layout.removed_replicas).difference(current.layout.removed_replicas))
+            _logger.warning("replacing the replicas %s", ", ".join(names))
+            self.propose_map(repaired)
+
+    def _list_groups(self) -> dict[str, MembershipStatus]:
+        """Return the report of each group whose leader has the present map."""
+        return {
+            get_group_name(name): status.membership
+            for name, status in self.statuses.items()
+            if status.membership and status.version == self.maps.current.version and not self.is_silent(name)
+        }
+
+    def _describe_unsettled_groups(self, groups: Mapping[str, MembershipStatus]) -> Iterator[str]:
+        yield from _describe_nodes("catching up:", {name for item in groups.values() for name in item.learners})
+        names = {name for item in groups.values() for name in item.voters if name not in item.target}
+        yield from _describe_nodes("not yet removed:", names)
+
     def _list_blockers(self, current: ClusterMap, change: MapChange) -> Iterator[str]:
         """Describe each condition of the next phase that does not hold yet."""
         layout, other = current.layout, change.other_layout
@@ -187,6 +220,10 @@ class MapController:
         else:
             names = {name for name in layout.list_node_names() if not self.is_silent(name)}
             yield from _describe_nodes("the map has not reached", names - statuses.keys())
+            if groups := set(map(get_group_name, set(layout.list_replicas()) ^ set(other.list_replicas()))):
+                yield from self._describe_unsettled_groups(reports := self._list_groups())
+                groups -= {group for group, report in reports.items() if report.is_settled}
+                yield from _describe_nodes("the new members are not committed in", groups)
         if _moves_heralds(layout, other):
             shards = {get_node_index(name) for name, status in statuses.items() if status.is_committed}
             missing = {f"ledger-{shard}" for shard in range(current.target_layout.shard_count) if shard not in shards}

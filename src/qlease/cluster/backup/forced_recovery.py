@@ -5,7 +5,6 @@ from collections.abc import Collection, Mapping, Sequence
 from types import NoneType
 from typing import Final
 
-from qlease.cluster.config import list_replica_groups
 from qlease.cluster.diagnostics.probe import RestartProcess
 from qlease.cluster.handle import QUERY_TIMEOUT_S, ClusterHandle
 from qlease.cluster.identity import IdentityChecker
@@ -38,11 +37,13 @@ def force_recovery(cluster: ClusterHandle, problems: list[str]) -> list[str]:
     cluster.check_connection()
     forced_names: list[str] = []
     timeout_ns = round(cluster.layout.settings.election_timeout_ms * MILLISECOND)
-    for group in list_replica_groups(cluster.layout):
+    for group in cluster.config.cluster_map.list_replica_groups():
         try:
             statuses = _wait_for_running_replicas(cluster, group)
             if not any(status.has_leader for status in statuses.values()):
-                recovery = ForcedRecovery(group, statuses, draw_id(), timeout_ns)
+                # A replica that a change removes may still have the best log.
+                members = [name for name in group if name in statuses or name in cluster.layout.list_replicas()]
+                recovery = ForcedRecovery(members, statuses, draw_id(), timeout_ns)
                 _run_recovery(cluster, recovery, statuses)
                 forced_names += recovery.participants
         except ConflictError as error:

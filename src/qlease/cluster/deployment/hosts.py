@@ -7,12 +7,13 @@ from msgspec.structs import replace
 
 from qlease.cluster.certificates import update_gateway_certificate
 from qlease.cluster.changes import DEFAULT_WAIT, ChangeWait, fetch_map, request_change
-from qlease.cluster.config import list_replicas, write_config
+from qlease.cluster.config import write_config
 from qlease.cluster.deployment.files import ANSIBLE_INVENTORY_NAME, check_plan_directory
 from qlease.cluster.deployment.inventory import normalize_host_name
 from qlease.cluster.deployment.placement import allocate_address, list_gateway_hosts, place_new_nodes
 from qlease.cluster.directory import write_file_atomically
 from qlease.cluster.handle import ClusterHandle
+from qlease.cluster.membership import declare_host_lost
 from qlease.cluster.options import COORDINATOR_COUNTS
 from qlease.model.errors import ConflictError, InvalidInputError
 from qlease.protocol.cluster_map import ClusterMap
@@ -49,17 +50,27 @@ def add_hosts(
     return steps + _update_plan(cluster, added_hosts=dict.fromkeys(groups, hosts))
 
 
+def remove_lost_host(cluster: ClusterHandle, name: str, wait: ChangeWait = DEFAULT_WAIT) -> list[str] | None:
+    """Restore service without a host, and then remove it. Return None if no other host can take its nodes yet."""
+    check_plan_directory(cluster.directory, cluster.config)
+    cluster.check_connection()
+    for warning in declare_host_lost(cluster, host := normalize_host_name(name), wait.timeout_s):
+        wait.report_warning(warning)
+    try:
+        _vacate_host(fetch_map(cluster), host)
+    except ConflictError:
+        return None
+    return remove_host(cluster, name, wait)
+
+
 def remove_host(cluster: ClusterHandle, name: str, wait: ChangeWait = DEFAULT_WAIT) -> list[str]:
     """Move the nodes of a host to others, and return the steps that are left to the admin."""
     check_plan_directory(cluster.directory, cluster.config)
+    cluster.check_connection()
     host, current = normalize_host_name(name), fetch_map(cluster)
     if host not in current.list_hosts() and not _build_host_pattern(host).search(_read_inventory(cluster)):
         raise InvalidInputError(f"host {host} has no node in this cluster")
     moved_names = cluster.config.group_nodes_by_host().get(host, [])
-    if replicas := [name for name in list_replicas(current.layout) if name in moved_names]:
-        raise ConflictError(
-            f"host {host} has the replicas {', '.join(replicas)}; move them with `cluster replace-host`"
-        )
     steps = _update_certificate(cluster, current, _vacate_host(current, host))
     request_change(cluster, f"remove-host {host}", lambda cluster_map: _vacate_host(cluster_map, host), wait)
     steps += _update_plan(cluster, removed_host=host)
@@ -68,7 +79,7 @@ def remove_host(cluster: ClusterHandle, name: str, wait: ChangeWait = DEFAULT_WA
 
 
 def _vacate_host(current: ClusterMap, host: str) -> ClusterMap:
-    """Remove the spares of `host`, whose numbers the last spares take, and move its other nodes."""
+    """Remove the spares of `host`, whose numbers the last spares take, replace its replicas, and move the rest."""
     addresses, spares = dict(current.addresses), current.layout.list_spares()
     remaining = [name for name in spares if addresses[name].host != host]
     kept_names = spares[: len(remaining)]
@@ -76,7 +87,8 @@ def _vacate_host(current: ClusterMap, host: str) -> ClusterMap:
     for new_name, old_name in zip(free_names, [name for name in remaining if name not in kept_names], strict=True):
         addresses[new_name] = allocate_address(addresses, new_name, addresses[old_name].host)
     hosts = {name: domain for name, domain in current.hosts.items() if name != host}
-    layout = replace(current.layout, spare_count=len(remaining))
+    replicas = [name for name in current.layout.list_replicas() if addresses[name].host == host]
+    layout = replace(current.layout.replace_replicas(replicas), spare_count=len(remaining))
     return place_new_nodes(current, replace(current, layout=layout, addresses=addresses, hosts=hosts), {host})
 
 

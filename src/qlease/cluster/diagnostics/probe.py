@@ -16,8 +16,10 @@ from qlease.migrations.cluster.row_comparison import read_stored_row
 from qlease.migrations.cluster.row_exchange import GetRowListing, GetStoredRow, read_listing_chunk
 from qlease.model.errors import QleaseError
 from qlease.model.time_units import MILLISECOND
+from qlease.protocol.cluster_map import encode_map
 from qlease.protocol.ownership import Owner
 from qlease.protocol.versions import MAX_PROTOCOL_VERSION
+from qlease.runtime.map_follower import MapFollower
 from qlease.runtime.network.peers import AddressResolver, NodeCredentials
 from qlease.runtime.router import Router
 from qlease.runtime.rpc.client import AsyncRequestClient
@@ -39,6 +41,12 @@ CPU_SLICE_CALL_COUNT: Final = 5
 
 class GetNodeStatistics(msgspec.Struct, frozen=True, tag=True):
     """-> NodeStatistics. It is also the ping."""
+
+
+class GetLaterMap(msgspec.Struct, frozen=True, tag=True):
+    """-> bytes: the node's cluster map if it is later than `version`, and otherwise none."""
+
+    version: int
 
 
 class MeasureHost(msgspec.Struct, frozen=True, tag=True):
@@ -96,6 +104,7 @@ class HostMeasurement(msgspec.Struct, frozen=True):
 
 _Probe = (
     GetNodeStatistics
+    | GetLaterMap
     | GetLongestStep
     | GetProcessEvents
     | GetStoredRow
@@ -115,6 +124,7 @@ class ProbeService:
         self, runner: SocketRunner, credentials: NodeCredentials, resolve_address: AddressResolver, data_directory: Path
     ) -> None:
         self.router: Router | None = None
+        self.maps: MapFollower | None = None
         self.summarize_log: Callable[[Sequence[int]], LogSummary] | None = None
         self._runner = runner
         self._credentials = credentials
@@ -127,6 +137,9 @@ class ProbeService:
         request, reply = decode_request(self._runner, sender, payload, _decoder)
         if isinstance(request, GetNodeStatistics):
             reply.send(self._collect_statistics())
+        elif isinstance(request, GetLaterMap):
+            cluster_map = self.maps.current if self.maps else None
+            reply.send(encode_map(cluster_map) if cluster_map and cluster_map.version > request.version else b"")
         elif isinstance(request, GetLongestStep):
             reply.send(self._runner.step_meter.find_longest_step(request.window_s))
         elif isinstance(request, GetProcessEvents):

@@ -46,6 +46,7 @@ from qlease.model.errors import InvalidInputError
 from qlease.protocol.layout import DEVICE_ROLES, Layout, get_node_index, get_role
 from qlease.protocol.layout_history import compute_fingerprints
 from qlease.protocol.node import Environment, Node
+from qlease.protocol.quorum import is_majority
 from qlease.protocol.versions import check_protocol_version
 from qlease.runtime.logs import configure_logging
 from qlease.runtime.map_follower import MapFollower
@@ -173,6 +174,15 @@ def _build_replica(runner: SocketRunner, config: ClusterConfig, directory: Clust
     return CatalogNode(runner, layout, lambda environment: CatalogService(environment, *arguments, has_real_hosts=True))
 
 
+def _enable_repair(router: RoutedNode[Any], addresses: AddressBook) -> None:
+    """The cluster file has the hosts that `replace-host` has named."""
+    from qlease.cluster.deployment.repair import plan_repair
+
+    router.node.map_controller.plan_repair = lambda cluster_map, *reports: plan_repair(
+        addresses.config.with_map(cluster_map).cluster_map, *reports
+    )
+
+
 def _rebuild_shard_state(
     layout: Layout, directory: ClusterDirectory, name: str, records: RecordTable
 ) -> tuple[bytes, int]:
@@ -269,6 +279,7 @@ async def serve_node(
         maps = node.maps
         runner.start(node)
     attach_map_cache(maps, cached_map, addresses, directory)
+    probes.maps = maps
     if is_replica:
         assert isinstance(probes.router, RoutedNode)
         storage = probes.router.node.storage
@@ -278,6 +289,8 @@ async def serve_node(
         last_entry_at = storage.get_intact_log_time()
         if not config.is_local:
             cleanup.callback(asyncio.create_task(mark_group_after_first_write(directory, config, name)).cancel)
+        if not config.is_local and get_role(name) == "catalog":
+            _enable_repair(probes.router, addresses)
         coroutines.append(_release_memory_periodically())
     if not config.is_local:
         coroutines.append(_close_replaced_connections(addresses, runner.network))
@@ -327,7 +340,7 @@ async def _run_waiting_node(
 def _has_had_data(directory: ClusterDirectory, config: ClusterConfig, name: str) -> bool:
     """A group with a majority of replaced hosts is not new either, although its new hosts may lack the markers."""
     group = [name, *list_peers(config.layout, name)]
-    is_replaced = 2 * sum(config.addresses[member].epoch > 0 for member in group) > len(group)
+    is_replaced = is_majority([member for member in group if config.addresses[member].epoch], group)
     is_marked = not config.is_local and is_group_marked(directory, config, name)
     # A map lists an added shard only once it has had a leader.
     is_added = get_role(name) == "ledger" and get_node_index(name) in config.list_added_shards()

@@ -16,6 +16,7 @@ from typing import get_args
 from qlease.model.errors import NotFoundError, QleaseError, UnavailableError
 from qlease.protocol.layout import Layout
 from qlease.protocol.ledger_api import ClaimSamplingJob, FailProgram, RenewSamplingClaim, SamplingClaim
+from qlease.protocol.quorum import count_majority
 from qlease.protocol.sampling_filter import SamplingClass, SamplingFilter, classify_sampling
 from qlease.runtime.map_follower import MapFollower
 from qlease.runtime.processes.pool import ChildExitedError, ForkServer, PoolProcess
@@ -44,7 +45,7 @@ logger = logging.getLogger(__name__)
 def assign_shards(layout: Layout, sampler_name: str) -> list[int]:
     """Return the shards that a sampler serves. Each shard has samplers on a majority of coordinators, or on three."""
     samplers = layout.list_samplers()
-    coverage = max(3, layout.coordinator_count // 2 + 1)
+    coverage = max(3, count_majority(layout.coordinator_count))
     count = max(MIN_SHARDS_PER_SAMPLER, math.ceil(coverage * layout.shard_count / len(samplers)))
     first_shard = samplers.index(sampler_name) * layout.shard_count // len(samplers)
     return [(first_shard + offset) % layout.shard_count for offset in range(min(count, layout.shard_count))]

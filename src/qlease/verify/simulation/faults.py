@@ -13,8 +13,9 @@ from msgspec.structs import replace
 from qlease.model.errors import UnavailableError
 from qlease.model.time_units import CLOCK_DRIFT_DIVISOR, MILLISECOND, SECOND
 from qlease.protocol.catalog_api import SetDrained
-from qlease.protocol.layout import get_coordinator, get_role
+from qlease.protocol.layout import get_coordinator, get_group_name, get_role
 from qlease.protocol.ordering import GetChangeCount
+from qlease.protocol.quorum import intersects_every_majority
 from qlease.storage.memory_storage import MemoryDisk
 from qlease.verify.simulated_cluster import SimulatedCluster
 from qlease.verify.simulation.simulator import PARTS_PER_MILLION, NetworkFaults
@@ -209,8 +210,9 @@ class FaultInjector:
         """Crash `names`, and replace their disks while only a minority of each group has lost data."""
         start_nodes = self._crash_nodes(names)
         for name in names:
-            group = next(group for group in self._cluster.groups if name in group)
-            if 2 * len((self._damaged_replicas | {name}).intersection(group)) < len(group):
+            damaged_names, layouts = self._damaged_replicas | {name}, self._cluster.cluster_map.list_layouts()
+            groups = (layout.list_members(get_group_name(name)) for layout in layouts)
+            if not any(intersects_every_majority(damaged_names, group) for group in groups):
                 self._damaged_replicas.add(name)
                 self._cluster.disks[name] = create_disk(name)
         return start_nodes

@@ -60,9 +60,13 @@ def draw_change(random: Random, layout: Layout) -> dict[str, Any]:
         election_timeout_ms=random.choice((100.0, 150.0)),
     )
     shards = {"shard_count": layout.shard_count + random.randint(1, 2)}
+    resized = layout.resize_coordinators(8 - layout.coordinator_count)
+    members = {"coordinator_count": resized.coordinator_count, "removed_replicas": resized.removed_replicas}
     aspects: list[dict[str, Any]] = [
         shards,
         shards,
+        members,
+        members,
         {"processor_workers": processor_workers, "link_workers": link_workers},
         {"relay_count": 3 - layout.relay_count},
         {"gateway_count": 3 - layout.gateway_count},

@@ -22,13 +22,17 @@ class OutageMonitor:
     def __init__(self, cluster: SimulatedCluster, shard: int) -> None:
         self._cluster = cluster
         self._simulator = cluster.simulator
-        self._replicas = cluster.layout.list_ledger_replicas(shard)
+        self._shard = shard
         self._outages: list[Outage] = []
         self.samples: list[FaultSample] = []
         self._log_offset_ns = 0
         self._open_start: float | None = None
         self._last_unavailable_ns = 0
         self._sample_availability()
+
+    @property
+    def _replicas(self) -> list[str]:
+        return self._cluster.groups[1 + self._shard]
 
     def list_outages(self) -> list[Outage]:
         return self._outages if self._open_start is None else [*self._outages, Outage(self._open_start, math.inf)]

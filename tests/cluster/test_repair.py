@@ -1,0 +1,100 @@
+"""When the replicas of a dead host move to a spare host, and when they stay."""
+
+import pytest
+from msgspec.structs import replace
+
+from qlease.cluster.deployment.inventory import Host
+from qlease.cluster.deployment.placement import allocate_address
+from qlease.cluster.deployment.planner import plan_deployment
+from qlease.cluster.deployment.repair import plan_repair
+from qlease.cluster.launcher import ClusterOptions
+from qlease.protocol.cluster_map import MapChange
+from qlease.protocol.layout import get_coordinator, get_group_name
+from qlease.protocol.quorum import MembershipStatus
+from tests.cluster.harness import SLOW_TESTBED
+
+
+def build_map(*spare_domains):
+    """Return five coordinators on `host-0` to `host-4`, and a host `idle-N` in each of `spare_domains`."""
+    options = ClusterOptions(testbed=SLOW_TESTBED, worker_count=2, spare_count=0, shard_count=2)
+    cluster_map = plan_deployment([Host(f"host-{index}", 2, 8, index) for index in range(5)], options, 100).cluster_map
+    addresses, hosts = dict(cluster_map.addresses), {f"idle-{i}": domain for i, domain in enumerate(spare_domains)}
+    for index, host in enumerate(hosts):
+        addresses[f"spare-{index}"] = allocate_address(addresses, f"spare-{index}", host)
+    layout = replace(cluster_map.layout, spare_count=len(hosts))
+    return replace(cluster_map, layout=layout, addresses=addresses, hosts=hosts)
+
+
+def plan_after(cluster_map, host_silences_s, removed=(), **catalog_fields):
+    """The groups' leaders miss the same hosts as the catalog's does, and have `removed` the replicas of those hosts."""
+    hosts = {name: cluster_map.addresses[name].host for name in cluster_map.list_node_names()}
+    silences_s = {name: host_silences_s[host] for name, host in hosts.items() if host in host_silences_s}
+    groups = {}
+    for group in cluster_map.list_replica_groups():
+        voters = tuple(name for name in group if hosts[name] not in removed)
+        unreachable = tuple(filter(silences_s.__contains__, voters))
+        groups[get_group_name(group[0])] = MembershipStatus(voters, (), voters, unreachable, True)
+    groups["catalog"] = replace(groups["catalog"], **catalog_fields)
+    return plan_repair(cluster_map, silences_s, groups)
+
+
+def list_nodes(cluster_map, host):
+    return {name for name in cluster_map.list_node_names() if cluster_map.addresses[name].host == host}
+
+
+def test_dead_host_is_replaced_after_five_minutes_by_a_spare_of_its_failure_domain():
+    cluster_map = build_map(None, 1, 2)
+    assert plan_after(cluster_map, {"host-2": 299}) is None
+    repaired = plan_after(cluster_map, {"host-2": 300})
+    replicas = {"catalog-c2r1", "ledger-0-c2r1", "ledger-1-c2r1"}
+    assert list_nodes(repaired, "idle-2") == replicas | {"gateway-0-c2", "relay-0-c2", "sampler-0-c2", "spare-2"}
+    assert repaired.addresses["relay-0-c2"].epoch == 1 and repaired.layout.origin == cluster_map.layout
+    assert plan_after(repaired, {"host-2": 10_000}) is None
+
+
+def test_spare_without_a_failure_domain_joins_one_and_gets_no_gateway():
+    repaired = plan_after(build_map(None), {"host-2": 300})
+    assert set(map(get_coordinator, list_nodes(repaired, "idle-0"))) == {2, None}
+    assert "gateway-0-c2" in list_nodes(repaired, "host-2")
+    assert plan_after(repaired, {"host-3": 10_000}) is None
+
+
+def test_outage_of_several_hosts_starts_one_replacement_after_an_hour():
+    cluster_map = build_map(1, 2)
+    assert plan_after(cluster_map, {"host-1": 3599, "host-2": 3}) is None
+    assert plan_after(cluster_map, {"host-1": 3600, "host-2": 3600}).layout.removed_replicas == (
+        "catalog-c1",
+        "ledger-0-c1",
+        "ledger-1-c1",
+    )
+
+
+@pytest.mark.parametrize(
+    "reason", ["other domain", "dead spare", "leader hears it", "transfer runs", "no leader", "turned off", "starting"]
+)
+def test_dead_host_stays(reason):
+    cluster_map, silences_s = build_map(1 if reason == "other domain" else 2), {"host-2": 10_000}
+    fields = {"leader hears it": {"unreachable": ()}, "transfer runs": {"learners": ("catalog-c1",)}}.get(reason, {})
+    if reason == "dead spare":
+        silences_s["idle-0"] = 3
+    elif reason == "turned off":
+        settings = replace(cluster_map.layout.settings, repair_after_s=0)
+        cluster_map = replace(cluster_map, layout=replace(cluster_map.layout, settings=settings))
+    elif reason == "starting":
+        cluster_map = replace(cluster_map, change=MapChange("test", "starting", cluster_map.layout))
+    if reason == "no leader":
+        assert plan_repair(cluster_map, dict.fromkeys(list_nodes(cluster_map, "host-2"), 10_000), {}) is None
+    else:
+        assert plan_after(cluster_map, silences_s, **fields) is None
+
+
+def test_lost_host_is_replaced_at_once_and_gets_new_members_if_it_returns():
+    cluster_map = build_map(2)
+    assert "catalog-c2r1" in list_nodes(plan_after(cluster_map, {"host-2": 3}, removed=["host-2"]), "idle-0")
+    assert "catalog-c2r1" in list_nodes(plan_after(cluster_map, {}, removed=["host-2"]), "host-2")
+
+
+def test_repair_during_a_change_replaces_the_replicas_in_both_layouts():
+    cluster_map = build_map(2)
+    change = MapChange("test", "switching", cluster_map.layout.resize_coordinators(3))
+    assert "catalog-c2" not in plan_after(replace(cluster_map, change=change), {"host-2": 300}).list_node_names()
