@@ -8,6 +8,7 @@ from typing import Final
 from qlease.cluster.config import list_replica_groups, list_replicas
 from qlease.cluster.handle import POLL_INTERVAL_S, ClusterHandle
 from qlease.cluster.queries import query_leader, query_nodes
+from qlease.cluster.supervisor.control import ControlCommand, send_command
 from qlease.model.errors import ConflictError, QleaseError
 from qlease.protocol.layout import get_coordinator
 from qlease.protocol.outage import describe_unwritable_disks, is_unwritable
@@ -25,6 +26,7 @@ def restart_cluster(
     """Restart one coordinator at a time, then the workers. Each batch serves again before the next one stops."""
     cluster.check_protocol_version()
     for batch in _split_into_batches(list(cluster.get_processes())):
+        _prepare_nodes(cluster, batch, timeout_s)
         _check_other_replicas(cluster, batch)
         if report_batch is not None:
             report_batch(batch)
@@ -39,6 +41,24 @@ def _split_into_batches(names: list[str]) -> list[list[str]]:
     workers = by_coordinator.pop(None, [])
     size = max(1, math.ceil(len(workers) / WORKER_BATCH_COUNT))
     return [*by_coordinator.values(), *(workers[start : start + size] for start in range(0, len(workers), size))]
+
+
+def _prepare_nodes(cluster: ClusterHandle, names: list[str], timeout_s: float) -> None:
+    """Have the next process of each node load the installed release."""
+    for name in names:
+        send_command(cluster.directory, ControlCommand("prepare-node", name))
+    deadline = time.monotonic() + timeout_s
+    while states := {
+        name: item.standby
+        for name, item in cluster.get_processes().items()
+        if name in names and item.standby != "ready"
+    }:
+        if None in states.values() or time.monotonic() > deadline:
+            raise QleaseError(
+                f"the installed release does not load for {', '.join(states)}; see the logs. "
+                "Their present processes keep running"
+            )
+        time.sleep(POLL_INTERVAL_S)
 
 
 def _check_other_replicas(cluster: ClusterHandle, batch: list[str]) -> None:

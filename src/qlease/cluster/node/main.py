@@ -43,6 +43,7 @@ from qlease.cluster.voter_records import has_voted_before, open_voter_record
 from qlease.migrations.cluster.log_comparison import StoredPositions, Verdict, summarize_log
 from qlease.migrations.cluster.log_verification import LogVerifier
 from qlease.model.errors import InvalidInputError
+from qlease.protocol.cluster_map import ClusterMap
 from qlease.protocol.layout import DEVICE_ROLES, Layout, get_node_index, get_role
 from qlease.protocol.layout_history import compute_fingerprints
 from qlease.protocol.node import Environment, Node
@@ -158,10 +159,14 @@ def _build_replica(runner: SocketRunner, config: ClusterConfig, directory: Clust
         from qlease.ledger.service import LedgerService
         from qlease.storage.object_store import open_object_store
 
-        limit_bytes = find_replica_memory_limit(config, runner.name)
-        PROCESS_MEMORY.set_limit(limit_bytes, directory.get_node_directory(runner.name))
+        def share_memory(cluster_map: ClusterMap) -> None:
+            limit_bytes = find_replica_memory_limit(config.with_map(cluster_map), runner.name)
+            PROCESS_MEMORY.set_limit(limit_bytes, directory.get_node_directory(runner.name))
+
+        share_memory(config.cluster_map)
         router = RoutedNode(runner, layout, lambda environment: LedgerService(environment, layout, storage))
         router.node.follow_maps(router.maps)
+        router.maps.subscribe(share_memory)
         open_store = partial(open_object_store, directory.archive_credentials_file, not config.is_local)
         router.node.archive.driver = ArchiveDriver(open_store, build_thread_executor(runner.call_soon_threadsafe))
         router.node.set_coalescing = partial(_set_coalescing, runner)

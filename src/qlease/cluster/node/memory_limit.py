@@ -17,8 +17,9 @@ _CGROUP_LIMIT_FILES = {"": ("", "memory.max"), "memory": ("memory", "memory.limi
 
 def find_replica_memory_limit(config: ClusterConfig, name: str) -> int:
     """Return an equal share of the host's or container's memory among its ledger replicas, within the rlimits."""
-    host_nodes = config.group_nodes_by_host()[config.addresses[name].host]
-    replica_count = sum(get_role(node) == "ledger" for node in host_nodes)
+    host_nodes = config.group_nodes_by_host().get(config.addresses[name].host, [])
+    names = config.cluster_map.list_node_names() if config.is_local else host_nodes
+    replica_count = max(sum(get_role(node) == "ledger" for node in names), 1)
     host_bytes: int = min([psutil.virtual_memory().total, *_list_cgroup_limits()])
     soft_limits = (resource.getrlimit(kind)[0] for kind in (resource.RLIMIT_DATA, resource.RLIMIT_AS))
     return min([host_bytes // replica_count, *(limit for limit in soft_limits if limit != resource.RLIM_INFINITY)])

@@ -35,16 +35,20 @@ class SupervisorOptions(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class ControlCommand(msgspec.Struct, frozen=True):
-    action: Literal["status", "start-node", "stop-node", "restart-node", "stop"]
+    action: Literal["status", "start-node", "stop-node", "prepare-node", "restart-node", "stop"]
     node_name: str = ""
 
 
 class ProcessStatus(msgspec.Struct, frozen=True):
-    """`pid` is None while the node is down. `crash_count` counts exits that the supervisor did not request."""
+    """`pid` is None while the node is down. `crash_count` counts exits that the supervisor did not request.
+
+    `standby` is the state of the process that `prepare-node` has started for the next `restart-node`.
+    """
 
     pid: int | None
     crash_count: int
     is_restarting: bool
+    standby: Literal["loading", "ready"] | None = None
 
 
 class SupervisorStatus(msgspec.Struct, frozen=True):

@@ -18,7 +18,7 @@ import sys
 import time
 from collections.abc import Iterable
 from dataclasses import dataclass
-from typing import Final, NoReturn
+from typing import Final, Literal, NoReturn
 
 import msgspec
 
@@ -27,6 +27,7 @@ from qlease.cluster.directory import UNWRITABLE_ERROR_NUMBERS, ClusterDirectory
 from qlease.cluster.node.main import REBUILD_EXIT_STATUS, RESTART_EXIT_STATUS, run_node
 from qlease.cluster.node.priorities import request_cluster_share
 from qlease.cluster.node.process_events import record_process_exit
+from qlease.cluster.node.standby import STANDBY_OPTION
 from qlease.cluster.supervisor.control import (
     SOCKET_NAME,
     ControlCommand,
@@ -44,7 +45,7 @@ from qlease.model.errors import InvalidInputError, QleaseError
 from qlease.protocol.layout import DEVICE_ROLES, get_role
 from qlease.protocol.quorum import count_majority
 from qlease.runtime.logs import configure_logging
-from qlease.runtime.processes.controls import adopt_orphans, exit_with_parent
+from qlease.runtime.processes.controls import adopt_orphans, exit_with_parent, read_process_state
 
 STOP_TIMEOUT_S: Final = 3.0
 POLL_INTERVAL_S: Final = 0.25
@@ -69,6 +70,17 @@ class NodeProcess:
     started_at: float = 0.0
     restart_at: float | None = None
     restart_delay_s: float = 0.0
+    standby_pid: int | None = None
+
+    def get_standby_state(self) -> Literal["loading", "ready"] | None:
+        if self.standby_pid is None:
+            return None
+        return "ready" if read_process_state(self.standby_pid) == "T" else "loading"
+
+    def kill_standby(self) -> None:
+        if self.standby_pid is not None:
+            os.kill(self.standby_pid, signal.SIGKILL)
+            self.standby_pid = None
 
 
 class Supervisor:
@@ -227,7 +239,7 @@ class Supervisor:
             except QleaseError as exception:
                 error = exception.to_detail()
             nodes = {
-                name: ProcessStatus(node.pid, node.crash_count, node.restart_at is not None)
+                name: ProcessStatus(node.pid, node.crash_count, node.restart_at is not None, node.get_standby_state())
                 for name, node in self._nodes.items()
             }
             write_message(connection, SupervisorStatus(os.getpid(), nodes, error, self._config.layout.protocol_version))
@@ -242,27 +254,41 @@ class Supervisor:
             if command.action == "stop-node":
                 self._stop_nodes([node])
                 return
+            if command.action == "prepare-node":
+                node.kill_standby()
+                node.standby_pid = self._fork_node(node.name, is_standby=True)
+                return
+            standby_pid = None
+            if command.action == "restart-node" and node.get_standby_state() == "ready":
+                standby_pid, node.standby_pid = node.standby_pid, None
             if node.pid is not None and (command.action == "restart-node" or _is_being_killed(node.pid)):
                 self._stop_nodes([node])
             if node.pid is None:
-                self._start_node(node)
+                self._start_node(node, standby_pid=standby_pid)
 
-    def _start_node(self, node: NodeProcess, is_first_start: bool = False) -> None:
+    def _start_node(self, node: NodeProcess, is_first_start: bool = False, standby_pid: int | None = None) -> None:
+        if standby_pid is not None and read_process_state(standby_pid) == "T":
+            os.kill(pid := standby_pid, signal.SIGCONT)
+        else:
+            pid = self._fork_node(node.name, is_first_start)
+        node.pid, node.started_at, node.restart_at, node.is_stopping = pid, time.monotonic(), None, False
+
+    def _fork_node(self, name: str, is_first_start: bool = False, is_standby: bool = False) -> int:
         supervisor_pid = os.getpid()
         # The child must not run the supervisor's handlers for a signal that arrives before it has reset them.
         signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)
         try:
             pid = os.fork()
             if pid == 0:
-                self._run_child(node.name, supervisor_pid, is_first_start)
+                self._run_child(name, supervisor_pid, is_first_start, is_standby)
         finally:
             signal.pthread_sigmask(signal.SIG_UNBLOCK, STOP_SIGNALS)
         if not self._has_node_sessions:
             with contextlib.suppress(OSError):
                 os.setpgid(pid, pid)
-        node.pid, node.started_at, node.restart_at, node.is_stopping = pid, time.monotonic(), None, False
+        return pid
 
-    def _run_child(self, name: str, supervisor_pid: int, is_first_start: bool) -> NoReturn:
+    def _run_child(self, name: str, supervisor_pid: int, is_first_start: bool, is_standby: bool) -> NoReturn:
         """A first start reuses the supervisor's imports. A restart runs a new interpreter, which loads an upgrade."""
         exit_status = 1
         try:
@@ -282,7 +308,11 @@ class Supervisor:
                 os.dup2(log, 2)
             os.closerange(3, 1 + max(map(int, os.listdir("/proc/self/fd"))))
             if not is_first_start:
-                arguments = [name, str(self._directory.path), *filter(None, [self._options.host])]
+                arguments = [STANDBY_OPTION] * is_standby + [
+                    name,
+                    str(self._directory.path),
+                    *filter(None, [self._options.host]),
+                ]
                 os.execl(sys.executable, sys.executable, "-P", "-m", "qlease.cluster.node", *arguments)
             exit_status = run_node(name, self._directory, host=self._options.host)
         except BaseException:
@@ -300,6 +330,8 @@ class Supervisor:
                 exit_status = os.waitstatus_to_exitcode(os.waitpid(child.si_pid, 0)[1])
                 if node is not None:
                     self._handle_exit(node, exit_status)
+                for other in self._nodes.values():
+                    other.standby_pid = None if other.standby_pid == child.si_pid else other.standby_pid
 
     def _handle_exit(self, node: NodeProcess, exit_status: int) -> None:
         node.pid = None
@@ -321,6 +353,7 @@ class Supervisor:
     def _stop_nodes(self, nodes: Iterable[NodeProcess]) -> None:
         running = list(nodes)
         for node in running:
+            node.kill_standby()
             node.is_stopping, node.restart_at = True, None
             if node.pid is not None:
                 os.kill(node.pid, signal.SIGTERM)
