@@ -48,10 +48,16 @@ Two changes by themselves:
 - **One array per distinct short list.** `to_pandas` makes an array for every cell of a list column: 2.3 and 2.4 s, against
   1.6 and 1.8 s with sharing. Its arrays were read-only already, so sharing changes no value.
 
+## Ranges, compression and pairs
+
+One gateway and one client thread copied all 298 MB through Python several times. The client now parses the stream as it arrives, and
+reads ranges (`end`) from up to three gateways at once. On 3 shared cores, all columns of two million rows took 1.74, 1.07 and 1.27 s, against
+3.71, 1.85 and 1.90 s before.
+
+zstd shrinks 291 MB to 29 for 0.66 s of the gateway's CPU time, and LZ4 to 64 for 0.55 s. The client therefore asks for zstd, but not on loopback.
+Pairs are available as Arrow too.
+
 ## What is left
 
-The target is missed for all columns, and met for a few numeric ones only in about half of the runs of a warm client. All
-columns are 298 MB, which the gateway (1.5 s of CPU) and the client (1.2 to 4.4 s) copy through Python several times.
-I did not try compression, omitting columns that are all null, or `ArrowDtype` columns, which would change the frames.
-A program with mostly remote operations was not measured at this size. Its `fetch_record` also reads the pairs, which are
-still NDJSON.
+The target is narrowly missed for all columns. I did not try omitting columns that are all null, or `ArrowDtype` columns, which would change the frames.
+A program with mostly remote operations was not measured at this size.

@@ -46,3 +46,22 @@ that another user's Bell circuit took 0.3 to 0.6 s during the batch instead of 0
 
 Qiskit's generic sampler binds every point in the client and converts each shot through a hexadecimal string, so the primitives
 here submit the pub whole and build their bit arrays with NumPy.
+
+## Different circuits, and measurement groups
+
+An estimator with 123 measurement groups submitted 123 programs, one request each. `sources` now puts different circuits in one batch.
+For narrow circuits without single-qubit noise, the estimator instead appends a parameterized rotation to each qubit, so the groups are
+points of one circuit. With such noise the added gates would change the result, so each group keeps its circuit.
+
+The number of programs minimizes their fixed cost plus the time for the points of one, which is a square root. A short batch
+had paid for 95 programs of one or two points. Polling a batch's programs concurrently was rejected, because it lets one user hold more requests.
+
+`python benchmarks/optimizer_steps.py --seed 21 --count 24`, on 16 cores with the embedded cluster, fsync on and `time_scale` 1.
+Medians in ms of three alternating runs:
+
+| Problem | 0.6.0 | After | Aer, beside the latter |
+|---|---|---|---|
+| 4 qubits, 2 groups, noise | 174; 122; 145 | 148; 123; 116 | 28; 19; 12 |
+| 8 qubits, about 120 groups, ideal | 4,858; 3,101; 4,031 | 655; 541; 569 | 818; 534; 614 |
+
+The first misses its goal of 70 ms, which the devices and their declared delays take alone.

@@ -85,3 +85,10 @@ NumPy calls and Python objects, of which Bell shows the floor of this design: ov
 compiler, the search takes 1.4, the sampling plan 1.5, the dependency analyses and the graph 1.3, and parsing, blocks and
 encoding 0.5 each. `NoisyCircuit` takes 1.1 to 1.4 ms in both stages. A static bound on the cost of a tiny circuit could
 save the compiler's copy.
+
+## Structures
+
+An optimizer submits one circuit with other angles each time. A compiler process now caches the compilation of a circuit
+with placeholders for its generic angles, for at most 10 qubits and 512 operations without conditions. A Clifford angle stays in the
+key, because it changes the frame and the rewriting. A hit takes 0.53 ms instead of 1.69 for Bell, and 0.80 instead of 3.16 for the
+ansatz, with the same compiled program. [All roles together](cost-per-program.md) are measured separately.
