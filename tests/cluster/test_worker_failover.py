@@ -5,23 +5,25 @@ import os
 import signal
 from random import Random
 
-import msgspec
 import pytest
 
 from qlease.cluster.launcher import start_cluster
-from qlease.ledger.finality import compute_timeouts
 from qlease.model.settings import Settings
-from qlease.model.testbed import Testbed
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.node import Kind
-from qlease.runtime.worker_host import compute_start_delay_ns
 from qlease.verify.audit.directory_audit import audit_cluster
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.cluster.harness import CIRCUIT, OPTIONS, connect, wait_until
-from tests.verify.harness import build_line_testbed, submit_mirror_program, wait_for_results
+from tests.verify.harness import (
+    build_line_testbed,
+    submit_mirror_program,
+    use_longest_report_interval,
+    wait_for_results,
+)
 
 MOVE_LIMIT_NS = 5 * SECOND
+SPARE_LIMIT_NS = 1500 * MILLISECOND
 
 
 def start_program(spare_count=0, seed=0, worker_count=4, gate_count=1500):
@@ -77,20 +79,50 @@ def test_pinned_program_resumes_within_five_seconds_and_the_worker_returns(spare
     check_outcome(cluster, auditor, job)
 
 
-def test_new_owner_waits_until_the_old_leases_and_pairs_have_expired():
-    cluster, _, job = start_program(spare_count=1)
-    cluster.crash_node("worker-1")
-    state = cluster.simulator.get_node(cluster.find_leader(cluster.groups[0])).state
-    assert cluster.simulator.wait_until(lambda: state.worker_owners, MOVE_LIMIT_NS)
-    assert not has_progress(cluster, job, round((Settings().lease_duration_ms + 40) * MILLISECOND))
-    assert has_progress(cluster, job, SECOND + 600 * MILLISECOND)
+@pytest.mark.parametrize("is_shard_busy", [False, True])
+@pytest.mark.parametrize("worker", ["worker-0", "worker-1"])
+@pytest.mark.parametrize("delay_ms", [500, 590])
+def test_spare_commits_a_result_within_one_and_a_half_seconds(monkeypatch, worker, is_shard_busy, delay_ms):
+    if is_shard_busy:
+        use_longest_report_interval(monkeypatch)
+    cluster, _, job = start_program(spare_count=1, gate_count=900)
+    cluster.simulator.run_for(delay_ms * MILLISECOND)
+    cluster.crash_node(worker)
+    assert has_progress(cluster, job, SPARE_LIMIT_NS)
+    assert list_owners(cluster, worker) == ["spare-0"]
 
 
-@pytest.mark.parametrize("time_scale", [0.1, 1, 5])
-def test_new_owner_waits_for_the_shards_lease_at_every_time_scale(time_scale):
-    layout = build_layout(msgspec.structs.replace(build_line_testbed(4), time_scale=time_scale), 4, spare_count=1)
-    testbed = Testbed(layout.testbed)
-    assert compute_start_delay_ns(layout) > compute_timeouts(testbed, layout.settings).lease_ns + testbed.lifetime_ns
+@pytest.mark.parametrize("worker", ["worker-0", "worker-1"])
+def test_worker_that_is_paused_for_half_a_second_stays(worker):
+    cluster, _, _ = start_program(spare_count=1, gate_count=900)
+    for _ in range(3):
+        cluster.simulator.pause_node(worker, 550 * MILLISECOND)
+        cluster.simulator.run_for(1040 * MILLISECOND)
+    assert cluster.simulator.get_node(cluster.find_leader(cluster.groups[0])).state.worker_owners == {}
+
+
+def test_no_worker_moves_to_a_spare_that_is_cut_off_with_it():
+    cluster, _, _ = start_program(spare_count=1, gate_count=900)
+    nodes = [*cluster.layout.list_workers(), "spare-0"]
+    cluster.simulator.partition_network(nodes, [name for name in cluster.simulator.hosts if name not in nodes])
+    cluster.simulator.run_for(SPARE_LIMIT_NS)
+    assert cluster.simulator.get_node(cluster.find_leader(cluster.groups[0])).state.worker_owners == {}
+
+
+@pytest.mark.parametrize("worker", ["worker-0", "worker-1"])
+def test_new_owner_starts_while_the_old_one_holds_a_lease_and_no_epochs_overlap(worker):
+    """The old owner still reaches the other workers and the relays."""
+    cluster, auditor, job = start_program(spare_count=1, gate_count=900)
+    sessions = cluster.simulator.get_node(worker)._host.sessions
+    heal_partition = cluster.simulator.partition_network([worker], [*cluster.groups[0], *cluster.groups[1]])
+    assert cluster.simulator.wait_until(lambda: "spare-0" in list_owners(cluster, worker), SPARE_LIMIT_NS)
+    assert sessions[0].expires_ns > cluster.simulator.hosts[worker].process.read_clock()
+    assert has_progress(cluster, job, SECOND)
+    heal_partition()
+    check_outcome(cluster, auditor, job)
+    results = [result for result in cluster.read_results(job) if result.pairs]
+    last_time = max(result.finished_at for result in results if not result.epoch)
+    assert last_time < min(result.ready_at for result in results if result.epoch)
 
 
 def test_idle_worker_moves_and_survives_the_loss_of_its_adopter_and_of_every_table():
@@ -122,7 +154,7 @@ def test_worker_moves_although_the_catalogs_leader_dies_with_it():
 
 
 def test_old_owner_that_never_learns_of_the_move_is_ignored():
-    cluster, auditor, job = start_program(spare_count=1, gate_count=600)
+    cluster, auditor, job = start_program(spare_count=1, gate_count=2400)
     cluster.simulator.pause_node("worker-1", 6 * SECOND)
     stale_payloads = []
 

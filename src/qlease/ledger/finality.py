@@ -10,7 +10,6 @@ from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.layout import Layout
-from qlease.protocol.ownership import compute_lease_duration_ns
 from qlease.protocol.pacing import MAX_HOLD_NS, MAX_REPORT_INTERVAL_NS, MIN_RENEWAL_INTERVAL_NS
 
 # The state machine's own limit on the lag of a worker's reports, and on a pair's wait after its expiry. It applies to
@@ -95,7 +94,7 @@ def compute_timeouts(testbed: Testbed, settings: Settings) -> ShardTimeouts:
         report_lag_ns + CATCH_UP_NS,
         max(limit_ns - 2 * commit_ns, catch_up_ns),
         scale_duration(settings.worker_timeout_ms * MILLISECOND),
-        compute_lease_duration_ns(testbed, settings),
+        scale_duration(settings.lease_duration_ms * MILLISECOND) + round_trip_ns,
     )
 
 

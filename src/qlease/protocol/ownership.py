@@ -4,22 +4,12 @@ from collections.abc import Mapping
 
 import msgspec
 
-from qlease.model.settings import Settings
-from qlease.model.testbed import Testbed
-from qlease.model.time_units import MILLISECOND
-
 
 class Owner(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The catalog raises `epoch` at each move. A worker without an `Owner` is at home, in epoch 0."""
 
     node: str
     epoch: int
-
-
-def compute_lease_duration_ns(testbed: Testbed, settings: Settings) -> int:
-    """Return the validity of a worker's lease. A node that adopts the worker waits for at least as long."""
-    round_trip_ns = 2 * max(processor.one_way_delay_ns for processor in testbed.processors)
-    return testbed.scale_host_duration(settings.lease_duration_ms * MILLISECOND) + round_trip_ns
 
 
 class MoveWorker(msgspec.Struct, frozen=True, tag=True):

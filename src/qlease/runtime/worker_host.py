@@ -6,12 +6,11 @@ from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Final, NamedTuple
 
-from qlease.model.testbed import Testbed
-from qlease.model.time_units import CLOCK_DRIFT_DIVISOR, SECOND
+from qlease.model.time_units import SECOND
 from qlease.protocol.cluster_map import ClusterMap
 from qlease.protocol.layout import Layout, get_role
 from qlease.protocol.node import Environment, Kind, Node, encode_generation
-from qlease.protocol.ownership import Owner, compute_lease_duration_ns, get_owner
+from qlease.protocol.ownership import Owner, get_owner
 from qlease.runtime.router import Router
 
 _IDLE_WAKE_NS: Final = 60 * SECOND
@@ -52,14 +51,16 @@ class _WorkerEnvironment:
 
 
 class WorkerHost(Router):
-    """A worker that moves here starts, with no state, once the leases and pairs of its last owner have expired."""
+    """A worker that moves here starts at once, with no state.
+
+    As after a restart, a shard leases to it only by committing its incarnation, which revokes the last owner's runs.
+    """
 
     def __init__(self, environment: Environment, layout: Layout, create_worker: WorkerFactory) -> None:
         super().__init__(environment, layout)
         self._create_worker = create_worker
         self._layout = layout
         self._workers: dict[str, _RunningWorker] = {}
-        self._start_times_ns: dict[str, int] = {}
         if self.name in layout.list_workers():
             self._start_worker(self.name)
         self.maps.subscribe(self._apply_map)
@@ -73,14 +74,7 @@ class WorkerHost(Router):
         return [worker.node for worker in self._workers.values()]
 
     def advance(self) -> int:
-        now_ns = self.read_clock()
-        due_ns = now_ns + _IDLE_WAKE_NS
-        if self._start_times_ns:
-            for name in [name for name, start_ns in self._start_times_ns.items() if start_ns <= now_ns]:
-                del self._start_times_ns[name]
-                logger.info("%s starts %s in epoch %d", self.name, name, self.owners[name].epoch)
-                self._start_worker(name)
-            due_ns = min(self._start_times_ns.values(), default=due_ns)
+        due_ns = self.read_clock() + _IDLE_WAKE_NS
         for worker in self._workers.values():
             due_ns = min(due_ns, worker.node.advance())
         return self.look_up_silent_workers(due_ns)
@@ -93,13 +87,13 @@ class WorkerHost(Router):
                 name == owner.node and name in self._workers and name == self.name
             ):
                 continue
-            self._start_times_ns.pop(name, None)
             if name in self._workers:
                 logger.warning("%s stops %s, which runs on %s in epoch %d", self.name, name, owner.node, owner.epoch)
                 self._finish_turn(name)
                 self._stop_worker(name)
             if owner.node == self.name and name in self._layout.list_workers():
-                self._start_times_ns[name] = self.read_clock() + compute_start_delay_ns(self._layout)
+                logger.info("%s starts %s in epoch %d", self.name, name, owner.epoch)
+                self._start_worker(name)
 
     def close(self) -> None:
         for name in list(self._workers):
@@ -113,10 +107,8 @@ class WorkerHost(Router):
         for name in list(self._workers):
             self._finish_turn(name)
             self._stop_worker(name)
-        names = [name for name in self._layout.list_workers() if get_owner(self.owners, name).node == self.name]
-        self._start_times_ns = {name: self._start_times_ns[name] for name in names if name in self._start_times_ns}
-        for name in names:
-            if name not in self._start_times_ns:
+        for name in self._layout.list_workers():
+            if get_owner(self.owners, name).node == self.name:
                 self._start_worker(name)
 
     def _finish_turn(self, name: str) -> None:
@@ -134,12 +126,6 @@ class WorkerHost(Router):
     def _stop_worker(self, name: str) -> None:
         del self._receivers[name]
         self._workers.pop(name).cleanup.close()
-
-
-def compute_start_delay_ns(layout: Layout) -> int:
-    testbed = Testbed(layout.testbed)
-    wait_ns = compute_lease_duration_ns(testbed, layout.settings) + testbed.lifetime_ns
-    return wait_ns + wait_ns // CLOCK_DRIFT_DIVISOR
 
 
 def _list_worker_inputs(layout: Layout) -> list[object]:

@@ -10,7 +10,7 @@ from qlease.catalog.service import CatalogService
 from qlease.catalog.state.machine import encode_command
 from qlease.model.time_units import MILLISECOND
 from qlease.protocol.layout import Layout, get_node_index, get_role, get_worker_name
-from qlease.protocol.ledger_api import WorkerStatus
+from qlease.protocol.ledger_api import ShardStatus, WorkerStatus
 from qlease.protocol.node import Environment
 from qlease.protocol.ownership import MoveWorker, Owner, OwnerTable, get_owner
 from qlease.protocol.relay_choice import list_candidates
@@ -22,6 +22,8 @@ _TICK_NS: Final = 125 * MILLISECOND
 _PROBE_TICKS: Final = 6
 _RETRY_TICKS: Final = 2
 _DEAD_TICKS: Final = 8
+# A worker that a shard reports silent has lost its runs already. If an idle spare answers, it moves after this long.
+_SILENT_TICKS: Final = 2
 # A live worker moves after this long without its relays or a shard, whose leader hands over sooner if that helps.
 # Nothing tests those paths of its home while it is away, so it stays away for `_RELAPSE_TICKS`.
 _DISCONNECTED_TICKS: Final = 24
@@ -60,10 +62,11 @@ class CatalogNode(RoutedNode[CatalogService]):
             if self._mover is None:
                 grace_ticks = _START_TICKS - leader.uptime_ns // self._tick_ns
                 self._mover = _WorkerMover(self, self.maps.current.layout, grace_ticks, leader.avoided_node_ticks)
-            shard_leaders = [shard.get_leader() for shard in leader.keeper.shards]
+            shards = leader.keeper.shards
             statuses = leader.workers.list_statuses(only_fresh=True)
             self._mover.record_silences(leader.workers.silence_reporters)
-            self._mover.run_tick(statuses, leader.workers.disconnected_workers, shard_leaders)
+            self._mover.run_tick(statuses, leader.workers.disconnected_workers, [item.get_leader() for item in shards])
+            self._mover.replace_silent_workers([item.status for item in shards if item.status and item.is_reachable])
             leader.set_avoided_nodes(self._mover.count_avoided_ticks())
         due_ns = service.advance()
         if service.state.worker_owners is not self._committed_owners:
@@ -97,6 +100,10 @@ class _WorkerMover:
         self._heard_ticks: dict[str, int | None] = dict.fromkeys(self._workers + layout.list_spares())
         self._probe_ticks: dict[str, int] = {}
         self._reported_nodes: Set[str] = set()
+        self._shard_leaders: Sequence[str] = ()
+        # The tick of each node's last answer, and by silent node, that of the first probe that it has not answered.
+        self._answer_ticks: dict[str, int] = {}
+        self._silent_probe_ticks: dict[str, int] = {}
         # For each worker, the epoch of it that its home last knew, and the tick of its last return.
         self._home_epochs: dict[str, int] = {}
         self._return_ticks: dict[str, int] = {}
@@ -126,18 +133,45 @@ class _WorkerMover:
             probe.record_answer(sender, table.origin)
         if (node := table.origin or sender) in self._heard_ticks:
             self._record_life(node, self._tick)
+            self._answer_ticks[node] = self._tick
+            self._silent_probe_ticks.pop(node, None)
             self._home_epochs[node] = get_owner(table.owners, node).epoch
 
     def announce_move(self, old_node: str, new_node: str) -> None:
         self._broadcast_tick = self._tick
         for node in (old_node, new_node):
             self._router.send_table(node, is_request=True)
+        self._broadcast_table()
+
+    def replace_silent_workers(self, shard_statuses: Sequence[ShardStatus]) -> None:
+        """Probe the nodes of the silent workers and as many idle spares. Call this after each `run_tick`.
+
+        The spare's answer shows that the fault is neither this replica's nor that of the whole network.
+        """
+        router, nodes = self._router, self._list_worker_nodes()
+        silent_workers = {get_worker_name(index) for status in shard_statuses for index in status.silent_workers}
+        unusable = {*(nodes | self._proposed_workers).values(), *self.count_avoided_ticks()}
+        spares = [name for name in self._layout.list_spares() if name not in unusable and self._is_alive(name)]
+        workers = [worker for worker in nodes if worker in silent_workers and worker not in self._proposed_workers]
+        probe_ticks, self._silent_probe_ticks = self._silent_probe_ticks, {}
+        # The least recent answers come first, so that workers that only a shard cannot hear delay no dead one.
+        workers.sort(key=lambda worker: self._answer_ticks.get(nodes[worker], 0) * (nodes[worker] not in probe_ticks))
+        for worker, spare in zip(workers, spares, strict=False):
+            node = nodes[worker]
+            first_tick = self._silent_probe_ticks[node] = probe_ticks.get(node, self._tick)
+            is_overdue = self._tick - first_tick >= _SILENT_TICKS and not self._is_starting(node)
+            if is_overdue and self._answer_ticks.get(spare, 0) >= self._tick - _SILENT_TICKS:
+                self._move_worker_away(worker, spare)
+            for name in (node, spare):
+                router.send_table(name, is_request=True)
+            self._probe_indirectly(node)
 
     def run_tick(
         self, statuses: Mapping[int, WorkerStatus], disconnected_workers: Set[int], shard_leaders: Sequence[str]
     ) -> None:
         router = self._router
         self._tick += 1
+        self._shard_leaders = shard_leaders
         self._update_disconnections(set(map(get_worker_name, disconnected_workers)))
         owners = {worker: router.owners[worker] for worker in router.owners if worker in self._heard_ticks}
         away = {worker: owner for worker, owner in owners.items() if owner.node != worker}
@@ -152,20 +186,26 @@ class _WorkerMover:
         for node in reported_nodes:
             # A status counts as fresh for a while, so the first probe follows as soon as it no longer does.
             self._record_life(node, self._tick - _PROBE_TICKS + 1)
-        self._probe_nodes(shard_leaders)
+        self._probe_nodes()
         self._reported_nodes = reported_nodes
         if self._tick > self._broadcast_tick and router.owners:
             self._broadcast_tick = self._tick + (_BROADCAST_TICKS if away else _RELAPSE_TICKS)
-            for node in (*shard_leaders, *self._layout.list_relays()):
-                router.send_table(node)
+            self._broadcast_table()
         avoided = {worker for worker in away if self._tick < self._avoided_until_ticks.get(worker, 0)}
         self._return_workers({worker: owner for worker, owner in away.items() if worker not in avoided})
         if any(map(self._is_dead, {*self._probe_ticks, *involved})) or any(
             map(self._is_disconnected, self._disconnected_ticks)
         ):
-            self._move_dead_workers(busy_fractions, shard_leaders)
+            self._move_dead_workers(busy_fractions)
             # A worker without an adopter returns even to an avoided home.
             self._return_workers({worker: away[worker] for worker in sorted(avoided - self._proposed_workers.keys())})
+
+    def _broadcast_table(self) -> None:
+        for node in (*self._shard_leaders, *self._layout.list_relays()):
+            self._router.send_table(node)
+
+    def _list_worker_nodes(self) -> dict[str, str]:
+        return {worker: get_owner(self._router.owners, worker).node for worker in self._workers}
 
     def _update_disconnections(self, disconnected: Set[str]) -> None:
         counts = self._disconnected_ticks
@@ -180,8 +220,8 @@ class _WorkerMover:
             if self._is_home_ready(worker) and (self._tick >= return_tick or self._is_dead(owner.node)):
                 self._propose_move(worker, worker)
 
-    def _move_dead_workers(self, busy_fractions: Mapping[str, float], shard_leaders: Sequence[str]) -> None:
-        nodes = {worker: get_owner(self._router.owners, worker).node for worker in self._workers}
+    def _move_dead_workers(self, busy_fractions: Mapping[str, float]) -> None:
+        nodes = self._list_worker_nodes()
         counts = collections.Counter((nodes | self._proposed_workers).values())
         # A home whose worker is away is about to get it back, or is unreliable.
         candidates = [node for node in self._heard_ticks if self._is_alive(node) and nodes.get(node, node) == node]
@@ -199,15 +239,17 @@ class _WorkerMover:
                     busy_fractions.get(name, 0),
                 ),
             )
-            adopter = next(iter(adopters), None) if is_dead else self._probe_adopters(worker, adopters, shard_leaders)
-            if adopter is None:
-                continue
-            counts[adopter] += 1
-            if self._tick - self._return_ticks.get(worker, -_RELAPSE_TICKS) < _RELAPSE_TICKS:
-                self._earliest_return_ticks[worker] = self._tick + _PENALTY_TICKS
-            self._propose_move(worker, adopter)
+            adopter = next(iter(adopters), None) if is_dead else self._probe_adopters(worker, adopters)
+            if adopter is not None:
+                counts[adopter] += 1
+                self._move_worker_away(worker, adopter)
 
-    def _probe_adopters(self, worker: str, adopters: list[str], shard_leaders: Sequence[str]) -> str | None:
+    def _move_worker_away(self, worker: str, adopter: str) -> None:
+        if self._tick - self._return_ticks.get(worker, -_RELAPSE_TICKS) < _RELAPSE_TICKS:
+            self._earliest_return_ticks[worker] = self._tick + _PENALTY_TICKS
+        self._propose_move(worker, adopter)
+
+    def _probe_adopters(self, worker: str, adopters: list[str]) -> str | None:
         """Test `adopters` in turn, and last the worker's home. Return one as soon as `worker` should move to it."""
         node, rejected = get_owner(self._router.owners, worker).node, self._rejected_adopters.setdefault(worker, set())
         if node != worker and self._is_home_ready(worker):
@@ -219,7 +261,7 @@ class _WorkerMover:
             if rejected.issuperset(adopters):
                 rejected.clear()
             adopter = next(name for name in adopters if name not in rejected)
-            probe = PathProbe(node, adopter, self._list_peer_groups(worker, shard_leaders))
+            probe = PathProbe(node, adopter, self._list_peer_groups(worker))
         should_move = probe.evaluate_move(requires_improvement=self._tick < self._settled_until_ticks.get(worker, 0))
         if should_move is None:
             self._path_probes[worker] = probe
@@ -230,10 +272,10 @@ class _WorkerMover:
             self._settled_until_ticks[worker] = self._tick + _RELAPSE_TICKS
         return probe.adopter if should_move else None
 
-    def _list_peer_groups(self, worker: str, shard_leaders: Sequence[str]) -> list[list[str]]:
+    def _list_peer_groups(self, worker: str) -> list[list[str]]:
         """Return the relays of `worker` as one group, and one for each shard that has recently reported it silent."""
         silences = self._silence_ticks[worker].items()
-        groups = [[shard_leaders[shard]] for shard, tick in silences if self._tick - tick < _RELAPSE_TICKS]
+        groups = [[self._shard_leaders[shard]] for shard, tick in silences if self._tick - tick < _RELAPSE_TICKS]
         return [*groups, list_candidates(self._layout, get_node_index(worker))]
 
     def _propose_move(self, worker: str, node: str) -> None:
@@ -255,7 +297,7 @@ class _WorkerMover:
             _logger.warning("moving %s to %s in epoch %d", worker, node, owner.epoch)
             self._router.node.replica.propose(encode_command(MoveWorker(worker, owner)), finish, finish)
 
-    def _probe_nodes(self, shard_leaders: Sequence[str]) -> None:
+    def _probe_nodes(self) -> None:
         limit = self._tick - _PROBE_TICKS
         due = [
             (tick or 0, node)
@@ -270,8 +312,11 @@ class _WorkerMover:
                 self._router.send_table(node, is_request=True)
             # No shard hears an idle worker, so their leaders take turns to test whether only this replica is cut off.
             if _RETRY_TICKS <= self._tick - tick < _DEAD_TICKS:
-                shard_leader = shard_leaders[self._tick % len(shard_leaders)]
-                self._router.send_table(shard_leader, is_request=True, forward_to=node)
+                self._probe_indirectly(node)
+
+    def _probe_indirectly(self, node: str) -> None:
+        shard_leader = self._shard_leaders[self._tick % len(self._shard_leaders)]
+        self._router.send_table(shard_leader, is_request=True, forward_to=node)
 
     def _record_life(self, node: str, tick: int) -> None:
         self._heard_ticks[node] = tick
@@ -287,8 +332,10 @@ class _WorkerMover:
         """A node that the map has removed counts as dead."""
         if node not in self._heard_ticks:
             return True
-        is_starting = self._heard_ticks[node] is None and self._tick < self._grace_ticks
-        return self._count_silent_ticks(node) >= _DEAD_TICKS and not is_starting
+        return self._count_silent_ticks(node) >= _DEAD_TICKS and not self._is_starting(node)
+
+    def _is_starting(self, node: str) -> bool:
+        return self._heard_ticks.get(node) is None and self._tick < self._grace_ticks
 
     def _is_disconnected(self, worker: str) -> bool:
         return self._disconnected_ticks[worker] >= _DISCONNECTED_TICKS
