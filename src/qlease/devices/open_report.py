@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from qlease.protocol.report_codec import (
+    CONTROLLER_REPORT_PART_COUNT,
     DECLARED_ROW,
     LOCAL_OPERATION_BYTES,
     ROW,
@@ -18,6 +19,8 @@ from qlease.protocol.reports import NUMBER_BITS, Report
 
 # A shard joins a report in one step, and a worker can compute local operations faster than that.
 MAX_REPORTED_LOCAL_OPERATIONS: Final = 16_384
+# A report with fewer heralds than this for each of its parts has fewer parts.
+MIN_HERALDS_PER_PART: Final = 32
 
 ROW_TYPE: Final = np.dtype([(name, "<" + code) for name, code in ROW_FIELDS.items()])
 
@@ -59,8 +62,8 @@ class OpenReport(Report):
     def find_first_birth_us(self) -> int:
         return int(np.frombuffer(self.herald_rows, ROW_TYPE)["time_us"].min()) if self.herald_rows else 1 << 63
 
-    def split_local_operations(self) -> "list[OpenReport]":
-        """Return this report, and further reports with the local operations that exceed its limit."""
+    def split_into_parts(self) -> "list[OpenReport]":
+        """Return reports with the first heralds, this one, and reports with the local operations beyond its limit."""
         limit, rows, declared_rows = MAX_REPORTED_LOCAL_OPERATIONS, self.local_rows, self.declared_local_rows
         extra_count = max(len(rows) // LOCAL_OPERATION_BYTES - 1, 0) // limit
         reports = [self, *(OpenReport(self.worker, self.incarnation) for _ in range(extra_count))]
@@ -68,6 +71,17 @@ class OpenReport(Report):
         for index, report in enumerate(reports):
             report.local_rows = rows[index * size : (index + 1) * size]
             report.declared_local_rows = declared_rows[index * declared_size : (index + 1) * declared_size]
+        return self._take_first_heralds() + reports
+
+    def _take_first_heralds(self) -> "list[OpenReport]":
+        """Move all but the last part of the heralds, whose numbers are consecutive, to new reports."""
+        row_count = len(self.herald_rows) // ROW.size
+        part_count = min(row_count // MIN_HERALDS_PER_PART, CONTROLLER_REPORT_PART_COUNT)
+        reports = [OpenReport(self.worker, self.incarnation) for _ in range(part_count - 1)]
+        for report in reports:
+            ((start, stop),), size = self.herald_ranges, row_count // part_count * ROW.size
+            report.add_herald(start, bytes(self.herald_rows[:size]))
+            self.herald_rows, self.herald_ranges = self.herald_rows[size:], [(start + size // ROW.size, stop)]
         return reports
 
     def encode(self, max_lag_us: int) -> bytes:

@@ -163,7 +163,7 @@ class ShardSession:
         if report != self._empty_report:
             self.report = OpenReport(report.worker, report.incarnation)
             self.latest_ns = max(self.latest_ns, self._timeline.now_ns)
-            for part in report.split_local_operations():
+            for part in report.split_into_parts():
                 self.latest_ns += 1
                 self._sealed.append(_SealedReport(part, self._number_report(part), part.find_first_birth_us()))
                 self._timeline.schedule(self.latest_ns + self._delay_ns, self._send_sealed_report, self.latest_ns)

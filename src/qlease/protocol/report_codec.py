@@ -48,6 +48,8 @@ ROW: Final = Struct("<" + "".join(ROW_FIELDS.values()))
 # Run, number of local operations, and the offset in microseconds from their times to log time.
 LOCAL_GROUP: Final = Struct("<3q")
 LOCAL_OPERATION_BYTES: Final = 16
+# A shard joins a report in one step, and a controller has a third of all rows. It splits a report into this many.
+CONTROLLER_REPORT_PART_COUNT: Final = 4
 FRAME_ROW: Final = Struct("<2q")
 # `run << NUMBER_BITS | number`, the executed time, and the start of an end's wait or else 0, in nanoseconds of declared
 # time. That start is its ready time, plus the time for which hosts have postponed its pairs.

@@ -45,7 +45,7 @@ class ReportBatcher:
         self._environment = environment
         self._replica = replica
         self._state = state
-        self.queue = ReportQueue(environment.read_clock)
+        self.queue = ReportQueue(environment.read_clock, lambda worker: worker in state.layout.generator_workers)
         self.has_backlog = False
         self._confirmations: list[bytes] = []
         self.applied_bytes = self._proposed_bytes = self._latency_ns = self._confirmed_us = 0

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from qlease.protocol.pacing import MAX_HOLD_NS
-from qlease.protocol.report_codec import count_report_bytes
+from qlease.protocol.report_codec import CONTROLLER_REPORT_PART_COUNT, count_report_bytes
 
 
 class QueuedReport(NamedTuple):
@@ -19,11 +19,13 @@ class ReportQueue:
     """Serves the workers round-robin, which is roughly the order of the reports' times however they arrived.
 
     An operation commits only with the reports of all its workers, and each worker resends its backlog in one burst.
+    A controller's turn has as many reports as it splits one into.
     `round_end_ns` is the last time at which the reports of `worker_count` workers had arrived within `MAX_HOLD_NS`.
     """
 
-    def __init__(self, read_clock: Callable[[], int]) -> None:
-        self.byte_count = self.worker_count = 0
+    def __init__(self, read_clock: Callable[[], int], is_controller: Callable[[int], bool]) -> None:
+        self.byte_count = self.worker_count = self._turn_report_count = 0
+        self._is_controller = is_controller
         self._read_clock = read_clock
         self.round_end_ns = self._round_start_ns = read_clock()
         self._round_workers: set[int] = set()
@@ -45,7 +47,10 @@ class ReportQueue:
     def pop_report(self) -> QueuedReport:
         worker, reports = self._reports.popitem(last=False)
         report = reports.popleft()
+        has_parts = bool(reports) and self._is_controller(worker)
+        self._turn_report_count = (self._turn_report_count + 1) % CONTROLLER_REPORT_PART_COUNT * has_parts
         if reports:
             self._reports[worker] = reports
+            self._reports.move_to_end(worker, last=not self._turn_report_count)
         self.byte_count -= report.byte_count
         return report
