@@ -65,3 +65,5 @@ Medians in ms of three alternating runs:
 | 8 qubits, about 120 groups, ideal | 4,858; 3,101; 4,031 | 655; 541; 569 | 818; 534; 614 |
 
 The first misses its goal of 70 ms, which the devices and their declared delays take alone.
+
+Without noise, the root mean square of the errors was 0.95 and 0.97 of `stds`, in 150 and 80 evaluations of random observables with 12 and 40 terms.
