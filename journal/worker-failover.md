@@ -14,7 +14,7 @@ Simulated devices keep nothing on disk, so any host can run them.
 
 To a shard a move is a restart: a new incarnation appears and its programs roll back. A grant is valid for one incarnation and a
 rollback issues new pair IDs, so P1 and P2 never depended on fencing. Fencing is for progress: two owners' heartbeats would replace each other's
-incarnation for ever. The new owner also waits for one lease duration and one pair lifetime, so no device exists twice.
+incarnation for ever. Up to 0.6.0 the new owner also waited for one lease duration and one pair lifetime, so that no device existed twice.
 
 ## How nodes learn of a move
 | Option | Verdict |
@@ -34,7 +34,7 @@ Tables merge by epoch, so any node can correct any other. Messages between nodes
   catalog cannot reach keeps running.
 - Stopping a fenced worker loses its unreported heralds, as a crash does. Three seeds of the fault simulation reported that as a P5 violation,
   because the simulator's audit tied a worker's life to its process. It now ends when the worker moves.
-- A return costs a second rollback and the same wait. A worker that fails again within a minute stays away for 10 s.
+- A return costs a second rollback. A worker that fails again within a minute stays away for 10 s.
 
 ## An idle worker that only the catalog cannot reach
 
@@ -47,3 +47,20 @@ Giving that test three times the gates only hid the fault, and it has its first 
 | Move a worker only once a shard reports it silent | The first program on a dead idle worker would wait for the whole detection |
 | Probe through a relay or another worker | Their reach says nothing about leases, so a worker that no shard reaches could stay |
 | Probe through the shards' leaders, in turn, after a direct probe goes unanswered | Chosen, like SWIM's indirect probe. At most six more probes per outage, and a dead worker moves as early as before |
+
+## Resuming within 1.5 s
+
+A move took 4.1 to 4.4 s, and the loss of the controller now stops every program. Of that time, a status stayed fresh for 1 s, probes took 1 s, and the new owner waited for 1.6 s.
+
+| Step | Decision |
+|---|---|
+| The wait before adoption | Removed. A shard leases to the new owner only by committing its incarnation, which revokes the old runs, exactly as after a restart. An executor follows one controller at a time, and a report waits for its declared times, so committed results of the two owners never overlap on a device |
+| A shorter `lease_duration_ms` | Rejected: a lease must outlast two elections |
+| Detection | A shard reports 450 ms of silence, by which time it has revoked the runs anyway. Two ticks of direct and indirect probes follow. The spare must answer in the same ticks, or the fault may be the catalog's |
+| The same detection without a spare | Rejected: a false move would double the load of a host when hosts are already stalling |
+| The table goes to relays and shard leaders at the commit | Up to 125 ms |
+
+In the simulator a result commits 0.85 to 0.97 s after the crash, and after 1.05 to 1.16 s if the shard's leader dies too.
+
+The supervisor loads the kernel before it forks workers and spares, and restarts a crashed one by a fork unless the installed files have changed. One child of it fills an empty cache.
+Compiling in the supervisor would block its commands for 20 s. Letting the first worker compile would make it ready before the others, which the catalog would then move to it.

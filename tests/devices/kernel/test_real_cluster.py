@@ -2,10 +2,13 @@
 
 from random import Random
 
+import psutil
 import pytest
 
 import qlease
+from qlease.cluster.launcher import start_cluster
 from qlease.verify.circuits import generate_mirror_program
+from tests.cluster.harness import OPTIONS, run_circuit, wait_until
 
 pytestmark = pytest.mark.cluster
 
@@ -17,3 +20,14 @@ def test_cluster_compiles_its_kernel_into_an_empty_cache_and_gives_the_right_ans
         job = client.submit(program.submission.source, partition=program.submission.partition, pinned=True, ideal=True)
         assert list(job.result().counts) == [program.expected]
     assert list(tmp_path.glob("kernel-*/**/*.nbc"))
+
+
+def test_killed_controller_is_forked_from_the_supervisor_which_has_loaded_the_kernel(tmp_path):
+    with start_cluster(tmp_path, OPTIONS) as cluster:
+        controller = psutil.Process(cluster.get_processes()["worker-0"].pid)
+        supervisor = controller.parent()
+        controller.kill()
+        wait_until(lambda: cluster.get_processes()["worker-0"].pid not in (None, controller.pid))
+        run_circuit(cluster)
+        assert psutil.Process(cluster.get_processes()["worker-0"].pid).cmdline() == supervisor.cmdline()
+        assert any("llvmlite" in item.path for item in supervisor.memory_maps())

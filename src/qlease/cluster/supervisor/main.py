@@ -39,6 +39,7 @@ from qlease.cluster.supervisor.control import (
     write_message,
 )
 from qlease.cluster.supervisor.ports import PortBindings
+from qlease.cluster.supervisor.preloading import KernelPreloader
 from qlease.cluster.supervisor.shard_drain import drain_shards
 from qlease.cluster.voter_records import scope_local_records
 from qlease.model.errors import InvalidInputError, QleaseError
@@ -55,7 +56,7 @@ MAX_RESTART_DELAY_S: Final = 5.0
 STABLE_UPTIME_S: Final = 3.0
 STOP_SIGNALS: Final = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)
 # Gateways and catalogs import their large libraries themselves, in parallel, and workers do not inherit them.
-SHARED_MODULE_BY_ROLE: Final = {"ledger": "qlease.ledger.service", "worker": "qlease.devices.worker"}
+SHARED_MODULE_BY_ROLE: Final = {"ledger": "qlease.ledger.service"}
 
 logger = logging.getLogger("qlease.cluster.supervisor")
 
@@ -92,6 +93,7 @@ class Supervisor:
         self._has_node_sessions = request_cluster_share(config)
         self._nodes = {name: NodeProcess(name, epoch) for name, epoch in self._list_epochs().items()}
         self._port_bindings = PortBindings()
+        self._preloader = KernelPreloader()
         self._is_stop_requested = False
         self._signal_reader, self._signal_writer = socket.socketpair()
         self._listener = socket.socket(socket.AF_UNIX)
@@ -114,6 +116,7 @@ class Supervisor:
                     self._bind_control_socket()
                 self._follow_map()
         finally:
+            self._preloader.close()
             # Workers need the shards to list their last pairs.
             self._stop_nodes(node for node in self._nodes.values() if get_role(node.name) in DEVICE_ROLES)
             drain_shards(self._directory, self._list_running_shards())
@@ -137,11 +140,15 @@ class Supervisor:
         """Fork every node. What several nodes import is imported here first, so that they share its time and memory."""
         role_counts = collections.Counter(map(get_role, self._nodes))
         for node in self._nodes.values():
-            if role_counts[role := get_role(node.name)] > 1:
+            if (role := get_role(node.name)) in DEVICE_ROLES:
+                node.restart_at = 0.0
+                continue
+            if role_counts[role] > 1:
                 importlib.import_module(SHARED_MODULE_BY_ROLE.get(role, "qlease.protocol.ledger_api"))
             # A collection never writes to frozen objects, so their pages stay shared.
             gc.freeze()
-            self._start_node(node, is_first_start=True)
+            self._start_node(node, reuses_imports=True)
+        self._start_due_nodes()
 
     def _list_epochs(self) -> dict[str, int]:
         """Return the nodes that this machine must run, with the epoch of each."""
@@ -221,10 +228,18 @@ class Supervisor:
         if self._listener.fileno() in readable:
             with contextlib.suppress(OSError, msgspec.DecodeError):
                 self._serve_command()
+        self._start_due_nodes()
+
+    def _start_due_nodes(self) -> None:
         for node in self._nodes.values():
             if node.restart_at is not None and node.restart_at <= time.monotonic():
+                is_device = get_role(node.name) in DEVICE_ROLES
                 try:
-                    self._start_node(node)
+                    if is_device and not self._preloader.try_load():
+                        node.restart_at = time.monotonic() + POLL_INTERVAL_S
+                        continue
+                    gc.freeze()
+                    self._start_node(node, is_device and self._preloader.is_current())
                 except OSError:
                     logger.exception("cannot start a node", extra={"node_name": node.name})
                     node.restart_at = time.monotonic() + MAX_RESTART_DELAY_S
@@ -266,21 +281,21 @@ class Supervisor:
             if node.pid is None:
                 self._start_node(node, standby_pid=standby_pid)
 
-    def _start_node(self, node: NodeProcess, is_first_start: bool = False, standby_pid: int | None = None) -> None:
+    def _start_node(self, node: NodeProcess, reuses_imports: bool = False, standby_pid: int | None = None) -> None:
         if standby_pid is not None and read_process_state(standby_pid) == "T":
             os.kill(pid := standby_pid, signal.SIGCONT)
         else:
-            pid = self._fork_node(node.name, is_first_start)
+            pid = self._fork_node(node.name, reuses_imports)
         node.pid, node.started_at, node.restart_at, node.is_stopping = pid, time.monotonic(), None, False
 
-    def _fork_node(self, name: str, is_first_start: bool = False, is_standby: bool = False) -> int:
+    def _fork_node(self, name: str, reuses_imports: bool = False, is_standby: bool = False) -> int:
         supervisor_pid = os.getpid()
         # The child must not run the supervisor's handlers for a signal that arrives before it has reset them.
         signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)
         try:
             pid = os.fork()
             if pid == 0:
-                self._run_child(name, supervisor_pid, is_first_start, is_standby)
+                self._run_child(name, supervisor_pid, reuses_imports, is_standby)
         finally:
             signal.pthread_sigmask(signal.SIG_UNBLOCK, STOP_SIGNALS)
         if not self._has_node_sessions:
@@ -288,8 +303,8 @@ class Supervisor:
                 os.setpgid(pid, pid)
         return pid
 
-    def _run_child(self, name: str, supervisor_pid: int, is_first_start: bool, is_standby: bool) -> NoReturn:
-        """A first start reuses the supervisor's imports. A restart runs a new interpreter, which loads an upgrade."""
+    def _run_child(self, name: str, supervisor_pid: int, reuses_imports: bool, is_standby: bool) -> NoReturn:
+        """Unless it `reuses_imports`, the child runs a new interpreter, which loads an upgrade."""
         exit_status = 1
         try:
             if self._has_node_sessions:
@@ -307,7 +322,7 @@ class Supervisor:
                 os.dup2(log, 1)
                 os.dup2(log, 2)
             os.closerange(3, 1 + max(map(int, os.listdir("/proc/self/fd"))))
-            if not is_first_start:
+            if not reuses_imports:
                 arguments = [STANDBY_OPTION] * is_standby + [
                     name,
                     str(self._directory.path),

@@ -21,7 +21,7 @@ def _get_cache_directory() -> Path:
 
 
 _CONSTANT_MODULES = ("model/part_graph.py", "model/frame.py", "protocol/reports.py", "protocol/report_codec.py")
-_CACHE_DIRECTORY = _get_cache_directory()
+CACHE_DIRECTORY = _get_cache_directory()
 
 
 def jit(function: Function) -> Function:
@@ -33,9 +33,9 @@ def jit_entry_point(function: Function) -> Function:
     """For a function that Python calls. Without a writable cache directory, every process compiles it."""
     dispatcher = numba.njit(function, _nrt=False, no_cfunc_wrapper=True)
     if not numba.config.DISABLE_JIT:
-        configured, numba.config.CACHE_DIR = numba.config.CACHE_DIR, str(_CACHE_DIRECTORY)
+        configured, numba.config.CACHE_DIR = numba.config.CACHE_DIR, str(CACHE_DIRECTORY)
         try:
-            _CACHE_DIRECTORY.mkdir(parents=True, exist_ok=True)
+            CACHE_DIRECTORY.mkdir(parents=True, exist_ok=True)
             dispatcher.enable_caching()
         except (OSError, RuntimeError):
             pass

@@ -1,0 +1,57 @@
+"""Loads the kernel into the supervisor, whose workers and spares then share its memory and restart at once."""
+
+import contextlib
+import os
+import subprocess
+import sys
+from functools import partial
+from typing import Final
+
+from qlease.runtime.processes.controls import exit_with_parent
+
+_COMPILE_STATEMENT: Final = "from qlease.devices.kernel.compilation import compile_kernels; compile_kernels()"
+
+
+class KernelPreloader:
+    """One child fills an empty cache, because the supervisor must answer commands meanwhile."""
+
+    def __init__(self) -> None:
+        self._compiler: subprocess.Popen[bytes] | None = None
+        self._is_loaded = False
+        self._modified_times_ns = _read_modified_times_ns()
+
+    def try_load(self) -> bool:
+        """Return False while the child compiles. Without a writable cache, each worker compiles for itself."""
+        if self._is_loaded or not self.is_current():
+            return True
+        import qlease.devices.worker  # noqa: F401
+        from qlease.devices.kernel.compilation import compile_kernels, get_cache_marker
+
+        marker = get_cache_marker()
+        if self._compiler is None and not marker.exists() and os.access(marker.parent, os.W_OK):
+            command = [sys.executable, "-P", "-c", _COMPILE_STATEMENT]
+            self._compiler = subprocess.Popen(command, preexec_fn=partial(exit_with_parent, os.getpid()))
+        if self._compiler is not None and self._compiler.poll() is None:
+            return False
+        if marker.exists():
+            compile_kernels()
+        self._is_loaded, self._modified_times_ns = True, _read_modified_times_ns()
+        return True
+
+    def is_current(self) -> bool:
+        """Return whether the loaded code is still the installed one."""
+        return self._modified_times_ns.items() <= _read_modified_times_ns().items()
+
+    def close(self) -> None:
+        if self._compiler is not None:
+            self._compiler.kill()
+
+
+def _read_modified_times_ns() -> dict[str, int]:
+    """Return, by name, the modification time of each imported module of this package that is still installed."""
+    times_ns = {}
+    for name, module in list(sys.modules.items()):
+        if name.partition(".")[0] == "qlease":
+            with contextlib.suppress(OSError):
+                times_ns[name] = os.stat(module.__file__ or "").st_mtime_ns
+    return times_ns
