@@ -38,10 +38,10 @@ def change_runs(monkeypatch, change_run):
     )
 
 
-def scale_processor_field(monkeypatch, name, factor):
+def change_processor_field(monkeypatch, name, change_values):
     def build_changed_processors(*arguments):
         processors = hardware.build_processors(*arguments)
-        processors[name] = factor * processors[name]
+        processors[name] = change_values(processors[name])
         return processors
 
     monkeypatch.setattr("qlease.devices.kernel.memory.build_processors", build_changed_processors)
@@ -164,12 +164,12 @@ def report_ahead_of_the_clock(monkeypatch):
 
 def shorten_coordinator_path(monkeypatch):
     """A bit takes half of the declared time through a coordinator."""
-    scale_processor_field(monkeypatch, "delay_ns", 0.5)
+    change_processor_field(monkeypatch, "delay_ns", lambda delays_ns: delays_ns // 2)
 
 
 def exceed_slots(monkeypatch):
-    """Links generate in slots that their processors do not have."""
-    scale_processor_field(monkeypatch, "free_count", 2)
+    """Links generate in one slot more than each processor has."""
+    change_processor_field(monkeypatch, "free_count", lambda counts: counts + 1)
 
 
 PROMISES_BY_DEFECT = {

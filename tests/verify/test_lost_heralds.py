@@ -16,6 +16,7 @@ from tests.verify.harness import (
 )
 
 LINK = 1
+CONTROLLER = "worker-0"
 NETWORK_LATENCY_NS = MILLISECOND
 
 
@@ -49,16 +50,17 @@ def separate_from_shard(cluster, worker):
 
 
 @pytest.mark.parametrize("inject_fault", [crash_worker, restart_worker, isolate_worker, separate_from_shard])
-@pytest.mark.parametrize("worker_count", [4, None])
+@pytest.mark.parametrize(("worker_count", "worker"), [(4, CONTROLLER), (None, CONTROLLER), (None, "worker-2")])
 @pytest.mark.parametrize("partition", [(1, 2) * 4, (0, 3) * 4])
-def test_every_herald_that_reached_an_end_is_final_in_time(inject_fault, worker_count, partition):
+def test_every_herald_that_reached_an_end_is_final_in_time(inject_fault, worker_count, worker, partition):
+    """`worker-2` is the executor of an end of `LINK`."""
     cluster = create_cluster(worker_count=worker_count)
     auditor = SimulatedAuditor(cluster)
     job = submit_mirror_program(cluster, partition, gate_count=200)
     wait_for_results(cluster, job, 5 * SECOND)
     wait_for_herald(cluster)
     fault_ns = cluster.time_ns
-    end_fault = inject_fault(cluster, f"worker-{cluster.layout.link_workers[LINK]}")
+    end_fault = inject_fault(cluster, worker)
     cluster.simulator.run_for(900 * MILLISECOND)
     pairs = {pair.id: pair for pair in cluster.read_pairs(job)}
     expected_ids = [
@@ -75,12 +77,12 @@ def test_every_herald_that_reached_an_end_is_final_in_time(inject_fault, worker_
 
 
 @pytest.mark.parametrize("settings", [WAITING_SETTINGS, {}])
-def test_end_dates_a_herald_correctly_after_log_time_stood_still(settings):
+def test_herald_is_dated_correctly_after_log_time_stood_still(settings):
     cluster = create_cluster(worker_count=4, **settings)
     auditor, job = SimulatedAuditor(cluster), submit_mirror_program(cluster, (1, 2) * 4, gate_count=200)
     wait_for_results(cluster, job, 5 * SECOND)
     wait_for_herald(cluster)
-    names = [*cluster.disks, f"worker-{cluster.layout.link_workers[LINK]}"]
+    names = [*cluster.disks, CONTROLLER]
     for name in names:
         cluster.crash_node(name)
     cluster.simulator.run_for(3 * SECOND)
@@ -101,7 +103,7 @@ def test_copies_of_heralds_outlast_a_long_pair_lifetime(inject_fault, lifetime_m
     auditor = SimulatedAuditor(cluster)
     wait_for_results(cluster, submit_mirror_program(cluster, (1, 2) * 4, gate_count=200), 5 * SECOND)
     wait_for_herald(cluster)
-    end_fault = inject_fault(cluster, f"worker-{cluster.layout.link_workers[LINK]}")
+    end_fault = inject_fault(cluster, CONTROLLER)
     cluster.simulator.run_for(lifetime_ms * MILLISECOND + 2 * SECOND)
     end_fault()
     assert auditor.audit_after_recovery().violations == []
