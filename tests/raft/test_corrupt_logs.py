@@ -5,6 +5,8 @@ from random import Random
 
 import pytest
 
+from qlease.protocol.copies import DiskCopy
+from qlease.protocol.quorum import proves_complete
 from qlease.storage.encoding import FILE_HEADER, Entry, LogFrame, encode_frame
 from qlease.storage.memory_storage import MemoryDisk, MemoryStorage
 from tests.raft.disks import back_up_disks
@@ -95,3 +97,13 @@ def test_corrupt_frame_that_the_snapshot_covers_costs_no_entry():
     last_index = MemoryStorage([].append, group.disks["a"].clone()).log.last_index
     corrupt_frame(group.disks["a"], 0, Random(0))
     assert group.start("a")["a"].replica.log.last_index == last_index
+
+
+def test_commit_index_of_one_disk_and_lost_entry_of_another_refuse_a_deposed_leaders_longer_log():
+    copies = {
+        "a": DiskCopy((3, 43), committed=(3, 44), lost_end=(4, 46)),
+        "b": DiskCopy((3, 50), committed=(3, 43)),
+        "c": DiskCopy(committed=(1, 46)),
+    }
+    assert not proves_complete((3, 50), copies, "abc", "abc")
+    assert proves_complete((3, 50), copies | {"c": DiskCopy((3, 44), committed=(3, 44))}, "abc", "abc")

@@ -87,6 +87,10 @@ def proves_complete(
     `electorate` must have been compared. That has every replica that can have been a voter when the first entry that
     the log lacks was committed. While at most a minority of those is old, one of them shows the entry.
     """
+    commit_index = max(copy.committed[1] for copy in copies.values())
+    # An entry at a committed index is committed itself, or a commit of a later term has replaced it.
+    if any(copy.lost_end[1] <= commit_index and copy.lost_end[0] > log_end[0] for copy in copies.values()):
+        return False
     vouching_names = {name for name, copy in copies.items() if copy.vouches_for(log_end)}
     if copies.keys() >= set(electorate) and not any(copy.contradicts(log_end) for copy in copies.values()):
         return intersects_every_majority(vouching_names, voters)

@@ -94,6 +94,7 @@ def survey_files(files: FileSystem, superblock: Superblock, covered_index: int, 
     commit_index = max(commit_index, survey.committed[1])
     # An entry at a committed index is committed itself, or a commit of a later term has replaced it.
     terms = [entry.term for run in runs for entry in run.entries[: max(commit_index - run.previous[1], 0)]]
+    terms += [run.previous[0] for run in runs if run.previous[1] <= commit_index]
     survey.committed = merge_commits(survey.committed, (max(terms, default=0), commit_index))
     survey.lost_end = max([superblock.lost_end, *(run.end for run in survey.fragments)])
     return survey
