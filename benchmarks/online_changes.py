@@ -28,6 +28,7 @@ from random import Random
 from qlease.client.client import Client
 from qlease.cluster.config import list_replica_groups
 from qlease.cluster.launcher import open_cluster
+from qlease.cluster.supervisor.control import NotRunningError
 from qlease.cluster.voter_records import get_record_path
 from qlease.verify.circuits import generate_mirror_program
 
@@ -220,6 +221,14 @@ class Deployment(Session):
         (cluster := open_cluster(self.data_directory)).check_connection()
         return cluster.config.addresses[cluster.layout.list_catalog_replicas()[coordinator]].host
 
+    def wait_for_replicas_to_stop(self, host):
+        """A supervisor exits if its plan has no node left for it."""
+        while self.supervisors[host].poll() is None:
+            time.sleep(0.5)
+            with contextlib.suppress(NotRunningError):
+                if not any(name.startswith("catalog") for name in open_cluster(self.root / host).get_processes()):
+                    return
+
     def wait_for_gateway(self):
         cluster = open_cluster(self.data_directory)
         cluster.wait_until_ready(cluster.layout.list_gateways()[:1])
@@ -244,7 +253,11 @@ def change_members(root, options):
                 with session.measure_step(f"kill the host of coordinator {coordinator}, until it is replaced"):
                     session.stop_hosts([host := session.find_host(coordinator)], signal.SIGKILL)
                     session.wait_for_repair(coordinator, host)
+                with session.measure_step("that host returns with its old disk"):
+                    session.start_hosts([host], waits=False)
+                    session.wait_for_replicas_to_stop(host)
                 session.change("remove-host", host)
+                session.stop_hosts([host])
             session.change("remove-host", host := session.find_host(2))
             session.stop_hosts([host])
             assert "falls from 2 to 1" in session.change("resize", "--coordinators", 3)

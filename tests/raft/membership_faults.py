@@ -3,11 +3,7 @@
 `python -m tests.raft.membership_faults 0 10000` runs many seeds.
 """
 
-import logging
-import sys
-import traceback
 from collections import Counter
-from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
 
 from qlease.model.time_units import MILLISECOND
@@ -16,7 +12,7 @@ from qlease.storage.memory_storage import MemoryDisk
 from tests.raft.changing_group import ChangingGroup
 from tests.raft.harness import SMALL_LIMITS
 from tests.raft.random_faults import VoterRecordRun
-from tests.raft.recovery_faults import RecoveryRun
+from tests.raft.recovery_faults import RecoveryRun, run_campaign
 
 
 def count_domains(names):
@@ -183,17 +179,5 @@ def create_run(seed):
     return (MembershipRecoveryRun if seed % 7 == 0 else MembershipRun)(seed)
 
 
-def run_seed(seed):
-    run = create_run(seed)
-    try:
-        run.run()
-    except Exception:
-        print(f"seed {seed}: {traceback.format_exc(limit=-3)}", flush=True)
-        run.counts["failures"] += 1
-    return run.counts
-
-
 if __name__ == "__main__":
-    logging.disable()
-    with ProcessPoolExecutor(int(sys.argv[3]) if sys.argv[3:] else None) as pool:
-        print(dict(sum(pool.map(run_seed, range(int(sys.argv[1]), int(sys.argv[2])), chunksize=5), Counter())))
+    run_campaign(create_run)

@@ -5,6 +5,7 @@
 
 import contextlib
 import logging
+import os
 import re
 import struct
 import sys
@@ -12,6 +13,7 @@ import traceback
 import zlib
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 
 import msgspec
 
@@ -296,8 +298,8 @@ class RecoveryRun(VoterRecordRun):
         self.begin_history(acknowledged, {key: digest for key, digest in group.digests.items() if key <= index})
 
 
-def run_seed(seed):
-    run = RecoveryRun(seed)
+def run_seed(create_run, seed):
+    run = create_run(seed)
     try:
         run.run()
     except Exception:
@@ -306,7 +308,13 @@ def run_seed(seed):
     return run.counts
 
 
-if __name__ == "__main__":
+def run_campaign(create_run):
+    """Run the seeds that the command line names on every usable core, and print the sums of their counts."""
     logging.disable()
-    with ProcessPoolExecutor() as pool:
-        print(dict(sum(pool.map(run_seed, range(int(sys.argv[1]), int(sys.argv[2])), chunksize=5), Counter())))
+    seeds = range(int(sys.argv[1]), int(sys.argv[2]))
+    with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        print(dict(sum(pool.map(partial(run_seed, create_run), seeds, chunksize=5), Counter())))
+
+
+if __name__ == "__main__":
+    run_campaign(RecoveryRun)

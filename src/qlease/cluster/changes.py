@@ -90,6 +90,7 @@ def request_change(
 
 def abort_change(cluster: ClusterHandle) -> str:
     """Stop the nodes of the change that is still starting them, and return its description."""
+    cluster.check_connection()
     if (current := fetch_map(cluster)).change is None:
         raise ConflictError("no change is in progress")
     _send_change(cluster, current.change.description, current)

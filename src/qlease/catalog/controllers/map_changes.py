@@ -178,7 +178,12 @@ class MapController:
             return
         silent_names = filter(self.is_silent, self._names)
         silences_s = {name: (self._tick - self._probe_ticks[name]) * _TICK_NS / SECOND for name in silent_names}
-        if (repaired := self.plan_repair(current := self.maps.current, silences_s, self._list_groups())) is not None:
+        try:
+            repaired = self.plan_repair(current := self.maps.current, silences_s, self._list_groups())
+        except ConflictError as error:
+            _logger.error("cannot replace a dead host: %s", error.message)
+            return
+        if repaired is not None:
             names = sorted(set(repaired.layout.removed_replicas).difference(current.layout.removed_replicas))
             _logger.warning("replacing the replicas %s", ", ".join(names))
             self.propose_map(repaired)

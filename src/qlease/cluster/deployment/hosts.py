@@ -43,6 +43,7 @@ def add_hosts(
             current, layout=layout, addresses=addresses, hosts=current.hosts | dict.fromkeys(hosts, coordinator)
         )
 
+    cluster.check_connection()
     desired = edit_map(current := fetch_map(cluster))
     steps = _update_certificate(cluster, current, desired)
     request_change(cluster, f"add-host {' '.join(hosts)}", edit_map, wait)

@@ -53,7 +53,7 @@ def plan_repair(
 
 def _group_by_host(cluster_map: ClusterMap, names: Sequence[str]) -> dict[str, list[str]]:
     names_by_host: dict[str, list[str]] = {}
-    for name in names:
+    for name in filter(cluster_map.addresses.__contains__, names):
         names_by_host.setdefault(cluster_map.addresses[name].host, []).append(name)
     return names_by_host
 
