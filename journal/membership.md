@@ -78,3 +78,17 @@ An election is one step there, so forgotten votes in an open election are left t
 | Seeds with a restore | A restored replica took its peers from the backup's configuration |
 | 1 of 28 seeds | A forced recovery's merge of rows was refused by a replica whose salvaged log had an old configuration |
 | Reading the client | A caller follows no redirect to a name outside its map, so an outgoing leader now hands over first, not last |
+| 1 of 3,500 seeds, with damage on every disk | A deposed leader's longer log passed as complete. One disk showed the commit index, and only another's quarantined frames the later term. The proof now combines them |
+
+## On real processes
+`benchmarks/online_changes.py local` and `members`, reduced to one closed-loop client and two shards, on 3 shared cores with fsync on and `time_scale` 1. One to three runs each.
+
+| Step | Longest pause (s) |
+|---|---|
+| One machine: 3, 5, 3, 7 and 3 coordinators | 0.75, 0.27, 1.39, 0.46 |
+| A deployment grows to 5 coordinators and 2 shards | 0.64, 0.73 |
+| A coordinator's host is killed and replaced by a spare | 0.52 to 1.24 |
+| That host returns with its old disk | 1.40, while its processes start on the same cores |
+
+The first run paused for 3.3 and 3.5 s, each time that a sampler's host went away. A sampler's claim lasted 3 s, and that of a short program now lasts 1 s.
+With four shards, three clients and a fault campaign on the same cores, the growth paused for 3.0 s. The effect of a throttled transfer on the p99 wait is not measured.
