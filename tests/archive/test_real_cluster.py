@@ -48,6 +48,8 @@ def test_programs_follow_their_users_into_the_archive_and_through_a_backup(tmp_p
                 job.result()
             with pytest.raises(ProgramRefusedError, match=r"quota: user alice stores 0\.0\d MiB of max_stored_mib = 1"):
                 client.submit(CIRCUIT, shots=0, executions=50_000)
+            with pytest.raises(ProgramRefusedError, match="max_stored_mib = 1"):
+                client.submit_batch([CIRCUIT] * 4, shots=0, executions=5000)
             with pytest.raises(PermissionDeniedError):
                 client.set_archive(url)
             with pytest.raises(InvalidInputError, match="the archive is not changed"):

@@ -87,7 +87,7 @@ def start_local_cluster(
 def print_cluster_status(data_directory: DataDirectoryOption, as_json: JsonOption = False) -> None:
     """Print the gateway URLs, every node, and how long the disks last."""
     from qlease.cluster.changes import fetch_map, fetch_progress
-    from qlease.cluster.diagnostics.disks import forecast_cluster_disks
+    from qlease.cluster.diagnostics.disks import forecast_cluster_disks, list_archive_errors
     from qlease.cluster.handle import QUERY_TIMEOUT_S
 
     cluster = open_handle(data_directory)
@@ -99,9 +99,10 @@ def print_cluster_status(data_directory: DataDirectoryOption, as_json: JsonOptio
     nodes = cluster.list_nodes()
     outages = cluster.list_outages(nodes)
     low_disk, forecasts = describe_low_disks(nodes, cluster.layout.settings), forecast_cluster_disks(cluster, nodes)
+    archive_errors = list_archive_errors(cluster, nodes)
     if as_json:
         ca_file = cluster.ca_file and str(cluster.ca_file)
-        disks = {"low_disk": low_disk, "disk_forecasts": forecasts}
+        disks = {"low_disk": low_disk, "disk_forecasts": forecasts, "archive_errors": archive_errors}
         print_json(
             {"urls": cluster.urls, "ca_file": ca_file, "nodes": nodes, "outages": outages, "map": progress, **disks}
         )
@@ -114,6 +115,8 @@ def print_cluster_status(data_directory: DataDirectoryOption, as_json: JsonOptio
         print(f"\nLow disk: {low_disk}.")
     else:
         print(*(f"\nDisk at the {load} load: {forecast.describe()}." for load, forecast in forecasts.items()), sep="")
+    for error in archive_errors:
+        print(f"Archive error in {error}.")
     print(f"Map version {cluster.config.cluster_map.version}, protocol version {cluster.layout.protocol_version}.")
     if progress is not None and progress.change is not None:
         print(f"{changes.describe_progress(progress)}.")

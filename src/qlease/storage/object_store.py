@@ -108,13 +108,13 @@ class S3Store:
     """With a static key and an explicit endpoint, obstore contacts no other address, such as a metadata service."""
 
     def __init__(self, url: str, settings: S3Settings) -> None:
-        import obstore.store
-
         self._url = url
         self._secrets = [settings.secret_access_key, settings.access_key_id, *filter(None, [settings.session_token])]
         bucket, _, prefix = url.removeprefix("s3://").partition("/")
         config: Any = {name: value for name, value in settings._asdict().items() if value}
         with self._convert_errors():
+            import obstore.store
+
             self._store = obstore.store.S3Store(
                 bucket,
                 prefix=prefix or None,

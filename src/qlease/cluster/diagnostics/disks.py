@@ -1,4 +1,4 @@
-"""How long the disks of a running cluster last."""
+"""How long the disks of a running cluster last, and what keeps its archive from freeing them."""
 
 import contextlib
 from collections.abc import Sequence
@@ -7,10 +7,11 @@ from qlease.catalog.status import ClusterStatus
 from qlease.cluster.deployment.disk_forecast import DiskForecast, StorageCost, forecast_disk, measure_storage_cost
 from qlease.cluster.deployment.planner import compute_default_goodput
 from qlease.cluster.handle import QUERY_TIMEOUT_S, ClusterHandle, NodeStatus
-from qlease.cluster.queries import query_leader
+from qlease.cluster.queries import query_leader, query_nodes
 from qlease.model.errors import QleaseError
-from qlease.protocol.archive import ArchivePolicy
+from qlease.protocol.archive import ArchivePolicy, ArchiveStatus
 from qlease.protocol.catalog_api import GetArchivePolicy, GetClusterStatus
+from qlease.protocol.ledger_api import GetArchiveStatus
 from qlease.protocol.low_disk import collect_free_bytes
 
 
@@ -30,3 +31,9 @@ def forecast_cluster_disks(cluster: ClusterHandle, nodes: Sequence[NodeStatus]) 
         for load, goodput in goodputs.items()
         if goodput >= 1
     }
+
+
+def list_archive_errors(cluster: ClusterHandle, nodes: Sequence[NodeStatus]) -> list[str]:
+    requests = {node.name: GetArchiveStatus() for node in nodes if node.role == "ledger" and node.is_leader}
+    statuses = query_nodes(cluster.directory, requests, ArchiveStatus, QUERY_TIMEOUT_S)
+    return [f"{name}: {status.error}" for name, status in sorted(statuses.items()) if status.error]

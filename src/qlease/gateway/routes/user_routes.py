@@ -1,5 +1,6 @@
 """Handlers for users and their tokens."""
 
+import asyncio
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Annotated, Literal
@@ -73,7 +74,11 @@ async def update_user(call: Call) -> web.Response:
         request = UpdateUser(
             User(name, **changes), None, call.identity.token_hash, tuple(changes), request_id=request_id
         )
-        return build_json_response(await _change_user(call, request))
+        user = await _change_user(call, request)
+    if "max_stored_mib" in changes:
+        # The gateways enforce this quota, each from its copy of the users.
+        await asyncio.sleep(call.gateway.limits.token_refresh_s)
+    return build_json_response(user)
 
 
 async def rotate_token(call: Call) -> web.Response:
