@@ -1,6 +1,5 @@
 """A report that devices are still writing. Its frequent rows are arrays of all runs, on the worker's own clock."""
 
-from array import array
 from typing import Final
 
 import numpy as np
@@ -24,8 +23,6 @@ MIN_HERALDS_PER_PART: Final = 32
 
 ROW_TYPE: Final = np.dtype([(name, "<" + code) for name, code in ROW_FIELDS.items()])
 
-pack_row: Final = ROW.pack
-
 
 class OpenReport(Report):
     """`end_rows` may also have swaps and aborts. `frame_rows` is as `PackedReport.frames`.
@@ -42,17 +39,6 @@ class OpenReport(Report):
     declared_end_rows: bytearray = bytearray()
     end_time_rows: bytearray = bytearray()
     swap_time_rows: bytearray = bytearray()
-
-    def add_declared_times(self, run: int, values: list[int], network_offset_ns: int) -> None:
-        """`values` are those of `add_local_operations`."""
-        for number, clock_ns in zip(values[::2], values[1::2], strict=True):
-            self.declared_local_rows += DECLARED_ROW.pack(run << NUMBER_BITS | number, clock_ns + network_offset_ns, 0)
-
-    def add_local_operations(self, run: int, values: list[int]) -> None:
-        """`values` alternates the number of an operation and its finish time."""
-        rows = array("q", values)
-        rows[::2] = array("q", [run << NUMBER_BITS | number for number in values[::2]])
-        self.local_rows += rows.tobytes()
 
     def add_herald(self, number: int, row: bytes) -> None:
         self.herald_rows += row
