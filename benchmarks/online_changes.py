@@ -25,6 +25,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
 
+import msgspec
+
 from qlease.client.client import Client
 from qlease.cluster.config import list_replica_groups
 from qlease.cluster.launcher import open_cluster
@@ -150,6 +152,19 @@ def change_local_cluster(root, options):
     with run_local_cluster(root, options) as session:
         session.change("set", "max_running_programs=100", "min_free_disk_mib=100")
         session.change("set", "lookahead_ms=50", "election_timeout_ms=300")
+        with session.connect() as client:
+            first = client.get_testbed()
+            for name, values in (
+                ("fidelity and readout error", {"initial_fidelity": 0.97, "readout_error": 0.01}),
+                ("success probability", {"success_probability": 0.08}),
+                (
+                    "one more processor",
+                    {"processor_count": first.processor_count + 1, "links": (*first.links, (0, first.processor_count))},
+                ),
+                ("without it and one link", {"links": first.links[1:]}),
+            ):
+                with session.measure_step(f"testbed update: {name}"):
+                    client.update_testbed(msgspec.structs.replace(first, **values))
         for option, counts in (
             ("--shards", (2, 4)),
             ("--workers", (4, 2)),

@@ -46,8 +46,6 @@ after its replay. So there are three checks, each for a case that the others mis
 I first meant to keep the seal in each data directory. A new host would then adopt an edited file, and refuse the right
 one afterwards. That remains only for the plans of earlier releases, which a host cannot write.
 
-## What an update still needs
+## Updates
 
-A committed `AddTestbed` reaches every shard, and the ledger, the reads and the audit then use each program's version,
-including its pair lifetime. `time_scale` cannot change, since every timeout follows it. Workers, the scheduler, a
-shard's leader and the gateways' compilers are still built from version 1, and gateways pin every program to it.
+`time_scale` cannot change, since every timeout follows it. [The cluster map](cluster-map.md#testbed-updates) adds the later versions.

@@ -19,6 +19,7 @@ from qlease.cluster.handle import StorageOutageError
 from qlease.cluster.launcher import ClusterOptions, open_cluster, start_cluster
 from qlease.cluster.voter_records import get_record_path, scope_local_records
 from qlease.model.errors import ConflictError
+from qlease.model.testbed_file import write_testbed
 from qlease.verify.audit.directory_audit import audit_cluster
 from tests.cluster.harness import CIRCUIT, OPTIONS, SLOW_TESTBED, connect, read_counts, run_circuit, run_qlease
 
@@ -40,21 +41,27 @@ def list_endpoints(cluster_map):
 
 
 @pytest.mark.cluster
-def test_resized_cluster_keeps_its_keys_and_restores_into_its_shape(tmp_path):
+def test_resized_cluster_keeps_its_keys_and_restores_into_its_shape(tmp_path, monkeypatch):
     with start_cluster(tmp_path / "data", OPTIONS) as cluster:
         expected = submit_keys(cluster, "abcdef")
         run_qlease("cluster", "resize", "--data-dir", tmp_path / "data", "--shards", 2, "--workers", 3)
         run_qlease("cluster", "set", "max_queued_programs=7", "--data-dir", tmp_path / "data")
+        write_testbed(updated := replace(SLOW_TESTBED, links=SLOW_TESTBED.links[1:]), tmp_path / "testbed.toml")
+        monkeypatch.setenv("QLEASE_TOKEN", cluster.admin_token)
+        assert (
+            "version 2" in run_qlease("testbed", "update", tmp_path / "testbed.toml", "--url", cluster.urls[0]).stdout
+        )
         assert submit_keys(cluster, "abcdef") == expected
         expected += submit_keys(cluster, "ghijkl")
         status = json.loads(run_qlease("cluster", "status", "--data-dir", tmp_path / "data", "--json").stdout)
-        assert status["map"]["version"] == 6 and "worker-2" in {node["name"] for node in status["nodes"]}
+        assert status["map"]["version"] == 9 and "worker-2" in {node["name"] for node in status["nodes"]}
         create_backup(cluster, tmp_path / "backup")
     restore_backup(tmp_path / "backup", tmp_path / "restored")
     options = ClusterOptions(is_owned=True, setting_overrides={"max_running_programs": 5})
     with start_cluster(tmp_path / "restored", options) as cluster, connect(cluster) as client:
         assert submit_keys(cluster, "abcdefghijkl") == expected and len(client.list_programs()) == 12
         assert all(shard["counters"]["programs_completed"] for shard in client.get_cluster_status()["shards"])
+        assert client.get_testbed() == updated and [status.testbed_version for status in expected] == [1] * 6 + [2] * 6
         settings = client.get_configuration().settings
         assert (cluster.layout.shard_count, settings["max_queued_programs"], settings["max_running_programs"]) == (
             2,

@@ -13,12 +13,10 @@ from qlease.model.errors import InvalidInputError, NotFoundError
 from qlease.model.time_units import SECOND
 from qlease.protocol.catalog_api import GetTestbed
 from qlease.protocol.layout_history import AddTestbed, TestbedVersion, fix_layout
-from qlease.protocol.ledger_api import CreateProgram
 from qlease.raft.inspection import load_memory_disk
 from qlease.storage.memory_storage import MemoryDisk
 from qlease.verify.audit.directory_audit import audit_cluster
 from qlease.verify.audit.replica_reader import export_simulated_replica
-from qlease.verify.simulation import job as simulated_job
 from tests.verify.harness import create_cluster, submit_mirror_program, write_data_directory
 
 
@@ -92,7 +90,7 @@ def commit_version(cluster, version, **values):
 
 
 def submit_for_version(cluster, version):
-    with patch.object(simulated_job, "CreateProgram", partial(CreateProgram, testbed_version=version)):
+    with patch.object(cluster, "layout", replace(cluster.layout, testbed_version=version)):
         job = submit_mirror_program(cluster)
         assert cluster.simulator.wait_until(lambda: job.status, 5 * SECOND)
     return job

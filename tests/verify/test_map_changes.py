@@ -65,7 +65,7 @@ def find_moving_id(layout, shard_count):
 
 
 def select_workers(cluster, count):
-    processor_workers, link_workers = assign_devices(cluster.testbed, count, cluster.layout.settings)
+    processor_workers, link_workers = assign_devices(cluster.testbed, count)
     return {"processor_workers": processor_workers, "link_workers": link_workers}
 
 
@@ -77,6 +77,19 @@ def test_promises_hold_under_random_changes_and_faults(first_seed):
         assert result.report.violations == [], (seed, result.faults)
 
 
+def test_replaced_workers_report_their_pairs_to_a_leader_that_cannot_fetch_them(cluster):
+    auditor, job = SimulatedAuditor(cluster), submit_mirror_program(cluster, executions=30)
+    wait_for_results(cluster, job, TIMEOUT_NS)
+    operator = start_change(cluster, **select_workers(cluster, 3))
+    assert cluster.simulator.wait_until(lambda: cluster.layout.generation, TIMEOUT_NS)
+    others = cluster.simulator.hosts.keys() - set(cluster.groups[1])
+    heal_partition = cluster.simulator.partition_network(cluster.groups[1], others, is_one_way=True)
+    cluster.simulator.run_for(2 * SECOND)
+    heal_partition()
+    finish_change(cluster, operator)
+    assert_no_violation(auditor.audit_after_recovery())
+
+
 def test_unchanged_map_causes_no_message(cluster):
     kinds = set()
     cluster.simulator.delivery_observers.append(lambda process, payload: kinds.add(payload[0]))
@@ -84,7 +97,7 @@ def test_unchanged_map_causes_no_message(cluster):
     assert kinds and Kind.MAP not in kinds
 
 
-@pytest.mark.parametrize("change", ["shards", "more workers", "fewer workers", "relays", "lookahead"])
+@pytest.mark.parametrize("change", ["shards", "more workers", "fewer workers", "relays", "lookahead", "claims"])
 def test_running_program_resumes_within_a_second(cluster, change):
     auditor, job = SimulatedAuditor(cluster), submit_mirror_program(cluster, executions=30)
     wait_for_results(cluster, job, TIMEOUT_NS)
@@ -93,6 +106,7 @@ def test_running_program_resumes_within_a_second(cluster, change):
         "more workers": select_workers(cluster, 4),
         "fewer workers": select_workers(cluster, 1),
         "relays": {"relay_count": 2},
+        "claims": {"settings": replace(cluster.layout.settings, claim_protocol="calendar", calendar_slack=1.1)},
         "lookahead": {"settings": replace(cluster.layout.settings, lookahead_ms=20.0)},
     }
     change_layout(cluster, **fields[change])

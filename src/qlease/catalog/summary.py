@@ -43,7 +43,11 @@ class StatusBuilder:
             or now_ns - devices.built_at_ns > _MAX_AGE_PER_DEVICE_NS * network.resource_count
         ):
             links = _summarize_links(leader)
-            processors = _summarize_processors(leader, links)
+            processors = [
+                item
+                for item in _summarize_processors(leader, links)
+                if item.index not in leader.workers.retired_processors
+            ]
             devices = self._devices = _DeviceSummaries(network, now_ns, links, processors, _summarize_workers(leader))
         status = _build_status(leader, devices, progress)
         is_known = status.devices_version == known_devices_version
@@ -81,7 +85,7 @@ def _build_status(leader: CatalogLeader, devices: _DeviceSummaries, progress: Ma
         late_count=workers.late_count,
         added_latency_counts=workers.sum_added_latency_counts(),
         added_latency_sum_ms=workers.sum_added_latency_ns() / 1e6,
-        down_processors=sorted(workers.down_processors),
+        down_processors=sorted(workers.down_processors - workers.retired_processors),
         down_links=[link.ends for link in devices.links if link.is_down],
         drained_processors=sorted(leader.state.drained_processors),
         drained_links=sorted(leader.state.drained_links),
@@ -124,6 +128,7 @@ def _summarize_links(leader: CatalogLeader) -> list[LinkSummary]:
             is_drained=link.ends in leader.state.drained_links,
         )
         for index, link in enumerate(leader.keeper.dispatcher.network.testbed.links)
+        if link.ends not in leader.workers.retired_links
     ]
 
 

@@ -1,4 +1,4 @@
-"""The commands that read a cluster's testbed."""
+"""The commands that read and update a cluster's testbed."""
 
 from typing import Annotated
 
@@ -8,8 +8,9 @@ from qlease.cli import options, output
 
 
 def register_commands(app: typer.Typer) -> None:
-    testbed = typer.Typer(help="Show a cluster's testbed.", no_args_is_help=True)
+    testbed = typer.Typer(help="Show or update a cluster's testbed.", no_args_is_help=True)
     testbed.command("show")(show_testbed)
+    testbed.command("update")(update_testbed)
     app.add_typer(testbed, name="testbed")
 
 
@@ -29,3 +30,20 @@ def show_testbed(
         output.print_json(stored)
     else:
         print(f"# Testbed version {stored.version}\n{format_testbed(stored.testbed)}", end="")
+
+
+def update_testbed(
+    name: Annotated[str, typer.Argument(metavar="FILE")],
+    url: options.UrlOption = None,
+    as_json: options.JsonOption = False,
+) -> None:
+    """Recalibrate the devices, or add or remove links and processors, while the cluster serves. Needs an admin."""
+    from qlease.model.testbed_file import load_testbed
+
+    testbed = load_testbed(name)
+    with options.connect(url) as client:
+        stored = client.update_testbed(testbed)
+    if as_json:
+        output.print_json(stored)
+    else:
+        print(f"New programs use testbed version {stored.version}.")

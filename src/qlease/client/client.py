@@ -274,6 +274,10 @@ class Client(Runner):
             "GET", f"/v1/testbeds/{'latest' if version is None else version}", VersionedTestbed
         )
 
+    def update_testbed(self, testbed: TestbedSpec) -> VersionedTestbed:
+        """Make `testbed` the next version, unless it is the present one, and return once new programs use it."""
+        return self._send_change("PUT", "/v1/testbed", VersionedTestbed, testbed)
+
     def get_cluster_status(self) -> dict[str, Any]:
         """Return the body of `GET /v1/cluster`."""
         return self._connection.call("GET", "/v1/cluster", dict)

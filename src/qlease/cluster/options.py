@@ -164,7 +164,7 @@ def update_local_config(stored: ClusterConfig, options: ClusterOptions) -> Clust
         raise InvalidInputError("the data directory belongs to a multi-host deployment; start it with `qlease node`")
     if options.testbed is not None:
         for key, value in msgspec.structs.asdict(options.testbed).items():
-            _check_unchanged(f"testbed key {key}", getattr(layout.testbed, key), value)
+            _check_unchanged(f"testbed key {key}", getattr(layout.public_testbed, key), value)
     _check_unchanged("coordinator count", layout.coordinator_count, options.coordinator_count)
     _check_unchanged("shard count", layout.shard_count, options.shard_count)
     if options.worker_count is not None:

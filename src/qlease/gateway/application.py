@@ -19,6 +19,7 @@ from qlease.gateway.routes import (
     program_routes,
     storage_routes,
     stream_routes,
+    testbed_routes,
     user_routes,
 )
 from qlease.gateway.routes.public_routes import PublicRoutes
@@ -44,6 +45,7 @@ def build_application(gateway: Gateway) -> web.Application:
         stream_routes,
         pair_routes,
         user_routes,
+        testbed_routes,
         cluster_routes,
         storage_routes,
     ):

@@ -23,6 +23,8 @@ class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     The cluster map changes a layout, and keeps that of the cluster file as `origin`. `generation` counts the changes of
     shards and devices. A worker takes leases only of its own generation, whose run numbers begin at `first_run`.
+    `testbed` keeps the devices that an update has removed from `declared_testbed`. `device_version` is the last
+    `testbed_version` that changed more than noise.
     A replica's name is its member ID, so `catalog-c2r1` follows a `catalog-c2` that is among the `removed_replicas`.
     """
 
@@ -38,11 +40,18 @@ class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     spare_count: int = 0
     protocol_version: int = FIRST_GATED_VERSION
     testbed_version: int = 1
+    device_version: int = 1
+    declared_testbed: TestbedSpec | None = None
     former_shard_counts: tuple[int, ...] = ()
     generation: int = 0
     first_run: int = 0
     removed_replicas: tuple[str, ...] = ()
     origin: "Layout | None" = None
+
+    @property
+    def public_testbed(self) -> TestbedSpec:
+        """The testbed that users see, and that programs are compiled for."""
+        return self.declared_testbed or self.testbed
 
     @property
     def worker_count(self) -> int:

@@ -3,6 +3,9 @@
 from msgspec.structs import asdict, replace
 
 from qlease.model.errors import InvalidInputError
+from qlease.model.testbed import Testbed, TestbedSpec
+from qlease.model.testbed_updates import has_same_devices, keep_device_numbers
+from qlease.protocol.assignment import assign_devices
 from qlease.protocol.layout import Layout
 from qlease.protocol.layout_history import MUTABLE_SETTINGS
 from qlease.protocol.versions import check_protocol_version
@@ -19,7 +22,10 @@ def derive_next_layout(current: Layout, desired: Layout) -> Layout:
     if desired.protocol_version < current.protocol_version:
         raise InvalidInputError(f"protocol version {current.protocol_version} is active, and the logs depend on it")
     check_protocol_version(desired.protocol_version)
-    keys = [(item.shard_count, item.processor_workers, item.link_workers) for item in (current, desired)]
+    keys = [
+        (item.shard_count, item.processor_workers, item.link_workers, item.device_version)
+        for item in (current, desired)
+    ]
     layout = replace(
         desired,
         former_shard_counts=current.former_shard_counts
@@ -29,6 +35,23 @@ def derive_next_layout(current: Layout, desired: Layout) -> Layout:
         origin=current.origin,
     )
     return current if layout == current else replace(layout, origin=current.origin or current)
+
+
+def replace_testbed(layout: Layout, declared: TestbedSpec) -> Layout:
+    """Return `layout` with `declared` as the next version of its testbed."""
+    if declared.time_scale != layout.testbed.time_scale:
+        raise InvalidInputError(f"time_scale stays {layout.testbed.time_scale:g}, because every timeout follows it")
+    testbed, version = keep_device_numbers(layout.testbed, declared), layout.testbed_version + 1
+    if (testbed.processor_count, len(testbed.links)) != (len(layout.processor_workers), len(layout.link_workers)):
+        processor_workers, link_workers = assign_devices(Testbed(testbed), layout.worker_count)
+        layout = replace(layout, processor_workers=processor_workers, link_workers=link_workers)
+    return replace(
+        layout,
+        testbed=testbed,
+        declared_testbed=None if testbed == declared else declared,
+        testbed_version=version,
+        device_version=layout.device_version if has_same_devices(layout.testbed, testbed) else version,
+    )
 
 
 def _check_settings(current: Layout, desired: Layout) -> None:

@@ -12,6 +12,7 @@ from msgspec.structs import asdict, replace
 
 from qlease.model.errors import InvalidInputError, NotFoundError
 from qlease.model.testbed import TestbedSpec
+from qlease.model.testbed_updates import combine_versions
 from qlease.protocol.layout import Layout
 from qlease.protocol.versions import check_protocol_version
 
@@ -26,6 +27,8 @@ MUTABLE_SETTINGS: Final = frozenset(
         "worker_timeout_ms",
         "election_timeout_ms",
         "repair_after_s",
+        "claim_protocol",
+        "calendar_slack",
         "placement",
         "max_running_programs",
         "max_queued_programs",
@@ -47,6 +50,8 @@ class TestbedVersion(msgspec.Struct, frozen=True):
     testbed: TestbedSpec
     processor_workers: tuple[int, ...]
     link_workers: tuple[int, ...]
+    declared: TestbedSpec | None = None
+    device_version: int = 1
 
 
 class FixedLayout(msgspec.Struct, frozen=True):
@@ -93,6 +98,7 @@ class ShardMap(msgspec.Struct, frozen=True, tag=True):
     processor_workers: tuple[int, ...]
     link_workers: tuple[int, ...]
     generation: int
+    device_version: int
     first_run: int
     protocol_version: int
     credential_version: int
@@ -127,6 +133,26 @@ class LayoutHistory(msgspec.Struct):
     def last_version(self) -> int:
         return 1 + len(self.later_versions)
 
+    @property
+    def device_version(self) -> int:
+        """That of `shard_map`, as far as the group has the versions."""
+        return min(self.shard_map.device_version, self.last_version) if self.shard_map else 1
+
+    def can_run(self, version: int) -> bool:
+        """Return whether the group has `version`, and uses its devices or later ones whose pairs live no longer."""
+        if version == self.device_version or self.fixed is None:
+            return version == self.device_version
+        versions = [self.fixed.first_version, *self.later_versions]
+        return (
+            version <= self.last_version
+            and versions[version - 1].device_version <= self.device_version
+            and (
+                version > self.device_version
+                or versions[version - 1].testbed.pair_lifetime_ms
+                >= versions[self.device_version - 1].testbed.pair_lifetime_ms
+            )
+        )
+
     def apply_command(self, command: AdoptLayout | AddTestbed | ShardMap) -> InvalidInputError | None:
         if isinstance(command, AdoptLayout):
             self.fixed = self.fixed or command.fixed
@@ -148,17 +174,23 @@ class LayoutHistory(msgspec.Struct):
         return self.later_versions[version - 2] if version > 1 else (self.fixed or fix_layout(local)).first_version
 
     def build_layout(self, version: int, local: Layout) -> Layout:
-        """Return `local` with the stored values, and the testbed of `version`."""
+        """Return `local` with the stored values, and the testbed with which a program of `version` runs now."""
         stored, fixed = self.get_testbed(version, local), self.fixed or fix_layout(local)
-        settings = {key: fixed.settings.get(key, value) for key, value in asdict(local.settings).items()}
-        first_layout = replace(
-            local.origin or local,
-            processor_workers=stored.processor_workers,
-            link_workers=stored.link_workers,
-            shard_count=fixed.shard_count,
-        )
-        layout = replace(local, testbed=stored.testbed, settings=replace(local.settings, **settings))
-        return (self.shard_map or extract_shard_map(first_layout)).apply_to_layout(layout)
+        # A setting that has become mutable may still be among the stored ones.
+        settings = {
+            key: fixed.settings.get(key, value)
+            for key, value in asdict(local.settings).items()
+            if key not in MUTABLE_SETTINGS
+        }
+        later_specs = [item.testbed for item in self.later_versions[version - 1 : self.device_version - 1]]
+        testbed = combine_versions([stored.testbed, *later_specs])
+        shard_map = self.shard_map or replace(extract_shard_map(local.origin or local), shard_count=fixed.shard_count)
+        if self.shard_map is None or self.device_version < shard_map.device_version:
+            devices = self.get_testbed(self.device_version, local)
+            shard_map = replace(
+                shard_map, processor_workers=devices.processor_workers, link_workers=devices.link_workers
+            )
+        return shard_map.apply_to_layout(replace(local, testbed=testbed, settings=replace(local.settings, **settings)))
 
 
 class LayoutGuard:

@@ -7,6 +7,7 @@ read is linearizable. `wait_ms` lets the shard hold the response until there is 
 import msgspec
 
 from qlease.model.program import Counts, Demand, Placement, ProgramStatus
+from qlease.model.testbed import ProcessorSpec
 from qlease.protocol.archive import ArchivePolicy
 from qlease.protocol.blobs import Blob, PackedBlob
 from qlease.protocol.sampling_filter import SamplingClass, SamplingFilter
@@ -303,6 +304,7 @@ class SamplingClaim(msgspec.Struct, frozen=True):
 
     `remaining_s` is the time until the program's deadline, which was `deadline_s` at its submission.
     `submitted_us` distinguishes it from a program that reuses its ID after a forced recovery has lost it.
+    `added_processors` continues the program's `processor_specs` with those that a later testbed has.
     """
 
     program_id: str
@@ -317,6 +319,7 @@ class SamplingClaim(msgspec.Struct, frozen=True):
     remaining_s: float | None = None
     deadline_s: float = 0.0
     submitted_us: int | None = None
+    added_processors: tuple[ProcessorSpec, ...] = ()
 
 
 class RenewSamplingClaim(LedgerRequest, frozen=True):

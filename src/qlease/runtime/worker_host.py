@@ -4,9 +4,10 @@ import contextlib
 import logging
 from collections.abc import Callable, Mapping
 from functools import partial
-from typing import Final, NamedTuple
+from typing import Final, NamedTuple, Protocol
 
-from qlease.model.time_units import SECOND
+from qlease.model.testbed import Testbed
+from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.cluster_map import ClusterMap
 from qlease.protocol.layout import Layout, get_role
 from qlease.protocol.node import Environment, Kind, Node, encode_generation
@@ -15,14 +16,26 @@ from qlease.runtime.router import Router
 
 _IDLE_WAKE_NS: Final = 60 * SECOND
 
+# A worker that a map replaces sends its last reports within this time after its lookahead and the declared delay.
+_REPORT_MARGIN_NS: Final = 50 * MILLISECOND
+
+
+class HostedWorker(Node, Protocol):
+    def begin_shutdown(self) -> None:
+        """Have every run rolled back, and start no other."""
+
+    def is_drained(self) -> bool:
+        """Return whether the shards have acknowledged everything that `begin_shutdown` left open."""
+
+
 # Builds the worker that its environment names, and registers what must happen when that worker stops.
-WorkerFactory = Callable[[Environment, Layout, contextlib.ExitStack], Node]
+WorkerFactory = Callable[[Environment, Layout, contextlib.ExitStack], HostedWorker]
 
 logger = logging.getLogger(__name__)
 
 
 class _RunningWorker(NamedTuple):
-    node: Node
+    node: HostedWorker
     cleanup: contextlib.ExitStack
 
 
@@ -61,6 +74,7 @@ class WorkerHost(Router):
         self._create_worker = create_worker
         self._layout = layout
         self._workers: dict[str, _RunningWorker] = {}
+        self._restart_ns: int | None = None
         if self.name in layout.list_workers():
             self._start_worker(self.name)
         self.maps.subscribe(self._apply_map)
@@ -70,11 +84,16 @@ class WorkerHost(Router):
         """The worker of this node's own name, while it runs here."""
         return self._workers[self.name].node if self.name in self._workers else None
 
-    def list_workers(self) -> list[Node]:
+    def list_workers(self) -> list[HostedWorker]:
         return [worker.node for worker in self._workers.values()]
 
     def advance(self) -> int:
-        due_ns = self.read_clock() + _IDLE_WAKE_NS
+        now_ns = self.read_clock()
+        if self._restart_ns is not None and (
+            now_ns >= self._restart_ns or all(worker.is_drained() for worker in self.list_workers())
+        ):
+            self._restart_workers()
+        due_ns = now_ns + _IDLE_WAKE_NS if self._restart_ns is None else self._restart_ns
         for worker in self._workers.values():
             due_ns = min(due_ns, worker.node.advance())
         return self.look_up_silent_workers(due_ns)
@@ -101,9 +120,17 @@ class WorkerHost(Router):
 
     def _apply_map(self, cluster_map: ClusterMap) -> None:
         """A worker is built from its layout, so it starts again with another. The shards roll back its programs."""
-        previous, self._layout = self._layout, cluster_map.layout
-        if _list_worker_inputs(previous) == _list_worker_inputs(self._layout):
-            return
+        if _list_worker_inputs(self._layout) == _list_worker_inputs(cluster_map.layout):
+            self._layout = cluster_map.layout
+        elif self._restart_ns is None:
+            delay_ns = max(processor.one_way_delay_ns for processor in Testbed(self._layout.testbed).processors)
+            lookahead_ns = round(self._layout.settings.lookahead_ms * MILLISECOND)
+            self._restart_ns = self.read_clock() + 2 * lookahead_ns + delay_ns + _REPORT_MARGIN_NS
+            for worker in self.list_workers():
+                worker.begin_shutdown()
+
+    def _restart_workers(self) -> None:
+        self._layout, self._restart_ns = self.maps.current.layout, None
         for name in list(self._workers):
             self._finish_turn(name)
             self._stop_worker(name)
@@ -132,4 +159,5 @@ def _list_worker_inputs(layout: Layout) -> list[object]:
     """Return the values of `layout` that can change, and that a worker reads."""
     settings, groups = layout.settings, [*map(layout.list_ledger_replicas, range(layout.shard_count))]
     timing = (settings.lookahead_ms, settings.worker_tick_us, settings.election_timeout_ms)
-    return [layout.generation, layout.protocol_version, layout.list_relays(), groups, settings.relay_copy_count, timing]
+    policies = (settings.relay_copy_count, settings.claim_protocol, settings.calendar_slack)
+    return [layout.generation, layout.protocol_version, layout.list_relays(), groups, policies, timing]

@@ -41,6 +41,8 @@ def decode_job(payload: bytes) -> SamplingJob:
         summaries.append(summarize_results(page))
         epoch_processors[page.epoch] = page.qubit_processors
     program, summary = decode_program(fetched.source), join_summaries(summaries)
+    if program.processor_specs and fetched.added_processors:
+        program = msgspec.structs.replace(program, processor_specs=program.processor_specs + fetched.added_processors)
     job = build_sampling_job(fetched.program_id, program, summary, has_frame(fetched.source.blob))
     return add_schedule(job, program, summary, epoch_processors)
 

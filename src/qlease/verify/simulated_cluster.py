@@ -34,7 +34,7 @@ from qlease.protocol.tokens import hash_token
 from qlease.runtime.map_follower import MapFollower
 from qlease.runtime.router import RoutedNode, Router
 from qlease.runtime.rpc.client import RequestClient
-from qlease.runtime.worker_host import WorkerHost
+from qlease.runtime.worker_host import HostedWorker, WorkerHost
 from qlease.sampler.outputs import decode_job, sample_outputs
 from qlease.sampler.service.job_source import commit_outputs, fetch_job
 from qlease.storage.memory_storage import MemoryDisk, MemoryStorage
@@ -59,7 +59,7 @@ class NodeTypes(NamedTuple):
 
     ledger: Callable[..., LedgerService] = LedgerService
     catalog: Callable[..., CatalogService] = CatalogService
-    worker: Callable[..., Node] = Worker
+    worker: Callable[..., HostedWorker] = Worker
     relay: Callable[..., Node] = Relay
 
 
@@ -301,7 +301,7 @@ class SimulatedCluster:
         if cluster_map.version <= self.cluster_map.version:
             return
         self.cluster_map, self.layout, shard_count = cluster_map, cluster_map.layout, self.layout.shard_count
-        self.groups = list_replica_groups(self.layout)
+        self.groups, self.testbed = list_replica_groups(self.layout), Testbed(self.layout.public_testbed)
         self.client.gateways = self.layout.list_gateways()
         self.simulator.schedule(self.time_ns + SUPERVISOR_DELAY_NS, self._supervise_nodes)
         for shard in range(shard_count, self.layout.shard_count):
@@ -369,7 +369,9 @@ class SimulatedCluster:
             self._stall_ends_ns[process.name] = max(self._stall_ends_ns.get(process.name, 0), self.time_ns + delay_ns)
         process.call_later(self._disk_random.randint(*self._sync_ns) + delay_ns, callback)
 
-    def _create_worker(self, process: Process, environment: Environment, layout: Layout, cleanup: ExitStack) -> Node:
+    def _create_worker(
+        self, process: Process, environment: Environment, layout: Layout, cleanup: ExitStack
+    ) -> HostedWorker:
         worker = WorkerProcess(environment.name, process, layout)
         cleanup.callback(lambda: worker.close())
 

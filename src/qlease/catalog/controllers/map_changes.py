@@ -12,11 +12,13 @@ from msgspec.structs import replace
 from qlease.catalog.leader import CatalogLeader
 from qlease.catalog.state.machine import CatalogState, encode_command
 from qlease.model.errors import ConflictError, SupersededError
+from qlease.model.testbed import TestbedSpec
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.catalog_api import ChangeMap, MapProgress
 from qlease.protocol.cluster_map import ClusterMap, CommitMap, MapChange, MapProbe, MapStatus, decode_map, encode_map
 from qlease.protocol.layout import Layout, get_group_name, get_node_index, get_role
 from qlease.protocol.layout_changes import derive_next_layout
+from qlease.protocol.layout_history import AddTestbed, TestbedVersion
 from qlease.protocol.node import Kind, encode_payload
 from qlease.protocol.quorum import MembershipStatus
 from qlease.raft.replica import Replica
@@ -103,7 +105,10 @@ class MapController:
             raise SupersededError(f"the cluster map is no longer at version {desired.version}")
         if current.change is not None and current.change.phase != "starting":
             raise ConflictError(f"the change `{current.change.description}` is in progress; wait until it has finished")
+        if current.target_layout.testbed_version != current.layout.testbed_version:
+            raise ConflictError("a version of the testbed cannot be withdrawn; update the testbed again afterwards")
         load_policy(desired.layout.settings.placement)
+        self._check_unfinished_programs(current.layout.public_testbed, desired.layout.public_testbed)
         layout = derive_next_layout(current.layout, desired.layout)
         change = None if layout == current.layout else MapChange(request.description, "starting", layout)
         self.propose_map(replace(current, addresses=desired.addresses, hosts=desired.hosts, change=change))
@@ -111,6 +116,21 @@ class MapController:
     def propose_map(self, cluster_map: ClusterMap) -> None:
         """Commit `cluster_map` as the version after its own, unless another one has that version by then."""
         self._propose_exact_map(replace(cluster_map, version=cluster_map.version + 1))
+
+    def _check_unfinished_programs(self, present: TestbedSpec, desired: TestbedSpec) -> None:
+        """Raise `ConflictError` if a program could not continue on the devices of `desired`."""
+        if self._state.programs and desired.pair_lifetime_ms > present.pair_lifetime_ms:
+            raise ConflictError(
+                "pair_lifetime_ms can rise only while no program runs or waits, because the "
+                f"{len(self._state.programs)} unfinished programs must use no pair beyond their own lifetime"
+            )
+        processor_count = desired.processor_count
+        for record in self._state.programs.values() if processor_count < present.processor_count else ():
+            if (processor := max(record.demand.pinned_processors or [0])) >= processor_count:
+                raise ConflictError(
+                    f"program {record.program_id} is pinned to processor {processor}, which the update removes; "
+                    "wait until it has finished, or cancel it"
+                )
 
     def _propose_exact_map(self, cluster_map: ClusterMap) -> None:
         def finish(_: object = None) -> None:
@@ -153,6 +173,15 @@ class MapController:
         if self._state.stored_map.version < current.version:
             # `cluster up` has written this map, or the log has lost it in a forced recovery.
             self._propose_exact_map(current)
+        if (target := current.target_layout).testbed_version == self._state.layouts.last_version + 1:
+            devices = (
+                target.testbed,
+                target.processor_workers,
+                target.link_workers,
+                target.declared_testbed,
+                target.device_version,
+            )
+            self._replica.propose(encode_command(AddTestbed(TestbedVersion(target.testbed_version, *devices))))
         if change is None or self._is_proposing:
             return
         self._ready_tick_count = 0 if any(self._list_blockers(current, change)) else self._ready_tick_count + 1
@@ -216,11 +245,17 @@ class MapController:
                 yield from _describe_nodes(
                     f"no support for version {other.protocol_version} from", {*self._names} - able_names
                 )
-            if other.generation != layout.generation:
+            if (other.generation, other.testbed_version) != (layout.generation, layout.testbed_version):
                 leader = self._get_leader()
-                reachable = {shard.index for shard in leader.keeper.shards if shard.is_reachable} if leader else set()
+                reachable = {
+                    shard.index
+                    for shard in (leader.keeper.shards if leader else ())
+                    if shard.status
+                    and shard.is_reachable
+                    and shard.status.last_testbed_version >= other.testbed_version
+                }
                 yield from _describe_nodes(
-                    "no status from", {f"ledger-{i}" for i in {*range(layout.shard_count)} - reachable}
+                    "no current status from", {f"ledger-{i}" for i in {*range(layout.shard_count)} - reachable}
                 )
         else:
             names = {name for name in layout.list_node_names() if not self.is_silent(name)}

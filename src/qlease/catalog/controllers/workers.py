@@ -13,6 +13,7 @@ from dataclasses import dataclass
 
 from qlease.model.errors import QleaseError
 from qlease.model.testbed import Testbed
+from qlease.model.testbed_updates import list_retired_devices
 from qlease.model.time_units import SECOND
 from qlease.protocol.layout import Layout, get_worker_name
 from qlease.protocol.ledger_api import LATENCY_BUCKETS_MS, GetWorkerStatus, ShardStatus, WorkerStatus
@@ -60,6 +61,8 @@ class WorkerMonitor:
         self.silence_reporters: dict[int, set[int]] = {}
         # The same for the workers that are down for no other reason. Other shards' programs continue on them.
         self.partial_outages: dict[int, set[int]] = {}
+        # A device that an update of the testbed has removed stays down.
+        self.retired_processors, self.retired_links = list_retired_devices(layout.testbed, layout.public_testbed)
         self.down_processors: set[int] = set()
         self.down_links: set[int] = set()
         self.on_time_count = self.late_count = 0
@@ -201,11 +204,14 @@ class WorkerMonitor:
         """Return the processors and the links that need one of the workers or connections `keys`."""
         hosts, link_hosts = self._layout.processor_workers, self._layout.generator_workers
         workers = {min(key) for key in keys if len(key) == 1}
-        processors = {processor for processor, worker in enumerate(hosts) if worker in workers}
+        processors = {
+            processor for processor, worker in enumerate(hosts) if worker in workers
+        } | self.retired_processors
         return processors, {
             index
             for index, (link, worker) in enumerate(zip(self._testbed.links, link_hosts, strict=True))
             if worker in workers
+            or link.ends in self.retired_links
             or frozenset(hosts[end] for end in link.ends) in keys
             or any(end in processors or frozenset((worker, hosts[end])) in keys for end in link.ends)
         }

@@ -46,7 +46,7 @@ from qlease.model.errors import InvalidInputError
 from qlease.protocol.cluster_map import ClusterMap
 from qlease.protocol.layout import DEVICE_ROLES, Layout, get_node_index, get_role
 from qlease.protocol.layout_history import compute_fingerprints
-from qlease.protocol.node import Environment, Node
+from qlease.protocol.node import Environment
 from qlease.protocol.quorum import is_majority
 from qlease.protocol.versions import check_protocol_version
 from qlease.runtime.logs import configure_logging
@@ -56,7 +56,7 @@ from qlease.runtime.processes.controls import release_free_memory
 from qlease.runtime.router import RoutedNode
 from qlease.runtime.rpc.client import AsyncRequestClient, compute_probe_interval_ns
 from qlease.runtime.runner import PROBE_PREFIX, SocketRunner, open_client, start_client
-from qlease.runtime.worker_host import WorkerHost
+from qlease.runtime.worker_host import HostedWorker, WorkerHost
 from qlease.storage.encoding import CorruptionError, RestartRequiredError
 from qlease.storage.records.table import RecordTable
 from qlease.storage.superblock import Status
@@ -124,7 +124,7 @@ def _build_worker_host(runner: SocketRunner, layout: Layout, directory: ClusterD
         for writer in trace_writers:
             writer.flush()
 
-    def create_worker(environment: Environment, layout: Layout, cleanup: contextlib.ExitStack) -> Node:
+    def create_worker(environment: Environment, layout: Layout, cleanup: contextlib.ExitStack) -> HostedWorker:
         if not layout.settings.trace:
             return Worker(environment, layout, None, partial(_set_coalescing, runner))
         create_directory(trace_directory := directory.get_node_directory(environment.name))
@@ -316,9 +316,7 @@ async def serve_node(
 
 async def _drain_workers(runner: SocketRunner, host: WorkerHost) -> None:
     """Stop the runs, and wait until their pairs are final. The relays' copies do not outlive a stopped cluster."""
-    from qlease.devices.worker import Worker
-
-    workers = [worker for worker in host.list_workers() if isinstance(worker, Worker)]
+    workers = host.list_workers()
     for worker in workers:
         worker.begin_shutdown()
     runner.wake()

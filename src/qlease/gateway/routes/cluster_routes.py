@@ -3,7 +3,6 @@
 import asyncio
 import functools
 import importlib.metadata
-import re
 import time
 from types import NoneType
 from typing import Annotated, TypeVar
@@ -19,7 +18,7 @@ from qlease.gateway.middleware.request_ids import choose_secret_key, derive_requ
 from qlease.gateway.middleware.responses import build_json_response
 from qlease.gateway.monitoring.health import MAX_STATUS_AGE_S, SharedFetch
 from qlease.gateway.monitoring.steps import METRICS_WINDOW_S
-from qlease.model.errors import InvalidInputError, NotFoundError, UnavailableError
+from qlease.model.errors import InvalidInputError, UnavailableError
 from qlease.model.testbed import TestbedSpec
 from qlease.protocol.catalog_api import GetRetention, GetTestbed, Retention, SetDrained, SetRetentionPeriod
 from qlease.protocol.layout_history import TestbedVersion
@@ -83,20 +82,6 @@ async def get_cluster(call: Call) -> web.Response:
     return call.gateway.summaries.build_response(call.request, status, additions)
 
 
-async def get_testbed(call: Call) -> web.Response:
-    return build_json_response(call.gateway.backend.layout.testbed)
-
-
-async def get_testbed_version(call: Call) -> web.Response:
-    name = call.request.match_info["version"]
-    if not re.fullmatch("latest|[0-9]{1,9}", name):
-        raise NotFoundError(f"testbed version {name[:64]!r} does not exist; a version is a number or `latest`")
-    stored = await call.gateway.backend.call_catalog(
-        GetTestbed(None if name == "latest" else int(name)), TestbedVersion
-    )
-    return build_json_response({"version": stored.version, "testbed": stored.testbed})
-
-
 async def get_configuration(call: Call) -> web.Response:
     testbed = await _fetch_testbed(call, decode_query(call.request.query, ConfigurationQuery).testbed_version)
     settings = call.gateway.backend.layout.settings
@@ -104,10 +89,11 @@ async def get_configuration(call: Call) -> web.Response:
 
 
 async def _fetch_testbed(call: Call, version: int | None) -> TestbedSpec:
-    """The gateway's own layout has version 1, so that saving a program of that version needs no catalog."""
-    if version in (None, 1):
-        return call.gateway.backend.layout.testbed
-    return (await call.gateway.backend.call_catalog(GetTestbed(version), TestbedVersion)).testbed
+    """Saving a program of the present version needs no catalog."""
+    if version in (None, (layout := call.gateway.backend.layout).testbed_version):
+        return layout.public_testbed
+    stored = await call.gateway.backend.call_catalog(GetTestbed(version), TestbedVersion)
+    return stored.declared or stored.testbed
 
 
 @functools.cache
@@ -179,8 +165,6 @@ async def get_retention(call: Call) -> web.Response:
 ROUTES: list[Route] = [
     ("GET", "/v1/cluster", get_cluster),
     ("GET", "/v1/cluster/steps", get_steps),
-    ("GET", "/v1/testbed", get_testbed),
-    ("GET", "/v1/testbeds/{version}", get_testbed_version),
     ("GET", "/v1/configuration", get_configuration),
     ("GET", "/metrics", get_metrics),
     ("POST", "/v1/drain", set_drained),

@@ -89,8 +89,12 @@ class Session {
   async refreshCluster() {
     this.requireLeader("catalog");
     this.user ??= await this.fetchJson("v1/me");
-    this.testbed ??= await this.fetchJson("v1/testbed");
-    this.cluster = await this.fetchJson("v1/cluster?replicas=false");
+    const cluster = await this.fetchJson("v1/cluster?replicas=false");
+    if (!this.testbed || cluster.map.version !== this.cluster?.map.version) {
+      this.testbed = await this.fetchJson("v1/testbed");
+      this.topology = null;
+    }
+    this.cluster = cluster;
     gateways.learnPeers(this.cluster.urls);
     this.history.add(this.cluster);
   }

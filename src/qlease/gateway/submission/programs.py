@@ -47,6 +47,7 @@ from qlease.protocol.catalog_api import (
     GetMemoryLimit,
     RenewAdmissions,
 )
+from qlease.protocol.layout import Layout
 from qlease.protocol.ledger_api import (
     REFUSAL_LIFETIME_S,
     CreateProgram,
@@ -87,6 +88,7 @@ class SubmissionRequest(NamedTuple):
     """`arrived_at` is a lower bound of when the client sent it, in monotonic time.
 
     `is_first` declares that no earlier request with `idempotency_key` can have been accepted.
+    `layout` is the one for whose testbed its programs are compiled, by default the present one.
     """
 
     identity: Identity
@@ -95,6 +97,7 @@ class SubmissionRequest(NamedTuple):
     is_first: bool
     arrived_at: float
     connection: ConnectionHistory | None = None
+    layout: Layout | None = None
 
     @property
     def may_be_retry(self) -> bool:
@@ -148,6 +151,7 @@ class Submitter:
 
     async def create_attempt(self, request: SubmissionRequest, key: str, digests: BodyDigests) -> SubmissionAttempt:
         """Use the canonical digest, unless an earlier release has stored the program of `key` with the other."""
+        request = request._replace(layout=self._backend.layout)
         attempt = SubmissionAttempt(request, derive_program_id(request.identity.user.name, key), digests.as_ordered)
         if request.may_be_retry and digests.as_ordered != digests.canonical:
             with contextlib.suppress(ConflictError):
@@ -180,21 +184,22 @@ class Submitter:
         await self._backend.call_catalog(CheckAdmission(user.name), NoneType)
         max_memory_bytes = None if is_accepted else await self._backend.call_catalog(GetMemoryLimit(), int | None)
         async with self._queue.hold_slot(user, len(body)):
-            payload = await self._encode_request(body, max_program_count, max_memory_bytes, is_accepted)
+            payload = await self._encode_request(body, request.layout, max_program_count, max_memory_bytes, is_accepted)
             return msgspec.msgpack.decode(await self._run_compiler(payload), type=list[CompileResponse])
 
     async def _encode_request(
         self,
         body: bytes,
+        layout: Layout | None,
         max_program_count: int | None = None,
         max_memory_bytes: int | None = None,
         is_count_exact: bool = False,
     ) -> bytes:
-        layout = self._backend.layout
+        layout = layout or self._backend.layout
         encode = partial(
             encode_compile_request,
             body,
-            layout.testbed,
+            layout.public_testbed,
             max_program_count,
             layout.settings.correction_mode,
             max_memory_bytes,
@@ -343,7 +348,7 @@ class Submitter:
                 await self._backend.call_catalog(precheck, NoneType)
                 if is_large and (status := await self.find_program(attempt)):
                     return status
-            compiled = await self.compile_body(body)
+            compiled = await self.compile_body(body, attempt.request.layout)
         if has_waited and not is_large and (status := await self.find_program(attempt)):
             return status
         token_hash = attempt.request.identity.token_hash
@@ -378,12 +383,13 @@ class Submitter:
             identity.caller,
             attempt.seen_refusal_us,
             identity.user.weight,
+            (attempt.request.layout or self._backend.layout).testbed_version,
         )
         # A refusal may answer a retransmission whose first copy committed.
         with convert_refusal():
             status: ProgramStatus = await self._backend.call(replicas, request, ProgramStatus)
         return status
 
-    async def compile_body(self, body: bytes) -> CompileResponse:
-        payload = await self._encode_request(body)
+    async def compile_body(self, body: bytes, layout: Layout | None = None) -> CompileResponse:
+        payload = await self._encode_request(body, layout)
         return decode_compile_response(await self._run_compiler(payload))

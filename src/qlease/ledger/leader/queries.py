@@ -25,6 +25,7 @@ from qlease.ledger.stored.programs import (
 )
 from qlease.model.errors import ConflictError, NotFoundError
 from qlease.model.program import Counts, ProgramStatus
+from qlease.model.testbed import ProcessorSpec, build_program_testbed
 from qlease.protocol.blobs import PackedBlob, take_batch
 from qlease.protocol.ledger_api import MemoryStatus, ProgramDemand, ProgramProgress, SamplingClaim
 from qlease.protocol.program_codec import SOURCE_SECTION
@@ -228,7 +229,15 @@ class LedgerQueries:
             None if demand.deadline_s is None else compute_sampling_time_s(program) - waited_s,
             demand.deadline_s or 0.0,
             record.submitted_us,
+            self._list_added_processors(program),
         )
+
+    def _list_added_processors(self, program: Program) -> tuple[ProcessorSpec, ...]:
+        if program.record.resumed_testbed_version is None:
+            return ()
+        pinned = self._state.layouts.history.get_testbed(program.record.testbed_version, self._state.layout)
+        testbed = build_program_testbed(self._state.testbed, program.compiled.demand.options.noise)
+        return tuple(testbed.processors[(pinned.declared or pinned.testbed).processor_count :])
 
     def load_circuit(self, program_id: str) -> StoredCircuit:
         """Return a program's circuit. Like `load_status`, this takes too long for a running replica."""

@@ -53,7 +53,7 @@ class History:
         self._record = record
         self._program = program
         self._tail = record.history
-        self._testbed = testbed
+        self.testbed = testbed
         self._program_store = program_store
         self._noise = program.demand.options.noise or ProgramNoise()
         self._coherence_ns = testbed.scale_coherence(
@@ -236,7 +236,7 @@ class History:
             first=start,
             start=start,
             next_start=next_start,
-            lifetime_us=self._testbed.lifetime_ns // 1000,
+            lifetime_us=self.testbed.lifetime_ns // 1000,
             pairs=pack_columns(pairs, (2, 4, 7)),
         )
 
@@ -273,7 +273,7 @@ class History:
         executed_times_ns = tables.executed_times_ns
         first = executed_times_ns.argmin()
         operation, start_ns = int(tables.results[0, first]) % circuit.operation_count, int(executed_times_ns[first])
-        spec = self._testbed.processors[processors[self._program.parts[view_int32(circuit.first_qubits)[operation]]]]
+        spec = self.testbed.processors[processors[self._program.parts[view_int32(circuit.first_qubits)[operation]]]]
         is_measurement = circuit.gates[operation] in (Gate.MEASURE, Gate.RESET)
         duration_ns = spec.measurement_duration_ns if is_measurement else spec.gate_duration_ns
         delays = np.frombuffer(self._program.graph.leading_delays, np.int64).reshape(-1, 2)
@@ -285,7 +285,7 @@ class History:
         tail.physical_range_ns = min(start_ns, earlier_start_ns), max(end_ns, earlier_end_ns)
 
     def _describe_links(self, links: Table) -> Links:
-        specs = self._testbed.links
+        specs = self.testbed.links
         return {
             link: (*specs[link].ends, self._noise.initial_fidelity or specs[link].initial_fidelity)
             for link in np.flatnonzero(np.bincount(links)).tolist()

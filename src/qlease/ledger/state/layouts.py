@@ -31,6 +31,9 @@ class ShardLayouts:
             self._views[version] = VersionView(layout, Testbed(layout.testbed))
         return self._views[version]
 
+    def get_device_view(self) -> VersionView:
+        return self.get_view(self.history.device_version)
+
     def remove_outdated_views(self) -> bool:
         """Return whether a view differed from `history`, as one of a wrong `local` does."""
         is_outdated = any(

@@ -42,7 +42,7 @@ class _SnapshotHeader(msgspec.Struct):
 class LedgerState:
     """`changed_workers` collects the workers whose runs changed, and `extended_runs` the runs with more leases.
 
-    The leader takes both. `layout` and `testbed` are those of version 1; a program uses its own version.
+    The leader takes both. `layout` and `testbed` are those of the devices; a program adds its version's noise.
     """
 
     intake_type = ReportIntake
@@ -62,11 +62,11 @@ class LedgerState:
 
     @property
     def layout(self) -> Layout:
-        return self.layouts.get_view(1).layout
+        return self.layouts.get_device_view().layout
 
     @property
     def testbed(self) -> Testbed:
-        return self.layouts.get_view(1).testbed
+        return self.layouts.get_device_view().testbed
 
     @property
     def record(self) -> ShardRecord:
@@ -227,10 +227,10 @@ class LedgerState:
             case commands.StartTerm():
                 self.record.has_herald_numbers = command.has_herald_numbers
                 self._runs.start_term(command.report_timeout_us)
-            case AdoptLayout() | AddTestbed():
+            case AdoptLayout():
                 return self._change_layouts(command)
-            case ShardMap():
-                self._adopt_shard_map(command)
+            case ShardMap() | AddTestbed():
+                return self._change_devices(command)
             case commands.ListHeralds():
                 self._intake.list_heralds(command)
             case commands.PostponeStall():
@@ -269,13 +269,17 @@ class LedgerState:
                 if not self.record.changes.is_superseded("retention", command.seen_change_count):
                     self.record.changes.record_change("retention")
                     self.record.retention_s = command.retention_s
+            case ledger_api.PlaceProgram() if (
+                program := self.programs.get(command.program_id)
+            ) and not program.has_devices(command.placement):
+                return UnavailableError(f"the shard lacks a device of the placement of program {command.program_id}")
             case _ if command.program_id in self.programs:
                 if self.programs[command.program_id].record.run is not None:
                     self._runs.join_reports()
                 self._change_program(self.programs[command.program_id], command)
         return None
 
-    def _change_layouts(self, command: AdoptLayout | AddTestbed) -> QleaseError | None:
+    def _change_layouts(self, command: AdoptLayout) -> QleaseError | None:
         had_controller, error = self.layouts.has_controller, self.layouts.history.apply_command(command)
         if self.layouts.remove_outdated_views():
             self._joiner.update_record()
@@ -285,17 +289,21 @@ class LedgerState:
                 program.adopt_controller()
         return error
 
-    def _adopt_shard_map(self, command: ShardMap) -> None:
-        generation = self.layout.generation
+    def _change_devices(self, command: ShardMap | AddTestbed) -> QleaseError | None:
+        """An added or rebuilt shard may get the map before the versions of the testbed that it names."""
+        history = self.layouts.history
+        devices = (self.layout.generation, history.device_version)
         self._runs.join_reports()
-        self.layouts.history.apply_command(command)
+        error = history.apply_command(command)
         self.layouts.remove_outdated_views()
-        if self.layout.former_shard_counts and self.shard >= self.layout.former_shard_counts[-1]:
-            access.revoke_credentials(
-                self.record, ledger_api.RevokeCredentials(ledger_api.ALL_USERS, command.credential_version)
-            )
-        if self.layout.generation != generation:
+        if isinstance(command, ShardMap) and self.shard >= max(
+            command.former_shard_counts, default=command.shard_count
+        ):
+            revocation = ledger_api.RevokeCredentials(ledger_api.ALL_USERS, command.credential_version)
+            access.revoke_credentials(self.record, revocation)
+        if (self.layout.generation, history.device_version) != devices:
             self._runs.begin_generation()
+        return error
 
     def _change_program(self, program: Program, command: commands.Command) -> None:
         if getattr(command, "submitted_us", None) not in (None, program.record.submitted_us):
@@ -319,6 +327,6 @@ class LedgerState:
             return None
         if isinstance(result := self._registry.create_program(command), QleaseError):
             return result
-        if request.first_placement is not None:
+        if request.first_placement is not None and result.has_devices(request.first_placement.placement):
             self._runs.place_program(result, request.first_placement)
         return None

@@ -82,9 +82,18 @@ class Program:
             record.processors, record.state = placement.processors, "running"
             record.started_us = record.started_us or now_us
 
-    def set_layout(self, layout: Layout) -> None:
-        """Use another assignment of the devices to workers. The program must have no run."""
+    def has_devices(self, placement: Placement | None) -> bool:
+        """The catalog may place a program on added devices before the shard has committed their map."""
+        neighbors = self._testbed.neighbors
+        return placement is None or (
+            max(placement.processors, default=0) < len(neighbors)
+            and all(first < len(neighbors) and second in neighbors[first] for first, second in _list_hops(placement))
+        )
+
+    def set_devices(self, layout: Layout, testbed: Testbed) -> None:
+        """Use other devices, or other workers for them. The program must have no run."""
         self._layout = layout
+        self._testbed = self.history.testbed = testbed
         self.pool = self.pool and PoolLedger(self.record.pool, self._attempts, self._testbed, layout)
         self.workers = self._list_workers()
 
@@ -279,12 +288,16 @@ class Program:
         placement, layout = self.record.placement, self._layout
         if placement is None:
             return []
-        # Thousands of routes share a few hundred hops.
-        hops = set(chain.from_iterable(map(pairwise, set(chain.from_iterable(placement.routes)))))
+        hops = _list_hops(placement)
         workers = {layout.processor_workers[processor] for processor in chain(placement.processors, *hops)}
         if self._has_controller:
             return sorted(workers | {layout.controller})
         return sorted(workers.union(layout.link_workers[self._testbed.list_route_links(hop)[0]] for hop in hops))
+
+
+def _list_hops(placement: Placement) -> set[tuple[int, int]]:
+    """Thousands of routes share a few hundred hops."""
+    return set(chain.from_iterable(map(pairwise, set(chain.from_iterable(placement.routes)))))
 
 
 def _convert_to_seconds(time_us: int | None) -> float | None:

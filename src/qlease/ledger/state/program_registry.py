@@ -73,8 +73,10 @@ class ProgramRegistry:
             return error
         if error := self._find_closing_error(request.program_id, command.closed_count):
             return error
-        if request.testbed_version > self._layouts.history.last_version:
-            return UnavailableError(f"the shard has not received version {request.testbed_version} of the testbed yet")
+        if not self._layouts.history.can_run(request.testbed_version):
+            return UnavailableError(
+                f"the shard's devices do not match version {request.testbed_version} of the testbed"
+            )
         if (upload := self._store_program(request)) is None:
             return UnavailableError(f"the upload of program {request.program_id} was interrupted for too long")
         self._blobs.finish_deletions(request.program_id)

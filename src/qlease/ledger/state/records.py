@@ -157,6 +157,7 @@ class LiveProgramRecord(msgspec.Struct):
     fidelity: float | None = None
     exhausted_shot_count: int | None = None
     testbed_version: int = 1
+    resumed_testbed_version: int | None = None
 
 
 class WorkerRecord(msgspec.Struct, array_like=True):

@@ -77,8 +77,12 @@ class RunController:
     def is_deferred(self, program: Program) -> bool:
         """Return whether `program` has no run, although it is placed and all of its workers are present."""
         is_waiting = program.record.run is None and program.is_executing and bool(program.workers)
-        # An added shard has no run numbers of its own until it has committed the map.
-        return is_waiting and self._shard < self._layout.shard_count and all(map(self.get_incarnation, program.workers))
+        # An added shard has no run numbers of its own until it has committed the map, and may lack its testbed.
+        has_devices = (
+            self._shard < self._layout.shard_count
+            and self._layout.device_version == self._layouts.history.device_version
+        )
+        return is_waiting and has_devices and all(map(self.get_incarnation, program.workers))
 
     def begin_generation(self) -> None:
         """Revoke every run. Each worker starts again with the new layout, and its programs resume once all have."""
@@ -89,7 +93,7 @@ class RunController:
             worker.incarnation = 0
         for program in self._registry.programs.values():
             self._roll_back(program, should_defer=True)
-            program.set_layout(self._layouts.get_view(program.record.testbed_version).layout)
+            program.set_devices(*self._layouts.get_view(program.record.testbed_version))
             self._start_run(program)
 
     def start_term(self, report_timeout_us: int) -> None:
@@ -180,6 +184,8 @@ class RunController:
                 return
             run = self.next_run
             self._record.run_count += 1
+            if self._layout.device_version > program.record.testbed_version:
+                program.record.resumed_testbed_version = self._layout.device_version
             self._joiner.add_run(run, program)
             program.start_run(run, self._record.time_us, self._compute_window(program, self._count_user_runs()))
         if program.is_executing:

@@ -12,6 +12,7 @@ from qlease.ledger.blob_client import ShardCaller, iterate_batches, upload_outpu
 from qlease.ledger.stored.blob_store import PROGRAM_BLOB
 from qlease.model.errors import NotFoundError
 from qlease.model.program import Counts
+from qlease.model.testbed import ProcessorSpec
 from qlease.protocol.blobs import PackedBlob, pack_blob
 from qlease.protocol.ledger_api import (
     MAX_INLINE_COUNTS_BYTES,
@@ -31,6 +32,7 @@ class FetchedJob(msgspec.Struct):
     program_id: str
     source: PackedBlob
     pages: list[msgspec.Raw]
+    added_processors: tuple[ProcessorSpec, ...] = ()
 
 
 class SamplingOutputs(msgspec.Struct):
@@ -63,7 +65,9 @@ async def fetch_job(client: ShardCaller, replicas: Sequence[str], claim: Samplin
         if not (batch := await client.call(replicas, request, PackedBlob)).pieces:
             raise NotFoundError(f"program {claim.program_id} was closed while its sampler read it")
         pieces += batch.pieces
-    return msgspec.msgpack.encode(FetchedJob(claim.program_id, PackedBlob(claim.source.blob, pieces), pages))
+    return msgspec.msgpack.encode(
+        FetchedJob(claim.program_id, PackedBlob(claim.source.blob, pieces), pages, claim.added_processors)
+    )
 
 
 def encode_outputs(

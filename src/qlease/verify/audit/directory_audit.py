@@ -34,6 +34,7 @@ from qlease.cluster.supervisor.control import NotRunningError
 from qlease.devices.trace import LocalTrace, PairTrace, ProgramTrace
 from qlease.model.errors import InvalidInputError
 from qlease.model.testbed import Testbed
+from qlease.model.testbed_updates import build_bounding_testbed
 from qlease.model.time_units import SECOND
 from qlease.protocol.layout import get_node_index
 from qlease.protocol.layout_history import check_layout
@@ -135,6 +136,7 @@ class _Auditor:
         self._cluster = cluster
         self._layout = cluster.layout
         self._testbed = Testbed(cluster.layout.testbed)
+        self._first_testbed = Testbed((cluster.layout.origin or cluster.layout).testbed)
         self._work_directory = work_directory
         self._executor = executor
         self._running_nodes = running_nodes
@@ -165,7 +167,10 @@ class _Auditor:
         if has_catalog:
             self._check_majority("catalog", self._layout.list_catalog_replicas(), self._intact_catalog_count)
         self._locate_programs(groups, exports)
-        self._split_traces(started_ns, has_complete_traces)
+        later_testbeds = max((export.build_later_testbeds() for export in exports.values()), key=len, default=[])
+        self._split_traces(
+            started_ns, has_complete_traces, build_bounding_testbed([self._first_testbed, *later_testbeds])
+        )
         tasks = [
             task
             for shard, group in groups.items()
@@ -231,7 +236,7 @@ class _Auditor:
                 exports[name] = export
         return exports
 
-    def _split_traces(self, started_ns: int, has_complete_traces: bool) -> None:
+    def _split_traces(self, started_ns: int, has_complete_traces: bool, bounds: Testbed) -> None:
         sources: list[_TraceSource] = []
         # A worker that `cluster resize` has removed leaves its traces.
         for worker in sorted(
@@ -246,9 +251,7 @@ class _Auditor:
                 sources.append(
                     _TraceSource(path, len(sources), get_node_index(worker), is_complete, unreported_from_ns)
                 )
-        futures = [
-            self._executor.submit(_split_trace_file, source, self._work_directory, self._testbed) for source in sources
-        ]
+        futures = [self._executor.submit(_split_trace_file, source, self._work_directory, bounds) for source in sources]
         for source, future in zip(sources, futures, strict=True):
             created_at = int(source.path.name.partition(".")[0]) / SECOND
             extent = TraceExtent(source.worker, created_at, source.is_complete, {}, read_exit_time(source.path))
@@ -301,7 +304,7 @@ class _Auditor:
         for violation in check_program_presence(prefixes):
             self._report.add_violation(violation)
         context = ShardContext(
-            self._testbed,
+            self._first_testbed,
             replica_count,
             newest_name,
             newest.now,

@@ -12,6 +12,7 @@ from qlease.model.circuit import Circuit
 from qlease.model.program import ProgramStatus
 from qlease.model.results import OperationResult, PairRecord
 from qlease.model.testbed import Testbed
+from qlease.model.testbed_updates import build_bounding_testbed
 
 # `answer` is a wrong bitstring or correction, `timing` a device that beat its declared delays or slots, and
 # `liveness` a program or replica that does not finish recovering.
@@ -195,5 +196,6 @@ class ShardContext(NamedTuple):
     later_testbeds: Sequence[Testbed] = ()
 
     def select_testbed(self, program: StoredProgram) -> "ShardContext":
-        """Return this context with the `testbed` of the program's version."""
-        return self._replace(testbed=(self.testbed, *self.later_testbeds)[program.status.testbed_version - 1])
+        """Return this context with the `testbed` of the program's version, and the bounds of the later ones."""
+        first = program.status.testbed_version
+        return self._replace(testbed=build_bounding_testbed((self.testbed, *self.later_testbeds)[first - 1 :]))

@@ -53,7 +53,7 @@ class SimulatedAuditor:
         """Audit what the ledger replicas have on their disks, against the devices' and the clients' records."""
         layout, report, events = self._cluster.layout, AuditReport(), group_events(self._cluster.traces)
         local_traces = group_local_traces(self._cluster.traces)
-        for violation in check_processors(self._cluster.testbed, self._cluster.traces):
+        for violation in check_processors(self._cluster.traces):
             report.add_violation(violation)
         homes: dict[str, int] = {}
         for shard, monitor in enumerate(self._monitors):
@@ -69,7 +69,9 @@ class SimulatedAuditor:
             }
             newest = max(replicas, key=lambda name: replicas[name].position)
             outages = monitor.list_outages()
-            context = ShardContext(self._cluster.testbed, len(replicas), newest, replicas[newest].now, outages)
+            context = ShardContext(
+                Testbed((layout.origin or layout).testbed), len(replicas), newest, replicas[newest].now, outages
+            )
             context = context._replace(defers_corrections=layout.settings.correction_mode != "wait")
             list_isolations = partial(self._isolations.list_isolations, monitor.samples, list(replicas))
             context = context._replace(
@@ -187,9 +189,11 @@ def group_local_traces(traces: Iterable[TracedRecord]) -> defaultdict[str, list[
     return records
 
 
-def check_processors(testbed: Testbed, traces: Iterable[TracedRecord]) -> Iterator[Violation]:
-    checkers: defaultdict[object, ProcessorChecker] = defaultdict(lambda: ProcessorChecker(testbed))
+def check_processors(traces: Iterable[TracedRecord]) -> Iterator[Violation]:
+    checkers: dict[object, ProcessorChecker] = {}
     for encoded, process, _ in traces:
+        if process not in checkers:
+            checkers[process] = ProcessorChecker(Testbed(process.layout.testbed))
         checkers[process].add_records([decode_trace(encoded)])
     return (violation for checker in checkers.values() for violation in checker.list_violations())
 

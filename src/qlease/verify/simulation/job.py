@@ -61,6 +61,7 @@ class SimulatedJob:
         self.read_times_ns: list[int] = []
         self._client = client
         self._get_layout = get_layout
+        self._testbed_version = get_layout().testbed_version
         # The first owner of the ID that has not answered with `ProgramMovedError`.
         self.shard = get_layout().list_owners(program_id)[0]
         self._acknowledged_count = 0
@@ -143,7 +144,9 @@ class SimulatedJob:
         if len(self._get_layout().list_owners(self.id)) > 1:
             await self._call_shard(HasTombstone(self.id), bool)
         last_batch = await upload_program(self._client, self._list_replicas(), self.id, self.user, encoded)
-        creation = CreateProgram(self.id, self.user, encoded.blob.digest, last_batch, placement)
+        creation = CreateProgram(
+            self.id, self.user, encoded.blob.digest, last_batch, placement, testbed_version=self._testbed_version
+        )
         while self.status is None:
             try:
                 await self._request_status(creation)

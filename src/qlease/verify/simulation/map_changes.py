@@ -6,16 +6,19 @@ from random import Random
 from types import NoneType
 from typing import Any
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from qlease.model.errors import ConflictError, UnavailableError
-from qlease.model.testbed import Testbed
+from qlease.model.testbed import Testbed, TestbedSpec
 from qlease.protocol.assignment import assign_devices
 from qlease.protocol.catalog_api import ChangeMap, GetMap
 from qlease.protocol.cluster_map import decode_map, encode_map
 from qlease.protocol.layout import Layout
+from qlease.protocol.layout_changes import replace_testbed
 from qlease.verify.simulated_cluster import SimulatedCluster
 from qlease.verify.simulation.client import RETRY_DELAY_NS
+
+TESTBED_UPDATE_PROBABILITY = 0.3
 
 
 class SimulatedOperator:
@@ -50,7 +53,9 @@ class SimulatedOperator:
 
 
 def draw_change(random: Random, layout: Layout) -> dict[str, Any]:
-    """Return new values for one to three aspects of `layout`."""
+    """Return new values for the testbed, or for one to three other aspects of `layout`."""
+    if random.random() < TESTBED_UPDATE_PROBABILITY:
+        return list_testbed_fields(layout, _draw_testbed(random, layout))
     processor_workers, link_workers = assign_devices(Testbed(layout.testbed), random.randint(1, 4))
     settings = replace(
         layout.settings,
@@ -74,3 +79,23 @@ def draw_change(random: Random, layout: Layout) -> dict[str, Any]:
         {"settings": settings},
     ]
     return {key: value for aspect in random.sample(aspects, random.randint(1, 3)) for key, value in aspect.items()}
+
+
+def list_testbed_fields(layout: Layout, spec: TestbedSpec) -> dict[str, Any]:
+    """Return the values of `layout` that `testbed update` replaces."""
+    return {key: value for key, value in asdict(replace_testbed(layout, spec)).items() if value != getattr(layout, key)}
+
+
+def _draw_testbed(random: Random, layout: Layout) -> TestbedSpec:
+    """The devices of the first version stay, because programs are pinned to them."""
+    first = (layout.origin or layout).testbed
+    count = first.processor_count
+    spec = replace(first, initial_fidelity=random.choice((0.9, 0.97)), memory_coherence_ms=random.choice((200, 800)))
+    return random.choice(
+        (
+            spec,
+            replace(spec, success_probability=0.1, gate_duration_us=random.choice((5, 20)), link_delay_us=100),
+            replace(spec, pair_lifetime_ms=50, communication_qubits=first.communication_qubits + 1),
+            replace(spec, processor_count=count + 1, links=(*first.links, (0, count), (count - 1, count))),
+        )
+    )

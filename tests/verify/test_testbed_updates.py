@@ -1,0 +1,155 @@
+"""Updates of the testbed of a simulated cluster while programs run."""
+
+from itertools import pairwise
+from random import Random
+from types import NoneType
+
+import pytest
+from msgspec.structs import replace
+
+from qlease.model.errors import ConflictError, InvalidInputError
+from qlease.model.testbed import ProcessorOverride, Testbed, TestbedSpec
+from qlease.model.testbed_updates import keep_device_numbers
+from qlease.model.time_units import SECOND
+from qlease.protocol.catalog_api import ChangeMap, GetTestbed, SetDrained
+from qlease.protocol.cluster_map import encode_map
+from qlease.protocol.layout_changes import replace_testbed
+from qlease.protocol.layout_history import TestbedVersion
+from qlease.protocol.node import Kind
+from qlease.verify.circuits import generate_mirror_program
+from qlease.verify.simulation.audit import SimulatedAuditor
+from qlease.verify.simulation.map_changes import SimulatedOperator, list_testbed_fields
+from tests.verify.harness import assert_no_violation, create_cluster, submit_mirror_program, wait_for_results
+
+TIMEOUT_NS = 30 * SECOND
+RING = TestbedSpec(processor_count=4, links=((0, 1), (1, 2), (2, 3), (0, 3)))
+
+
+def change_cluster(cluster, choose_fields):
+    (operator := SimulatedOperator(cluster)).start_change(choose_fields)
+    assert cluster.simulator.wait_until(lambda: not operator.pending_count, TIMEOUT_NS)
+
+
+def update_testbed(cluster, spec):
+    change_cluster(cluster, lambda layout: list_testbed_fields(layout, spec))
+
+
+def run_across_update(spec, partition=(0, 1)):
+    """Return the cluster, a program that ran during the update, and one that was submitted after it."""
+    cluster = create_cluster(RING)
+    auditor, old_job = SimulatedAuditor(cluster), submit_mirror_program(cluster, (0, 1, 0, 1), executions=40)
+    wait_for_results(cluster, old_job, TIMEOUT_NS)
+    earlier_results = cluster.read_results(old_job)
+    update_testbed(cluster, spec)
+    new_job = submit_mirror_program(cluster, partition)
+    assert_no_violation(auditor.audit_after_recovery())
+    assert cluster.read_results(old_job)[: len(earlier_results)] == earlier_results
+    assert max(later - earlier for earlier, later in pairwise(old_job.read_times_ns)) < SECOND
+    assert (old_job.status.testbed_version, new_job.status.testbed_version) == (1, 2)
+    return cluster, old_job, new_job
+
+
+def list_remote_results(cluster, job):
+    return [result for result in cluster.read_results(job) if result.pairs]
+
+
+def test_running_program_finishes_on_its_version_after_a_change_of_noise():
+    cluster, old_job, new_job = run_across_update(replace(RING, initial_fidelity=0.8))
+    assert old_job.status.rollback_count == 0
+    assert min(result.fidelity for result in list_remote_results(cluster, old_job)) > 0.97
+    assert max(result.fidelity for result in list_remote_results(cluster, new_job)) <= 0.8
+
+
+def test_running_program_keeps_its_noise_and_lifetime_on_faster_devices():
+    spec = replace(RING, initial_fidelity=0.8, pair_lifetime_ms=35, success_probability=0.5, gate_duration_us=2)
+    cluster, old_job, new_job = run_across_update(spec)
+    assert min(result.fidelity for result in list_remote_results(cluster, old_job)) > 0.97
+    for job, lifetime_s in ((old_job, 0.04), (new_job, 0.035)):
+        assert {round(pair.expires_at - pair.heralded_at, 5) for pair in cluster.read_pairs(job)} == {lifetime_s}
+
+
+def test_programs_leave_a_removed_link_and_use_an_added_processor():
+    spec = replace(RING, processor_count=5, links=((0, 4), (1, 4), (1, 2), (2, 3), (0, 3)))
+    cluster, old_job, new_job = run_across_update(spec, (4, 0))
+    routes = [set(result.route) for result in list_remote_results(cluster, old_job)]
+    assert routes[0] == {0, 1} and {0, 1} < routes[-1]
+    assert {frozenset(result.route) for result in list_remote_results(cluster, new_job)} == {frozenset((0, 4))}
+    assert {link.ends for link in cluster.get_cluster_status().links} == set(spec.links)
+    assert cluster.call(cluster.groups[0], GetTestbed(), TestbedVersion).declared == spec
+
+
+def test_noisy_program_is_sampled_after_it_has_moved_to_an_added_processor():
+    first = TestbedSpec(processor_count=2, links=((0, 1),), readout_error=0.001, t1_ms=10_000)
+    cluster = create_cluster(first)
+    program = generate_mirror_program(Random(0), (0, 1), 40, executions=40)
+    job = cluster.submit(replace(program.submission, ideal=False, shots=400))
+    wait_for_results(cluster, job, TIMEOUT_NS)
+    cluster.call(cluster.groups[0], SetDrained(True, processor=0), NoneType)
+    overrides = (ProcessorOverride(2, readout_error=0.5),)
+    update_testbed(cluster, replace(first, processor_count=3, links=((0, 1), (1, 2)), processor_overrides=overrides))
+    assert cluster.run_until_done(TIMEOUT_NS)
+    status = cluster.get_status(job)
+    assert status.state == "completed" and 2 in status.processors and status.counts[program.expected] < 320
+
+
+def test_shard_that_is_added_after_an_update_runs_the_present_version():
+    cluster = create_cluster(RING)
+    auditor = SimulatedAuditor(cluster)
+    update_testbed(cluster, replace(RING, processor_count=5, links=(*RING.links, (3, 4))))
+    change_cluster(cluster, lambda layout: {"shard_count": 3})
+    jobs = [submit_mirror_program(cluster, (3, 4), gate_count=10) for _ in range(6)]
+    assert_no_violation(auditor.audit_after_recovery())
+    assert any(job.shard for job in jobs)
+
+
+def test_processor_is_removed_only_once_no_program_is_pinned_to_it():
+    cluster, smaller = create_cluster(RING), replace(RING, processor_count=3, links=RING.links[:2])
+    wait_for_results(cluster, submit_mirror_program(cluster, (0, 3), executions=20), TIMEOUT_NS)
+    desired = replace(cluster.cluster_map, layout=replace_testbed(cluster.layout, smaller))
+    with pytest.raises(ConflictError, match="pinned to processor 3"):
+        cluster.call(cluster.groups[0], ChangeMap("test", encode_map(desired)), NoneType)
+    update_testbed(cluster, smaller)
+    assert cluster.run_until_done() and cluster.jobs[0].status.state == "completed"
+    assert len(cluster.get_cluster_status().processors) == 3
+
+
+def test_lifetime_rises_only_without_programs_of_a_shorter_one():
+    cluster, longer = create_cluster(RING), replace(RING, pair_lifetime_ms=400)
+    wait_for_results(cluster, submit_mirror_program(cluster, executions=20), TIMEOUT_NS)
+    desired = replace(cluster.cluster_map, layout=replace_testbed(cluster.layout, longer))
+    with pytest.raises(ConflictError, match="pair_lifetime_ms can rise only"):
+        cluster.call(cluster.groups[0], ChangeMap("test", encode_map(desired)), NoneType)
+    update_testbed(cluster, longer)
+    history = cluster.simulator.get_node(cluster.find_leader(cluster.groups[1])).state.layouts.history
+    assert [history.can_run(version) for version in (1, 2, 3)] == [False, True, False]
+
+
+def test_remaining_processors_have_their_declared_values():
+    declared = replace(RING, processor_count=3, links=RING.links[:2], time_scale=3)
+    numbered = keep_device_numbers(RING, declared)
+    assert numbered.links == RING.links and Testbed(numbered).processors[:3] == Testbed(declared).processors
+
+
+def test_time_scale_cannot_change():
+    with pytest.raises(InvalidInputError, match="time_scale stays 1"):
+        replace_testbed(create_cluster(RING).layout, replace(RING, time_scale=2))
+
+
+def test_shard_that_gets_the_map_late_runs_nothing_on_the_added_devices_before():
+    cluster = create_cluster(RING)
+    auditor, old_job = SimulatedAuditor(cluster), submit_mirror_program(cluster, (0, 1), executions=40)
+    wait_for_results(cluster, old_job, TIMEOUT_NS)
+
+    def drop_switch(source, destination, payload):
+        is_dropped = payload[0] == Kind.MAP and destination in cluster.groups[1] and b"switching" in payload
+        return None if is_dropped else payload
+
+    cluster.simulator.interceptor = drop_switch
+    spec = replace(RING, processor_count=5, links=((0, 4), (1, 4)))
+    SimulatedOperator(cluster).start_change(lambda layout: list_testbed_fields(layout, spec))
+    assert cluster.simulator.wait_until(lambda: cluster.layout.testbed_version == 2, TIMEOUT_NS)
+    new_job = submit_mirror_program(cluster, (0, 4))
+    cluster.simulator.run_for(SECOND)
+    assert new_job.status is None and not old_job.is_done
+    cluster.simulator.interceptor = None
+    assert_no_violation(auditor.audit_after_recovery())
