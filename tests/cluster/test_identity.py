@@ -69,7 +69,10 @@ def test_edited_layout_is_refused(tmp_path, change):
 
 
 def test_layout_digest_is_the_stored_one():
-    assert identity.compute_layout_digest(CONFIG) == "ea55d496205754af"
+    # Release 0.6.0 gave each worker processors and links.
+    workers = {"processor_workers": (0,) * 4 + (1,) * 4, "link_workers": (0,) * 6 + (1,) * 6}
+    config = msgspec.structs.replace(CONFIG, layout=msgspec.structs.replace(CONFIG.layout, **workers))
+    assert identity.compute_layout_digest(config) == "ea55d496205754af"
 
 
 def test_replica_of_a_copy_is_an_old_disk_until_the_copy_starts(tmp_path):

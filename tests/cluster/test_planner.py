@@ -73,9 +73,10 @@ def test_no_host_serves_two_coordinators_and_ports_are_distinct(host_count, core
 def test_ample_one_core_hosts_run_one_node_each_with_the_default_settings():
     config = build_plan(build_hosts(1000), "large", 200_000)
     assert all(len(names) == 1 for names in config.group_nodes_by_host().values())
-    layout, smaller = config.layout, build_plan(build_hosts(1000)).layout
+    reference = build_plan(build_hosts(1000))
+    layout, smaller = config.layout, reference.layout
     assert 320 > layout.worker_count > smaller.worker_count and layout.shard_count > smaller.shard_count > 1
-    assert layout.spare_count > 0 and config.initial_running_limit is None
+    assert layout.spare_count > 0 and reference.initial_running_limit is None
     assert smaller.settings == Settings()
 
 
@@ -93,7 +94,8 @@ def test_more_hosts_never_lower_the_estimate_much_and_scarce_ones_limit_the_runn
     estimates = [assess_capacity(*item, 76_000).estimated_goodput for item in zip(plans, host_lists, strict=True)]
     assert all(later > 0.95 * earlier for earlier, later in itertools.pairwise(estimates))
     assert estimates[0] < 20_000 and estimates[-1] > 70_000
-    assert plans[0].initial_running_limit < plans[3].initial_running_limit < 200
+    assert plans[0].initial_running_limit < plans[2].initial_running_limit < 200
+    assert plans[-1].initial_running_limit is None
 
 
 def test_goodput_at_a_full_host_follows_from_the_costs():

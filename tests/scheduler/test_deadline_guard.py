@@ -184,8 +184,8 @@ def test_suspended_deadline_does_not_move_to_a_placement_that_is_too_slow():
     scheduler = Scheduler(LINE)
     loose, _ = suspend_loose_deadline(scheduler)
     guard, footprint = scheduler.dispatcher.deadlines, loose.plan.footprint
-    assert guard.check_start(loose, dataclasses.replace(footprint, chain_s=500, duration_s=500)) is None
-    assert guard.check_start(loose, dataclasses.replace(footprint, chain_s=900, duration_s=900)) is not None
+    assert guard.check_start(loose, dataclasses.replace(footprint, max_chain_s=500, duration_s=500)) is None
+    assert guard.check_start(loose, dataclasses.replace(footprint, max_chain_s=900, duration_s=900)) is not None
 
 
 def test_new_deadline_is_placed_beside_the_data_qubits_of_a_suspended_one():

@@ -58,8 +58,9 @@ def test_halves_that_wait_for_a_swap_count_as_load_on_the_communication_qubits()
     footprint = run_steps(plan_on_idle_network(load_policy("load-aware"), NETWORK, demand)).footprint
     end_s, swap_s, _ = footprint.work_s[-3:] * NETWORK.slot_counts[:3] / demand.remote_operation_count
     # The later of two pairs is born after 3 ms, and a slot serves again 0.61 ms after that.
-    assert end_s == pytest.approx(3.61e-3, rel=0.1)
     assert swap_s == pytest.approx(2 * 3.61e-3, rel=0.1)
+    # An end has one of its 7 bookings from 0.5 ms before the orders until it has the news of the swap, and measures.
+    assert end_s == pytest.approx((0.5e-3 + 3.61e-3 + 0.36e-3) * 8 / 7, rel=0.1)
 
 
 def test_link_of_a_program_that_is_about_to_end_is_cheaper():

@@ -225,7 +225,7 @@ def test_tightest_deadline_is_met_with_a_slow_network_between_workers():
 @pytest.mark.parametrize("shape", [(1, 1, 200, 0, 1), (3, 1, 100), (3, 32, 8)])
 def test_new_catalog_leader_allows_for_a_slow_network(shape):
     layout = build_layout(build_line_testbed(4, success_probability=1.0), 4, coordinator_count=3)
-    cluster = SimulatedCluster(layout, latency_ns=5 * MILLISECOND)
+    cluster = SimulatedCluster(layout, latency_ns=20 * MILLISECOND)
     cluster.run_until(2 * SECOND)
     job = submit_with_tightest_deadline(cluster, build_submission(*shape))
     assert measure_lateness_s(cluster, job) <= 0
@@ -238,7 +238,6 @@ def test_new_catalog_leader_allows_for_a_slow_network(shape):
     assert "the measured round trips" in str(job.refusal)
 
 
-@expect_failure("some runs take far more round trips than the estimate", "assert measure_lateness_s(")
 def test_tightest_deadline_is_met_with_sequential_swaps_and_one_very_slow_hop():
     layout = build_layout(build_line_testbed(5), 2, coordinator_count=1, settings=Settings(swapping="sequential"))
     for seed in range(30):

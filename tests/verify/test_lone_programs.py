@@ -133,9 +133,8 @@ def is_certainly_usable(cluster, route):
     round_trip_ns = 2 * max(processor.one_way_delay_ns for processor in processors)
     needed_ns = round_trip_ns + 2 * max(item.gate_duration_ns + item.measurement_duration_ns for item in processors)
     needed_ns += (1 if len(links) == 1 else 5) * sum(link.delay_ns for link in links)
-    needed_ns += MILLISECOND * (cluster.layout.worker_count > 1)
     if is_pooling:
-        needed_ns += round_trip_ns + 2 * testbed.scale(4 * MILLISECOND)
+        needed_ns += round_trip_ns + testbed.scale(4 * MILLISECOND) + 2 * sum(link.delay_ns for link in links)
     if (hop_window_ns := (testbed.lifetime_ns - needed_ns) // len(links)) < 0:
         return False
     probability = math.prod(processor.swap_success_probability for processor in processors[1:-1])
@@ -212,6 +211,6 @@ def test_route_of_slow_links_is_refused_or_finishes(testbed, ends, worker_count)
 
 
 def test_refusal_of_a_usable_route_fails_the_check(monkeypatch):
-    monkeypatch.setattr(route_model, "CLOCK_MARGIN_NS", 40 * MILLISECOND)
+    monkeypatch.setattr(route_model, "MIN_SUCCESS_PROBABILITY", 2)
     with pytest.raises(AssertionError, match="no usable route"):
         run_lone_program(start_cluster(build_line_testbed(3), 2), build_chains((0, 2), 1))

@@ -15,8 +15,8 @@ from qlease.devices.kernel import tables
 from qlease.devices.kernel.loading import RunTables, build_routes, list_first_inputs
 from qlease.forecast.trials import MAX_EVENT_COUNT, forecast_run
 from qlease.model.part_graph import REMOTE
-from qlease.model.sequential_swapping import has_sequential_hops
 from qlease.model.settings import Settings
+from qlease.model.swapping import choose_swapping
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import SECOND
 
@@ -45,9 +45,9 @@ def measure_contention_s(
     route_indexes = [indexes.setdefault(tuple(route), len(indexes)) for route in routes]
     starts_s = np.where(results.is_remote, results.ready_s, results.executed_s)
     rows, edges = _build_graph(results, starts_s, dependencies, routes, route_indexes)
-    is_sequential = has_sequential_hops(settings)
-    graph = (rows, edges, *build_routes(testbed, indexes, is_sequential), list_first_inputs(rows, edges))
-    run = RunTables(len(starts_s) + len(remote_rows), 1, 0, True, is_sequential, *graph)
+    swapping = choose_swapping(testbed, settings, record.status)
+    graph = (rows, edges, *build_routes(testbed, indexes, swapping.is_sequential), list_first_inputs(rows, edges))
+    run = RunTables(len(starts_s) + len(remote_rows), 1, 0, True, *swapping, *graph)
     event_count = MAX_EVENT_COUNT + _MAX_EVENTS_PER_PAIR * record.pair_table.num_rows
     forecast = forecast_run(testbed, settings, run, max_event_count=event_count)
     end_s = max(results.finished_s[remote_rows].max(), results.executed_s.max())

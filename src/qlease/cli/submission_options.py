@@ -4,7 +4,7 @@ import functools
 import inspect
 from collections.abc import Callable, Collection
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 from typer import Option
 
@@ -30,6 +30,14 @@ SUBMISSION_OPTIONS: dict[str, tuple[Any, Any]] = {
     "noise": (
         list[str],
         Option("--noise", metavar="KEY=VALUE,...", help="This program's t1_ms, initial_fidelity, ...; repeatable."),
+    ),
+    "swapping": (
+        Literal["parallel", "sequential"],
+        Option("--swapping", help="Generate a route's hops at once, or one after another [the cluster's]."),
+    ),
+    "cutoff_ms": (
+        float,
+        Option("--cutoff-ms", metavar="MS", help="Longest time from the first herald of an attempt to its last."),
     ),
     "relaxation": (
         Relaxation,

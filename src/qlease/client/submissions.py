@@ -4,7 +4,7 @@ import math
 import numbers
 import os
 from collections.abc import Iterable, Mapping, Sequence
-from typing import Any, TypeAlias, TypedDict, Unpack
+from typing import Any, Literal, TypeAlias, TypedDict, Unpack
 
 import msgspec
 
@@ -29,6 +29,8 @@ class SubmissionOptions(TypedDict, total=False):
     shots: int | None
     ideal: bool
     noise: Mapping[str, float] | ProgramNoise | None
+    swapping: Literal["parallel", "sequential"] | None
+    cutoff_ms: float | None
     relaxation: Relaxation
     max_iterations: int | None
     optimize: bool | None

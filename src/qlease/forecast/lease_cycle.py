@@ -3,16 +3,21 @@
 import math
 from typing import NamedTuple
 
+from qlease.devices.pacing import Pacing
 from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed
 from qlease.protocol.pacing import choose_pacing
 
 
 class LeaseCycle(NamedTuple):
-    """A result waits for the next report, of which one leaves every `period_ns`, and then `delay_ns` for the lease."""
+    """A result waits for the next report, of which one leaves every `period_ns`, and then `delay_ns` for the lease.
+
+    By then the controller has computed `lookahead_ns` beyond the lease's start, which applies only after those events.
+    """
 
     period_ns: int
     delay_ns: float
+    lookahead_ns: int
 
     @property
     def mean_ns(self) -> float:
@@ -27,4 +32,6 @@ def build_lease_cycle(testbed: Testbed, settings: Settings, commit_ns: int) -> L
     """Return the cycle of a shard with one program. A worker is taken to host the testbed's most distant processor."""
     pacing = choose_pacing(1, 1, commit_ns)
     round_trip_ns = 2 * max(spec.one_way_delay_ns for spec in testbed.processors)
-    return LeaseCycle(pacing.report_interval_ns, round_trip_ns + pacing.hold_ns / 2 + commit_ns)
+    devices = Pacing(testbed, settings)
+    lookahead_ns = max(devices.lookahead_ns - devices.lead_ns - devices.tick_ns // 2, 0)
+    return LeaseCycle(pacing.report_interval_ns, round_trip_ns + pacing.hold_ns / 2 + commit_ns, lookahead_ns)

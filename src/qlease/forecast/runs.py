@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from qlease.devices.kernel.loading import list_first_inputs, load_plan
 from qlease.forecast.lease_cycle import build_lease_cycle
@@ -31,7 +32,7 @@ def forecast_program(
     operation_count = 1 + max(int(column.max(initial=0)) for column in operations)
     counts = (operation_count, demand.operation_count // operation_count)
     plan = RunPlan(0, "", 0, *counts, 0, [], estimate.placement, parts, frame=frame_graph, has_frame=bool(frame_graph))
-    run = load_plan(testbed, settings, plan)
+    run = load_plan(testbed, settings, replace(plan, options=demand.options))
     run = run._replace(inputs=list_first_inputs(run.rows, run.edges), execution_path_ns=int(run.rows["path_ns"].max()))
     cycle = build_lease_cycle(testbed, settings, costs.commit_ns)
     forecast = forecast_run(testbed, settings, run, cycle if demand.barrier_ns else None)

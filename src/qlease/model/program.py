@@ -1,9 +1,10 @@
 """A program as it is submitted, compiled, placed and reported."""
 
 import hashlib
-from typing import Literal, NamedTuple
+from typing import Annotated, Literal, NamedTuple
 
 import msgspec
+from msgspec import Meta
 
 from qlease.model.circuit import Circuit
 from qlease.model.graph import ProgramGraph
@@ -37,6 +38,8 @@ class RunOptions(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """
 
     noise: ProgramNoise | None = None
+    swapping: Literal["parallel", "sequential"] | None = None
+    cutoff_ms: Annotated[float, Meta(gt=0, le=1e12)] | None = None
 
     def get_run_options(self) -> "RunOptions":
         """Return these fields without those of a subclass."""

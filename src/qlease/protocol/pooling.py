@@ -6,7 +6,6 @@ from typing import NamedTuple
 import msgspec
 
 from qlease.model.settings import Settings
-from qlease.model.slots import count_dedicated_slots
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import MILLISECOND
 from qlease.model.timing import compute_route_timing
@@ -33,13 +32,6 @@ class PoolTiming(NamedTuple):
     max_assignment_age_ns: int
     trip_ns: int
     window_ns: int
-
-
-class PoolRound(NamedTuple):
-    """The links of a route generate for a waiting operation only in the first `active_ns` of every `period_ns`."""
-
-    active_ns: int
-    period_ns: int
 
 
 def compute_margin_ns(testbed: Testbed, settings: Settings) -> int:
@@ -85,22 +77,3 @@ def compute_pool_timing(testbed: Testbed, route: Sequence[int], latency_margin_n
     grant_ns = latency_margin_ns // 2 + receiver.one_way_delay_ns + timing.propagation_ns
     trip_ns = max(get_herald_delay_ns(testbed, link) for link in links) + latency_margin_ns // 2 + grant_ns
     return PoolTiming(max_assignment_age_ns - grant_ns, max_assignment_age_ns, trip_ns, max_assignment_age_ns - trip_ns)
-
-
-def compute_pool_round(testbed: Testbed, route: Sequence[int], latency_margin_ns: int) -> PoolRound | None:
-    """Return the rounds of a multi-hop `route`, or None if it needs none.
-
-    A link that refills its slots quickly has births one holding time apart. Two such links that are out of phase never
-    have reservable pairs at once. All pairs of a round are dropped before the next, so all links start that together.
-    """
-    links = testbed.list_route_links(route)
-    holding_ns = max(compute_holding_ns(testbed, link, latency_margin_ns) for link in links)
-    specs = [testbed.links[link] for link in links]
-    slot_counts = [max(min(count_dedicated_slots(testbed, end) for end in spec.ends), 1) for spec in specs]
-    refill_ns = min(count * spec.mean_generation_ns for count, spec in zip(slot_counts, specs, strict=True))
-    if len(links) == 1 or 2 * refill_ns >= holding_ns:
-        return None
-    window_ns = max(compute_pool_timing(testbed, route, latency_margin_ns).window_ns, 0)
-    # A generator may first have to demand a shared slot of each end in turn.
-    active_ns = window_ns + round(max(2 * spec.mean_generation_ns + 4 * spec.delay_ns for spec in specs))
-    return PoolRound(active_ns, active_ns + holding_ns + max(spec.delay_ns for spec in specs))

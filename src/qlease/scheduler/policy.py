@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from qlease.model.program import Demand
+from qlease.model.swapping import Swapping
 from qlease.scheduler.performance.footprint import estimate_nominal_times
 from qlease.scheduler.performance.network import FloatArray, IntArray, Network
 from qlease.scheduler.performance.queueing import Contention, LinkPrices, compute_link_prices
@@ -36,10 +37,14 @@ class PlacementRequest:
         return compute_link_prices(self.network, self.contention, self.demand)
 
     @functools.cached_property
+    def swapping(self) -> Swapping:
+        return self.network.model.choose_swapping(self.demand.options)
+
+    @functools.cached_property
     def router(self) -> LoadAwareRouter:
         _, duration_s = estimate_nominal_times(self.network, self.demand)
         get_link_prices = functools.partial(compute_link_prices, self.network, self.contention, self.demand)
-        return LoadAwareRouter(self.network, self.utilization, get_link_prices, duration_s)
+        return LoadAwareRouter(self.network, self.utilization, get_link_prices, duration_s, self.swapping)
 
 
 class PlacementPolicy(abc.ABC):

@@ -120,8 +120,6 @@ def judge_measurements(
         problems.append(
             f"these hosts cannot use {routes.link_count - routes.usable_link_count} of {routes.link_count} links"
         )
-    elif routes.usable_route_count < routes.route_count:
-        warnings.append("the workers know each other's clocks too roughly for some routes; a higher time_scale helps")
     is_met = not late_names and routes.usable_link_count == routes.link_count
     goodput, limit = _estimate_goodput(config, measurements, routes)
     return DoctorReport(

@@ -9,7 +9,7 @@ import numpy as np
 from qlease.devices.kernel import tables as records
 from qlease.devices.kernel.tables import NEVER_NS, Records, Tables
 from qlease.model.settings import Settings
-from qlease.model.slots import compute_credit_limit, count_dedicated_slots
+from qlease.model.slots import compute_backlog_limit, compute_booking_limit, compute_credit_limit, compute_slot_share
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import MILLISECOND
 from qlease.model.timing import compute_max_age_ns
@@ -21,10 +21,6 @@ MAX_SLACK_NS: Final = 200 * MILLISECOND
 OVERDUE_LIFETIME_COUNT: Final = 2.5
 # The births of a successful attempt span less than one pair lifetime, so at least half of a time slice is usable.
 TIME_SLICE_LIFETIME_COUNT: Final = 2
-# A link is behind its calendar when its unserved bookings need this share of the pair lifetime, and number at least 2.
-BACKLOG_LIFETIME_SHARE: Final = 0.22
-
-
 # No sum of a few durations overflows.
 _MAX_DURATION_NS: Final = NEVER_NS >> 4
 _PROTOCOLS: Final = {
@@ -71,11 +67,13 @@ def _build_links(testbed: Testbed, settings: Settings) -> Records:
     generations_ns = np.array([spec.mean_generation_ns for spec in specs])
     table["generation_ns"] = np.minimum(generations_ns, _MAX_DURATION_NS >> 4)
     table["spacing_ns"] = np.minimum(settings.calendar_slack * generations_ns, _MAX_DURATION_NS >> 4)
-    table["credit_limit"] = [compute_credit_limit(testbed, link) for link in range(len(specs))]
-    table["backlog_limit"] = (BACKLOG_LIFETIME_SHARE * testbed.lifetime_ns / generations_ns).round().clip(2, 1 << 20)
-    # One booking is on its way to the link while the others use its credits.
-    table["window"] = np.minimum(table["backlog_limit"] - 1, table["credit_limit"] + 1)
-    table["spare_limit"] = [min(count_dedicated_slots(testbed, end) for end in spec.ends) for spec in specs]
+    for name, compute_limit in (
+        ("credit_limit", compute_credit_limit),
+        ("backlog_limit", compute_backlog_limit),
+        ("window", compute_booking_limit),
+        ("spare_limit", compute_slot_share),
+    ):
+        table[name] = [compute_limit(testbed, link) for link in range(len(specs))]
     return table
 
 

@@ -11,8 +11,8 @@ from qlease.devices.kernel import tables as records
 from qlease.devices.kernel.tables import Records
 from qlease.model.frame import FrameGraph
 from qlease.model.part_graph import MEASUREMENT, REMOTE, Role, decode_part_graph
-from qlease.model.sequential_swapping import choose_generation_step, has_sequential_hops
 from qlease.model.settings import Settings
+from qlease.model.swapping import choose_generation_step, choose_swapping
 from qlease.model.testbed import Testbed
 from qlease.protocol.reports import RunPlan
 
@@ -33,6 +33,7 @@ class RunTables(NamedTuple):
     execution_path_ns: int
     defers_corrections: bool
     is_sequential: bool
+    cutoff_ns: int
     rows: Records
     edges: Records
     routes: Records
@@ -44,9 +45,9 @@ class RunTables(NamedTuple):
 
 def load_plan(testbed: Testbed, settings: Settings, plan: RunPlan) -> RunTables:
     """`plan` has every part, and the frame."""
-    graph, is_sequential = _RunGraph(testbed, plan), has_sequential_hops(settings)
-    routes, stops = build_routes(testbed, chain.from_iterable(plan.placement.routes), is_sequential)
-    header = (plan.operation_count, plan.executions, plan.execution_path_ns, graph.defers_corrections, is_sequential)
+    graph, swapping = _RunGraph(testbed, plan), choose_swapping(testbed, settings, plan.options)
+    routes, stops = build_routes(testbed, chain.from_iterable(plan.placement.routes), swapping.is_sequential)
+    header = (plan.operation_count, plan.executions, plan.execution_path_ns, graph.defers_corrections, *swapping)
     run = RunTables(*header, graph.rows, graph.edges, routes, stops, graph.list_arrivals())
     if not plan.has_frame:
         return run

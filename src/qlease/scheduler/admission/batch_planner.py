@@ -11,7 +11,7 @@ import numpy as np
 
 from qlease.model.errors import ProgramRefusedError
 from qlease.model.program import Demand
-from qlease.scheduler.admission.estimate import compute_delay_factors, estimate_reserve_s, estimate_run_time_s
+from qlease.scheduler.admission.estimate import estimate_reserve_s, estimate_run_time_s
 from qlease.scheduler.performance.footprint import Footprint
 from qlease.scheduler.performance.load import Load
 from qlease.scheduler.performance.network import IntArray, Network, compute_mean
@@ -19,7 +19,6 @@ from qlease.scheduler.placement.planner import Plan, Steps, plan_program
 from qlease.scheduler.policy import PlacementPolicy
 from qlease.scheduler.reservations.capacity import Capacity, check_data_qubits, find_hot_resource
 from qlease.scheduler.reservations.deadline_guard import DeadlineGuard, get_batch_key
-from qlease.scheduler.reservations.deadline_schedule import DeadlineSchedule
 from qlease.scheduler.reservations.program import ScheduledProgram
 from qlease.scheduler.reservations.table import ProgramTable
 
@@ -95,7 +94,7 @@ class BatchPlanner:
             if len(plans).bit_count() == 1 and self._is_sufficient(programs, held_plans, plans, competing_load):
                 break
             yield
-        return self._omit_connecting_plans(programs, held_plans, plans, competing_load)
+        return plans
 
     def select_fitting_plans(self, plans: Sequence[Plan], kept_count: int) -> list[Plan]:
         """Return the first `kept_count` of `plans`, and the others that still fit after the steps of planning."""
@@ -163,32 +162,6 @@ class BatchPlanner:
             free[footprint.processors] -= footprint.qubit_counts
         return free.clip(min=0), max(self._capacity.running_limit - self._table.running_count - len(waiting), 0)
 
-    def _omit_connecting_plans(
-        self, programs: Sequence[ScheduledProgram], held_plans: Sequence[Plan], plans: list[Plan], load: Load
-    ) -> list[Plan]:
-        """Cut `plans` before one that connects two chains of `SlotBlocking`, if that lowers the batch's time bound."""
-        blocking, all_plans, held_count = self._network.slot_blocking, [*held_plans, *plans], len(held_plans)
-        if not plans or not blocking.is_chained.any():
-            return plans
-        resources, chain_count, plan_counts = np.zeros(0, np.intp), 0, [len(all_plans)]
-        for index, plan in enumerate(all_plans):
-            resources = np.union1d(resources, plan.footprint.resources)
-            previous_count, chain_count = chain_count, blocking.count_chains(resources)
-            if chain_count < previous_count and index >= held_count:
-                plan_counts.append(index)
-                break
-
-        def bound_time_s(plan_count: int) -> float:
-            selected, first = all_plans[:plan_count], programs[0]
-            counts, _ = self._distribute_programs(
-                first.demand, selected, held_count + len(programs), [1.0] * held_count, load
-            )
-            used = [(plan, count) for plan, count in zip(selected, counts, strict=True) if count]
-            reservations = [self._guard.build_reservation(first, plan.footprint, count) for plan, count in used]
-            return float(DeadlineSchedule(self._network, reservations).needed_s.max())
-
-        return all_plans[held_count : min(plan_counts, key=bound_time_s)]
-
     def _is_sufficient(
         self, programs: Sequence[ScheduledProgram], held_plans: Sequence[Plan], plans: Sequence[Plan], load: Load
     ) -> bool:
@@ -210,7 +183,7 @@ class BatchPlanner:
         resources = np.unique(np.concatenate([footprint.resources for footprint in footprints]))
         work_s = np.zeros((len(plans), len(resources)))
         for row, item in zip(work_s, footprints, strict=True):
-            row[resources.searchsorted(item.resources)] = item.work_s * compute_delay_factors(self._network, item)
+            row[resources.searchsorted(item.resources)] = item.work_s * item.delay_factors
         counts, is_used = (np.arange(len(plans)) < len(held_fractions)).astype(np.intp), work_s > 0
         done_fractions = counts - np.pad(held_fractions, (0, len(plans) - len(held_fractions)))
         while True:

@@ -20,7 +20,6 @@ from qlease.scheduler.admission.batch_planner import ProgramSequence
 from qlease.scheduler.admission.conditions import Conditions, build_refusal
 from qlease.scheduler.admission.estimate import (
     add_network_time_s,
-    compute_delay_factors,
     estimate_host_time_s,
     estimate_lease_time_s,
     estimate_network_time_s,
@@ -73,7 +72,7 @@ class DeadlineChecker:
             raise ProgramRefusedError(
                 f"deadline_s = {deadline_s:g} cannot be met: on an idle testbed the program needs {needed_s:.3g} s "
                 f"with a safety margin (dependency chain {footprint.chain_s:.3g} s, busiest link "
-                f"{(footprint.work_s * compute_delay_factors(network, footprint)).max(initial=0):.3g} s, "
+                f"{(footprint.work_s * footprint.delay_factors).max(initial=0):.3g} s, "
                 f"lease window {estimate_lease_time_s(network, demand):.3g} s, "
                 f"workers {estimate_host_time_s(network, demand, footprint):.3g} s, "
                 f"sampling {demand.sampling_cost_s:.3g} s, failover {network.model.failover_ns / SECOND:.3g} s)"
@@ -276,12 +275,11 @@ class DeadlineChecker:
         return program.remaining_s * float(utilization.max(initial=1))
 
     def _compute_competing_load(self, footprint: Footprint) -> Load:
-        """A deadline's one-hop requests go first, and while they have a backlog, bookings get at most half a link."""
+        """A deadline's bookings, and a backlog of its one-hop requests, get at least every other pair of a link."""
         load = self._table.running_load
-        if footprint.mean_hop_count > 1:
-            return load
         max_utilization = np.full_like(load.utilization, np.inf)
-        max_utilization[footprint.resources[footprint.work_s >= _MIN_BACKLOG * footprint.chain_s]] = 1
+        is_served = (footprint.work_s >= _MIN_BACKLOG * footprint.chain_s) | (footprint.mean_hop_count > 1)
+        max_utilization[footprint.resources[is_served]] = 1
         max_utilization += self._guard.get_schedule().utilization
         load = copy.copy(load)
         load.utilization = np.minimum(load.utilization, max_utilization)

@@ -1,6 +1,5 @@
 """How long admission allows a placed program beside the programs that already run, from its `Demand` alone."""
 
-import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -16,17 +15,11 @@ from qlease.scheduler.performance.load import Load
 from qlease.scheduler.performance.network import FloatArray, Network
 from qlease.scheduler.placement.planner import Plan
 
-# The first lease and the last report: commits, batching and one coordinator round trip. A `time_scale` below 1
-# does not speed up the hosts.
-_START_AND_FINISH_NS = 60 * MILLISECOND
+# The commits and the batching of the first lease and the last report.
+_START_AND_FINISH_NS = 35 * MILLISECOND
 # A closed queueing network stays below the lesser of its bounds where they are close. The norm with this exponent
 # of the chain time and the busiest resource's time interpolates between them.
 _NORM_EXPONENT = 1.7
-# A booking needs one period that is free on every hop, so a busy route is slower than a single link. The
-# excess is this factor times the logarithm of the hop count.
-_ROUTE_CONTENTION_FACTOR = 0.4
-# Devices choose among an edge's routes by their calendars, so the busiest gets more than its planned share.
-_ROUTE_IMBALANCE_FACTOR = 1.1
 # The real time that workers need for a one-hop pair and for a booked one, and for each hop of a booking on the chain.
 # These are upper values from a current server's cores; see journal/bugs/deadline-ignored-host-time.md.
 _HOST_PAIR_S = 70e-6
@@ -34,21 +27,12 @@ _HOST_BOOKED_PAIR_S = 250e-6
 _HOST_BOOKED_HOP_S = 800e-6
 # The round trips between a worker and the coordinators for the plan, the first lease and the last report.
 _START_AND_FINISH_ROUND_TRIP_COUNT = 8
-_MAX_CONCURRENT_BOOKING_COUNT = 4
 # The probability with which the random generation times of a program may exceed what its deadline allows for them.
 _GENERATION_OVERRUN_PROBABILITY = 1e-4
 
 
-def compute_delay_factors(network: Network, footprint: Footprint) -> FloatArray:
-    """Return, for each of its resources, the factor by which work there delays a program with `footprint`."""
-    route_factor = 1 + _ROUTE_CONTENTION_FACTOR * math.log(max(footprint.mean_hop_count, 1))
-    if footprint.has_alternative_routes:
-        route_factor *= _ROUTE_IMBALANCE_FACTOR
-    return route_factor * network.get_backlog_factors(footprint.mean_hop_count > 1)[footprint.resources]
-
-
 def estimate_start_and_finish_s(network: Network) -> float:
-    return max(network.testbed.scale(_START_AND_FINISH_NS), _START_AND_FINISH_NS) / SECOND
+    return network.testbed.scale_host_duration(_START_AND_FINISH_NS) / SECOND + 2 * float(network.one_way_delay_s.max())
 
 
 def estimate_duration_s(network: Network, footprint: Footprint, load: Load, phase_factor: float = 1.0) -> float:
@@ -66,8 +50,8 @@ def _estimate_competing_s(footprint: Footprint, load: Load) -> FloatArray:
 
 
 def _estimate_device_time_s(network: Network, footprint: Footprint, competing_s: FloatArray | float) -> float:
-    resource_s = float(((footprint.work_s + competing_s) * compute_delay_factors(network, footprint)).max(initial=0))
-    return float(np.linalg.norm([footprint.chain_s, resource_s], _NORM_EXPONENT))
+    resource_s = float(((footprint.work_s + competing_s) * footprint.delay_factors).max(initial=0))
+    return float(np.linalg.norm([footprint.max_chain_s, resource_s], _NORM_EXPONENT))
 
 
 def estimate_lease_time_s(network: Network, demand: Demand) -> float:

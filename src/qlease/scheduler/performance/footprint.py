@@ -1,6 +1,6 @@
 """What a placed program needs from each resource."""
 
-import operator
+import functools
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 
@@ -9,17 +9,21 @@ import numpy as np
 from qlease.model.program import Demand
 from qlease.model.time_units import SECOND
 from qlease.scheduler.performance.network import FloatArray, IntArray, Network
-from qlease.scheduler.performance.route_model import Route
+from qlease.scheduler.performance.route_model import Route, RouteProfile
+
+# Operations choose among an edge's routes by their bookings, so the busiest gets more than its planned share.
+_ROUTE_IMBALANCE_FACTOR = 1.1
 
 
-@dataclass(frozen=True, slots=True, eq=False)
+@dataclass(frozen=True, eq=False)
 class Footprint:
     """The needs of one whole program.
 
     It occupies `resources[i]` for `work_s[i]`, and links for `link_work_s` in all. `chain_s` is the duration of its
     longest dependency chain, and `duration_s` the least that it takes alone on the testbed.
-    `min_window_ns` is the least generation window of its routes. `max_step_s` bounds the expected time between two
-    results on an idle testbed, and `max_pair_s` the expected time for which one operation waits for its pairs.
+    `max_chain_s` is `chain_s` if that chain has the slowest remote operations. `max_step_s` bounds the expected time
+    between two results on an idle testbed, and `max_pair_s` the expected time for which one operation waits for its
+    pairs. `route_shares` has the resources and the profile of each route, and the number of operations that take it.
 
     A remote operation takes `visits[i]` pairs of `resources[i]` on average. One on the chain takes `step_s` on an idle
     testbed, and the program has `parallelism` remote operations for each of those.
@@ -34,9 +38,9 @@ class Footprint:
     duration_s: float
     mean_hop_count: float
     has_alternative_routes: bool
-    has_slot_claims: bool
+    max_chain_s: float
+    route_shares: list[tuple[list[int], RouteProfile, float]]
     pair_count: float
-    min_window_ns: int
     max_step_s: float
     max_pair_s: float
     visits: FloatArray
@@ -47,6 +51,16 @@ class Footprint:
     def utilization(self) -> FloatArray:
         """The share of each of `resources` that the program uses while nothing slows it."""
         return self.work_s / self.duration_s
+
+    @functools.cached_property
+    def delay_factors(self) -> FloatArray:
+        """For each of `resources`, the factor by which work there delays the program."""
+        backlogs_s: defaultdict[int, float] = defaultdict(float)
+        for resources, profile, share in self.route_shares:
+            for resource, work_s, factor in zip(resources, profile.work_s, profile.backlog_factors, strict=True):
+                backlogs_s[resource] += share * work_s * factor
+        factors: FloatArray = np.array([backlogs_s[resource] for resource in self.resources.tolist()]) / self.work_s
+        return factors * (_ROUTE_IMBALANCE_FACTOR if self.has_alternative_routes else 1)
 
     @property
     def queue_share(self) -> float:
@@ -68,78 +82,75 @@ class FootprintBuilder:
         self._network = network
         self._demand = demand
         self._processors = processors
-        self._link_pair_counts: defaultdict[int, float] = defaultdict(float)
-        self._half_waits_s: defaultdict[int, float] = defaultdict(float)
-        self._pair_s = self._correction_s = self._hop_count = self._pair_count = 0.0
+        self._swapping = network.model.choose_swapping(demand.options)
+        self._works_s: defaultdict[int, float] = defaultdict(float)
+        # By route, the time of one operation and the number of those.
+        self._pair_times_s: list[tuple[float, float]] = []
+        self._correction_times_s: list[tuple[float, float]] = []
+        self._route_shares: list[tuple[list[int], RouteProfile, float]] = []
+        self._link_work_s = self._hop_count = self._pair_count = self._max_latency_s = 0.0
         self._operation_count = 0
-        self._has_alternative_routes = self._has_slot_claims = False
-        self._max_latency_s = self._max_pair_s = 0.0
-        self._min_window_ns = network.testbed.lifetime_ns
+        self._has_alternative_routes = False
 
     def add_edge(self, routes: tuple[Route, ...], operation_count: int) -> None:
-        model = self._network.model
+        model, works_s, first_processor = self._network.model, self._works_s, self._network.link_count
         self._operation_count += operation_count
         self._has_alternative_routes |= len(set(routes)) > 1
         for route, repeat_count in Counter(routes).items() if len(routes) > 1 else [(routes[0], 1)]:
-            profile = model.get_profile(route)
+            profile = model.get_profile(route, self._swapping)
             share = operation_count * repeat_count / len(routes)
-            hop_count = len(profile.links)
-            # A multi-hop attempt books a whole calendar interval on each of its links.
-            booked_count = share * profile.attempt_count * (model.settings.booked_work_factor if hop_count > 1 else 1)
-            for link in profile.links:
-                self._link_pair_counts[link] += booked_count
-            if hop_count > 1:
-                self._has_slot_claims |= model.needs_slot_claim(route)
-                for processor, wait_s in zip(route, profile.half_waits_s, strict=True):
-                    self._half_waits_s[processor] += share * wait_s
-            self._pair_s += share * profile.pair_s
-            self._correction_s += share * profile.correction_s
+            resources = [*profile.links, *(first_processor + processor for processor in route)]
+            for resource, work_s in zip(resources, profile.work_s, strict=True):
+                works_s[resource] += share * work_s
+            self._route_shares.append((resources, profile, share))
+            self._link_work_s += share * sum(profile.work_s[: len(profile.links)])
+            self._pair_times_s.append((profile.pair_s, share))
+            self._correction_times_s.append((profile.correction_s, share))
             self._max_latency_s = max(self._max_latency_s, profile.pair_s + profile.correction_s)
-            self._max_pair_s = max(self._max_pair_s, profile.pair_s)
-            self._hop_count += share * hop_count
-            self._pair_count += share * hop_count * profile.attempt_count
-            self._min_window_ns = min(self._min_window_ns, profile.window_ns)
+            self._hop_count += share * len(profile.links)
+            self._pair_count += share * len(profile.links) * profile.attempt_count
 
     def build_footprint(self) -> Footprint:
-        network, demand = self._network, self._demand
-        works_s = {link: count * network.generation_s.item(link) for link, count in self._link_pair_counts.items()}
-        link_work_s, first_processor = sum(works_s.values(), 0.0), network.link_count
-        for processor, wait_s in self._half_waits_s.items():
-            works_s[first_processor + processor] = wait_s / network.slot_counts.item(processor)
-        for link, count in self._link_pair_counts.items():
-            for end in (0, 1):
-                resource = first_processor + network.link_ends.item(link, end)
-                works_s[resource] = works_s.get(resource, 0.0) + count * network.slot_work_s.item(link, end)
+        network, demand, works_s = self._network, self._demand, self._works_s
         used = sorted(resource for resource, work_s in works_s.items() if work_s)
         resources, work_s = np.array(used, np.intp), np.array([works_s[resource] for resource in used])
         divisor = max(self._operation_count, 1)
         local_s = _estimate_local_path_s(network, demand, self._processors)
-        signal_counts = [count for _, _, count in demand.signal_edges]
         get_delay_s, processors = network.one_way_delay_s.item, self._processors
-        signal_times_s = [get_delay_s(processors[a]) + get_delay_s(processors[b]) for a, b, _ in demand.signal_edges]
-        # The mean trip through a coordinator, of corrections and of measured bits.
-        trip_s = self._correction_s + sum(map(operator.mul, signal_counts, signal_times_s))
-        trip_s /= max(self._operation_count + sum(signal_counts), 1)
-        chain_s = local_s + demand.remote_depth * self._pair_s / divisor + demand.correction_wait_count * trip_s
+        signals_s = [(get_delay_s(processors[a]) + get_delay_s(processors[b]), n) for a, b, n in demand.signal_edges]
+        # The trips through a coordinator are those of corrections and of measured bits.
+        pairs_s, max_pairs_s = _sum_chain_s(self._pair_times_s, demand.remote_depth)
+        trips_s, max_trips_s = _sum_chain_s([*self._correction_times_s, *signals_s], demand.correction_wait_count)
+        chain_s = local_s + pairs_s + trips_s
         return Footprint(
             processors=np.array(self._processors, dtype=np.intp),
             qubit_counts=np.array(demand.qubit_counts, dtype=np.intp),
             resources=resources,
             work_s=work_s,
-            link_work_s=link_work_s,
+            link_work_s=self._link_work_s,
             chain_s=chain_s,
             duration_s=max(chain_s, *works_s.values(), 1e-6),
             mean_hop_count=self._hop_count / divisor,
             has_alternative_routes=self._has_alternative_routes,
-            has_slot_claims=self._has_slot_claims,
+            max_chain_s=local_s + max_pairs_s + max_trips_s,
+            route_shares=self._route_shares,
             pair_count=self._pair_count,
-            min_window_ns=self._min_window_ns,
-            max_step_s=max([self._max_latency_s, *signal_times_s]) + local_s,
-            max_pair_s=self._max_pair_s,
+            max_step_s=max([self._max_latency_s, *(time_s for time_s, _ in signals_s)]) + local_s,
+            max_pair_s=max(self._pair_times_s, default=(0.0,))[0],
             visits=work_s / network.service_s[resources] / divisor,
             step_s=chain_s / max(demand.remote_depth, 1),
             parallelism=demand.parallelism,
         )
+
+
+def _sum_chain_s(steps: list[tuple[float, float]], step_count: float) -> tuple[float, float]:
+    """Return the mean and the greatest time of `step_count` of `steps`, each of which is a time and a count."""
+    total_s = total_count = max_s = time_s = 0.0
+    for time_s, count in sorted(steps, reverse=True):
+        max_s += time_s * max(min(count, step_count - total_count), 0)
+        total_s, total_count = total_s + time_s * count, total_count + count
+    mean_s = step_count * total_s / max(total_count, 1)
+    return mean_s, max(max_s, mean_s)
 
 
 def _estimate_local_path_s(network: Network, demand: Demand, processors: tuple[int, ...]) -> float:

@@ -8,12 +8,10 @@ from numpy.typing import NDArray
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import dijkstra
 
-from qlease.model.slots import count_dedicated_slots
 from qlease.model.time_units import MICROSECOND, SECOND
-from qlease.scheduler.performance.link_rate import compute_link_factor, compute_processor_factor
+from qlease.scheduler.performance.link_rate import compute_reuse_ns
 from qlease.scheduler.performance.noise import PlacementNoise
 from qlease.scheduler.performance.route_model import RouteModel
-from qlease.scheduler.performance.slot_blocking import SlotBlocking
 
 FloatArray = NDArray[np.float64]
 IntArray = NDArray[np.intp]
@@ -56,7 +54,6 @@ class Network:
         self.measurement_ns: IntArray = np.array(
             [spec.gate_duration_ns + spec.measurement_duration_ns for spec in testbed.processors]
         )
-        self.max_measurement_ns = int(self.measurement_ns.max())
         # By processor, what a gate and a measurement take beyond the testbed's default durations.
         defaults_ns = [
             testbed.scale(us * MICROSECOND)
@@ -77,18 +74,17 @@ class Network:
         self.typical_link_delay_s = float(np.median(self.link_delay_s)) if testbed.links else 0.0
         self.degrees: IntArray = np.bincount(self.link_ends.ravel(), minlength=self.processor_count)
         self.slot_counts: IntArray = np.array([spec.communication_qubits for spec in testbed.processors])
-        self.dedicated_slot_counts = np.array([count_dedicated_slots(testbed, i) for i in range(self.processor_count)])
-        self.slot_blocking = SlotBlocking(testbed, self.link_ends)
-        holding_s = self.generation_s + 2 * self.link_delay_s + self.max_measurement_ns / SECOND
-        if model.settings.is_pooling:
-            holding_s += self.one_way_delay_s[self.link_ends].sum(axis=1) + model.margin_ns / SECOND / 2
+        # By resource, the factor for other programs' work. A free slot waits for the other end of the most urgent link.
+        self.contention_factors = np.ones(self.resource_count)
+        scarce_ends = self.link_ends[(self.slot_counts < self.degrees)[self.link_ends].all(axis=1)]
+        self.contention_factors[self.link_count + scarce_ends] += 1 / self.slot_counts[scarce_ends]
+        reuse_ns = [compute_reuse_ns(testbed, model.settings, link) for link in range(self.link_count)]
+        holding_s = self.generation_s + np.array(reuse_ns) / SECOND
         # slot_work_s[link, end] is the share of that end's communication qubits that one pair takes, times the time.
         self.slot_work_s: FloatArray = holding_s[:, None] / self.slot_counts[self.link_ends]
         # By resource, the typical work of one pair.
         typical_holding_s = float(np.median(holding_s)) if testbed.links else 1.0
         self.service_s: FloatArray = np.concatenate([self.generation_s, typical_holding_s / self.slot_counts])
-        self._reuse_ns: list[float] = ((holding_s - self.generation_s) * SECOND).tolist()
-        self.get_backlog_factors = functools.cache(self._compute_backlog_factors)
         self.nominal_pair_s = self.typical_generation_s + 2 * self.typical_link_delay_s
         self.nominal_correction_s = 2 * float(self.one_way_delay_s.mean())
 
@@ -102,14 +98,6 @@ class Network:
         if resource < self.link_count:
             return "link {}-{}".format(*self.testbed.links[resource].ends)
         return f"the communication qubits of processor {resource - self.link_count}"
-
-    def _compute_backlog_factors(self, is_booked: bool) -> FloatArray:
-        """Return, by resource, the factor by which a shortage of communication qubits lengthens a backlog."""
-        testbed = self.testbed
-        links = zip(testbed.links, self._reuse_ns, strict=True)
-        factors = [compute_link_factor(self.model, link, reuse_ns, is_booked=is_booked) for link, reuse_ns in links]
-        factors += [compute_processor_factor(testbed, i) if is_booked else 1.0 for i in range(self.processor_count)]
-        return np.array(factors)
 
     def measure_hop_counts(self, sources: Sequence[int]) -> IntArray:
         """Return the fewest hops from any of `sources` to each processor, or `UNREACHABLE`."""

@@ -2,27 +2,32 @@
 
 import functools
 import math
-from collections.abc import Sequence
-from itertools import pairwise
 from typing import NamedTuple
 
-from scipy.special import gammainc
-
-from qlease.model.sequential_swapping import compute_sequential_window_ns, has_sequential_hops, is_generated_in_reverse
+from qlease.model.program import RunOptions
 from qlease.model.settings import Settings
-from qlease.model.slots import list_demand_times_ns, needs_slot_claim
-from qlease.model.testbed import LinkSpec, Testbed
+from qlease.model.slots import compute_booking_limit, compute_slot_share
+from qlease.model.swapping import Swapping, choose_generation_step, choose_swapping
+from qlease.model.testbed import Testbed
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.model.timing import RouteTiming, compute_route_timing
-from qlease.protocol.pooling import compute_margin_ns, compute_pool_round, compute_pool_timing
+from qlease.protocol.pooling import compute_margin_ns
+from qlease.scheduler.performance.attempts import (
+    Generation,
+    compute_booking_interval_ns,
+    list_pool_trips_ns,
+    model_parallel_generation,
+    model_sequential_generation,
+)
+from qlease.scheduler.performance.link_rate import compute_link_factor
 from qlease.scheduler.performance.round_trips import RoundTrips
 
 Route = tuple[int, ...]
 
 # A route on which fewer attempts succeed would exhaust the pair entries that a lease reserves.
 MIN_SUCCESS_PROBABILITY = 0.001
-# The part of a lifetime that is lost because two workers know each other's clocks only within a round trip.
-CLOCK_MARGIN_NS = MILLISECOND
+# Under `try-release`, a route that has become free stays idle for about this many generation times of a backoff.
+_BACKOFF_GENERATION_COUNT = 2
 _CACHED_ROUTE_COUNT = 16_384
 
 
@@ -31,8 +36,11 @@ class RouteProfile(NamedTuple):
 
     `window_probability` is the probability that all hops herald within their windows, the narrowest of which is
     `window_ns`. `attempt_count` also counts the attempts lost to failed swaps. On an idle testbed, `pair_s` passes from
-    readiness to the measurement, and `correction_s` from there to the correction. At each processor of the route,
-    halves occupy a communication qubit for `half_waits_s` while they wait for the other hops.
+    readiness to the measurement, and `correction_s` from there to the correction.
+
+    The operation takes `work_s` of each link, and then of all slots of each processor. Where it holds a booking for
+    long, that is its share of the bookings. A backlog of such operations takes `backlog_factors` times as long, because
+    each needs credits, and room on the whole route at once.
     """
 
     links: tuple[int, ...]
@@ -41,13 +49,24 @@ class RouteProfile(NamedTuple):
     attempt_count: float
     pair_s: float
     correction_s: float
-    half_waits_s: tuple[float, ...]
+    work_s: tuple[float, ...]
+    backlog_factors: tuple[float, ...]
     is_usable: bool
 
 
-class RouteModel:
-    """Computes and caches the `RouteProfile` of the routes of one testbed. `margin_ns` shortens every window.
+class _Attempt(NamedTuple):
+    """Mean times of an attempt. `setup_ns` precedes its orders, `trip_ns` and then `tail_ns` follow its last herald."""
 
+    setup_ns: float
+    generation: Generation
+    trip_ns: float
+    tail_ns: float
+
+
+class RouteModel:
+    """Computes and caches the `RouteProfile` of the routes of one testbed.
+
+    `margin_ns` is the declared commit of a reservation under `reserve-after-herald`, and otherwise 0.
     `failover_ns` is the time for which the failure of a coordinator can stop a program. Without `has_real_hosts`, as in
     the simulator, computation takes no time. Only `round_trips` changes, and no profile depends on it.
     """
@@ -66,187 +85,159 @@ class RouteModel:
         self.testbed = testbed
         self.settings = settings
         self.round_trips = RoundTrips(testbed)
-        clock_margin_ns = CLOCK_MARGIN_NS * (worker_count > 1)
-        self.margin_ns = compute_margin_ns(testbed, settings) if settings.is_pooling else clock_margin_ns
-        self._generation_ns = [link.mean_generation_ns for link in testbed.links]
-        self.get_profile = functools.lru_cache(_CACHED_ROUTE_COUNT)(self._compute_profile)
-        self.needs_slot_claim = functools.lru_cache(_CACHED_ROUTE_COUNT)(
-            functools.partial(needs_slot_claim, testbed, settings)
-        )
+        self.margin_ns = compute_margin_ns(testbed, settings) if settings.is_pooling else 0
+        self.choose_swapping = functools.partial(choose_swapping, testbed, settings)
+        self.default_swapping = self.choose_swapping(RunOptions())
+        self._get_booking_limit = functools.cache(functools.partial(compute_booking_limit, testbed))
+        self._get_link_factor = functools.cache(functools.partial(compute_link_factor, testbed, settings))
+        self._get_profile = functools.lru_cache(_CACHED_ROUTE_COUNT)(self._compute_profile)
 
-    def describe_defect(self, route: Route) -> str:
+    def get_profile(self, route: Route, swapping: Swapping | None = None) -> RouteProfile:
+        return self._get_profile(route, swapping if swapping and len(route) > 2 else self.default_swapping)
+
+    def describe_defect(self, route: Route, swapping: Swapping | None = None) -> str:
         """Return why `route` is not usable, with the numbers."""
-        timing, profile = compute_route_timing(self.testbed, route), self.get_profile(route)
+        testbed, profile = self.testbed, self.get_profile(route, swapping)
+        minimum = f"(minimum {MIN_SUCCESS_PROBABILITY})"
+        if profile.window_probability >= MIN_SUCCESS_PROBABILITY:
+            return (
+                f"an attempt on the route from processor {route[0]} to processor {route[-1]} heralds in time and "
+                f"survives its swaps with probability {1 / profile.attempt_count:.2g} {minimum}"
+            )
+        timing = compute_route_timing(testbed, route)
+        name = f"the {len(route) - 1}-hop route from processor {route[0]} to processor {route[-1]}"
+        chance = f"succeed with probability {profile.window_probability:.2g} {minimum}"
+        if swapping and self.get_profile(route, swapping._replace(cutoff_ns=testbed.lifetime_ns)).is_usable:
+            cutoff_ms = swapping.cutoff_ns / MILLISECOND / testbed.spec.time_scale
+            return f"within cutoff_ms = {cutoff_ms:g} of the first, all hops of {name} {chance}"
         budget = (
-            f"on the {len(route) - 1}-hop route from processor {route[0]} to processor {route[-1]}, feed-forward takes "
-            f"{timing.feed_forward_ns / MILLISECOND:.3g} ms "
+            f"on {name}, feed-forward takes {timing.feed_forward_ns / MILLISECOND:.3g} ms "
             f"and propagation {timing.propagation_ns / MILLISECOND:.3g} ms"
         )
-        remedy = ""
         if self.settings.is_pooling:
-            trip_ms = compute_pool_timing(self.testbed, route, self.margin_ns).trip_ns / MILLISECOND
+            trip_ms = max(list_pool_trips_ns(testbed, route, timing, self.margin_ns)) / MILLISECOND
             budget += (
-                f", with a latency margin of {self.margin_ns / MILLISECOND:.2f} ms, "
-                f"after {trip_ms:.2f} ms from herald to reservation under reserve-after-herald"
+                f", after {trip_ms:.2f} ms from herald to reservation under reserve-after-herald, "
+                f"with a latency margin of {self.margin_ns / MILLISECOND:.2f} ms"
             )
-        elif self.margin_ns and (exact := RouteModel(self.testbed, self.settings).get_profile(route)).is_usable:
-            factor = 10 ** math.ceil(math.log10(10 * self.margin_ns / max(exact.window_ns, 1)))
-            budget += f", and the workers' clocks are uncertain by {self.margin_ns / MILLISECOND:g} ms"
-            remedy = f"; a time_scale of {factor * self.testbed.spec.time_scale:g} works, as does a single worker"
-        lifetime = f"the pair lifetime of {self.testbed.lifetime_ns / MILLISECOND:g} ms"
+        lifetime = f"the pair lifetime of {testbed.lifetime_ns / MILLISECOND:g} ms"
         if profile.window_ns < 0:
-            return f"{budget}, which exceeds {lifetime}{remedy}"
-        if profile.window_probability < MIN_SUCCESS_PROBABILITY:
-            return (
-                f"{budget}; that leaves {profile.window_ns / MILLISECOND:.3g} ms of {lifetime}, in which all hops "
-                f"succeed with probability {profile.window_probability:.2g} (minimum {MIN_SUCCESS_PROBABILITY}){remedy}"
-            )
+            return f"{budget}, which exceeds {lifetime}"
         return (
-            f"an attempt on the route from processor {route[0]} to processor {route[-1]} heralds in time and survives "
-            f"its swaps with probability {1 / profile.attempt_count:.2g} (minimum {MIN_SUCCESS_PROBABILITY})"
+            f"{budget}; that leaves {profile.window_ns / MILLISECOND:.3g} ms of {lifetime}, in which all hops {chance}"
         )
 
-    def _compute_profile(self, route: Route) -> RouteProfile:
+    def _compute_profile(self, route: Route, swapping: Swapping) -> RouteProfile:
         testbed = self.testbed
-        links = tuple(testbed.list_route_links(route))
-        specs = [testbed.links[link] for link in links]
-        timing = compute_route_timing(testbed, route)
-        demands_ns = list_demand_times_ns(testbed, route)
-        step = -1 if is_generated_in_reverse(testbed, self.settings, route) else 1
-        windows_ns, trip_ns = self._compute_windows_ns(route, timing, demands_ns, step)
-        window_ns, window_probability = min(windows_ns), self._compute_window_probability(specs[::step], windows_ns)
+        links, timing = tuple(testbed.list_route_links(route)), compute_route_timing(testbed, route)
+        step = choose_generation_step(testbed, route) if swapping.is_sequential and len(links) > 1 else 1
+        attempt = self._model_attempt(route[:: step or 1], timing, swapping)
+        generation = attempt.generation
         swap_probability = math.prod(testbed.processors[index].swap_success_probability for index in route[1:-1])
-        success_probability = window_probability * swap_probability
+        success_probability = generation.probability * swap_probability
         # An unusable route's cost must not swamp the sums of the load.
         attempt_count = 1 / max(success_probability, MIN_SUCCESS_PROBABILITY / 10)
-        generation_ns = [self._generation_ns[link] for link in links]
-        completion_ns = self._compute_completion_ns(generation_ns[::step], specs[::step], max(*windows_ns, 0))
-        measurement_ns = max(
-            testbed.processors[index].gate_duration_ns + testbed.processors[index].measurement_duration_ns
-            for index in route
-        )
-        attempt_ns = 2 * max(spec.delay_ns for spec in specs) + max(demands_ns) + completion_ns + measurement_ns
-        if len(links) > 1:
-            # The probe and the booking each cross the route, and news of the last pair three quarters of it.
-            attempt_ns += 2.75 * timing.propagation_ns + measurement_ns
-        if trip_ns:
-            # A pool generates during the trips of the operation before.
-            attempt_ns = max(completion_ns - timing.feed_forward_ns, trip_ns)
-        if needs_claim := needs_slot_claim(testbed, self.settings, route):
-            # The claim crosses the route. For a pool, so do the probe and the demand.
-            attempt_ns += (3 if trip_ns else 1) * timing.propagation_ns
-        pair_ns = attempt_ns * attempt_count
-        if trip_ns and (pool_round := compute_pool_round(testbed, route, self.margin_ns)):
-            # Pairs that miss their window keep their slots until the next round.
-            pair_ns += attempt_count * (1 - window_probability) * max(pool_round.period_ns - attempt_ns, 0)
-        correction_ns = max(timing.feed_forward_ns - measurement_ns, 0)
+        link_work_ns, processor_work_ns = self._list_work_ns(route[:: step or 1], attempt)
+        for work_ns in (link_work_ns, processor_work_ns):
+            # If both ends are alike, the gate decides at which one generation starts.
+            work_ns[:] = work_ns[::step] if step else list(map(max, work_ns, work_ns[::-1]))
+        wait_ns = generation.end_ns
+        if attempt.trip_ns and len(links) == 1 and compute_slot_share(testbed, links[0]):
+            # A spare is missing only from the end of one's window until the next is born.
+            wait_ns *= wait_ns / (wait_ns + max(generation.window_ns, 0))
+        pair_ns = attempt_count * (attempt.setup_ns + wait_ns + attempt.trip_ns + attempt.tail_ns)
+        first, last = testbed.processors[route[0]], testbed.processors[route[-1]]
+        correction_ns = max(timing.feed_forward_ns - self._get_measurement_ns(route), 0)
         if self.settings.correction_mode == "frame":
             # A frame needs the bits of both ends, so either end waits for the bit of the slower one.
-            first, last = testbed.processors[route[0]], testbed.processors[route[-1]]
             correction_ns += abs(first.one_way_delay_ns - last.one_way_delay_ns) // 2
-        spread = _compute_spread(specs, self.settings)
-        half_waits_ns = _list_half_waits_ns(specs, spread, completion_ns, max(window_ns, 0), timing.propagation_ns)
-        slot_waits_ns = [wait_ns * attempt_count for wait_ns in half_waits_ns]
-        if needs_claim:
-            # A claimed slot serves no other route during the whole attempt.
-            idle_ns = [max(pair_ns - time_ns * attempt_count, 0) for time_ns in generation_ns]
-            slot_waits_ns = [before_ns + after_ns for before_ns, after_ns in pairwise([0, *idle_ns, 0])]
+        interval_ns = self._compute_interval_ns(route, links, attempt) if len(links) > 1 else 0.0
+        route_factor = max(interval_ns / max(*link_work_ns, *processor_work_ns), 1.0)
+        link_factors = [
+            max(route_factor, self._get_link_factor(link) * busy_ns / work_ns)
+            for link, busy_ns, work_ns in zip(links, generation.busy_ns[:: step or 1], link_work_ns, strict=True)
+        ]
         return RouteProfile(
             links,
-            window_ns,
-            window_probability,
+            generation.window_ns,
+            generation.probability,
             attempt_count,
             pair_ns / SECOND,
             correction_ns / SECOND,
-            tuple(wait_ns / SECOND for wait_ns in slot_waits_ns),
+            tuple(attempt_count * time_ns / SECOND for time_ns in (*link_work_ns, *processor_work_ns)),
+            (*link_factors, *[route_factor] * len(route)),
             success_probability >= MIN_SUCCESS_PROBABILITY,
         )
 
-    def _compute_windows_ns(
-        self, route: Route, timing: RouteTiming, demands_ns: Sequence[int], generation_step: int
-    ) -> tuple[list[int], int]:
-        """Return the time that each hop has for generating, and that from a herald to its reservation."""
-        hop_count = len(route) - 1
-        if self.settings.is_pooling:
-            pool_timing = compute_pool_timing(self.testbed, route, self.margin_ns)
-            return [pool_timing.window_ns] * hop_count, pool_timing.trip_ns
-        if hop_count == 1:
-            return [timing.generation_window_ns - self.margin_ns], 0
-        if has_sequential_hops(self.settings):
-            window_ns = compute_sequential_window_ns(self.testbed, route[::generation_step])
-            return [window_ns - self.margin_ns] * hop_count, 0
-        windows_ns = zip(timing.hop_windows_ns, demands_ns, strict=True)
-        return [window_ns - self.margin_ns - demand_ns for window_ns, demand_ns in windows_ns], 0
+    def _get_measurement_ns(self, route: Route) -> int:
+        specs = (self.testbed.processors[index] for index in route)
+        return max(spec.gate_duration_ns + spec.measurement_duration_ns for spec in specs)
 
-    def _compute_window_probability(self, specs: Sequence[LinkSpec], windows_ns: Sequence[int]) -> float:
-        if min(windows_ns) < 0 or len(specs) == 1:
-            return float(min(windows_ns) >= 0)
-        if has_sequential_hops(self.settings):
-            # Beyond one attempt each, the sum of the later hops' generation times is fitted by a gamma distribution.
-            spare_ns = windows_ns[0] - sum(spec.attempt_period_ns for spec in specs[1:])
-            mean = sum(spec.mean_generation_ns - spec.attempt_period_ns for spec in specs[1:])
-            variance = sum(
-                spec.mean_generation_ns * (spec.mean_generation_ns - spec.attempt_period_ns) for spec in specs[1:]
-            )
-            if spare_ns < 0 or variance <= 0:
-                return float(spare_ns >= 0)
-            return float(gammainc(mean * mean / variance, spare_ns * mean / variance))
-        # Generation is memoryless, so after the first pair each other hop has its whole window.
-        successes = [1 - _compute_failure(spec, window_ns) for spec, window_ns in zip(specs, windows_ns, strict=True)]
-        total = weighted = 0.0
-        for hop, spec in enumerate(specs):
-            weight = 1 / spec.mean_generation_ns
-            if not self._has_equal_periods:
-                weight *= math.prod(_compute_failure(other, spec.attempt_period_ns - 1) for other in specs)
-            total += weight
-            weighted += weight * math.prod(successes[:hop] + successes[hop + 1 :])
-        return weighted / total
-
-    @functools.cached_property
-    def _has_equal_periods(self) -> bool:
-        return len({link.attempt_period_ns for link in self.testbed.links}) == 1
-
-    def _compute_completion_ns(
-        self, generation_ns: Sequence[float], specs: Sequence[LinkSpec], window_ns: int
-    ) -> float:
-        """Return the mean time to the last herald or the cutoff. Equal hops in parallel follow the harmonic formula."""
-        if has_sequential_hops(self.settings):
-            first_ns = generation_ns[0]
-            rest_ns = sum(generation_ns[1:]) + 2 * sum(spec.delay_ns for spec in specs[1:])
+    def _model_attempt(self, route: Route, timing: RouteTiming, swapping: Swapping) -> _Attempt:
+        testbed, settings, propagation_ns = self.testbed, self.settings, timing.propagation_ns
+        specs = [testbed.links[link] for link in testbed.list_route_links(route)]
+        windows_ns, trips_ns = list(timing.hop_windows_ns), [0]
+        if settings.is_pooling:
+            # Every processor acts only when the reservation of the whole route has arrived.
+            trips_ns = list_pool_trips_ns(testbed, route, timing, self.margin_ns)
+            budget_ns = min(ns + spec.delay_ns for ns, spec in zip(windows_ns, specs, strict=True))
+            windows_ns = [budget_ns - trip_ns for trip_ns in trips_ns]
+        if swapping.is_sequential and len(specs) > 1:
+            generation = model_sequential_generation(testbed, route, swapping)
         else:
-            first_ns = max(1 / sum(1 / time for time in generation_ns), min(spec.attempt_period_ns for spec in specs))
-            slowest_ns, *faster_ns = sorted(generation_ns, reverse=True)
-            excess_ns = _compute_spread(specs, self.settings) * sum(
-                time / rank for rank, time in enumerate(faster_ns, 2)
-            )
-            rest_ns = slowest_ns + excess_ns - first_ns
-        return first_ns + min(max(rest_ns, 0), window_ns)
+            generation = model_parallel_generation(specs, windows_ns, swapping.cutoff_ns)
+        if len(specs) == 1:
+            return _Attempt(0, generation, max(trips_ns), self._get_measurement_ns(route))
+        # The route's state travels to its middle and the orders return, or a claim crosses it between two such passes.
+        setup_ns = 2 * min(max(offset_ns, propagation_ns - offset_ns) for offset_ns in timing.offsets_ns)
+        if settings.policy == "reserve-ahead" and settings.claim_protocol in ("try-release", "wound-wait"):
+            setup_ns = 3 * propagation_ns
+        # News of the last swap, or of an abort, crosses the route.
+        return _Attempt(setup_ns, generation, max(trips_ns), propagation_ns + 2 * self._get_measurement_ns(route))
 
+    def _list_work_ns(self, route: Route, attempt: _Attempt) -> tuple[list[float], list[float]]:
+        """Return the work of one attempt, by link and by processor."""
+        testbed, (setup_ns, generation, trip_ns, tail_ns) = self.testbed, attempt
+        links, is_booked = testbed.list_route_links(route), len(route) > 2 and self.settings.policy != "greedy"
+        specs = [testbed.links[link] for link in links]
+        # A link has its slots from its order.
+        orders_ns = [
+            max(herald_ns - 2 * spec.delay_ns - spec.mean_generation_ns, 0)
+            for herald_ns, spec in zip(generation.heralds_ns, specs, strict=True)
+        ]
+        end_ns, measurement_ns = generation.end_ns + trip_ns, self._get_measurement_ns(route)
+        swaps_ns = [(end_ns if trip_ns else swap_ns) + measurement_ns for swap_ns in generation.swaps_ns]
+        processor_work_ns = []
+        for position, release_ns in enumerate([end_ns + tail_ns, *swaps_ns, end_ns + tail_ns]):
+            slot_count = testbed.processors[route[position]].communication_qubits
+            slots_ns = sum(release_ns - order_ns for order_ns in orders_ns[max(position - 1, 0) : position + 1])
+            claim_ns = is_booked * (setup_ns + release_ns) / max(slot_count - 1, 1)
+            processor_work_ns.append(max(slots_ns / slot_count, claim_ns))
+        if not is_booked:
+            return list(generation.busy_ns), processor_work_ns
+        link_work_ns = [
+            max(self.settings.booked_work_factor * time_ns, (setup_ns + herald_ns) / self._get_booking_limit(link))
+            for link, time_ns, herald_ns in zip(links, generation.busy_ns, generation.heralds_ns, strict=True)
+        ]
+        return link_work_ns, processor_work_ns
 
-def _compute_spread(specs: Sequence[LinkSpec], settings: Settings) -> float:
-    """Return the mean gap between two hops' heralds, in mean generation times. It is exact for two equal links."""
-    if settings.is_pooling:
-        # The pools of a route do not start generating together, however reliable their links are.
-        return 1.0
-    probability = min(1.0, *(spec.attempt_period_ns / spec.mean_generation_ns for spec in specs))
-    return 2 * (1 - probability) / (2 - probability)
-
-
-def _list_half_waits_ns(
-    specs: Sequence[LinkSpec], spread: float, completion_ns: float, window_ns: int, propagation_ns: int
-) -> list[float]:
-    """A swapping processor stores one half until its other hop heralds. Both ends wait for the last hop."""
-    if len(specs) == 1:
-        return [0.0, 0.0]
-    mean_ns = sum(spec.mean_generation_ns for spec in specs) / len(specs)
-    # At `spread` 0 each hop heralds at its own generation time. At 1 the route's mean stands for every hop.
-    heralds_ns = [spread * mean_ns + (1 - spread) * spec.mean_generation_ns for spec in specs]
-    ends_ns = [min(max(completion_ns - heralds_ns[hop], 0), window_ns) + propagation_ns / 2 for hop in (0, -1)]
-    gaps_ns = [min(spread * mean_ns + abs(first - second), window_ns / 2) for first, second in pairwise(heralds_ns)]
-    return [ends_ns[0], *gaps_ns, ends_ns[1]]
-
-
-def _compute_failure(link: LinkSpec, duration_ns: int) -> float:
-    """Return the probability that the whole attempts within `duration_ns` give `link` no usable pair."""
-    probability = link.success_probability * (1 - link.memory_loss_probability)
-    return float((1 - probability) ** (duration_ns // link.attempt_period_ns))
+    def _compute_interval_ns(self, route: Route, links: tuple[int, ...], attempt: _Attempt) -> float:
+        """Return the time per attempt with a backlog, under the limits of the links' and the processors' bookings."""
+        testbed, settings, (setup_ns, generation, trip_ns, tail_ns) = self.testbed, self.settings, attempt
+        service_ns = max(generation.busy_ns)
+        serial_ns = 0.0
+        if settings.policy == "reserve-ahead" and settings.claim_protocol in ("try-release", "wound-wait"):
+            # The attempts between two processors claim one at a time.
+            serial_ns = 2 * setup_ns / 3
+            setup_ns += (settings.claim_protocol == "try-release") * _BACKOFF_GENERATION_COUNT * service_ns
+        messages_ns = 2 * max(testbed.links[link].delay_ns for link in links)
+        delay_ns, response_ns = setup_ns + messages_ns, generation.end_ns - messages_ns
+        link_count = min(map(self._get_booking_limit, links))
+        slot_counts = [testbed.processors[index].communication_qubits for index in route]
+        # Reserved halves wait in pairs at a processor that swaps.
+        claim_count = max(min(min(slot_counts) - 1, min(slot_counts[1:-1]) // (2 if trip_ns else 1)), 1)
+        return max(
+            serial_ns,
+            compute_booking_interval_ns(link_count, delay_ns, response_ns, service_ns),
+            compute_booking_interval_ns(min(claim_count, 64), delay_ns + trip_ns + tail_ns, response_ns, service_ns),
+        )

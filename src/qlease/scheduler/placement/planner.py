@@ -11,6 +11,7 @@ import numpy as np
 
 from qlease.model.errors import InvalidInputError, ProgramRefusedError
 from qlease.model.program import Demand, Placement
+from qlease.model.swapping import check_swapping_options
 from qlease.scheduler.performance.footprint import Footprint, FootprintBuilder
 from qlease.scheduler.performance.load import Load
 from qlease.scheduler.performance.network import IntArray, Network
@@ -78,6 +79,7 @@ def plan_program(
     home_hop_counts: IntArray | None = None,
 ) -> Steps[Plan]:
     """Place and route `demand`, or raise `ProgramRefusedError` with the numbers."""
+    check_swapping_options(network.model.settings, demand.options)
     free = free_data_qubits if network.is_complete else np.where(network.is_processor_available, free_data_qubits, -1)
     if shortage := describe_qubit_shortage(demand, free):
         raise ProgramRefusedError(shortage)
@@ -195,20 +197,21 @@ def _choose_processors(policy: PlacementPolicy, request: PlacementRequest) -> tu
 def _choose_routes(
     policy: PlacementPolicy, request: PlacementRequest, source: int, destination: int, operation_count: int
 ) -> tuple[Route, ...]:
-    network = request.network
+    network, swapping = request.network, request.swapping
     chosen = policy.choose_routes(request, source, destination, operation_count)
     routes = [_validate_route(network, route, source, destination) for route in chosen]
-    if usable := tuple(route for route in routes if network.model.get_profile(route).is_usable):
+    if usable := tuple(route for route in routes if network.model.get_profile(route, swapping).is_usable):
         return usable
-    route, pair = find_static_route(network, source, destination), (min(source, destination), max(source, destination))
+    route = find_static_route(network, source, destination, swapping)
+    pair = (min(source, destination), max(source, destination))
     if route is None:
         raise _UnusableRouteError(
             f"no route joins processor {source} to processor {destination} over links in service and swapping "
             "processors with at least 2 communication qubits",
             pair,
         )
-    if not network.model.get_profile(route).is_usable:
-        raise _UnusableRouteError(f"no usable route: {network.model.describe_defect(route)}", pair)
+    if not network.model.get_profile(route, swapping).is_usable:
+        raise _UnusableRouteError(f"no usable route: {network.model.describe_defect(route, swapping)}", pair)
     return (route,)
 
 

@@ -87,12 +87,12 @@ class Region:
         """Estimate which pairs of processors no route joins within the pair lifetime. Routing decides exactly."""
         network = self._network
         delays_s = network.one_way_delay_s[self.processors]
-        budget_s = (network.testbed.lifetime_ns - network.model.margin_ns) / SECOND
+        budget_s = network.testbed.lifetime_ns / SECOND
         measurements_s = network.measurement_ns[self.processors] / SECOND
         windows_s = budget_s - delays_s[:, None] - delays_s - np.maximum(measurements_s[:, None], measurements_s)
         windows_s -= self._compute_route_delays_s()
         if network.model.settings.is_pooling:
-            # The reservation is a second trip over the same path, with a margin of its own.
+            # The reservation is a second trip over the same path, and a commit.
             windows_s = 2 * windows_s - budget_s - network.model.margin_ns / SECOND
         hop_counts = np.maximum(self.hop_counts, 1)
         spread = hop_counts - 1 if network.model.settings.swapping == "sequential" else np.log(hop_counts)

@@ -4,6 +4,7 @@ import heapq
 import math
 from collections.abc import Callable
 
+from qlease.model.swapping import Swapping
 from qlease.scheduler.performance.network import UNREACHABLE, FloatArray, Network, compute_mean
 from qlease.scheduler.performance.queueing import LinkPrices
 from qlease.scheduler.performance.route_model import Route
@@ -75,13 +76,13 @@ def find_route(
     return None
 
 
-def find_static_route(network: Network, source: int, destination: int) -> Route | None:
+def find_static_route(network: Network, source: int, destination: int, swapping: Swapping) -> Route | None:
     """Return a usable route regardless of load. Without one, return the best unusable route; None if disconnected.
 
     The fewest hops are tried first, then the least generation time, then only ever faster swapping processors.
     """
     shortest = find_route(network, source, destination, [1.0] * network.link_count, 1.0)
-    if shortest is None or network.model.get_profile(shortest).is_usable:
+    if shortest is None or network.model.get_profile(shortest, swapping).is_usable:
         return shortest
     prices = network.generation_s.tolist()
     delays_ns = sorted({spec.one_way_delay_ns for spec in network.testbed.processors}, reverse=True)
@@ -89,7 +90,7 @@ def find_static_route(network: Network, source: int, destination: int) -> Route 
         route = find_route(network, source, destination, prices, min(prices), max_delay_ns)
         if route is None:
             break
-        if network.model.get_profile(route).is_usable:
+        if network.model.get_profile(route, swapping).is_usable:
             return route
     return shortest
 
@@ -101,12 +102,18 @@ class LoadAwareRouter:
     """
 
     def __init__(
-        self, network: Network, utilization: FloatArray, get_link_prices: Callable[[], LinkPrices], duration_s: float
+        self,
+        network: Network,
+        utilization: FloatArray,
+        get_link_prices: Callable[[], LinkPrices],
+        duration_s: float,
+        swapping: Swapping,
     ) -> None:
         self._network = network
         self._utilization = utilization
         self._get_link_prices = get_link_prices
         self._duration_s = duration_s
+        self._swapping = swapping
         # Most programs have only edges between neighbors. Those wait here until another edge needs prices.
         self._direct_loads: list[tuple[Route, float]] = []
         self._prices: list[float] = []
@@ -125,7 +132,7 @@ class LoadAwareRouter:
         routes: list[Route] = []
         for _ in range(route_count):
             route = find_route(self._network, source, destination, self._prices, self._min_price)
-            if route is None or not self._network.model.get_profile(route).is_usable:
+            if route is None or not self._network.model.get_profile(route, self._swapping).is_usable:
                 break
             if len(route) > 3 and self._network.slot_counts[list(route[1:-1])].min() < MIN_MULTI_ROUTE_SLOT_COUNT:
                 if not routes:
@@ -161,7 +168,7 @@ class LoadAwareRouter:
         return not is_noisy and network.generation_s.item(link) <= WEAK_LINK_FACTOR * network.typical_generation_s
 
     def _add_load(self, route: Route, operation_count: float) -> None:
-        for link in self._network.model.get_profile(route).links:
+        for link in self._network.model.get_profile(route, self._swapping).links:
             generation_s = self._network.generation_s.item(link)
             load = self._link_load.item(link) + operation_count * generation_s * self._load_per_work_s
             self._link_load[link] = load

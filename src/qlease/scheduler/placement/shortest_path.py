@@ -30,5 +30,5 @@ class ShortestPathPolicy(LoadAwarePolicy):
     def choose_routes(
         self, request: PlacementRequest, source: int, destination: int, operation_count: int
     ) -> Sequence[Sequence[int]]:
-        route = find_static_route(request.network, source, destination)
+        route = find_static_route(request.network, source, destination, request.swapping)
         return [] if route is None else [route]

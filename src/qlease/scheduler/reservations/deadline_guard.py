@@ -9,7 +9,6 @@ import numpy as np
 from qlease.model.time_units import SECOND
 from qlease.scheduler.admission.estimate import (
     add_network_time_s,
-    compute_delay_factors,
     estimate_reserve_s,
     estimate_run_time_s,
     estimate_start_and_finish_s,
@@ -83,8 +82,7 @@ class DeadlineGuard:
         fraction = program.remaining_fraction
         alone_s = (wave_count - 1 + fraction) * run_time_s + (1 - fraction) * estimate_start_and_finish_s(self._network)
         reserve_s = estimate_reserve_s(self._network, program.demand, footprint, alone_s)
-        delay_factors = compute_delay_factors(self._network, footprint)
-        return Reservation(program, footprint, delay_factors, alone_s, reserve_s, wave_count)
+        return Reservation(program, footprint, alone_s, reserve_s, wave_count)
 
     def extend_schedule(
         self, reservations: Sequence[Reservation], added: Sequence[ScheduledProgram] = ()

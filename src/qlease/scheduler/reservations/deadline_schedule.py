@@ -1,6 +1,6 @@
 """How long each admitted deadline can still wait, and which other programs would make it late.
 
-Devices do not order bookings by deadline, so every bound here assumes that the other programs go first. A program
+A booking that has begun is never overtaken, so every bound here assumes that the other programs go first. A program
 *yields* to a deadline if it has none, or could stay suspended until that one is due.
 See journal/bugs/missed-deadlines.md.
 """
@@ -32,13 +32,11 @@ class Reservation(NamedTuple):
     """A program with a deadline, which still needs `alone_s` on an idle testbed, and must end `reserve_s` early.
 
     It stands for `wave_count` programs of its batch in succession, each with `footprint`.
-    `delay_factors` are those of `compute_delay_factors`. The sampling of other deadlines adds `sampling_wait_s` to
-    its reserve.
+    The sampling of other deadlines adds `sampling_wait_s` to its reserve.
     """
 
     program: ScheduledProgram
     footprint: Footprint
-    delay_factors: FloatArray
     alone_s: float
     reserve_s: float
     wave_count: float = 1.0
@@ -70,10 +68,9 @@ class DeadlineSchedule:
         self._rows = rows = np.arange(len(footprints)).repeat(entry_counts)
         self._resources: IntArray = np.concatenate([np.zeros(0, np.intp), *(f.resources for f in footprints)])
         work_s = np.concatenate([np.zeros(0), *(footprint.work_s for footprint in footprints)])
-        self._factors = np.concatenate([np.zeros(0), *(item.delay_factors for item in reservations)])
-        self._factors *= network.slot_blocking.factors[self._resources]
-        is_one_hop = np.array([footprint.mean_hop_count <= 1 for footprint in footprints], np.bool_)[rows]
-        self._can_overtake = is_one_hop & ~network.slot_blocking.is_chained[self._resources]
+        self._factors = np.concatenate([np.zeros(0), *(footprint.delay_factors for footprint in footprints)])
+        self._factors *= network.contention_factors[self._resources]
+        self._can_overtake = np.array([footprint.mean_hop_count <= 1 for footprint in footprints], np.bool_)[rows]
         self._own_queues_s = work_s * np.array([footprint.queue_share for footprint in footprints])[rows]
         self._due_s = np.array([item.program.due_at_s - item.reserve_s - item.sampling_wait_s for item in reservations])
 
@@ -83,21 +80,14 @@ class DeadlineSchedule:
         own = np.stack([work_s * (fractions + waves - 1), utilization])
         self.utilization = np.bincount(self._resources, utilization, network.resource_count)
         alone_s = np.array([item.alone_s for item in reservations])
-        # Merged links serve one pair at a time, so each contributes its work at its own factor.
-        merged = network.slot_blocking.merge_chained_links(self._resources)
-        weights = np.where(merged == self._resources, 1.0, self._factors)
-        own *= weights
-        totals = np.stack([np.bincount(merged, values)[merged] for values in own])
-        # `alone_s` already has the waits of a program's links for each other.
-        groups = np.unique(rows * network.resource_count + merged, return_inverse=True)[1]
-        own_totals = np.stack([np.bincount(groups, values)[groups] for values in own])
-        everyone_s = self._bound_times_s(alone_s, (totals - own_totals) / weights)
+        totals = np.stack([np.bincount(self._resources, values)[self._resources] for values in own])
+        everyone_s = self._bound_times_s(alone_s, totals - own)
         self._yields_until_s = self._due_s - DEADLINE_SAFETY_FACTOR * everyone_s - self.reaction_s
-        self.needed_s = self._bound_times_s(alone_s, (self._sum_unyielding(merged, own) - own_totals) / weights)
+        self.needed_s = self._bound_times_s(alone_s, self._sum_unyielding(own) - own)
         self.latest_starts_s = self._due_s - DEADLINE_SAFETY_FACTOR * self.needed_s
         is_running = np.array([program.is_running for program in programs])[rows]
         running = np.stack([work_s * fractions, utilization]) * is_running
-        self._running_unyielding = self._sum_unyielding(self._resources, running)
+        self._running_unyielding = self._sum_unyielding(running)
 
     def is_yielding(self, program: ScheduledProgram, index: int) -> bool:
         """Return whether `program` may be suspended until the deadline of reservation `index`."""
@@ -133,10 +123,10 @@ class DeadlineSchedule:
         entry = excess_s.argmax()
         return Conflict(self.reservations[self._rows[entry]].program, int(self._resources[entry]))
 
-    def _sum_unyielding(self, resources: IntArray, loads: FloatArray) -> FloatArray:
+    def _sum_unyielding(self, loads: FloatArray) -> FloatArray:
         """Return, by entry, the sum of `loads` over its resource's entries that do not yield to it, itself too."""
         sorted_s = np.sort(self._yields_until_s)
-        first_keys = resources * len(sorted_s)
+        first_keys = self._resources * len(sorted_s)
         keys = first_keys + sorted_s.searchsorted(self._yields_until_s)[self._rows]
         end_keys = first_keys + sorted_s.searchsorted(self._due_s, side="right")[self._rows]
         order = keys.argsort()

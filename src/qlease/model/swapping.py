@@ -1,0 +1,61 @@
+"""The order of a route's hops, and the cutoff of an attempt. Admission and the devices use the same ones."""
+
+import math
+from collections.abc import Sequence
+from itertools import pairwise
+from typing import NamedTuple
+
+from qlease.model.errors import ProgramRefusedError
+from qlease.model.program import RunOptions
+from qlease.model.settings import Settings
+from qlease.model.testbed import Testbed
+from qlease.model.time_units import MILLISECOND
+from qlease.model.timing import compute_route_timing
+
+
+class Swapping(NamedTuple):
+    """How one program's multi-hop attempts run. One fails if its heralds span more than `cutoff_ns`."""
+
+    is_sequential: bool
+    cutoff_ns: int
+
+
+def choose_swapping(testbed: Testbed, settings: Settings, options: RunOptions) -> Swapping:
+    """Pools are filled in parallel whatever the setting is. No attempt's heralds can span a pair lifetime."""
+    is_sequential = (options.swapping or settings.swapping) == "sequential" and not settings.is_pooling
+    cutoff_ns = testbed.lifetime_ns if options.cutoff_ms is None else testbed.scale(options.cutoff_ms * MILLISECOND)
+    return Swapping(is_sequential, min(cutoff_ns, testbed.lifetime_ns))
+
+
+def check_swapping_options(settings: Settings, options: RunOptions) -> None:
+    """Raise `ProgramRefusedError` if the cluster's policy would ignore `swapping` or `cutoff_ms`."""
+    if settings.is_pooling and (options.swapping == "sequential" or options.cutoff_ms is not None):
+        field = "swapping = sequential" if options.cutoff_ms is None else "cutoff_ms"
+        raise ProgramRefusedError(
+            f"{field} is not available under policy = reserve-after-herald, whose pairs exist before their operations"
+        )
+
+
+def compute_sequential_window_ns(testbed: Testbed, route: Sequence[int]) -> int:
+    """Return the time that the pair lifetime leaves all hops of `route` after the first for generating."""
+    specs = [testbed.links[link] for link in testbed.list_route_links(route)]
+    # Each hop is requested when the herald of the one before has arrived.
+    messages_ns = sum(spec.delay_ns for pair in pairwise(specs) for spec in pair)
+    return compute_route_timing(testbed, route).generation_window_ns - messages_ns
+
+
+def choose_generation_step(testbed: Testbed, route: Sequence[int]) -> int:
+    """Return 1 if the first hop of `route` is generated first, -1 if its last hop is, and 0 if both ends are alike.
+
+    No pair ages during the first hop, so generation starts at the end that leaves the other hops more slack.
+    """
+    forward, backward = _compute_slack(testbed, route), _compute_slack(testbed, route[::-1])
+    return (forward > backward) - (forward < backward)
+
+
+def _compute_slack(testbed: Testbed, route: Sequence[int]) -> tuple[float, int]:
+    """Return the window beyond one attempt of each later hop, as a multiple of their mean retry time, and in ns."""
+    specs = [testbed.links[link] for link in testbed.list_route_links(route)[1:]]
+    spare_ns = compute_sequential_window_ns(testbed, route) - sum(spec.attempt_period_ns for spec in specs)
+    retry_ns = math.fsum(spec.mean_generation_ns - spec.attempt_period_ns for spec in specs)
+    return spare_ns / max(retry_ns, 1), spare_ns
