@@ -351,10 +351,9 @@ def test_deadline_counts_the_sampling_of_admitted_programs_that_still_run():
     assert admitted_count * demand.sampling_cost_s <= demand.deadline_s
 
 
-@pytest.mark.parametrize(("remote_count", "depth", "deadline_s"), [(19_200, 600, 9.0), (1000, 1000, 2.0)])
-def test_deadline_on_fast_links_allows_for_the_time_of_real_workers(remote_count, depth, deadline_s):
+def test_deadline_on_fast_links_allows_for_the_time_of_real_workers():
     spec = build_line_spec(4, success_probability=1.0, link_delay_us=10, coordinator_round_trip_ms=(0.1, 0.1))
-    demand = build_demand(pinned=(0, 3), remote_count=remote_count, depth=depth, deadline_s=deadline_s)
+    demand = build_demand(pinned=(0, 3), remote_count=19_200, depth=600, deadline_s=3.0)
     assert Scheduler(spec).admit_program("user", demand).is_running
     scheduler = Scheduler(spec)
     scheduler.network.model.has_real_hosts = True

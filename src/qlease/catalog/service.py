@@ -179,7 +179,7 @@ class CatalogService(ReplicatedService):
     def _load_layout(self, layout: Layout) -> None:
         self._layout, testbed = layout, Testbed(layout.testbed)
         failover_ns = compute_failover_ns(testbed, layout)
-        self._model = RouteModel(testbed, layout.settings, layout.worker_count, failover_ns, self._has_real_hosts)
+        self._model = RouteModel(testbed, layout.settings, failover_ns, self._has_real_hosts)
         self._policy = load_policy(layout.settings.placement)
 
     @property

@@ -90,12 +90,12 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     @property
     def booked_work_factor(self) -> float:
         """A booked pair's share of its link, in generation times. Closer bookings do not make a link faster."""
-        return max(self.calendar_slack, 1)
+        return max(self.calendar_slack, 1) if self.has_calendars else 1
 
     @property
     def has_calendars(self) -> bool:
         """Whether multi-hop attempts book their links in calendars."""
-        return self.policy == "reserve-ahead" and self.claim_protocol in ("window", "calendar", "calendar-release")
+        return self.policy == "reserve-ahead" and self.claim_protocol in ("calendar", "calendar-release")
 
     @property
     def is_pooling(self) -> bool:

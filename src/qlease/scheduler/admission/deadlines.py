@@ -25,7 +25,6 @@ from qlease.scheduler.admission.estimate import (
     estimate_network_time_s,
     estimate_reserve_s,
     estimate_run_time_s,
-    estimate_worker_cpu_s,
 )
 from qlease.scheduler.performance.footprint import Footprint
 from qlease.scheduler.performance.load import Load
@@ -74,7 +73,7 @@ class DeadlineChecker:
                 f"with a safety margin (dependency chain {footprint.chain_s:.3g} s, busiest link "
                 f"{(footprint.work_s * footprint.delay_factors).max(initial=0):.3g} s, "
                 f"lease window {estimate_lease_time_s(network, demand):.3g} s, "
-                f"workers {estimate_host_time_s(network, demand, footprint):.3g} s, "
+                f"workers {estimate_host_time_s(network, demand, [footprint]):.3g} s, "
                 f"sampling {demand.sampling_cost_s:.3g} s, failover {network.model.failover_ns / SECOND:.3g} s)"
                 f"{self._describe_sampling_remedy(demand, 1, needed_s - deadline_s)}"
             )
@@ -220,7 +219,7 @@ class DeadlineChecker:
         """Return the time of the longest of one submission's `reservations` beside the others, with its margins."""
         network, demand = self._network, reservations[0].program.demand
         footprints = [item.footprint for item in reservations for _ in range(round(item.wave_count))]
-        cpu_s, needed_s = estimate_worker_cpu_s(network, footprints), 0.0
+        cpu_s, needed_s = estimate_host_time_s(network, demand, footprints), 0.0
         for item, shared_s in zip(reservations, DeadlineSchedule(network, reservations).needed_s.tolist(), strict=True):
             time_s = max(item.wave_count * estimate_time_s(item.footprint) + shared_s - item.alone_s, cpu_s)
             reserve_s = estimate_reserve_s(network, demand, item.footprint, time_s)

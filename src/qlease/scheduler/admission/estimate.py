@@ -20,11 +20,10 @@ _START_AND_FINISH_NS = 35 * MILLISECOND
 # A closed queueing network stays below the lesser of its bounds where they are close. The norm with this exponent
 # of the chain time and the busiest resource's time interpolates between them.
 _NORM_EXPONENT = 1.7
-# The real time that workers need for a one-hop pair and for a booked one, and for each hop of a booking on the chain.
+# The real time that the workers and one shard need for a remote operation, and for each of its pairs.
 # These are upper values from a current server's cores; see journal/bugs/deadline-ignored-host-time.md.
-_HOST_PAIR_S = 70e-6
-_HOST_BOOKED_PAIR_S = 250e-6
-_HOST_BOOKED_HOP_S = 800e-6
+_HOST_OPERATION_S = 40e-6
+_HOST_PAIR_S = 30e-6
 # The round trips between a worker and the coordinators for the plan, the first lease and the last report.
 _START_AND_FINISH_ROUND_TRIP_COUNT = 8
 # The probability with which the random generation times of a program may exceed what its deadline allows for them.
@@ -64,23 +63,10 @@ def estimate_lease_time_s(network: Network, demand: Demand) -> float:
     return max(demand.operation_count / compute_lease_window(network.model.settings, 1) - 1, 0) * cycle_s
 
 
-def estimate_host_time_s(network: Network, demand: Demand, footprint: Footprint) -> float:
-    """Return the real time that the workers need, however fast the declared devices are."""
-    if not network.model.has_real_hosts or not footprint.pair_count:
-        return 0.0
-    chain_s = (footprint.mean_hop_count > 1) * demand.remote_depth * footprint.mean_hop_count * _HOST_BOOKED_HOP_S
-    return float(max(estimate_worker_cpu_s(network, [footprint]), chain_s))
-
-
-def estimate_worker_cpu_s(network: Network, footprints: Sequence[Footprint]) -> float:
-    """Return the CPU time of each worker for the pairs of all `footprints`."""
-    if not network.model.has_real_hosts or not network.link_count:
-        return 0.0
-    resources = np.unique(np.concatenate([footprint.resources for footprint in footprints]))
-    # The links may be on as few workers as can host them. Two that exchange bookings are no faster than one.
-    worker_count = np.count_nonzero(resources < network.link_count) * network.model.worker_count / network.link_count
-    pair_s, booked_pair_s = _HOST_PAIR_S / max(worker_count, 1), _HOST_BOOKED_PAIR_S / max(worker_count / 2, 1)
-    return float(sum(item.pair_count * (booked_pair_s if item.mean_hop_count > 1 else pair_s) for item in footprints))
+def estimate_host_time_s(network: Network, demand: Demand, footprints: Sequence[Footprint]) -> float:
+    """Return the real time that one program for each of `footprints` needs, however fast the declared devices are."""
+    operation_s = demand.remote_operation_count * _HOST_OPERATION_S
+    return network.model.has_real_hosts * sum(operation_s + item.pair_count * _HOST_PAIR_S for item in footprints)
 
 
 def estimate_run_time_s(network: Network, demand: Demand, footprint: Footprint, load: Load) -> float:
@@ -89,7 +75,7 @@ def estimate_run_time_s(network: Network, demand: Demand, footprint: Footprint, 
         estimate_duration_s(network, footprint, load, demand.phase_factor),
         estimate_lease_time_s(network, demand),
     ]
-    return max(float(np.linalg.norm(bounds_s, _NORM_EXPONENT)), estimate_host_time_s(network, demand, footprint))
+    return max(float(np.linalg.norm(bounds_s, _NORM_EXPONENT)), estimate_host_time_s(network, demand, [footprint]))
 
 
 def estimate_network_time_s(network: Network, demand: Demand, footprint: Footprint) -> float:
@@ -132,7 +118,7 @@ def build_estimate(
     idle_s = _estimate_device_time_s(network, footprint, 0.0)
     loaded_s = _estimate_device_time_s(network, footprint, _estimate_competing_s(footprint, load))
     min_duration_s = max(
-        estimate_host_time_s(network, demand, footprint), estimate_network_time_s(network, demand, footprint)
+        estimate_host_time_s(network, demand, [footprint]), estimate_network_time_s(network, demand, footprint)
     )
     return AdmissionEstimate(
         placement=plan.placement,

@@ -75,11 +75,9 @@ class RouteModel:
         self,
         testbed: Testbed,
         settings: Settings,
-        worker_count: int = 1,
         failover_ns: int = 0,
         has_real_hosts: bool = False,
     ) -> None:
-        self.worker_count = worker_count
         self.has_real_hosts = has_real_hosts
         self.failover_ns = failover_ns
         self.testbed = testbed
