@@ -78,7 +78,10 @@ def submit_batch(cluster, submission, program_count, user, deadlines_s=DEADLINES
         demand = replace(program.demand, deadline_s=deadline_s)
         try:
             cluster.call(catalog, AdmitBatch(members, user, [demand]), list)
-        except ProgramRefusedError:
+        except ProgramRefusedError as error:
+            # No deadline may wait for data qubits, so a later one needs the wait that the refusal names.
+            if error.resource == "data qubits":
+                cluster.simulator.run_for(round(error.retry_after_s * SECOND))
             continue
         return [cluster.submit(replace(program, demand=demand), user) for _ in members]
     return []
