@@ -87,4 +87,5 @@ refuses such a placement, and the catalog sends it again.
 The handshake accepts overlapping ranges. `benchmarks/next_release.py` is a second build with one more version, a request that the first build cannot
 decode, and a changed `apply`. Under load, the first rolling restarts paused a client for 3.3 to 7.9 s. I blamed the workers' start, and had each node's next
 process load its code before the old one stops. The longest pause was then still 3.3 to 3.4 s: a shard had given a program to the open long poll of a
-stopped sampler, whose claim lapsed after 3 s. The claim of a short job now lapses after 1 s.
+stopped sampler, whose claim lapsed after 3 s. The claim of a short job now lapses after 1 s, and the longest pause is 1.2 to 1.3 s. I did not measure
+that without the early loading; with it, no restart of a worker paused a client for 1.2 s.

@@ -55,7 +55,7 @@ def list_remote_results(cluster, job):
 
 def test_running_program_finishes_on_its_version_after_a_change_of_noise():
     cluster, old_job, new_job = run_across_update(replace(RING, initial_fidelity=0.8))
-    assert old_job.status.rollback_count == 0
+    assert (old_job.status.rollback_count, old_job.status.resumed_testbed_version) == (0, None)
     assert min(result.fidelity for result in list_remote_results(cluster, old_job)) > 0.97
     assert max(result.fidelity for result in list_remote_results(cluster, new_job)) <= 0.8
 
@@ -63,6 +63,7 @@ def test_running_program_finishes_on_its_version_after_a_change_of_noise():
 def test_running_program_keeps_its_noise_and_lifetime_on_faster_devices():
     spec = replace(RING, initial_fidelity=0.8, pair_lifetime_ms=35, success_probability=0.5, gate_duration_us=2)
     cluster, old_job, new_job = run_across_update(spec)
+    assert (old_job.status.resumed_testbed_version, new_job.status.resumed_testbed_version) == (2, None)
     assert min(result.fidelity for result in list_remote_results(cluster, old_job)) > 0.97
     for job, lifetime_s in ((old_job, 0.04), (new_job, 0.035)):
         assert {round(pair.expires_at - pair.heralded_at, 5) for pair in cluster.read_pairs(job)} == {lifetime_s}

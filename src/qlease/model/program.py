@@ -247,6 +247,7 @@ class ProgramStatus(RunOptions, frozen=True, kw_only=True, omit_defaults=False):
     outputs: dict[str, int] | None = None
     testbed_version: int = 1
     exhausted_shot_count: int | None = None
+    resumed_testbed_version: int | None = None
 
     @property
     def point_executions(self) -> int:

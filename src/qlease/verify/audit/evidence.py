@@ -196,6 +196,8 @@ class ShardContext(NamedTuple):
     later_testbeds: Sequence[Testbed] = ()
 
     def select_testbed(self, program: StoredProgram) -> "ShardContext":
-        """Return this context with the `testbed` of the program's version, and the bounds of the later ones."""
-        first = program.status.testbed_version
-        return self._replace(testbed=build_bounding_testbed((self.testbed, *self.later_testbeds)[first - 1 :]))
+        """Return this context with the `testbed` of the program's version, and of those on which it has resumed."""
+        first, last = program.status.testbed_version, program.status.resumed_testbed_version
+        return self._replace(
+            testbed=build_bounding_testbed((self.testbed, *self.later_testbeds)[first - 1 : last or first])
+        )
