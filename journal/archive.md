@@ -48,8 +48,8 @@ Deleting one program rewrites a pack and deletes the old one, to which every ear
 | Overwrite the program's bytes in place | Nothing is verified before the old copy is gone, and a late upload brings them back |
 | **If a manifest is missing, read the bundle's last complete one** | Chosen. Later generations only have more tombstones |
 
-The state machine never reads the record store, so a deletion's command says what it releases. The leader locks a program from that read until the command is applied. Without the lock, a deletion that raced the move
-left the program's bytes in the store, and two deletions released its quota twice.
+The state machine never reads the record store, so a deletion's command says what it releases. The leader locks a program from that read until the command is applied. Without the lock, a deletion that races the move
+would leave the program's bytes in the store, and two deletions would release its quota twice.
 
 ## Reads
 
@@ -64,3 +64,24 @@ Shards count compressed bytes as they write them. Gateways enforce the quota, so
 Unfinished programs count with an estimate, or one large program could pass any quota. Programs of earlier releases count as 0: replicas replay those from different snapshots, and would disagree.
 
 ## Measurements
+
+`benchmarks/storage.py`, with copies of real programs of 20 operations from 300 users. Three coordinators, one shard, fsync on; the whole cluster and SeaweedFS 4.18 shared two cores of a machine with a load average of 15 to 45. One run each.
+
+| | On the disks | In the archive |
+|---|---|---|
+| Programs | 1,001,000 | 200,300 |
+| Database | 3,305 MiB | 1.83 MiB, from 707 MiB |
+| Start of a replica | 1.05 s, 54 MiB | 1.04 s, 64 MiB |
+| Rebuild from an empty disk | 399 s, 180 MiB | 1.04 s, 58 MiB |
+| Median status; results; own listing of 100 | 3; 4; 9 ms | 15; 22; 200 ms |
+
+An archived program leaves 9.6 bytes: 5.5 in the index, 0.5 in periods and bitmaps, and the rest in SQLite's and the digest tree's overhead. By arithmetic, a year of `adjacent` at 50,000/s then leaves 11 GB, and the default hour
+before archiving 7 GB, on a host with every shard. No run was longer than 18 minutes. The write-ahead log keeps 64 MiB, and the file shrinks at its next checkpoint.
+
+The shard archived 191 programs/s, with at most 185 MiB and a longest step of 18 ms of CPU in the minute that I sampled. Half of the leader's cost is the digest check of each row that it reads, and half the writing of tombstones.
+At the end it handed over and back once, when it purged the whole backlog in jobs of 65,536 rows. They now have 16,384; I did not repeat the run.
+
+Retention deleted 200,300 local programs in 218 s, which is 919/s on that one shard.
+
+`python -m tests.archive.fault_campaign` passed seeds 0 to 25. One seed first failed because the test waited 120 s for the shard to settle, which is how long a program stays in memory after its worker crashes. Writing the salvage test found a real
+bug: a lookup stopped at a lost node of the index, so the rebuilt shard gave archived programs tombstones.

@@ -61,6 +61,8 @@ tombstones of about 140 programs, where a corrupt row lost one. A program with m
 
 ## Moving to an archive
 
+This was the plan; [the archive](archive.md) purges the segments instead.
+
 A full segment does not change, except by a replay of superseded rows, and has a checksum, so it can become an object as it is, named by shard and
 version range. The buckets stay on disk, at 11 bytes per program. They answer "never used" for a submission without the archive, except on a collision: one in 400 at
 10 million deletions on a shard, so a longer hash would be in order. A replica that is rebuilt needs the segments once, to compute its buckets with its own salt.

@@ -2,8 +2,12 @@
 
 from types import NoneType
 
+import msgspec
 import pytest
 
+from qlease.ledger.state.commands import UpdateArchive, encode_command
+from qlease.ledger.state.losses import build_lost_program
+from qlease.ledger.state.records import RowWrite
 from qlease.model.errors import ConflictError, NotFoundError
 from qlease.model.program import ProgramStatus
 from qlease.model.time_units import MILLISECOND, SECOND
@@ -142,3 +146,16 @@ def test_restored_disks_read_a_bundle_that_was_rewritten_after_their_backup(clus
     assert_is_deleted(cluster, deleted)
     call_shard(cluster, api.DeleteProgram(kept.id, None))
     wait_until(cluster, lambda: not harness.read_pack_contents(cluster))
+
+
+def test_retention_is_not_limited_to_one_batch_per_second(cluster):
+    leader, writes = get_leader(cluster), []
+    for number in range(1, 2001):
+        program = build_lost_program(api.LostProgram(f"{number:x}", "researcher"), number, number)
+        writes.append(RowWrite(f"program/{number:x}", msgspec.msgpack.encode(program), "researcher", number))
+    leader.replica.propose(encode_command(UpdateArchive(writes)))
+    cluster.simulator.run_for(2 * SECOND)
+    assert harness.list_ids(cluster, limit=1)
+    cluster.call(cluster.groups[0], SetRetentionPeriod(1), NoneType)
+    cluster.simulator.run_for(3 * SECOND)
+    assert not harness.list_ids(cluster, limit=1)
