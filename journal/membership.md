@@ -77,6 +77,7 @@ An election is one step there, so forgotten votes in an open election are left t
 | 1 of 2,000 seeds, after that | Such newcomers blocked a group that had had a leader but no stored commit |
 | Seeds with a restore | A restored replica took its peers from the backup's configuration |
 | 1 of 28 seeds | A forced recovery's merge of rows was refused by a replica whose salvaged log had an old configuration |
+| 1 of 3 runs of a real-process test | A new catalog leader took a lost host for alive, because it had not yet been silent for 2 s, and put the new replicas on it. A host must now have answered |
 | Reading the client | A caller follows no redirect to a name outside its map, so an outgoing leader now hands over first, not last |
 | 1 of 3,500 seeds, with damage on every disk | A deposed leader's longer log passed as complete. One disk showed the commit index, and only another's quarantined frames the later term. The proof now combines them |
 

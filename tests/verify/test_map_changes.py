@@ -288,3 +288,12 @@ def test_coordinators_grow_and_shrink_under_load_and_no_member_id_returns(cluste
     assert cluster.groups[0][2:6] == ["catalog-c2", "catalog-c3r1", "catalog-c4r1", "catalog-c5"]
     assert_no_violation(auditor.audit_after_recovery())
     assert max(later - earlier for earlier, later in itertools.pairwise(job.read_times_ns)) < 2 * SECOND
+
+
+def test_repair_counts_a_node_as_silent_until_it_has_answered(cluster):
+    cluster.kill_node("relay-0-c1")
+    silences = []
+    controller = cluster.simulator.get_node(cluster.find_leader(cluster.groups[0])).map_controller
+    controller.plan_repair = lambda cluster_map, silences_s, groups: silences.append(silences_s)
+    cluster.simulator.run_for(5 * SECOND)
+    assert all(item.get("relay-0-c1") for item in silences) and "relay-0-c0" not in silences[-1]

@@ -38,7 +38,7 @@ _HERALD_FETCH_TICKS: Final = 20
 _RUN_MARGIN: Final = 1 << 16
 _MAX_LISTED_NODE_COUNT: Final = 10
 
-# Takes the map, the seconds for which each silent node has been so, and the report of each group's leader.
+# Takes the map, the seconds of silence of each node that does not answer, and the report of each group's leader.
 RepairPlanner = Callable[[ClusterMap, Mapping[str, float], Mapping[str, MembershipStatus]], ClusterMap | None]
 
 _logger = logging.getLogger(__name__)
@@ -205,8 +205,11 @@ class MapController:
     def _repair_host(self) -> None:
         if self.plan_repair is None:
             return
-        silent_names = filter(self.is_silent, self._names)
-        silences_s = {name: (self._tick - self._probe_ticks[name]) * _TICK_NS / SECOND for name in silent_names}
+        silences_s = {
+            name: max(self._tick - self._probe_ticks.get(name, self._tick), 1) * _TICK_NS / SECOND
+            for name in self._names
+            if self.is_silent(name) or name not in self.statuses
+        }
         try:
             repaired = self.plan_repair(current := self.maps.current, silences_s, self._list_groups())
         except ConflictError as error:
