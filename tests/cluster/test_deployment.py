@@ -91,8 +91,8 @@ def is_listening(address):
         return connection.connect_ex((address.host, address.http_port)) == 0
 
 
-def write_plan(tmp_path, *options):
-    (tmp_path / "hosts.toml").write_text('hosts = ["127.0.0.[11-14]"]\ncores = 2\nmemory_gib = 8\n')
+def write_plan(tmp_path, *options, host_count=4):
+    (tmp_path / "hosts.toml").write_text(f"hosts = {HOSTS[:host_count]}\ncores = 2\nmemory_gib = 8\n")
     write_testbed(SLOW_TESTBED, tmp_path / "testbed.toml")
     arguments = ["--inventory", tmp_path / "hosts.toml", "--testbed", tmp_path / "testbed.toml", "--compilers", 1]
     arguments += ["--output", tmp_path / "plan", "--base-port", find_free_base_port(), "--json"]
@@ -446,9 +446,10 @@ def test_restore_refuses_another_host_of_the_plan(tmp_path):
 
 
 def test_doctor_fails_if_one_worker_cannot_reach_another(tmp_path):
-    hosts = write_plan(tmp_path, "--no-tls", "--workers", 2)["hosts"]
+    hosts = write_plan(tmp_path, "--no-tls", "--workers", 2, "--coordinators", 3, host_count=5)["hosts"]
     cluster = open_cluster(tmp_path / "plan")
     host = cluster.config.addresses["worker-0"].host
+    assert "worker-1" not in hosts[host]
     # The host of worker-0 has an address for worker-1 at which connections are refused.
     shutil.copytree(tmp_path / "plan", tmp_path / "wrong" / "plan")
     with contextlib.ExitStack() as stack:

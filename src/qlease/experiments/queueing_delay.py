@@ -146,16 +146,18 @@ def _report_pid(delay_s: float) -> int:
 
 
 def _read_cpu_times(cluster: LoadedCluster) -> Counter[str]:
-    """Return the CPU milliseconds of each node, and under `compilers` those of all gateways' children."""
+    """Return the CPU milliseconds of each node, and under `compilers` those of all children that gateways have had."""
     times_ms: Counter[str] = Counter()
     for name, status in cluster.handle.get_processes().items():
         if status.pid is None:
             raise QleaseError(f"node {name} has exited")
         process = psutil.Process(status.pid)
         times_ms[name] = round(1e3 * sum(process.cpu_times()[:2]))
-        for child in process.children(recursive=True) if get_role(name) == "gateway" else ():
-            with contextlib.suppress(psutil.Error):
-                times_ms["compilers"] += round(1e3 * sum(child.cpu_times()[:2]))
+        if get_role(name) == "gateway":
+            times_ms["compilers"] += round(1e3 * sum(process.cpu_times()[2:4]))
+            for child in process.children(recursive=True):
+                with contextlib.suppress(psutil.Error):
+                    times_ms["compilers"] += round(1e3 * sum(child.cpu_times()[:4]))
     return times_ms
 
 
