@@ -1,7 +1,6 @@
 """The commands that change a running cluster of real processes."""
 
 import dataclasses
-import json
 import shutil
 
 import pytest
@@ -21,7 +20,16 @@ from qlease.cluster.voter_records import get_record_path, scope_local_records
 from qlease.model.errors import ConflictError
 from qlease.model.testbed_file import write_testbed
 from qlease.verify.audit.directory_audit import audit_cluster
-from tests.cluster.harness import CIRCUIT, OPTIONS, SLOW_TESTBED, connect, read_counts, run_circuit, run_qlease
+from tests.cluster.harness import (
+    CIRCUIT,
+    OPTIONS,
+    SLOW_TESTBED,
+    connect,
+    read_counts,
+    run_circuit,
+    run_qlease,
+    wait_until,
+)
 
 
 @pytest.fixture
@@ -53,14 +61,16 @@ def test_resized_cluster_keeps_its_keys_and_restores_into_its_shape(tmp_path, mo
         )
         assert submit_keys(cluster, "abcdef") == expected
         expected += submit_keys(cluster, "ghijkl")
-        status = json.loads(run_qlease("cluster", "status", "--data-dir", tmp_path / "data", "--json").stdout)
-        assert status["map"]["version"] == 9 and "worker-2" in {node["name"] for node in status["nodes"]}
+        wait_until(lambda: "worker-2" in cluster.get_processes())
+        assert "Map version 9," in run_qlease("cluster", "status", "--data-dir", tmp_path / "data").stdout
         create_backup(cluster, tmp_path / "backup")
     restore_backup(tmp_path / "backup", tmp_path / "restored")
     options = ClusterOptions(is_owned=True, setting_overrides={"max_running_programs": 5})
     with start_cluster(tmp_path / "restored", options) as cluster, connect(cluster) as client:
         assert submit_keys(cluster, "abcdefghijkl") == expected and len(client.list_programs()) == 12
-        assert all(shard["counters"]["programs_completed"] for shard in client.get_cluster_status()["shards"])
+        wait_until(
+            lambda: all(shard["counters"].get("programs_completed") for shard in client.get_cluster_status()["shards"])
+        )
         assert client.get_testbed() == updated and [status.testbed_version for status in expected] == [1] * 6 + [2] * 6
         settings = client.get_configuration().settings
         assert (cluster.layout.shard_count, settings["max_queued_programs"], settings["max_running_programs"]) == (
