@@ -606,8 +606,9 @@ def test_lost_host_is_removed_after_a_power_failure_and_a_later_spare_replaces_i
         for host in set(hosts) - {lost_host}:
             stack.enter_context(run_host(tmp_path, host))
         wait_until(lambda: len(cluster.query_replicas(list_replicas(cluster.layout))) == 4)
-        assert "remove-host HOST --lost" in read_error_message(cluster, "/readyz", 503)
+        wait_until(lambda: "remove-host HOST --lost" in "".join(cluster.list_outages(cluster.list_nodes())))
         assert "falls from 1 to 0" in run_qlease("cluster", "remove-host", lost_host, "--lost", *options).stdout
+        cluster.wait_until_ready(cluster.layout.list_gateways()[:2])
         assert read_counts(cluster, program_id) == {"11": 10}
         run_qlease("cluster", "add-host", HOSTS[4], "--coordinator", 2, *options)
         stack.enter_context(run_host(tmp_path, HOSTS[4]))
