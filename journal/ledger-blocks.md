@@ -52,8 +52,8 @@ Whole runs varied by 30% with the machine's load. So these are the times of the 
 than before, and P5's budget is unchanged. Holding an incomplete round for a second batch would have cost that budget 50 ms. Only the longest interval is aligned, because the others change with every run.
 
 Rounds need entries of 1 MiB instead of 384 KiB. I killed the leader of a traced cluster that saturated its 4 cores. Pairs were late in 1 of 5 trials before, 4 of 7 with the large entries, and 0 of 3
-with rounds and the small ones. The two that I examined had a second election after long stalls. That is few trials, but a leader whose steps have been late now returns to 384 KiB. With that rule, 2 of 8 had late pairs.
-One had five further elections, with stalls of up to 850 ms, although no entry of its last log takes over 30 ms to replay. The other, like one of the 4, logged no stall above 130 ms. I did not keep their data, so **their cause is unknown**.
+with rounds and the small ones. The two that I examined had a second election after long stalls. That is few trials, but a leader whose steps have been late now returns to 384 KiB. With that rule, 3 of 9 had late pairs.
+Two had further elections after stalls of 550 to 850 ms; in one of those I replayed the last log, and no entry took over 30 ms. The third, like one of the 4, logged no stall above 130 ms. I did not keep their data, so **their cause is unknown**.
 
 ## Result pages
 
