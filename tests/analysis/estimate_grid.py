@@ -1,4 +1,4 @@
-"""Compares estimates with runs on the virtual clock: `python -m tests.analysis.estimate_grid FIRST_SEED COUNT`.
+"""Compares estimates and deadlines with simulated runs: `python -m tests.analysis.estimate_grid FIRST_SEED COUNT`.
 
 A seed determines a case: its hardware, policy, circuit and route lengths.
 """
@@ -22,6 +22,7 @@ from qlease.model.testbed import BUILT_IN_TESTBEDS, LinkOverride, TestbedSpec, b
 from qlease.model.time_units import SECOND
 from qlease.protocol.catalog_api import EstimateProgram
 from qlease.protocol.estimates import AdmissionEstimate
+from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 
 HARDWARE = {
     "reference": TestbedSpec(),
@@ -148,6 +149,21 @@ def compare_with_runs(case, run_count=1):
     return Comparison(duration_s, fidelity, forecast.duration_s / duration_s, forecast.mean_remote_fidelity - fidelity)
 
 
+def measure_deadline_share(case, min_deadline_s):
+    """Return the share of its tightest admitted deadline that the program takes. That is found in steps of 3%."""
+    # With one coordinator, no reserve for a failover hides a plan that is too short.
+    cluster = SimulatedCluster(build_layout(case.testbed, coordinator_count=1, settings=case.settings))
+    cluster.run_until(cluster.testbed.scale(SECOND))
+    submission = replace(case.submission, deadline_s=100 * min_deadline_s)
+    program = compile_submission(submission, cluster.testbed, case.settings.correction_mode)
+    for step in range(150):
+        job = cluster.submit(replace(program, demand=replace(program.demand, deadline_s=min_deadline_s * 1.03**step)))
+        assert cluster.run_until_done(600 * SECOND)
+        if job.refusal is None:
+            return (job.status.finished_at - job.status.submitted_at) / job.status.deadline_s
+    raise job.refusal
+
+
 def describe_seed(seed):
     case = draw_case(seed)
     try:
@@ -155,7 +171,9 @@ def describe_seed(seed):
     except ProgramRefusedError:
         return f"{seed} {case.name}: refused"
     figures = "{:.2f} s, fidelity {:.3f}; estimate x{:.2f}, {:+.3f}".format(*result)
-    return f"{seed} {case.name}: {figures}{'' if result.is_accurate else ' MISSED'}"
+    share = measure_deadline_share(case, 0.8 * result.duration_s)
+    verdict = " MISSED" * (not result.is_accurate) + " LATE" * (share > 1)
+    return f"{seed} {case.name}: {figures}; {share:.2f} of the tightest deadline{verdict}"
 
 
 if __name__ == "__main__":

@@ -14,7 +14,7 @@ from qlease.protocol.catalog_api import EstimateProgram
 from qlease.protocol.estimates import AdmissionEstimate
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.analysis.circuits import HEADER, TESTBED, build_chain
-from tests.analysis.estimate_grid import Case, build_case, compare_with_runs, estimate_program
+from tests.analysis.estimate_grid import Case, build_case, compare_with_runs, estimate_program, measure_deadline_share
 from tests.verify.harness import build_line_testbed
 
 BELL = Submission(f"{HEADER}qreg q[2]; creg c[2]; h q[0]; cx q[0], q[1]; measure q -> c;")
@@ -55,6 +55,8 @@ def test_lease_window_bounds_the_estimate_of_a_local_program():
         ("superconducting", "sequential", "brickwork", 2),
         ("superconducting", "reserve-after-herald", "chain", 1),
         ("superconducting", "wait", "wide", 6, 3),
+        ("superconducting", "sequential", "parallel", 2),
+        ("few-slots", "reserve-after-herald", "wide", 6),
         ("lossy", "try-release", "random", 2),
         ("few-slots", "wound-wait", "parallel", 3),
         ("four-slots", "default", "phases", 2, 3),
@@ -65,6 +67,19 @@ def test_lease_window_bounds_the_estimate_of_a_local_program():
 )
 def test_estimate_agrees_with_the_run(arguments):
     assert compare_with_runs(build_case(*arguments)).is_accurate
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        ("slow", "try-release", "brickwork", 4, 3),
+        ("four-slots", "sequential", "wide", 2),
+        ("superconducting", "reserve-after-herald", "t-chain", 4),
+    ],
+    ids=["backoff", "sequential bookings", "pools"],
+)
+def test_tightest_admitted_deadline_is_met(arguments):
+    assert 1 / 3 < measure_deadline_share(build_case(*arguments), 1.0) <= 1
 
 
 @pytest.mark.parametrize("policy", ["reserve-ahead", "reserve-after-herald"])

@@ -352,8 +352,8 @@ def test_deadline_counts_the_sampling_of_admitted_programs_that_still_run():
 
 
 def test_deadline_on_fast_links_allows_for_the_time_of_real_workers():
-    spec = build_line_spec(4, success_probability=1.0, link_delay_us=10, coordinator_round_trip_ms=(0.1, 0.1))
-    demand = build_demand(pinned=(0, 3), remote_count=19_200, depth=600, deadline_s=2.8)
+    spec = build_line_spec(4, success_probability=1.0, time_scale=0.01)
+    demand = build_demand(pinned=(0, 3), remote_count=38_400, depth=600, deadline_s=1.5)
     assert Scheduler(spec).admit_program("user", demand).is_running
     scheduler = Scheduler(spec)
     scheduler.network.model.has_real_hosts = True

@@ -4,7 +4,6 @@ Neither contains a secret.
 """
 
 import contextlib
-import fcntl
 import os
 from collections.abc import Callable
 from pathlib import Path
@@ -141,6 +140,9 @@ def read_cached_map(directory: ClusterDirectory) -> ClusterMap | None:
 
 def store_cached_map(directory: ClusterDirectory, cluster_map: ClusterMap, replaces_later: bool = False) -> None:
     """The nodes of a host share the cache, and keep a later version unless `replaces_later`."""
+    # The virtual clock imports this module, also on Windows.
+    import fcntl
+
     descriptor = os.open(directory.path, os.O_RDONLY)
     try:
         fcntl.flock(descriptor, fcntl.LOCK_EX)

@@ -121,7 +121,8 @@ def retry_attempt(tables: Tables, index: int) -> None:
     append_herald(tables, attempt, _ABORT_KIND, -1).value = attempt.outcome
     withdraw_attempt(tables, index)
     if attempt.outcome != _BOOKING_CONFLICT:
-        attempt.deadline_ns, attempt.claim_number = max(attempt.deadline_ns, tables.counters[0].now_ns), 0
+        deadline_ns = tables.counters[0].now_ns + tables.runs[attempt.run].allowance_ns
+        attempt.deadline_ns, attempt.claim_number = max(attempt.deadline_ns, deadline_ns), 0
     attempt.key += 1
     if attempt.key % ATTEMPT_COUNT == 0:
         fault_run(tables, attempt.run)

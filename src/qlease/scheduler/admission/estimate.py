@@ -21,9 +21,9 @@ _START_AND_FINISH_NS = 35 * MILLISECOND
 # of the chain time and the busiest resource's time interpolates between them.
 _NORM_EXPONENT = 1.7
 # The real time that the workers and one shard need for a remote operation, and for each of its pairs.
-# These are upper values from a current server's cores; see journal/bugs/deadline-ignored-host-time.md.
-_HOST_OPERATION_S = 40e-6
-_HOST_PAIR_S = 30e-6
+# These are about three times the values from a current server's cores; see journal/bugs/deadline-ignored-host-time.md.
+_HOST_OPERATION_S = 30e-6
+_HOST_PAIR_S = 5e-6
 # The round trips between a worker and the coordinators for the plan, the first lease and the last report.
 _START_AND_FINISH_ROUND_TRIP_COUNT = 8
 # The probability with which the random generation times of a program may exceed what its deadline allows for them.
