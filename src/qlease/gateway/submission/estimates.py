@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable
 
 import msgspec
 
-from qlease.compiler.payload import CompileResponse, ForecastRequest, encode_forecast_request
+from qlease.compiler.payload import FORECAST_PREFIX, CompileResponse, ForecastRequest, encode_forecast_request
 from qlease.gateway.backend import Backend
 from qlease.gateway.submission.compile_queue import CompileQueue
 from qlease.model.errors import ProgramRefusedError
@@ -15,6 +15,9 @@ from qlease.protocol.blobs import PackedBlob
 from qlease.protocol.catalog_api import EstimateProgram, User
 from qlease.protocol.estimates import AdmissionEstimate, Estimate, RunForecast
 from qlease.protocol.program_codec import decode_summary
+
+# No user can have this name.
+_KERNEL_USER = User("")
 
 
 class Estimator:
@@ -31,11 +34,13 @@ class Estimator:
         self._queue = queue
         self._compile_body = compile_body
         self._run_compiler = run_compiler
+        self._kernel_compilation: asyncio.Task[None] | None = None
 
     async def estimate_program(self, user: User, body: bytes) -> dict[str, object]:
         """Return what the program would use under the present load, without admitting it."""
         async with self._queue.hold_slot(user, len(body)):
             compiled = await self._compile_body(body)
+        await self.wait_for_kernel()
         estimate = await self._estimate_demand(user, compiled.demand, compiled.program, b"")
         program = decode_summary(compiled.program)
         as_written = None
@@ -49,6 +54,17 @@ class Estimator:
             "partition": program.parts[: sum((program.source_demand or program.demand).qubit_counts)],
             "as_written": as_written,
         }
+
+    async def wait_for_kernel(self) -> None:
+        """All estimates share one compilation of the kernel, which holds no user's slot and outlasts their requests."""
+        task = self._kernel_compilation
+        if task is None or (task.done() and (task.cancelled() or task.exception())):
+            task = self._kernel_compilation = asyncio.create_task(self._compile_kernel())
+        await asyncio.shield(task)
+
+    async def _compile_kernel(self) -> None:
+        async with self._queue.hold_slot(_KERNEL_USER, 0):
+            await self._run_compiler(FORECAST_PREFIX)
 
     async def _estimate_demand(
         self, user: User, demand: Demand, program: PackedBlob | None, body: bytes
