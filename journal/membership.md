@@ -71,6 +71,9 @@ The model's first version had a commit index and a restart flag for each replica
 every replica full knowledge of what is committed, and has no restart on an intact disk. Two terms take 145,000 states, and three 1.03 million, or 1.06 million with a shared domain.
 An election is one step there, so forgotten votes in an open election are left to the simulator.
 
+Seeds 0 to 9,999 of the simulator committed 125,537 configurations, with 3,789 destroyed members, 709 restores and 1,653 forced recoveries.
+Only seed 3500 failed, which is the last row below. It passes now, and seeds 2,000 to 4,999 were not repeated after that fix.
+
 | Found by | Bug |
 |---|---|
 | 3 of 100 seeds | A target of only newcomers founded a second, empty history. A name with a generation now shows that the group is not new |
