@@ -83,5 +83,5 @@ At the end it handed over and back once, when it purged the whole backlog in job
 
 Retention deleted 200,300 local programs in 218 s, which is 919/s on that one shard.
 
-`python -m tests.archive.fault_campaign` passed seeds 0 to 25. One seed first failed because the test waited 120 s for the shard to settle, which is how long a program stays in memory after its worker crashes. Writing the salvage test found a real
+`python -m tests.archive.fault_campaign` passed seeds 0 to 63. One seed first failed because the test waited 120 s for the shard to settle, which is how long a program stays in memory after its worker crashes. Writing the salvage test found a real
 bug: a lookup stopped at a lost node of the index, so the rebuilt shard gave archived programs tombstones.
