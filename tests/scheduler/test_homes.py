@@ -87,3 +87,13 @@ def test_region_grows_until_enough_processors_have_room():
     fits = np.arange(network.processor_count) % 20 == 0
     region = select_region(network, 8, fits, np.zeros(network.link_count), None)
     assert fits[region.processors].sum() >= 8 and REGION_SIZE < len(region.processors) < network.processor_count
+
+
+def test_kept_solution_of_a_large_testbed_prices_a_link_that_has_just_been_taken():
+    network, policy = build_network(LARGE), load_policy("load-aware")
+    load, plans = Load(network), []
+    for remote_count in [600_000] + [600] * 10:
+        demand = build_demand(remote_count=remote_count)
+        plans.append(run_steps(plan_program(policy, network, demand, load, network.data_qubits)))
+        load.add_footprint(plans[-1].footprint, 1.0)
+    assert len({frozenset(plan.placement.processors) for plan in plans}) == 11

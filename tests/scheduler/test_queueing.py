@@ -47,10 +47,10 @@ def test_large_testbed_adjusts_a_kept_solution_until_enough_programs_change(monk
     load, kept = solve_contention(100)
     load.add_footprint(FOOTPRINT, 1.0)
     adjusted = load.estimate_contention()
-    assert adjusted.sensitivities is kept.sensitivities and adjusted.queue_lengths[0] > kept.queue_lengths[0]
+    assert adjusted.step_s == kept.step_s and adjusted.queue_lengths[0] > kept.queue_lengths[0]
     for _ in range(4):
         load.add_footprint(FOOTPRINT, 1.0)
-    assert load.estimate_contention().sensitivities is not kept.sensitivities
+    assert load.estimate_contention().step_s != kept.step_s
 
 
 def test_halves_that_wait_for_a_swap_count_as_load_on_the_communication_qubits():

@@ -8,7 +8,8 @@ from qlease.scheduler.performance.queueing import Contention, QueueingModel
 from qlease.scheduler.placement.region import MAX_FULL_SEARCH_SIZE
 
 # Solving the queueing model takes time in proportion to the running programs. A large testbed therefore keeps a
-# solution until this share of their work on links has started or ended.
+# solution until this share of their work on links has started or ended. On `reference` that would cost 0.8% of
+# the peak goodput.
 MAX_CHANGED_SHARE = 0.03
 
 
@@ -65,6 +66,4 @@ class Load:
         if self._changed_work_s > MAX_CHANGED_SHARE * self._work_s:
             self._contention = None
             return
-        queue_lengths = contention.queue_lengths.copy()
-        queue_lengths[footprint.resources] *= (1 + footprint.utilization) ** sign
-        self._contention = contention._replace(queue_lengths=queue_lengths)
+        self._contention = self._queueing_model.adjust_contention(contention, footprint, sign)

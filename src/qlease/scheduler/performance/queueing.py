@@ -5,6 +5,7 @@ its rate at every resource. With a fixed number of programs, goodput is highest 
 so the price of a resource is the time that one more pair on it adds to the other programs. See journal/placement.md.
 """
 
+import math
 from collections import Counter
 from typing import NamedTuple
 
@@ -57,6 +58,8 @@ class QueueingModel:
         self._exponents = np.where(is_link, 1.0, SLOT_LOAD_EXPONENT)
         self._service_s = network.service_s / np.where(is_link, LINK_CAPACITY, SLOT_CAPACITY)
         self._queue_lengths = np.zeros(network.resource_count)
+        self._mean_sensitivities = np.zeros(network.resource_count)
+        self._horizon_s = HORIZON_GENERATION_COUNT * network.typical_generation_s
         self._counts: Counter[Footprint] = Counter()
         self._remaining_s: dict[Footprint, float] = {}
 
@@ -99,6 +102,21 @@ class QueueingModel:
             self._service_s, self._queue_lengths, sensitivities, float(np.sort(steps_s)[len(steps_s) // 2])
         )
 
+    def adjust_contention(self, contention: Contention, footprint: Footprint, sign: int) -> Contention:
+        """Return a solution with one program more or less, by one iteration at that program's resources alone."""
+        resources, step_s = footprint.resources, max(footprint.step_s, contention.step_s)
+        weight = -sign * math.expm1(-footprint.duration_s / self._horizon_s)
+        queue_lengths, sensitivities = contention.queue_lengths.copy(), contention.sensitivities.copy()
+        rates, queues = footprint.visits * (weight / step_s), queue_lengths[resources]
+        loads = (rates * footprint.parallelism * self._service_s[resources]).clip(-1, 1)
+        # One program hardly changes the queue for a processor's communication qubits.
+        loads[resources >= self._network.link_count] = 0
+        queue_lengths[resources] = np.maximum(queues + loads * (1 + queues), 0)
+        floors = max(weight, 0) * MEAN_SENSITIVITY_SHARE * self._mean_sensitivities[resources]
+        slopes = (1 - MEAN_SENSITIVITY_SHARE) * CRITICAL_WAIT_SHARE * rates
+        sensitivities[resources] = np.maximum(np.maximum(sensitivities[resources], floors) + slopes, 0)
+        return contention._replace(queue_lengths=queue_lengths, sensitivities=sensitivities)
+
     def _blend_with_mean(self, sensitivities: FloatArray, weights: FloatArray) -> None:
         """Move `sensitivities` toward their mean over the links. A slow link serves fewer programs.
 
@@ -107,13 +125,13 @@ class QueueingModel:
         network = self._network
         mean_s = compute_mean(sensitivities[: network.link_count] * network.generation_s)
         means = mean_s / np.append(network.generation_s, np.full(network.processor_count, network.typical_generation_s))
+        self._mean_sensitivities = means
         sensitivities += MEAN_SENSITIVITY_SHARE * (weights.clip(max=1) * means - sensitivities)
 
     def _compute_weights(self, footprints: list[Footprint]) -> FloatArray:
         """Return how much each program counts. The mean is 1, because others replace the programs that end."""
         remaining_s = [self._remaining_s[footprint] for footprint in footprints]
-        horizon_s = HORIZON_GENERATION_COUNT * self._network.typical_generation_s
-        weights: FloatArray = _MIN_WEIGHT - np.expm1(-np.array(remaining_s) / horizon_s)
+        weights: FloatArray = _MIN_WEIGHT - np.expm1(-np.array(remaining_s) / self._horizon_s)
         return weights / compute_mean(weights)
 
 
