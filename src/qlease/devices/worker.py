@@ -279,7 +279,7 @@ class Worker:
         for lease in grant.leases:
             if lease.run in plans and lease.run in session.missing_runs and self._shutdown_runs is None:
                 self._start_run(plans[lease.run], lease, session)
-            elif (run := host.runs.get(lease.run)) is not None:
+            elif (run := host.runs.get(lease.run)) is not None and lease != run.lease:
                 run.lease = lease
                 if self._controller:
                     self._controller.apply_lease(run)

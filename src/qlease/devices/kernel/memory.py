@@ -15,6 +15,9 @@ from qlease.model.testbed import Testbed
 
 _RANDOM_BATCH_LENGTH: Final = 8192
 _MAX_SCANNED_ENTRIES_PER_JOIN: Final = 16
+# Copying the segments of many runs would stall the worker, and zeroed pages take no memory until they are written.
+_GROWTH_FACTOR: Final = 64
+_MAX_GROWTH_BYTES: Final = 1 << 30
 # By output, the counter of its length.
 _OUTPUTS: Final = {name: f"{name[:-1]}_count" for name in ("heralds", "steps", "locals", "slots", "messages")}
 # By pool: the field that links its free records, and the counter with the first of them.
@@ -126,7 +129,8 @@ class KernelMemory:
         if ranges[index] == ranges[index + 1]:
             del ranges[index : index + 2]
         if start + length > len(getattr(self.tables, name)):
-            self._resize(name, 2 * (start + length))
+            max_growth = _MAX_GROWTH_BYTES // getattr(self.tables, name).itemsize
+            self._resize(name, start + length + min(_GROWTH_FACTOR * (start + length), max_growth))
         return start
 
     def _grow_pool(self, name: str, min_count: int) -> None:

@@ -82,10 +82,8 @@ class Scheduler:
 
     def set_lease(self, lease: Lease, time_ns: int) -> None:
         """The operations that only this lease covers start at `time_ns` or later."""
-        run = self._indices[lease.run]
-        record = self._memory.tables.runs[run]
-        record.rank_limit, record.allowance_ns = lease.rank_limit, lease.delay_allowance_ns
-        scheduling.extend_lease(self._memory.tables, run, self._convert_input_time(time_ns))
+        run, time_ns = self._indices[lease.run], self._convert_input_time(time_ns)
+        scheduling.extend_lease(self._memory.tables, run, lease.rank_limit, lease.delay_allowance_ns, time_ns)
         self._update_next_event()
 
     def stop_run(self, number: int) -> None:
@@ -140,11 +138,7 @@ class Scheduler:
             links = links[scheduling.change_pools(self._memory.tables, run, links, change, time_ns) :]
 
     def _convert_input_time(self, time_ns: int) -> int:
-        """Return the kernel time at which an input takes effect. An idle kernel moves there at once."""
-        counters = self._counters
-        if not (counters.tasks or counters.events):
-            counters.now_ns = max(counters.now_ns, time_ns - counters.pause_ns)
-        return int(max(counters.now_ns, time_ns - counters.pause_ns))
+        return int(scheduling.convert_input_time(self._memory.tables, time_ns))
 
     def _update_next_event(self) -> None:
         self._next_ns = int(scheduling.run_events(self._memory.tables, 0))

@@ -116,7 +116,18 @@ def change_pools(tables: Tables, run: int, link_indices: Records, change: int, t
 
 
 @jit_entry_point
-def extend_lease(tables: Tables, run: int, time_ns: int) -> None:
+def convert_input_time(tables: Tables, time_ns: int) -> int:
+    """Return the kernel time at which an input takes effect. An idle kernel moves there at once."""
+    counters = tables.counters[0]
+    time_ns = max(counters.now_ns, time_ns - counters.pause_ns)
+    if not (counters.tasks or counters.events):
+        counters.now_ns = time_ns
+    return time_ns
+
+
+@jit_entry_point
+def extend_lease(tables: Tables, run: int, rank_limit: int, allowance_ns: int, time_ns: int) -> None:
+    tables.runs[run].rank_limit, tables.runs[run].allowance_ns = rank_limit, allowance_ns
     dataflow.release_leased_rows(tables, run, time_ns)
 
 
