@@ -1,13 +1,18 @@
 """Completes a worker's plans with sections of the programs' blobs: the graphs of its parts, and a Pauli frame.
 
-Small sections arrive with their plan. For the rest, each heartbeat asks for one batch, and the next grant carries it.
+The first sections of a new program arrive with its plan. For the rest, each heartbeat asks for one batch, and the
+next grant carries it. So a rollback of many runs sends no more than the worker takes.
 """
 
-from typing import cast
+from typing import Final, cast
 
+from qlease.model.time_units import SECOND
 from qlease.protocol.blobs import SectionAssembler
 from qlease.protocol.program_codec import FIRST_PART_SECTION, FRAME_SECTION
 from qlease.protocol.reports import Grant, PieceRequest, RunPlan
+
+# A shard may start the next run of a program this long after it has revoked the last.
+RETENTION_NS: Final = 3 * SECOND
 
 # The digest of a blob, and the index of a section.
 _SectionKey = tuple[bytes, int]
@@ -21,6 +26,7 @@ class PlanFetcher:
         self.incomplete_plans: dict[int, RunPlan] = {}
         self._run_keys: dict[int, list[_SectionKey]] = {}
         self._sections: dict[_SectionKey, SectionAssembler] = {}
+        self._ended_times_ns: dict[int, int] = {}
 
     def complete_plans(self, grant: Grant) -> dict[int, RunPlan]:
         """Take the plans and pieces of `grant`. Return, by run, the plans that are now complete."""
@@ -34,8 +40,7 @@ class PlanFetcher:
             assembler = self._sections.get((batch.digest, batch.section))
             if assembler is not None and batch.first_index == assembler.piece_count:
                 assembler.add_pieces(batch.pieces)
-        if ended_runs := self._run_keys.keys() - {lease.run for lease in grant.leases}:
-            self._forget_runs(ended_runs)
+        self._forget_runs(grant)
         runs = [run for run, plan in self.incomplete_plans.items() if self._find_request(plan) is None]
         return {run: self._fill_plan(self.incomplete_plans.pop(run)) for run in runs}
 
@@ -46,10 +51,10 @@ class PlanFetcher:
         return self._find_request(min(self.incomplete_plans.values(), key=_get_size))
 
     def _find_request(self, plan: RunPlan) -> PieceRequest | None:
-        for section in plan.section_sizes:
-            if not (assembler := self._sections[plan.digest, section]).is_complete:
-                return PieceRequest(plan.program_id, section, assembler.piece_count)
-        return None
+        sections = [index for index in plan.section_sizes if not self._sections[plan.digest, index].is_complete]
+        if not sections:
+            return None
+        return PieceRequest(plan.program_id, sections, self._sections[plan.digest, sections[0]].piece_count)
 
     def _fill_plan(self, plan: RunPlan) -> RunPlan:
         # The devices only decode these fields, for which a view serves as well as a copy.
@@ -61,11 +66,15 @@ class PlanFetcher:
             part.graph = contents[FIRST_PART_SECTION + part.part]
         return plan
 
-    def _forget_runs(self, runs: set[int]) -> None:
-        for run in runs:
-            del self._run_keys[run]
+    def _forget_runs(self, grant: Grant) -> None:
+        for run in self._run_keys.keys() - self._ended_times_ns.keys() - {lease.run for lease in grant.leases}:
+            self._ended_times_ns[run] = grant.time_ns
             self.incomplete_plans.pop(run, None)
-        self._sections = {key: self._sections[key] for keys in self._run_keys.values() for key in keys}
+        limit_ns = grant.time_ns - RETENTION_NS
+        if runs := [run for run, ended_ns in self._ended_times_ns.items() if ended_ns < limit_ns]:
+            for run in runs:
+                del self._run_keys[run], self._ended_times_ns[run]
+            self._sections = {key: self._sections[key] for keys in self._run_keys.values() for key in keys}
 
 
 def _get_size(plan: RunPlan) -> int:

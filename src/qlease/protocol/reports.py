@@ -168,10 +168,10 @@ class Report(msgspec.Struct, array_like=True):
 
 
 class PieceRequest(msgspec.Struct, array_like=True):
-    """Asks for a section of a program's blob, from the section's piece `first_index` on."""
+    """Asks for sections of a program's blob, from piece `first_index` of the first one on."""
 
     program_id: str
-    section: int
+    sections: list[int]
     first_index: int
 
 

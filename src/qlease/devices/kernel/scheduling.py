@@ -119,7 +119,7 @@ def change_pools(tables: Tables, run: int, link_indices: Records, change: int, t
 def convert_input_time(tables: Tables, time_ns: int) -> int:
     """Return the kernel time at which an input takes effect. An idle kernel moves there at once."""
     counters = tables.counters[0]
-    time_ns = max(counters.now_ns, time_ns - counters.pause_ns)
+    time_ns = int(max(counters.now_ns, time_ns - counters.pause_ns))
     if not (counters.tasks or counters.events):
         counters.now_ns = time_ns
     return time_ns

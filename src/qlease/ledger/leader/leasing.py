@@ -16,7 +16,7 @@ from qlease.ledger.finality import CATCH_UP_NS, compute_timeouts
 from qlease.ledger.leader.batching import ReportBatcher
 from qlease.ledger.leader.congestion import CongestionWindow
 from qlease.ledger.leader.herald_recovery import HeraldRecovery
-from qlease.ledger.leader.plan_pieces import select_pieces
+from qlease.ledger.leader.plan_pieces import has_room, select_pieces
 from qlease.ledger.leader.run_plans import PlanBuilder, build_lease
 from qlease.ledger.leader.stalls import StallGuard
 from qlease.ledger.state.clock_offset import NetworkLag, limit_report_times
@@ -38,8 +38,9 @@ from qlease.storage.job_queue import NEVER
 TICK_NS = 25 * MILLISECOND
 STALL_CHECK_INTERVAL_NS = 500 * MILLISECOND
 DEADLINE_HORIZON_NS = 3 * STALL_CHECK_INTERVAL_NS
-# A grant has at most one plan with more edges, because a worker decodes it in one step.
-WIDE_PLAN_EDGE_COUNT = 256
+# A worker decodes a grant in one step, so it takes no further plan at this cost. A plan costs one more for each edge.
+MAX_PLAN_COST = 512
+MIN_PLAN_COST = 16
 PLAN_RESEND_INTERVAL_NS = 300 * MILLISECOND
 MAX_BACKLOG_BYTES = 64 << 20
 MAX_UNCHECKED_REPORT_COUNT = 128
@@ -67,8 +68,8 @@ class _Contact:
         self.unchecked_reports: list[bytes] = []
         self.proposed_sequences: dict[int, int] = {}
         self.plans_sent_ns: dict[int, int] = {}
-        # The run and the placement version of each program in the last grant.
-        self.granted_runs: dict[str, tuple[int, int]] = {}
+        # The last run whose plan came with pieces.
+        self.supplied_run = -1
 
     def is_offset_possible(self, header: ReportHeader) -> bool:
         """Return whether the last heartbeat is of the report's process and admits its estimate of log time."""
@@ -349,10 +350,10 @@ class LeaseService:
         state, contact = self._state, self._get_contact(worker)
         contact.renewal_due_ns = now_ns + self._renewal_interval_ns - TICK_NS // 2
         log_time_ns, incarnation = self._replica.read_log_time(), state.get_incarnation(worker)
-        leases, plans, pieces, plans_sent_ns, granted_runs = [], [], [], {}, {}
-        has_wide_plan = False
+        leases, plans, pieces, plans_sent_ns = [], [], [], {}
+        plan_cost = 0
         if request is not None and (requested := state.programs.get(request.program_id)) is not None:
-            pieces += select_pieces(requested.packed, [request.section], request.first_index)
+            pieces += select_pieces(requested.packed, request.sections, request.first_index)
         for program in self._programs_by_worker.get(worker, ()):
             if (run := program.record.run) is not None:
                 rank_limit = self.window.compute_rank_limit(program, len(state.live_runs))
@@ -361,21 +362,20 @@ class LeaseService:
                 leases.append(build_lease(program, run, rank_limit, log_time_ns, state.testbed))
                 # A run that an earlier leader started is sent again only if the worker reports it missing.
                 if run not in contact.plans_sent_ns and (contact.status or run >= self._first_run):
-                    if not self._plans.prepare_run(program, run):
-                        continue
-                    is_wide = len(program.compiled.demand.edges) > WIDE_PLAN_EDGE_COUNT
-                    if is_wide and has_wide_plan:
+                    if plan_cost >= MAX_PLAN_COST:
                         contact.renewal_due_ns = now_ns
                         continue
-                    has_wide_plan |= is_wide
+                    if not self._plans.prepare_run(program, run):
+                        continue
+                    plan_cost += MIN_PLAN_COST + len(program.compiled.demand.edges)
                     plans.append(self._plans.build_plan(program, run, worker))
-                    if not self._has_pieces(contact, program):
+                    if run > contact.supplied_run and not program.record.epoch and has_room(pieces):
                         pieces += select_pieces(program.packed, plans[-1].section_sizes)
+                        contact.supplied_run = run
                     contact.plans_sent_ns[run] = now_ns
                 # A plan that this leader has not sent cannot be in transit, so no resend interval applies to it.
                 plans_sent_ns[run] = contact.plans_sent_ns.get(run, now_ns - PLAN_RESEND_INTERVAL_NS)
-                granted_runs[program.record.program_id] = (run, program.record.placement_version)
-        contact.plans_sent_ns, contact.granted_runs = plans_sent_ns, granted_runs
+        contact.plans_sent_ns = plans_sent_ns
         expires_ns, max_offset_ns = -(1 << 62), None
         if contact.status is not None and contact.status.incarnation == incarnation:
             worker_ns, sampled_ns = contact.clock_sample
@@ -409,9 +409,3 @@ class LeaseService:
             if (record := self._state.record.workers.get(neighbor)) is not None:
                 counts |= {key: count_leading_heralds(numbers) for key, numbers in record.listed_heralds.items()}
         return counts
-
-    def _has_pieces(self, contact: _Contact, program: Program) -> bool:
-        """Return whether the worker's last grant had an earlier run of `program` in the same placement."""
-        record = program.record
-        last_run, version = contact.granted_runs.get(record.program_id, (record.run, 0))
-        return last_run != record.run and last_run in record.runs and version == record.placement_version

@@ -20,3 +20,8 @@ def select_pieces(program: PackedBlob, sections: Iterable[int], first_index: int
         if remaining_cost <= 0:
             break
     return batches
+
+
+def has_room(batches: Iterable[SectionPieces]) -> bool:
+    """Return whether a grant with `batches` may take another program's."""
+    return sum(compute_piece_cost(piece) for batch in batches for piece in batch.pieces) < MAX_PIECES_COST
