@@ -18,6 +18,8 @@ LOADED_LOOKAHEAD_NS: Final = 120 * MILLISECOND
 MAX_LEAD_STALL_NS: Final = 35 * MILLISECOND
 # The time in which the remembered stall and load fall by half.
 HALF_LIFE_NS: Final = 2 * SECOND
+# Under load one stall can roll back every run, so it is remembered this many times longer.
+LOADED_MEMORY_FACTOR: Final = 15
 # The controller computes the schedule in this many pieces per buffer, which is the lookahead less the lead.
 TICKS_PER_BUFFER: Final = 7
 MIN_BUFFER_NS: Final = 10 * MILLISECOND
@@ -32,6 +34,7 @@ _HOLD_COUNT: Final = 5
 class Pacing:
     """The controller computes each event between `lead_ns` and `lookahead_ns` before its declared time.
 
+    If it cannot keep `pause_lead_ns`, its links pause. That is longer under load, to leave executors time for a stall.
     `stall_ns` is the longest recent wait of a message or a timer, on this worker or one that has told it.
     """
 
@@ -39,7 +42,7 @@ class Pacing:
         self.min_tick_ns = round(settings.worker_tick_us * MICROSECOND)
         self._min_lookahead_ns = compute_min_lookahead_ns(testbed, settings)
         self.max_lookahead_ns = max(compute_max_lookahead_ns(testbed, settings), self._min_lookahead_ns)
-        self.stall_ns = 0
+        self.stall_ns = self._earlier_stall_ns = 0
         self._load = 0.0
         self.update_durations(0, 0, 1)
 
@@ -49,11 +52,13 @@ class Pacing:
     def update_durations(self, path_ns: int, herald_count: int, elapsed_ns: int) -> None:
         """Follow the slowest `compute_path_ns` of an executor, and the heralds of the last `elapsed_ns`."""
         kept_share = 0.5 ** (elapsed_ns / HALF_LIFE_NS)
+        self._earlier_stall_ns = max(int(kept_share ** (1 / LOADED_MEMORY_FACTOR) * self._earlier_stall_ns), int(kept_share * self.stall_ns))
         self.stall_ns = int(kept_share * self.stall_ns)
         self._load += (1 - kept_share) * (herald_count * SECOND / elapsed_ns / FULL_LOAD_HERALD_RATE - self._load)
         lead_ns = path_ns + _HOLD_COUNT * self.min_tick_ns + min(self.stall_ns, MAX_LEAD_STALL_NS)
         self.lead_ns = min(lead_ns, self.max_lookahead_ns - MIN_BUFFER_NS)
-        loaded_ns = round(min(self._load, 1) * LOADED_LOOKAHEAD_NS)
+        loaded_ns = round(min(self._load, 1) * (LOADED_LOOKAHEAD_NS + self._earlier_stall_ns))
         needed_ns = max(self._min_lookahead_ns, loaded_ns, 2 * self.lead_ns + self.stall_ns)
         self.lookahead_ns = min(needed_ns, self.max_lookahead_ns)
+        self.pause_lead_ns = max(self.lead_ns, min(loaded_ns, self.lookahead_ns) // 2)
         self.tick_ns = (self.lookahead_ns - self.lead_ns) // TICKS_PER_BUFFER

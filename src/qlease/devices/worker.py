@@ -97,6 +97,7 @@ class Worker:
         self._coordinator_delay_ns = max((spec.one_way_delay_ns for spec in specs), default=0)
         self._timer_due_ns = self._window_start_ns = self._paced_ns = timeline.now_ns
         self._turn_start_ns: int | None = None
+        self._faulted_sessions: dict[ShardSession, None] = {}
         self._is_idle = True
         self._lag_ns = self._busy_ns = 0
         self._busy_fraction = 0.0
@@ -138,8 +139,12 @@ class Worker:
         if self._processor:
             self._clock.read_clock()
             self._processor.advance()
+        while self._faulted_sessions:
+            self._faulted_sessions.popitem()[0].seal_report()
         self._clock.read_clock()
         self._busy_ns, self._turn_start_ns = self._busy_ns + timeline.now_ns - start_ns, None
+        if self._controller:
+            self._controller.record_turn(timeline.now_ns - start_ns)
         devices_ns = [part.get_next_due_ns() for part in (self._controller, self._processor) if part]
         due_ns = min([NEVER_NS, *devices_ns]) - self._clock.offset_ns
         if due_ns > timeline.now_ns:
@@ -307,7 +312,7 @@ class Worker:
         if run.is_active:
             self._stop_run(run)
             run.session.report.faulted_runs.append(run.number)
-            run.session.seal_report()
+            self._faulted_sessions[run.session] = None
 
     def _stop_run(self, run: Run) -> None:
         run.is_active = False

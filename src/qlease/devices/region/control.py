@@ -19,9 +19,11 @@ from qlease.model.time_units import MILLISECOND
 from qlease.protocol.report_codec import RowKind
 from qlease.protocol.reports import AbortReport, ReadyReport, RunPlan
 
-# About 2 ms of work, after which a turn's messages leave.
-MAX_EVENTS_PER_TURN: Final = 16_384
-MAX_LOADING_NS: Final = 2 * MILLISECOND
+# About 10 ms of work, after which a turn's messages leave.
+MAX_EVENTS_PER_TURN: Final = 32_768
+# A worker with real-time priority would otherwise starve the other processes of a one-core host, such as a tunnel's.
+MAX_BUSY_FRACTION: Final = 0.85
+MAX_LOADING_NS: Final = 5 * MILLISECOND
 
 
 class Controller:
@@ -32,7 +34,7 @@ class Controller:
         self._events = host.events
         self._send_part = send_part
         self._pacing = host.pacing
-        self._herald_count = self._pause_ns = 0
+        self._herald_count = self._pause_ns = self._rested_ns = 0
         self._compressor = zstandard.ZstdCompressor(level=1)
         seed = host.random.getrandbits(64)
         self.scheduler = Scheduler(
@@ -81,11 +83,18 @@ class Controller:
 
     def get_next_due_ns(self) -> int:
         """Return the network time of the next turn, which computes one tick of the schedule."""
-        if self._startable:
-            return self._events.real_ns
-        return self.scheduler.next_event_ns - self._pacing.lookahead_ns + self._pacing.tick_ns
+        due_ns = self.scheduler.next_event_ns - self._pacing.lookahead_ns + self._pacing.tick_ns
+        return max(self._events.real_ns if self._startable else due_ns, self._rested_ns)
 
     def advance(self) -> None:
+        if self._events.real_ns >= self._rested_ns:
+            self._run_turn()
+
+    def record_turn(self, busy_ns: int) -> None:
+        """Take the duration of a turn of the worker that has just ended."""
+        self._rested_ns = max(self._rested_ns, self._events.real_ns) + round(busy_ns * (1 / MAX_BUSY_FRACTION - 1))
+
+    def _run_turn(self) -> None:
         host, events = self._host, self._events
         self._start_runs()
         if self.scheduler.next_event_ns + self._pacing.tick_ns > self._get_horizon_ns():
@@ -94,7 +103,7 @@ class Controller:
             if not self._is_leased(session.expires_ns):
                 for number in sorted((session.leased_runs & host.runs.keys()) - self._waiting.keys()):
                     host.fault_run(host.runs[number])
-        earliest_ns = events.real_ns + self._pacing.lead_ns
+        earliest_ns = events.real_ns + self._pacing.pause_lead_ns
         self._pause_ns += self.scheduler.advance(earliest_ns, self._get_horizon_ns(), MAX_EVENTS_PER_TURN)
         schedule = self.scheduler.take_schedule()
         self._herald_count += len(schedule.heralds)
@@ -114,7 +123,7 @@ class Controller:
 
     def _compute_lead_ns(self, run: Run) -> int:
         """A rollback may show a path that is slower than measured."""
-        return self._pacing.lookahead_ns if run.epoch else self._pacing.lead_ns
+        return self._pacing.lookahead_ns if run.epoch else self._pacing.pause_lead_ns
 
     def _queue_if_ready(self, run: Run) -> None:
         _, missing_workers = self._waiting[run.number]
