@@ -52,7 +52,9 @@ class Pacing:
     def update_durations(self, path_ns: int, herald_count: int, elapsed_ns: int) -> None:
         """Follow the slowest `compute_path_ns` of an executor, and the heralds of the last `elapsed_ns`."""
         kept_share = 0.5 ** (elapsed_ns / HALF_LIFE_NS)
-        self._earlier_stall_ns = max(int(kept_share ** (1 / LOADED_MEMORY_FACTOR) * self._earlier_stall_ns), int(kept_share * self.stall_ns))
+        self._earlier_stall_ns = max(
+            int(kept_share ** (1 / LOADED_MEMORY_FACTOR) * self._earlier_stall_ns), int(kept_share * self.stall_ns)
+        )
         self.stall_ns = int(kept_share * self.stall_ns)
         self._load += (1 - kept_share) * (herald_count * SECOND / elapsed_ns / FULL_LOAD_HERALD_RATE - self._load)
         lead_ns = path_ns + _HOLD_COUNT * self.min_tick_ns + min(self.stall_ns, MAX_LEAD_STALL_NS)
