@@ -1,63 +1,51 @@
-# An independent check of the kernel engine
+# An independent check of the kernel
 
-I wrote none of `engine=kernel`, and tried to break the [promises](../docs/guarantees.md) with it as it first landed: P1 (one use of a pair), P2 (none after its expiry), P3 (results are durable and
-never change), P4 (dependency order), P5 (a final state in time), P6 (no silent failure), right answers, and declared timing. I found no wrong answer, no crash and no violation beyond the documented limits.
-I found one starvation, and one rule of the model that the kernel does not keep.
+I wrote none of the kernel, the controller or the executors. I tried to break the [promises](../docs/guarantees.md) with them, on three shared cores, just after they had replaced the
+engine of 0.6.0, and with one controller. I found no wrong answer and no loss of an acknowledged result.
 
-## Findings
+## Faults of the system
 
-**A long route starves where processors have few slots.** A booking needs slots at all of its processors at once, and holds none while it waits. Short routes take each slot as it becomes free, and only links have
-a rule for an overdue booking. On a line of 7 processors, a chain of 10 gates over 6 hops ran beside five programs on 2-hop routes:
-
-| `communication_qubits` | Longest time without a result: `kernel`, s | `messages`, s |
+| Finding | Cause | Outcome |
 |---|---|---|
-| 2 | 9.9, until the others end | 0.10 |
-| 4 | 3.8 | 0.21 |
-| 8 | 0.05 | 0.14 |
+| A leader that became 10 times too slow finalized pairs late, and kept losing elections | One report of the controller had every herald of its interval, a third of all rows, and a report is joined in one step. Each new leader then granted full windows again | The controller splits a report into up to four, and gets as many per turn of the queue. The unchanged test passes |
+| A dead controller stopped every program for over 4 s | Slow detection, and a wait before adoption | [About 1 s](worker-failover.md#resuming-within-15-s) on a spare. A crashed worker that its supervisor restarts needs 0.4 s |
+| A controller that moves after a partition never lists its last heralds | It dropped its unacknowledged reports. The simulator excuses that, so the test of this known issue had begun to pass | Open. The test shows it again. It passed with a trial in which a worker resends its reports before it stops, and routers let those through |
+| An executor that needs 1.3 times its core reaches 62% of the rate, with 10 rollbacks per second (simulated) | Nothing makes the controller wait for it | Open. Frames could carry the executor's time per span of schedule, and the controller pause for the excess |
 
-`tests/devices/kernel/test_fairness.py` shows it, and passes with the other engine. A candidate: an overdue booking marks the processors of one route, a mark blocks much later bookings, and the booking then waits only for that
-route. I did not build it, because it trades throughput on `pinned` that I had no time to measure.
+A controller, an executor or a leader with spare capacity, stopped for half of the time in slices of 20 or 50 ms, kept 3,500 operations/s without a rollback on real processes.
 
-**Some decisions use a birth before its herald.** This is from reading; the audit does not report it, and I did not measure its effect. It is early by at most one link delay.
+## Tests that assumed the old engine
 
-- `finish_generation` removes the request from the link's queue at the birth. `_has_earlier_request` (booking) and `_compute_urgency` (lending slots) read those queues.
-- `check_cutoff` reads `oldest_ns`, which a birth sets. With unequal link delays, that pair's herald may still be under way.
+| Test | Why it failed | Replacement |
+|---|---|---|
+| Decay across moves: 0.392 against 0.368 | No bias. It assumed 2 s on a processor, where 38 delays of 50 ms commit. That predicts 0.3867, and 400,000 shots gave 0.3870 and 0.3854 | The expectation comes from the committed delays |
+| A worker that is cut off from one role | An executor finishes a run without another grant, and without reaching the controller | Programs that outlast the detection, or start during it; for the controller too |
+| Wrong corrections | With frames, the answer depends on the tracker's copy of a bit | The corrections' defects under `corrections=wait`, and the tracker's under `frame` |
+| Two wrong frame rules | The compiler had gained a lookup table and a fast path, which the defects missed. I had first suspected its cache | They patch the table and the classification |
+| A clock step, and an election with pools | They cost no real time now | Every declared time must be equal |
+| Joins per round of reports | Rounds are 5% shorter while the lookahead shrinks | It counts over ten rounds, not over 1 s |
 
-**The engines differ slightly on several hops.** With certain generation, a chain of 151 gates takes 0.868 s over 3 hops, and 0.906 s with `messages`: one link delay less per gate. With T1 = 2 s, one outcome's
-probability is then 18.1% instead of 18.7%. On one hop the counts are identical.
+## Review of the tests that changed with the engine
 
-**Smaller ones.**
-
-- `SimulatedCluster` accepts `engine=kernel` with a policy that it lacks, and with `reserve-after-herald` then rolls back without end. Clusters and the virtual clock validate their settings first.
-- Programs of 480,000 to 960,000 local operations rolled back 1, 0 and 5 times without a fault on heavily shared cores. Three runs of 720,000 on idle cores had no rollback.
-- With the kernel, the tests of a worker that loses 2% of its messages, of one that is cut off from the shards one way, and of a worker's return fail: it does not move as they expect. I did not find out why.
+| Change | As strict as before? |
+|---|---|
+| A slot that is reused early became twice the slots | No. It is now one slot too many |
+| The lost heralds' faults hit the link's worker, which is now always the controller | No. An executor is covered again |
+| The rollback with the smallest chunks was deleted | No. It is back, with three events per turn |
+| The audit of early decisions was deleted | `test_determinism.py` checks the kernel more directly, except for `try-release`. Old traces have a test again |
+| An end no longer keeps a record of a herald | The test lost that case with the mechanism. Only the controller and its relays have a record |
+| Pools stop generating after a lease, not after 300 ms, and the longest lookahead leaves 50 ms of margin, not 150 | Both follow the design, and are weaker |
+| The throttle's test was deleted | The open finding above |
 
 ## What held
 
 | Check | Size |
 |---|---|
-| `chaos mixed`, kills and pauses, 3 coordinators, 2 shards, 3 workers, 4 cores | 295,403 pairs, 19 rollbacks |
-| `chaos pinned` on `small`, a worker per device, with a partition and a restart of every node | 14,808 pairs; 358 that the restart or a kill left unlisted, which is a documented limit |
-| Recorded HTTP load of four users on 5 coordinators, with 31 kills and pauses of the controller, executors, relays and shard leaders; then a restart, a second read and an audit of the traces | 1,102 programs, 108,195 pairs, 517 rollbacks, no late pair |
-| `run_seed(has_kernel=True)` in all four ranges, from 710,000 compiled and from 720,000 uncompiled | 369 and 179 seeds |
-| Random mixes without faults, from seed 5,000 | 278 mixes |
-| Both engines on the virtual clock: T1, both presets, delays of 20 s, 2,000 executions, conditions, `for` loops, cancellation, deadlines, 30 hops, one worker, a worker per device, no links, 18 extreme testbeds, 11 settings | Equal outcomes, similar counts and clean audits |
-| A controller that is paused for 90 ms in every 160, with T1 and certain generation | The counts of 100,000 shots are identical to those without pauses |
+| `run_seed` from 810,000 and 820,000 in each of the five ranges, and a sixth of them with pools | 993 seeds, no violation beyond the documented isolated pairs |
+| `chaos mixed` and `chaos pinned` (a worker per device) on `small`, with kills and pauses | 204,240 pairs, clean audits |
+| Kills and pauses of the controller and each executor, with a spare and with restarts | 15 faults, right answers, clean audits |
+| Clusters of 0.6.0 that stopped with running programs: 4 workers, a worker per device, and `reserve-after-herald` | Earlier results, pairs and statuses are unchanged, the programs finish with the right answers, and the audits are clean |
+| The experiments on `small` at 30% load | No default run had a violation, a wrong answer or a failed program. `hold-and-wait` and `queueing-delay` pass. The other three miss targets of rate or time on two cores, so they need a repeat at full size. Under a steady load, results resumed 0.22 s after the loss of a coordinator |
 
-The load's checker also flagged two deadlines that were missed during faults of the controller, and two cancelled programs with a `live` pair that was read within 0.1 s of its herald, one of which changed state later. P5 allows that.
-The tests of the tightest deadline fail with the kernel. The two cases that I repeated finish earlier than the test expects. Suspension was covered only by the tests of idle times. I did not test `while` loops or separate hosts.
-
-## Review of changed fault tests
-
-This is from reading the changes. I planted no defect.
-
-| Change | As strict as before? |
-|---|---|
-| The catalog's failover compares occupancy within 1% | Yes. Both leaders must now match the true value, and all other fields are still exact |
-| Injections choose `rowid > 0` | Yes. They damage the same ordinary row. They never damage a segment of packed tombstones |
-| The unstored vote | Yes. It has its first timing again, and checks every replica after every event. It allows a term that rises without a vote, which is not its subject |
-| A forced recovery skips a group with a leader | Yes, if the command does the same |
-| `lost_record_values` | No. Excusing a row that the test destroyed on the survivor is right. But each replica may now have or lack that row, so replicas that differ in it pass, and the set is never cleared |
-| `RecoveryRun.may_damage` counts members that never joined | No. It injects fewer faults: none on another disk while such members make up the tolerated minority |
-
-The last two have since been changed: every replica must lack exactly the lost rows, and the faults are as before, with a forced recovery if a majority is then empty.
+A third chaos run shared its cores with other tests. Both live replicas stalled for 200 to 400 ms at a time, and 980 of 155,676 pairs were up to 0.35 s late, which is a
+[documented limit](../docs/guarantees.md#the-time-limit-of-p5). I did not test separate hosts, the reference testbed under load, or several controllers.

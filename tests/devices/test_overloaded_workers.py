@@ -1,0 +1,48 @@
+"""A worker with too little CPU time slows the programs, and rolls none back. All times are virtual."""
+
+import pytest
+
+from qlease.devices.kernel.executor import Executor
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
+from tests.expected_failures import expect_failure
+from tests.verify.harness import build_line_testbed, submit_mirror_program
+
+# Two busy links give an executor this many steps per second.
+STEP_RATE = 2000
+
+
+def start_programs():
+    cluster = SimulatedCluster(build_layout(build_line_testbed(4), 2, True, coordinator_count=1))
+    for partition in [(0, 1), (2, 3)]:
+        submit_mirror_program(cluster, partition * 4, gate_count=400, executions=20, is_clifford=True)
+    cluster.run_until(SECOND)
+    return cluster
+
+
+def count_events(cluster, name):
+    return cluster.simulator.get_node("ledger-0-c0").state.count_events()[name]
+
+
+@pytest.mark.parametrize("worker", ["worker-0", "worker-1"])
+def test_worker_with_spare_capacity_loses_every_other_time_slice(worker):
+    cluster = start_programs()
+    operation_count = count_events(cluster, "remote_operations")
+    for duration_ms in [5] * 20 + [20] * 45:
+        cluster.simulator.pause_node(worker, duration_ms * MILLISECOND)
+        cluster.simulator.run_for(2 * duration_ms * MILLISECOND)
+    assert count_events(cluster, "rollbacks") == 0
+    assert count_events(cluster, "remote_operations") - operation_count > 0.8 * STEP_RATE
+
+
+@expect_failure("the controller does not wait for an executor", '"rollbacks") == 0')
+def test_executor_that_needs_more_than_its_core_causes_no_rollback(monkeypatch):
+    cluster, process_inputs = start_programs(), Executor.process_inputs
+
+    def process_slowly(executor, steps, messages, now_ns):
+        cluster.simulator.hosts["worker-1"].process.local_time_ns += round(1.3 * len(steps) * SECOND / STEP_RATE)
+        return process_inputs(executor, steps, messages, now_ns)
+
+    monkeypatch.setattr(Executor, "process_inputs", process_slowly)
+    cluster.simulator.run_for(2 * SECOND)
+    assert count_events(cluster, "rollbacks") == 0
