@@ -45,6 +45,10 @@ def test_first_fit_is_slower_than_the_default_placement(tmp_path):
     assert sum(turnarounds_s[::2]) < sum(turnarounds_s[1::2])
 
 
+def test_cutoff_study_matches_theory(tmp_path):
+    check_study("cutoff", 8, tmp_path)
+
+
 def test_repeat_until_success_matches_theory(tmp_path):
     check_study("repeat_until_success", 10, tmp_path)
 

@@ -77,6 +77,11 @@ def test_sweep_cancels_a_trial_that_times_out(researcher):
     assert not researcher.list_programs(unfinished=True)
 
 
+def test_cutoff_study_matches_theory(researcher, tmp_path):
+    check_study("cutoff", 8, tmp_path, researcher)
+    assert {item.cutoff_ms for item in researcher.list_programs()} >= {1, 8}
+
+
 def test_examples_match_theory(researcher, tmp_path):
     with ThreadPoolExecutor() as executor:
         vqe = executor.submit(check_vqe, tmp_path, researcher)

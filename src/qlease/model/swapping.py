@@ -29,8 +29,6 @@ def choose_swapping(testbed: Testbed, settings: Settings, options: RunOptions) -
 
 def check_swapping_options(settings: Settings, options: RunOptions) -> None:
     """Raise `ProgramRefusedError` if the cluster's policy would ignore `swapping` or `cutoff_ms`."""
-    if options.cutoff_ms is not None:
-        raise ProgramRefusedError("the devices do not enforce cutoff_ms")
     if settings.is_pooling and (options.swapping == "sequential" or options.cutoff_ms is not None):
         field = "swapping = sequential" if options.cutoff_ms is None else "cutoff_ms"
         raise ProgramRefusedError(

@@ -59,7 +59,7 @@ class Scheduler:
             execution_path_ns=tables.execution_path_ns,
             defers_corrections=tables.defers_corrections,
             is_sequential=tables.is_sequential,
-            cutoff_ns=NEVER_NS >> 2,
+            cutoff_ns=min(tables.cutoff_ns, NEVER_NS >> 2),
             row_count=len(tables.rows),
             route_count=len(tables.routes),
             frame_node_count=len(tables.frame_nodes),

@@ -43,6 +43,7 @@ def audit_program(evidence: ProgramEvidence, context: ShardContext) -> AuditRepo
         checks += [
             check_lines(program, context.testbed),
             result_checks.check_fidelities(program, context.testbed),
+            result_checks.check_cutoff(program, context.testbed),
             pair_checks.check_final_states(program, context),
             _compare_replicas(program, {**evidence.copies, **evidence.committed_copies}, context),
         ]

@@ -128,6 +128,24 @@ def check_fidelities(program: StoredProgram, testbed: Testbed) -> Iterator[Viola
             yield Violation("P3", program.name_operation(result.execution, result.operation), message)
 
 
+def check_cutoff(program: StoredProgram, testbed: Testbed) -> Iterator[Violation]:
+    """Check `cutoff_ms` by the storage times, because the heralds' timestamps also count the pauses of the links."""
+    if (cutoff_ms := program.status.cutoff_ms) is None:
+        return
+    for result in program.iterate_remote_results():
+        route = result.route or ()
+        links = [testbed.neighbors[first].get(second) for first, second in pairwise(route)]
+        propagation_ns = sum(testbed.links[link].delay_ns for link in links if link is not None)
+        measurement_ns = max(spec.gate_duration_ns + spec.measurement_duration_ns for spec in testbed.processors)
+        # Halves wait longest if early and late heralds alternate. Each also waits for its herald and its measurement,
+        # and those of the ends for the news of the last swap.
+        limit_ns = len(route) // 2 * 2 * testbed.scale(cutoff_ms * MILLISECOND)
+        limit_ns += 4 * propagation_ns + 2 * len(route) * measurement_ns
+        if (result.storage_ms or 0.0) * MILLISECOND > limit_ns:
+            message = f"its halves were stored for {result.storage_ms} ms, which cutoff_ms = {cutoff_ms:g} excludes"
+            yield Violation("P3", program.name_operation(result.execution, result.operation), message)
+
+
 def check_status(program: StoredProgram) -> Iterator[Violation]:
     """Check that the program object agrees with the result lines, and that no program ended silently."""
     status = program.status
