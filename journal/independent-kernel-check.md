@@ -9,7 +9,7 @@ engine of 0.6.0, and with one controller. I found no wrong answer and no loss of
 |---|---|---|
 | A leader that became 10 times too slow finalized pairs late, and kept losing elections | One report of the controller had every herald of its interval, a third of all rows, and a report is joined in one step. Each new leader then granted full windows again | The controller splits a report into up to four, and gets as many per turn of the queue. The unchanged test passes |
 | A dead controller stopped every program for over 4 s | Slow detection, and a wait before adoption | [About 1 s](worker-failover.md#resuming-within-15-s) on a spare. A crashed worker that its supervisor restarts needs 0.4 s |
-| A controller that moves after a partition never lists its last heralds | It dropped its unacknowledged reports. The simulator excuses that, so the test of this known issue had begun to pass | Open. The test shows it again. It passed with a trial in which a worker resends its reports before it stops, and routers let those through |
+| A controller that moves after a partition never lists its last heralds | It dropped its unacknowledged reports. The simulator excuses that, so the test of this known issue had begun to pass | It resends its reports before it stops, and routers let those through. Even so, 5 of 50 random schedules of long outages leave isolated pairs unlisted, before and after the faster move, though not the same five |
 | An executor that needs 1.3 times its core reaches 62% of the rate, with 10 rollbacks per second (simulated) | Nothing makes the controller wait for it | Open. Frames could carry the executor's time per span of schedule, and the controller pause for the excess |
 
 A controller, an executor or a leader with spare capacity, stopped for half of the time in slices of 20 or 50 ms, kept 3,500 operations/s without a rollback on real processes.
@@ -41,7 +41,7 @@ A controller, an executor or a leader with spare capacity, stopped for half of t
 
 | Check | Size |
 |---|---|
-| `run_seed` from 810,000 and 820,000 in each of the five ranges, and a sixth of them with pools | 993 seeds, no violation beyond the documented isolated pairs |
+| `run_seed` from 810,000 and 820,000 in each of the five ranges, and a sixth of them with pools | 1,039 seeds, no violation beyond the documented isolated pairs |
 | `chaos mixed` and `chaos pinned` (a worker per device) on `small`, with kills and pauses | 204,240 pairs, clean audits |
 | Kills and pauses of the controller and each executor, with a spare and with restarts | 15 faults, right answers, clean audits |
 | Clusters of 0.6.0 that stopped with running programs: 4 workers, a worker per device, and `reserve-after-herald` | Earlier results, pairs and statuses are unchanged, the programs finish with the right answers, and the audits are clean |

@@ -134,7 +134,6 @@ def test_pairs_are_listed_if_every_node_restarts_with_a_fast_wall_clock():
     check_recovery(auditor)
 
 
-@expect_failure("a worker that has moved drops its records of heralds", UNLISTED)
 def test_pairs_are_listed_if_a_partition_cuts_off_two_workers_until_they_move():
     cluster = create_cluster(build_line_testbed(3), worker_count=3)
     auditor = start_program(cluster)

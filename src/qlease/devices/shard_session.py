@@ -168,6 +168,12 @@ class ShardSession:
                 self._sealed.append(_SealedReport(part, self._number_report(part), part.find_first_birth_us()))
                 self._timeline.schedule(self.latest_ns + self._delay_ns, self._send_sealed_report, self.latest_ns)
 
+    def broadcast_reports(self) -> None:
+        """Send the unacknowledged reports to every replica, because any may lead by now."""
+        for _, payload in self._unacknowledged:
+            for replica in self._replicas:
+                self._send(replica, payload)
+
     def send_to_followers(self, payload: bytes) -> None:
         for replica in self._replicas:
             if replica != self._leader:

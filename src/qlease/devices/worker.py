@@ -188,6 +188,10 @@ class Worker:
         for run in self._shutdown_runs:
             self._fault_run(run)
 
+    def resend_reports(self) -> None:
+        for session in self._host.sessions.values():
+            session.broadcast_reports()
+
     def is_drained(self) -> bool:
         """Return whether the shards have listed every herald, and revoked the runs that `begin_shutdown` stopped."""
         return all(run.number not in run.session.leased_runs for run in self._shutdown_runs or ()) and all(

@@ -21,6 +21,9 @@ _REPORT_MARGIN_NS: Final = 50 * MILLISECOND
 
 
 class HostedWorker(Node, Protocol):
+    def resend_reports(self) -> None:
+        """Send the unacknowledged reports a last time. After a partition, only they have the last heralds."""
+
     def begin_shutdown(self) -> None:
         """Have every run rolled back, and start no other."""
 
@@ -109,6 +112,7 @@ class WorkerHost(Router):
             if name in self._workers:
                 logger.warning("%s stops %s, which runs on %s in epoch %d", self.name, name, owner.node, owner.epoch)
                 self._finish_turn(name)
+                self._workers[name].node.resend_reports()
                 self._stop_worker(name)
             if owner.node == self.name and name in self._layout.list_workers():
                 logger.info("%s starts %s in epoch %d", self.name, name, owner.epoch)

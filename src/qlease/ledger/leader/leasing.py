@@ -297,6 +297,8 @@ class LeaseService:
             self._update_lags(worker, contact, elapsed_ns)
             if self._is_silent(contact):
                 silent_workers.add(worker)
+                # Its next process waits for a grant.
+                contact.renewal_due_ns = min(contact.renewal_due_ns, now_ns + 2 * TICK_NS)
                 if state.get_incarnation(worker):
                     self._propose_incarnation(worker, contact, 0)
             if now_ns >= contact.renewal_due_ns:
