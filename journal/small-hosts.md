@@ -9,3 +9,4 @@ The one-core model was 16 to 70% optimistic, and has no tunnels, no unequal core
 3. What does each role cost there? The planner needs those figures.
 
 The smallest cluster that answers them has the 24 hosts of the target, and one load generator.
+4. Do the limit on the controller's CPU share and the longer lead end the collapse under overload, and the rollbacks of `pinned`?
