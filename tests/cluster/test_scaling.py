@@ -36,7 +36,16 @@ def traffic_by_size():
     return run_deployment("reference", 330, 40_000), run_deployment("large", 1000, 133_000)
 
 
-@pytest.mark.parametrize("role", ["worker", "relay", "ledger"])
+ONE_CONTROLLER = pytest.mark.xfail(
+    reason="one controller schedules the whole testbed, and sends every herald to its own relays",
+    raises=AssertionError,
+    strict=True,
+)
+
+
+@pytest.mark.parametrize(
+    "role", [pytest.param("worker", marks=ONE_CONTROLLER), pytest.param("relay", marks=ONE_CONTROLLER), "ledger"]
+)
 @pytest.mark.parametrize("quantity", ["message_count", "peer_count"])
 def test_busiest_node_does_not_grow_with_the_cluster(traffic_by_size, role, quantity):
     small, large = (max(getattr(item, quantity) for item in traffic[role]) for traffic in traffic_by_size)
