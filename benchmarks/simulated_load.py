@@ -83,7 +83,8 @@ def main() -> None:
     first = cluster.get_cluster_status()
     cluster.run_until(start_ns + round(arguments.duration * SECOND))
     last = cluster.get_cluster_status()
-    rates = {name: (count - first.counters[name]) / (last.time - first.time) for name, count in last.counters.items()}
+    elapsed_s = last.time - first.time
+    rates = {name: (count - first.counters.get(name, 0)) / elapsed_s for name, count in last.counters.items()}
     groups = {
         "bell": [job for job in cluster.jobs if job.user == "bell"],
         "light": [job for job in cluster.jobs if job.user >= FIRST_LIGHT_USER],

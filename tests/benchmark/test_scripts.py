@@ -15,7 +15,7 @@ ROOT = Path(__file__).parents[2]
 SHORT_PROGRAMS = "--min-operations 200 --max-operations 300"
 # By script: its arguments, and text that it prints.
 SIMULATED_SCRIPTS = {
-    "catalog_load": ("--rate 5 --running 10 --shards 2 --warm-up 2 --window 1", "link load"),
+    "catalog_load": ("--rate 5 --shards 2 --warm-up 2 --window 1", "link load"),
     "connections": ("16 --seconds 1", "busy peers"),
     "placement_bound": ("adjacent --programs 4", "/s"),
     "sampling": ("examples/bell.qasm", "| bell |"),
