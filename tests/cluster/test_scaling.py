@@ -10,6 +10,7 @@ from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.layout import get_role
 from qlease.verify.simulated_cluster import SimulatedCluster
 from qlease.workloads.generation import WorkloadOptions, generate_workload
+from tests.expected_failures import expect_failure
 
 
 def run_deployment(testbed_name, host_count, goodput):
@@ -36,10 +37,9 @@ def traffic_by_size():
     return run_deployment("reference", 330, 40_000), run_deployment("large", 1000, 133_000)
 
 
-ONE_CONTROLLER = pytest.mark.xfail(
-    reason="one controller schedules the whole testbed, and sends every herald to its own relays",
-    raises=AssertionError,
-    strict=True,
+ONE_CONTROLLER = expect_failure(
+    "one controller schedules the whole testbed, and sends every herald to its own relays",
+    "large < 2 * small",
 )
 
 
