@@ -133,11 +133,12 @@ def build_local_config(options: ClusterOptions, core_count: int) -> ClusterConfi
     executor_count = min(core_count // CORES_PER_EXECUTOR, spec.processor_count // PROCESSORS_PER_EXECUTOR)
     worker_count = options.worker_count or 1 + executor_count * (not options.is_embedded)
     settings = options.resolve_settings(build_default_settings(spec))
+    shard_count = 1 if options.is_embedded else max(1, min(core_count // 4, len(spec.links) // 36))
     layout = Layout(
         spec,
         *assign_workers(spec, worker_count),
         coordinator_count=options.coordinator_count or (3 if options.is_embedded else 5),
-        shard_count=options.shard_count or max(1, min(core_count // 6, len(spec.links) // 36)),
+        shard_count=options.shard_count or shard_count,
         gateway_count=options.gateway_count or 1,
         relay_count=options.relay_count or 1,
         settings=settings,
