@@ -2,7 +2,7 @@
 
 ## The problem
 
-With `engine=messages`, Python objects negotiate every hop: 3.9 messages for a one-hop operation and 36 for a pinned one. Workers take 133 and 2,330 us of CPU time for
+In 0.6.0, Python objects negotiate every hop: 3.9 messages for a one-hop operation and 36 for a pinned one. Workers take 133 and 2,330 us of CPU time for
 them, and the profile is flat ([roofline](roofline.md)). Real latency also enters the physics, through booking leads, clock margins, offers and throttles, each with its own constants.
 
 ## Options
@@ -13,7 +13,8 @@ them, and the profile is flat ([roofline](roofline.md)). Real latency also enter
 | Each worker owns a region; a crossing route borrows link periods | No central process | Most pinned routes cross. A fixed calendar made 5,150/s in a prototype, where one scheduler made 7,490 |
 | **One controller computes all declared times; executors measure, exchange bits and check** | One clock relation per executor. Physics is the same on any hosts | One process per region does about 5 us per operation. Routes between regions are still open |
 
-I built the third. The others are not built yet, so this is a choice on reasoning and on the prototype's numbers.
+I built the third. The others are not built, so this is a choice on reasoning and on the prototype's numbers. Commit 361975f0 deleted the message engine.
+[Regions](regions.md) and [one-core hosts](small-hosts.md) have their own entries.
 
 ## Design
 
@@ -74,12 +75,35 @@ Nine later runs on 8 cores ([figures](../docs/performance.md#peak-goodput)) had 
 - The compiled and uncompiled ledgers differed at first. A field named `item` is a method of NumPy's records.
 - Numba could not type a call inside an assignment expression.
 
+## Claims and bookings
+
+The first kernel starved long routes on few slots, and three of its decisions read a link's queue up to one link delay early ([independent check](independent-kernel-check.md)).
+With both fixed, I compared the protocols again: the scheduler alone, `pinned` in a closed loop with 100 running programs, 45 s of declared time, one deterministic run each.
+
+| Slots | Bookings per link | Operations/s |
+|---|---|---|
+| Two claimed per swap | 2 | 5,915 |
+| Two claimed per swap | 3 | 6,087 |
+| The same, with 2 or 4 more claims than slots | 3 | 7,146; 7,689 |
+| Bookings at a processor up to its slots less 2 | 3 | 6,912 |
+| **Up to its slots less 1 (`window`)**; 99.4% of pairs consumed | **3** | **7,431** |
+| The same | 4; 5 | 7,411; 7,281 |
+| `calendar` | | 6,723 |
+
+Claiming more than the slots is the fastest, but gives up the argument that no route waits for a slot while it holds one. The other protocols, with a burst of 200 programs:
+`try-release` 6,886/s, `wound-wait` 4,295/s, and `greedy` 4,742/s with 52% of pairs consumed. Without the rule that one attempt per queue claims at a time, the first two made 1,907 and 1,810.
+
+A lone chain over three hops takes 7.00 ms per gate, against 7.61 in 0.6.0. The scheduler takes 3 to 4.5 us per one-hop operation and 16 to 24 per six-hop operation.
+Compiling it without NumPy's negative indices gained about 10%; I left that out, because it depends on Numba's internals.
+
+## A light user's chain
+
+A 50-gate chain beside four wide programs took 329 ms, against 159 alone. I first blamed the hold of its last reports, and then an allowance that flips at a quarter of all usage. Changing either gained nothing.
+The wide programs' 48 requests waited longer than their allowance of 165 ms, became overdue and passed the chain. With the 130 ms of a heavy user in place of a dominant user's 50, it takes 229 ms.
+
 ## Open
 
-- The findings of the [independent check](independent-kernel-check.md): long routes starve on few slots, three decisions read a link's queue up to one link delay early, and lossy workers do not move.
-- Sequential swaps, `greedy`, the other claim protocols and pools.
-- Regions. The plan: a program's home controller walks its whole graph, and orders foreign links by message. A late answer takes effect at its declared time, and only frees slots later.
 - An executor that lacks CPU time causes rollbacks. It should pause the controller instead.
-- A lease that lapses rolls a run back, where the other engine waits.
+- A lease that lapses rolls a run back, where 0.6.0 waited.
 - Rows take 56 bytes each on the controller, and a large plan is loaded in one step.
-- Reports, herald copies and the ledger still have one row per pair, and now cost more than the devices.
+- A light user's priority is a constant offset, which costs `adjacent` 45 operations/s per ms. Its target of 82,000/s needs another rule.
