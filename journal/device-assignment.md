@@ -14,7 +14,7 @@ Workers got equal numbers of processors, grown greedily into compact groups. Tha
 
 It minimizes the sum of the squared loads, so one objective covers both balance and cut links. A link end counts 1, or 1.3 if the
 link leaves the worker; that factor is an estimate from the profile and was not swept. The links of a processor with more links than
-slots count in proportion less. Generators then go to the end whose worker has fewer.
+slots count in proportion less. Generators then went to the end whose worker had fewer; the controller now hosts them all.
 
 | Testbed, workers | Cut links before | After | Link ends per worker before | After |
 |---|---|---|---|---|

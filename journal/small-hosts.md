@@ -10,3 +10,38 @@ The one-core model was 16 to 70% optimistic, and has no tunnels, no unequal core
 
 The smallest cluster that answers them has the 24 hosts of the target, and one load generator.
 4. Do the limit on the controller's CPU share and the longer lead end the collapse under overload, and the rollbacks of `pinned`?
+
+## Runs
+
+24 one-core hosts, TLS, fsync on, `time_scale` 1, 5 coordinators on 4, 4, 4, 3 and 3 hosts, a controller, 4 executors and a spare. I chose that split in the inventory: the planner makes equal
+groups, and then put two workers on one host and left no spare. No checked answer was wrong. Each line is one run.
+
+| Code | Workload | Operations/s | Consumed, % | Rollbacks |
+|---|---|---|---|---|
+| First | `adjacent` | 3,700 | | 7,009 |
+| Pieces on request, 3 shards | `adjacent --rate 50` | 66,486, all that was offered | 99.1 | 48 |
+| The same, 5 shards | `adjacent --rate 62` | 19,700 | | |
+| | `pinned` | 6,708 | 91.0 | 694 |
+| | `mixed --rate 21`: p99 15.6 s, median 1.63 s | | | 53 |
+
+[Scaling](../docs/scaling.md#the-reference-testbed-on-24-hosts) has the runs after the last two changes below.
+
+- **The first collapse** was a loop. After a rollback the leaders sent every plan again, 40 MB/s in all, which delayed the reports and caused the next rollback. A worker now keeps a plan's pieces for 3 s and asks for those it lacks.
+- **The second** was a saturated controller. At real-time priority it starved its host's network tunnel. It now rests for 15% of the time.
+- **The rollbacks of `pinned`** followed stalls of over 200 ms of executors' hosts, which lost up to 40% of their time to the hypervisor. Under load the controller now keeps a longer lead, and remembers a stall 15 times longer.
+  I applied this and the previous change together, on other hosts, so their separate gains are not measured.
+
+Near its peak, `adjacent` still has bursts of rollbacks. I have not diagnosed them.
+
+## Cost of each role
+
+Shares of a core at 66,000 operations/s with 3 shards. Tunnels add 0.1 to 0.3 per host.
+
+| Role | Cores |
+|---|---|
+| Controller | 0.75 |
+| Each of 4 executors | 0.3 |
+| Shard leader, at 22,000/s | 0.5 to 0.6 |
+| Shard follower | 0.10 to 0.17 |
+| Each of 5 relays; gateways; samplers | 0.1; 0.3; 0.11 |
+| Catalog leader; follower | 0.32; 0.06 |
