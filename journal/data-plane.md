@@ -99,7 +99,13 @@ Compiling it without NumPy's negative indices gained about 10%; I left that out,
 ## A light user's chain
 
 A 50-gate chain beside four wide programs took 329 ms, against 159 alone. I first blamed the hold of its last reports, and then an allowance that flips at a quarter of all usage. Changing either gained nothing.
-The wide programs' 48 requests waited longer than their allowance of 165 ms, became overdue and passed the chain. With the 130 ms of a heavy user in place of a dominant user's 50, it takes 229 ms.
+The wide programs' 48 requests waited longer than their allowance of 165 ms, became overdue and passed the chain. A longer allowance for a dominant user helps it, but also helps any program with a deadline,
+which has none. One with a loose deadline should take 1.5 s on a shared link, and would take 1 s with full priority. These are single deterministic runs.
+
+| Allowance, ms | 50 | 60 | 70 | **80** | 100 | 130 |
+|---|---|---|---|---|---|---|
+| Chain, ms | 329 | 314 | 314 | **275** | 241 | 229 |
+| Loose deadline, s | 1.47 | 1.42 | 1.39 | **1.35** | 1.30 | 1.25 |
 
 ## Open
 

@@ -202,7 +202,7 @@ def test_allowance_of_a_running_program_follows_its_users_load():
     assert first.delay_allowance_ns == 0
 
 
-@pytest.mark.parametrize(("user_count", "expected_ms"), [(2, 50), (6, 0)])
+@pytest.mark.parametrize(("user_count", "expected_ms"), [(2, 80), (6, 0)])
 def test_users_on_a_saturated_testbed_yield_only_with_a_quarter_of_the_usage(user_count, expected_ms):
     scheduler, demand = Scheduler(), build_demand(list_chain_edges(6))
     programs = [scheduler.admit_program(f"user-{index % user_count}", demand) for index in range(198)]

@@ -12,9 +12,10 @@ from qlease.scheduler.reservations.shares import FairShare
 from qlease.scheduler.reservations.table import ProgramTable
 
 # Priorities cost goodput, because a program that is slowed on one link idles its others (journal/one-share-measure.md).
-# So on contended links, all but the light programs get this allowance while programs wait. Otherwise only an
-# account with this fraction of all usage gets it.
+# So on contended links, all but the light programs get the first allowance while programs wait. Otherwise only an
+# account with this fraction of all usage gets the second.
 HEAVY_ALLOWANCE_NS = 130 * MILLISECOND
+DOMINANT_ALLOWANCE_NS = 80 * MILLISECOND
 DOMINANT_USAGE_FRACTION = 0.25
 # A user who floods single links gets more. That grows with the load that their other programs put on a program's
 # resources per unit of weight, beyond FREE_UTILIZATION plus FREE_MEAN_FACTOR times the mean load of a link.
@@ -53,9 +54,9 @@ class AllowanceReview:
         if not account.is_short and table.get_mean_utilization() > 1:
             if table.waiting_count:
                 is_heavy = not shares.is_light(shares.compute_rank_s(program))
-            else:
-                is_heavy = shares.compute_usage_fraction(account) >= DOMINANT_USAGE_FRACTION
-            allowance_ns = max(allowance_ns, is_heavy * HEAVY_ALLOWANCE_NS)
+                allowance_ns = max(allowance_ns, is_heavy * HEAVY_ALLOWANCE_NS)
+            elif shares.compute_usage_fraction(account) >= DOMINANT_USAGE_FRACTION:
+                allowance_ns = max(allowance_ns, DOMINANT_ALLOWANCE_NS)
         return self._network.testbed.scale(allowance_ns)
 
     def update_allowances(self) -> None:
