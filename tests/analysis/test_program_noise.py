@@ -79,7 +79,7 @@ def test_noise_changes_no_other_program_and_passes_the_audit():
 
 def test_audit_finds_a_ledger_that_ignores_the_noise(monkeypatch):
     def describe_links(history, links):
-        return {link: (*history._testbed.links[link].ends, 0.99) for link in links.tolist()}
+        return {link: (*history.testbed.links[link].ends, 0.99) for link in links.tolist()}
 
     monkeypatch.setattr(History, "_describe_links", describe_links)
     cluster, _ = run_side_by_side(ProgramNoise(initial_fidelity=0.8))

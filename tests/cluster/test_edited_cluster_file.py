@@ -59,7 +59,7 @@ def start_host(plan_file, tmp_path, monkeypatch):
         ("testbed", {"pair_lifetime_ms": 9, "t1_ms": 5}, "lifetime_ms is 9.0, not 40.0; layout.testbed.t1_ms is 5.0"),
         ("settings", {"lease_window": 7}, "layout.settings.lease_window is 7, not 2048"),
         ("settings", {"policy": "greedy"}, 'layout.settings.policy is "greedy", not "reserve-ahead"'),
-        (None, {"processor_workers": [1] * 8}, "layout.processor_workers is [1,1,1,1,1,1,1,1], not"),
+        (None, {"processor_workers": [0] * 8}, "layout.processor_workers is [0,0,0,0,0,0,0,0], not"),
     ],
 )
 def test_new_host_refuses_an_edited_plan(plan_file, start_host, tmp_path, section, values, message):
