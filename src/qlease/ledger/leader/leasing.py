@@ -68,7 +68,7 @@ class _Contact:
         self.unchecked_reports: list[bytes] = []
         self.proposed_sequences: dict[int, int] = {}
         self.plans_sent_ns: dict[int, int] = {}
-        # The last run whose plan came with pieces.
+        # The highest run whose plan came with pieces.
         self.supplied_run = -1
 
     def is_offset_possible(self, header: ReportHeader) -> bool:
@@ -353,7 +353,7 @@ class LeaseService:
         contact.renewal_due_ns = now_ns + self._renewal_interval_ns - TICK_NS // 2
         log_time_ns, incarnation = self._replica.read_log_time(), state.get_incarnation(worker)
         leases, plans, pieces, plans_sent_ns = [], [], [], {}
-        plan_cost = 0
+        plan_cost, supplied_run = 0, contact.supplied_run
         if request is not None and (requested := state.programs.get(request.program_id)) is not None:
             pieces += select_pieces(requested.packed, request.sections, request.first_index)
         for program in self._programs_by_worker.get(worker, ()):
@@ -371,9 +371,9 @@ class LeaseService:
                         continue
                     plan_cost += MIN_PLAN_COST + len(program.compiled.demand.edges)
                     plans.append(self._plans.build_plan(program, run, worker))
-                    if run > contact.supplied_run and not program.record.epoch and has_room(pieces):
+                    if run > supplied_run and not program.record.epoch and has_room(pieces):
                         pieces += select_pieces(program.packed, plans[-1].section_sizes)
-                        contact.supplied_run = run
+                        contact.supplied_run = max(contact.supplied_run, run)
                     contact.plans_sent_ns[run] = now_ns
                 # A plan that this leader has not sent cannot be in transit, so no resend interval applies to it.
                 plans_sent_ns[run] = contact.plans_sent_ns.get(run, now_ns - PLAN_RESEND_INTERVAL_NS)
