@@ -26,8 +26,13 @@ def restart_cluster(
     """Restart one coordinator at a time, then the workers. Each batch serves again before the next one stops."""
     cluster.check_protocol_version()
     for batch in _split_into_batches(list(cluster.get_processes())):
-        _prepare_nodes(cluster, batch, timeout_s)
-        _check_other_replicas(cluster, batch)
+        try:
+            _prepare_nodes(cluster, batch, timeout_s)
+            _check_other_replicas(cluster, batch)
+        except QleaseError:
+            for name in batch:
+                send_command(cluster.directory, ControlCommand("kill-standby", name))
+            raise
         if report_batch is not None:
             report_batch(batch)
         _restart_nodes(cluster, batch)

@@ -35,7 +35,7 @@ class SupervisorOptions(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class ControlCommand(msgspec.Struct, frozen=True):
-    action: Literal["status", "start-node", "stop-node", "prepare-node", "restart-node", "stop"]
+    action: Literal["status", "start-node", "stop-node", "prepare-node", "kill-standby", "restart-node", "stop"]
     node_name: str = ""
 
 

@@ -269,6 +269,9 @@ class Supervisor:
             if command.action == "stop-node":
                 self._stop_nodes([node])
                 return
+            if command.action == "kill-standby":
+                node.kill_standby()
+                return
             if command.action == "prepare-node":
                 node.kill_standby()
                 node.standby_pid = self._fork_node(node.name, is_standby=True)
