@@ -88,7 +88,8 @@ def explain_beside_others(other_count, width, hop_count, settings=None, seed=1):
     ],
 )
 def test_waits_for_other_programs_are_contention(width, hop_count, settings):
-    alone, shared = (explain_beside_others(count, width, hop_count, settings) for count in (0, 3))
+    # With fewer users, those above a quarter of the usage would yield to this one.
+    alone, shared = (explain_beside_others(count, width, hop_count, settings) for count in (0, 4))
     assert alone.phases_s["contention"] == 0
     assert shared.physical_time_s > 1.5 * alone.physical_time_s
     assert shared.phases_s["contention"] == pytest.approx(shared.physical_time_s - alone.physical_time_s, rel=0.2)

@@ -1,11 +1,9 @@
 """The physics follows from the declared durations alone: textbook rates, and the same fidelity at any scale."""
 
 import math
-import re
 from statistics import mean
 
 import pytest
-from msgspec.structs import replace
 
 import qlease
 from qlease.analysis.virtual import VirtualCluster
@@ -87,13 +85,7 @@ def test_virtual_clock_gives_the_same_physics_at_any_scale(hop_count, factor, le
     assert zero_share == pytest.approx(1 - math.exp(-duration_s / 0.9), abs=0.03)
 
 
-def parse_time_scale(error):
-    return float(re.search(r"a time_scale of (\S+) works", error.message)[1])
-
-
 @pytest.mark.parametrize("factor", [1e-3, 1e-2])
-def test_workers_that_cannot_keep_a_lifetime_name_a_time_scale_that_works(factor):
-    testbed = build_noisy_testbed(3, factor)
-    refused_job, _ = run_chain(testbed, 3, 3)
-    job, results = run_chain(replace(testbed, time_scale=parse_time_scale(refused_job.refusal)), 3, 3)
+def test_lifetime_below_the_latency_between_workers_needs_no_time_scale(factor):
+    job, results = run_chain(build_noisy_testbed(3, factor), 3, 3)
     assert (job.status.state, job.status.rollback_count, len(results)) == ("completed", 0, 3)

@@ -38,7 +38,7 @@ def test_no_result_is_dated_after_its_expiry_when_the_generator_lags():
 @pytest.mark.parametrize(
     ("settings", "gate_count", "paused", "pause_ms"),
     [
-        (WAITING_SETTINGS, 120, "worker-0", 50),
+        (WAITING_SETTINGS, 120, "worker-1", 50),
         (WAITING_SETTINGS, 120, "relay", 50),
         (WAITING_SETTINGS, 120, "relay", 90),
         ({}, 600, "worker-0", 90),
