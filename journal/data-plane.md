@@ -66,7 +66,8 @@ fsync on, `time_scale` 1. The first kernel with 5 workers alternated with 0.6.0 
 The third run of 0.6.0 waited 462 vCPU-seconds for its host. The kernel's collapse had no late correction, so the shards had revoked the runs. From reading, I suspected two stalls that
 a mass rollback causes and that cause the next: the controller loaded 200 plans in one turn, and each stopped run scanned the whole table of joins. Loading now takes 2 ms of a turn, and one pass
 removes the joins of many runs. I did not reproduce the collapse before that change. After it, a controller that was stopped for 0.8 s at 70,000/s recovered with 479 rollbacks of 200 programs.
-Nine later runs on 8 cores ([figures](../docs/performance.md#peak-goodput)) had no collapse, and one had 190 rollbacks. The run on 32 cores has not been repeated.
+Nine later runs on 8 cores had no collapse, and one had 190 rollbacks. They made 71,351 to 71,820/s of `adjacent`, 54,775 to 55,925 of `mixed` and 6,376 to 6,680 of `pinned` with seed 11,
+before the claim protocol and the fair share changed; compare the [present figures](../docs/performance.md#peak-goodput). The run on 32 cores has not been repeated.
 
 ## Wrong guesses
 
