@@ -135,7 +135,9 @@ def _summarize_links(leader: CatalogLeader) -> list[LinkSummary]:
 def _count_occupied_slots(leader: CatalogLeader, links: list[LinkSummary]) -> dict[int, float]:
     """Return each processor's stored halves, plus one slot for the share of time that each link generates."""
     statuses = leader.workers.list_statuses(only_fresh=True).values()
-    counts = {index: float(count) for status in statuses for index, count in status.occupied_slots.items()}
+    counts: dict[int, float] = {}
+    for status in statuses:
+        counts |= {index: counts.get(index, 0.0) + count for index, count in status.occupied_slots.items()}
     for link in links:
         for end in link.ends:
             counts[end] = counts.get(end, 0.0) + min(link.herald_rate / link.capacity, 1.0)

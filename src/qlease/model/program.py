@@ -192,6 +192,10 @@ class Placement(msgspec.Struct, frozen=True):
     processors: tuple[int, ...]
     routes: tuple[tuple[tuple[int, ...], ...], ...]
 
+    def collect_processors(self) -> set[int]:
+        """Return the processors of the parts, and those that a route passes."""
+        return set(self.processors).union(*(route for routes in self.routes for route in routes))
+
 
 class PointRange(msgspec.Struct, frozen=True):
     """A program runs `count` consecutive points from index `first`, of the `total` in its batch."""

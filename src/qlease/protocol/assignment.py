@@ -1,12 +1,13 @@
-"""Chooses the worker of each device. Executors get equal loads, in compact groups, so a run involves few of them.
+"""Chooses the worker of each device. Regions and executors get equal loads, in compact groups, so a run involves few.
 
-See journal/device-assignment.md.
+See journal/device-assignment.md and journal/regions.md.
 """
 
 import math
 from collections import Counter
+from collections.abc import Sequence
 from random import Random
-from typing import Final
+from typing import Final, NamedTuple
 
 from qlease.model.testbed import Testbed
 
@@ -18,49 +19,106 @@ MOVES_PER_PROCESSOR: Final = 200
 MAX_MOVE_COUNT: Final = 100_000
 # About this many consecutive one-processor workers share their relays.
 RELAY_GROUP_SIZE: Final = 8
+# A controller on a one-core host keeps up with the links of about this many processors.
+REGION_PROCESSOR_COUNT: Final = 96
+# Placement gains more from one region than its controller loses, up to this many processors.
+MAX_UNDIVIDED_PROCESSOR_COUNT: Final = 128
+# A controller takes as much CPU time as about two executors of its region.
+MIN_WORKERS_PER_REGION: Final = 3
+# A region and the backbone each need two slots of a processor to swap there.
+MIN_REGIONAL_SLOT_COUNT: Final = 4
+
+
+class _Graph(NamedTuple):
+    """Some processors of a testbed, numbered from 0, and the links among them."""
+
+    neighbors: list[list[int]]
+    slot_counts: list[int]
 
 
 def assign_devices(
-    testbed: Testbed, worker_count: int | None, has_own_controller: bool = True
+    testbed: Testbed, worker_count: int | None, has_own_controller: bool = True, region_count: int | None = 1
 ) -> tuple[tuple[int, ...], tuple[int, ...]]:
     """Return `processor_workers` and `link_workers`. A `worker_count` of None gives each processor its own worker.
 
-    The first worker is the controller. It hosts every link. With `has_own_controller` it hosts no processor,
-    unless it is alone or there is no link.
+    The first worker is the controller. With `has_own_controller` it hosts no processor, unless it is alone or there is
+    no link. With a `region_count` above 1, it hosts only the links between regions, and the next workers host those of
+    one region each. None is the count that `choose_region_count` returns.
     """
-    has_own_controller &= worker_count != 1 and bool(testbed.links)
-    executor_count = len(testbed.processors) if worker_count is None else worker_count - has_own_controller
-    if executor_count >= len(testbed.processors):
-        workers = _number_processors(testbed)
-    else:
-        workers = _group_processors(testbed, executor_count)
-    return tuple(worker + has_own_controller for worker in workers), (0,) * len(testbed.links)
+    processors = range(len(testbed.processors))
+    region_count = region_count or choose_region_count(testbed, worker_count)
+    if region_count == 1:
+        has_own_controller &= worker_count != 1 and bool(testbed.links)
+        executor_count = len(processors) if worker_count is None else worker_count - has_own_controller
+        workers = _assign_executors(_build_graph(testbed, processors), executor_count)
+        return tuple(worker + has_own_controller for worker in workers), (0,) * len(testbed.links)
+    regions = _group_processors(_build_graph(testbed, processors), region_count)
+    link_regions = [{regions[end] for end in link.ends} for link in testbed.links]
+    # A group without a link of its own needs no controller, and the backbone schedules its processors.
+    linked_regions = sorted({min(ends) for ends in link_regions if len(ends) == 1})
+    link_workers = tuple(1 + linked_regions.index(min(ends)) if len(ends) == 1 else 0 for ends in link_regions)
+    processor_workers, next_worker = [0] * len(processors), 1 + len(linked_regions)
+    for region in range(region_count):
+        members = [processor for processor in processors if regions[processor] == region]
+        count = len(members) if worker_count is None else (worker_count - next_worker) // (region_count - region)
+        workers = _assign_executors(_build_graph(testbed, members), count)
+        for processor, worker in zip(members, workers, strict=True):
+            processor_workers[processor] = next_worker + worker
+        next_worker = 1 + max(processor_workers)
+    return tuple(processor_workers), link_workers
 
 
-def _number_processors(testbed: Testbed) -> list[int]:
+def choose_region_count(testbed: Testbed, worker_count: int | None) -> int:
+    processor_count = len(testbed.processors)
+    if processor_count <= MAX_UNDIVIDED_PROCESSOR_COUNT or not can_lend_slots(testbed):
+        return 1
+    max_count = processor_count if worker_count is None else (worker_count - 1) // MIN_WORKERS_PER_REGION
+    return max(min(math.ceil(processor_count / REGION_PROCESSOR_COUNT), max_count), 1)
+
+
+def can_lend_slots(testbed: Testbed) -> bool:
+    """Return whether the testbed can have regions."""
+    return bool(testbed.links) and all(
+        spec.communication_qubits >= MIN_REGIONAL_SLOT_COUNT for spec in testbed.processors
+    )
+
+
+def _build_graph(testbed: Testbed, processors: Sequence[int]) -> _Graph:
+    indices = {processor: index for index, processor in enumerate(processors)}
+    return _Graph(
+        [[indices[other] for other in testbed.neighbors[processor] if other in indices] for processor in processors],
+        [testbed.processors[processor].communication_qubits for processor in processors],
+    )
+
+
+def _assign_executors(graph: _Graph, count: int) -> list[int]:
+    return _number_processors(graph) if count >= len(graph.neighbors) else _group_processors(graph, count)
+
+
+def _number_processors(graph: _Graph) -> list[int]:
     """Return a different worker for each processor, so that consecutive workers host a compact group."""
-    groups = _grow_groups(testbed, math.ceil(len(testbed.processors) / RELAY_GROUP_SIZE))
+    groups = _grow_groups(graph, math.ceil(len(graph.neighbors) / RELAY_GROUP_SIZE))
     order = sorted(range(len(groups)), key=groups.__getitem__)
     return sorted(range(len(groups)), key=order.__getitem__)
 
 
-def _group_processors(testbed: Testbed, worker_count: int) -> list[int]:
-    workers = _grow_groups(testbed, worker_count)
-    return _anneal_groups(_Grouping(testbed, workers)) if worker_count > 1 and testbed.links else workers
+def _group_processors(graph: _Graph, worker_count: int) -> list[int]:
+    workers = _grow_groups(graph, worker_count)
+    return _anneal_groups(_Grouping(graph, workers)) if worker_count > 1 and any(graph.neighbors) else workers
 
 
-def _grow_groups(testbed: Testbed, worker_count: int) -> list[int]:
+def _grow_groups(graph: _Graph, worker_count: int) -> list[int]:
     """Return each processor's worker, for compact groups of equal size."""
-    processor_count = len(testbed.processors)
+    processor_count = len(graph.neighbors)
     workers: dict[int, int] = {}
     for worker in range(worker_count):
-        scores = {p: sum(n in workers for n in testbed.neighbors[p]) / 100 for p in range(processor_count)}
+        scores = {p: sum(n in workers for n in graph.neighbors[p]) / 100 for p in range(processor_count)}
         distances: dict[int, int] = {}
         while len(workers) < (worker + 1) * processor_count // worker_count:
             unassigned = (p for p in scores if p not in workers)
             chosen = max(unassigned, key=lambda p: (int(scores[p]), -distances.get(p, 0), scores[p], -p))
             workers[chosen] = worker
-            for neighbor in testbed.neighbors[chosen]:
+            for neighbor in graph.neighbors[chosen]:
                 scores[neighbor] += 1
                 distances.setdefault(neighbor, distances.get(chosen, 0) + 1)
     return [workers[index] for index in range(processor_count)]
@@ -69,15 +127,15 @@ def _grow_groups(testbed: Testbed, worker_count: int) -> list[int]:
 class _Grouping:
     """Each processor's worker and each worker's load, in ends of fully used links."""
 
-    def __init__(self, testbed: Testbed, workers: list[int]) -> None:
+    def __init__(self, graph: _Graph, workers: list[int]) -> None:
         # A processor with more links than slots cannot keep all of them busy.
         shares = [
-            min(1.0, spec.communication_qubits / max(len(neighbors), 1))
-            for spec, neighbors in zip(testbed.processors, testbed.neighbors, strict=True)
+            min(1.0, slot_count / max(len(neighbors), 1))
+            for slot_count, neighbors in zip(graph.slot_counts, graph.neighbors, strict=True)
         ]
         self.links = [
             [(other, min(shares[processor], shares[other])) for other in neighbors]
-            for processor, neighbors in enumerate(testbed.neighbors)
+            for processor, neighbors in enumerate(graph.neighbors)
         ]
         self.workers = workers
         self.sizes = [workers.count(worker) for worker in range(1 + max(workers))]

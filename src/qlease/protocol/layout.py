@@ -1,8 +1,9 @@
 """The logical shape of a cluster: which nodes exist and which devices each worker hosts."""
 
+import functools
 import hashlib
 import itertools
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from typing import Final
 
 import msgspec
@@ -15,7 +16,7 @@ from qlease.protocol.versions import FIRST_GATED_VERSION
 DEVICE_ROLES: Final = ("worker", "spare")
 
 
-class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     """What every node knows about the cluster, apart from addresses and credentials.
 
     `processor_workers` and `link_workers` give each device's worker index. The `*_count` fields of gateways, relays
@@ -59,13 +60,48 @@ class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     @property
     def controller(self) -> int:
-        """The worker that schedules every run."""
+        """The worker that schedules every run that is not within one region. With regions it is the *backbone*."""
         return 0
 
-    @property
+    @functools.cached_property
     def generator_workers(self) -> tuple[int, ...]:
-        """Each link's worker. `link_workers` differs from this if a release up to 0.6.0 created the cluster."""
-        return (self.controller,) * len(self.link_workers)
+        """Each link's controller, which is the backbone for a link between two regions.
+
+        `link_workers` differs from this if a release up to 0.6.0 created the cluster. Its worker 0 has processors.
+        """
+        has_regions = self.controller not in self.processor_workers
+        return self.link_workers if has_regions else (self.controller,) * len(self.link_workers)
+
+    @functools.cached_property
+    def regional_controllers(self) -> tuple[int, ...]:
+        """One worker for each region, or none if `controller` schedules every run."""
+        return tuple(sorted(set(self.generator_workers) - {self.controller}))
+
+    @functools.cached_property
+    def parent_workers(self) -> dict[int, int]:
+        """By worker other than `controller`, the one that sends it its steps. They form a tree."""
+        parents = dict.fromkeys(range(1, self.worker_count), self.controller)
+        for ends, worker in zip(self.testbed.links, self.generator_workers, strict=True):
+            if worker != self.controller:
+                parents.update((self.processor_workers[end], worker) for end in ends)
+        return parents
+
+    @functools.cached_property
+    def processor_controllers(self) -> tuple[int, ...]:
+        """Each processor's regional controller, or else `controller`."""
+        return tuple(self.parent_workers.get(worker, self.controller) for worker in self.processor_workers)
+
+    def get_run_controller(self, processors: Iterable[int]) -> int:
+        """Return the worker that schedules a run on `processors`, which include those that its routes pass."""
+        controllers = {self.processor_controllers[processor] for processor in processors}
+        return controllers.pop() if len(controllers) == 1 else self.controller
+
+    def list_run_workers(self, processors: Collection[int]) -> set[int]:
+        """Return the executors of a run on `processors`, their controllers, and the run's own controller."""
+        tables = (self.processor_workers, self.processor_controllers)
+        return {table[processor] for table in tables for processor in processors} | {
+            self.get_run_controller(processors)
+        }
 
     def list_workers(self) -> list[str]:
         return [get_worker_name(index) for index in range(self.worker_count)]

@@ -5,7 +5,7 @@ from msgspec.structs import asdict, replace
 from qlease.model.errors import InvalidInputError
 from qlease.model.testbed import Testbed, TestbedSpec
 from qlease.model.testbed_updates import has_same_devices, keep_device_numbers
-from qlease.protocol.assignment import assign_devices
+from qlease.protocol.assignment import assign_devices, can_lend_slots
 from qlease.protocol.layout import Layout
 from qlease.protocol.layout_history import MUTABLE_SETTINGS
 from qlease.protocol.versions import check_protocol_version
@@ -42,7 +42,9 @@ def replace_testbed(layout: Layout, declared: TestbedSpec) -> Layout:
     if declared.time_scale != layout.testbed.time_scale:
         raise InvalidInputError(f"time_scale stays {layout.testbed.time_scale:g}, because every timeout follows it")
     testbed, version = keep_device_numbers(layout.testbed, declared), layout.testbed_version + 1
-    if (testbed.processor_count, len(testbed.links)) != (len(layout.processor_workers), len(layout.link_workers)):
+    counts = (len(layout.processor_workers), len(layout.link_workers))
+    has_too_few_slots = layout.regional_controllers and not can_lend_slots(Testbed(testbed))
+    if (testbed.processor_count, len(testbed.links)) != counts or has_too_few_slots:
         processor_workers, link_workers = assign_devices(Testbed(testbed), layout.worker_count)
         layout = replace(layout, processor_workers=processor_workers, link_workers=link_workers)
     return replace(

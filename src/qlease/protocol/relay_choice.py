@@ -17,7 +17,8 @@ def list_candidates(layout: Layout, worker: int) -> list[str]:
     """
     neighbors, order = _analyze_workers(layout.processor_workers, layout.testbed.links)
     if worker not in neighbors:
-        worker = layout.processor_workers[layout.testbed.links[layout.link_workers.index(worker)][0]]
+        links = zip(layout.testbed.links, layout.link_workers, strict=True)
+        worker = layout.processor_workers[next((ends[0] for ends, host in links if host == worker), 0)]
     if layout.settings.feed_forward == "ledger":
         first = worker % layout.shard_count
         forwarders = layout.list_ledger_replicas(first)

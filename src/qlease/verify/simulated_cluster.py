@@ -98,10 +98,14 @@ class TracedRecord(NamedTuple):
 
 
 def build_layout(
-    testbed: TestbedSpec, worker_count: int | None = 1, has_own_controller: bool = False, **fields: Any
+    testbed: TestbedSpec,
+    worker_count: int | None = 1,
+    has_own_controller: bool = False,
+    region_count: int | None = 1,
+    **fields: Any,
 ) -> Layout:
-    """Return a layout with the other `Layout` fields in `fields`. The first three are as for `assign_devices`."""
-    workers = assign_devices(Testbed(testbed), worker_count, has_own_controller or worker_count is None)
+    """Return a layout with the other `Layout` fields in `fields`. The first four are as for `assign_devices`."""
+    workers = assign_devices(Testbed(testbed), worker_count, has_own_controller or worker_count is None, region_count)
     return Layout(testbed, *workers, **fields)
 
 

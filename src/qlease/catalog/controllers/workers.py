@@ -123,7 +123,7 @@ class WorkerMonitor:
             end_ns, end_counts = observation.herald_history[-1]
             if end_ns > start_ns and end_ns >= oldest_ns:
                 for link, count in end_counts.items():
-                    rates[link] = (count - start_counts.get(link, 0)) * SECOND / (end_ns - start_ns)
+                    rates[link] += (count - start_counts.get(link, 0)) * SECOND / (end_ns - start_ns)
         return rates
 
     def list_down_devices(self, shard: int) -> tuple[set[int], set[int]]:
@@ -202,10 +202,19 @@ class WorkerMonitor:
 
     def _list_devices(self, keys: set[frozenset[int]]) -> tuple[set[int], set[int]]:
         """Return the processors and the links that need one of the workers or connections `keys`."""
-        hosts, link_hosts = self._layout.processor_workers, self._layout.generator_workers
+        layout = self._layout
+        hosts, link_hosts, controllers = (
+            layout.processor_workers,
+            layout.generator_workers,
+            layout.processor_controllers,
+        )
         workers = {min(key) for key in keys if len(key) == 1}
+        # Without regions no other processor could replace one that only lacks its controller.
+        regions = workers.intersection(layout.regional_controllers)
         processors = {
-            processor for processor, worker in enumerate(hosts) if worker in workers
+            processor
+            for processor, worker in enumerate(hosts)
+            if worker in workers or controllers[processor] in regions
         } | self.retired_processors
         return processors, {
             index
@@ -213,7 +222,10 @@ class WorkerMonitor:
             if worker in workers
             or link.ends in self.retired_links
             or frozenset(hosts[end] for end in link.ends) in keys
-            or any(end in processors or frozenset((worker, hosts[end])) in keys for end in link.ends)
+            or any(
+                end in processors or any(frozenset((controllers[end], peer)) in keys for peer in (worker, hosts[end]))
+                for end in link.ends
+            )
         }
 
     def _record_outage(self, worker: int) -> None:

@@ -65,7 +65,7 @@ def survey_routes(
     late_names = {name for name, timing in timings.items() if timing.is_late}
 
     def is_usable(route: Route) -> bool:
-        names = map(get_worker_name, (layout.controller, *(layout.processor_workers[index] for index in route)))
+        names = map(get_worker_name, layout.list_run_workers(route))
         return down_ends.isdisjoint(map(frozenset, pairwise(route))) and late_names.isdisjoint(names)
 
     links = [link.ends for link in testbed.links if ideal_model.get_profile(link.ends).is_usable]

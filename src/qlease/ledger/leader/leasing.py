@@ -313,8 +313,9 @@ class LeaseService:
                 self._replica.propose(encode_command(PostponeStall(runs)))
 
     def _count_link_heralds(self, link: int) -> int:
-        status = self._get_contact(self._state.layout.generator_workers[link]).status
-        return status.link_herald_counts.get(link, 0) if status else 0
+        layout = self._state.layout
+        statuses = (self._get_contact(worker).status for worker in {layout.generator_workers[link], layout.controller})
+        return sum(status.link_herald_counts.get(link, 0) for status in statuses if status)
 
     def _update_lags(self, worker: int, contact: _Contact, elapsed_ns: int) -> None:
         if any(program.record.run is not None for program in self._programs_by_worker[worker]):

@@ -89,7 +89,7 @@ class PlanBuilder:
         blob, processor_workers = program.packed.blob, self._state.layout.processor_workers
         parts = [part for part, processor in enumerate(processors) if processor_workers[processor] == worker]
         is_tracker = has_frame(blob) and choose_tracking_part(run, len(processors)) in parts
-        is_controller = worker == self._state.layout.controller
+        is_controller = worker == self._state.layout.get_run_controller(record.placement.collect_processors())
         parts, is_tracker = (
             list(range(len(processors) * is_controller)),
             is_tracker or (has_frame(blob) and is_controller),

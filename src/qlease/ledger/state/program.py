@@ -289,10 +289,10 @@ class Program:
         placement, layout = self.record.placement, self._layout
         if placement is None:
             return []
-        hops = _list_hops(placement)
-        workers = {layout.processor_workers[processor] for processor in chain(placement.processors, *hops)}
+        processors = placement.collect_processors()
         if self._has_controller:
-            return sorted(workers | {layout.controller})
+            return sorted(layout.list_run_workers(processors))
+        workers, hops = {layout.processor_workers[processor] for processor in processors}, _list_hops(placement)
         return sorted(workers.union(layout.link_workers[self._testbed.list_route_links(hop)[0]] for hop in hops))
 
 

@@ -19,7 +19,9 @@ class RoundTrips:
     def update_values(self, layout: Layout, statuses: Mapping[int, WorkerStatus]) -> None:
         hosts = layout.processor_workers
         self.relays_ns[:] = [statuses[worker].relay_round_trip_ns if worker in statuses else 0 for worker in hosts]
-        self.controller_ns[:] = [_get_round_trip_ns(statuses, worker, layout.controller) for worker in hosts]
+        self.controller_ns[:] = [
+            _get_round_trip_ns(statuses, *workers) for workers in zip(hosts, layout.processor_controllers, strict=True)
+        ]
 
 
 def _get_round_trip_ns(statuses: Mapping[int, WorkerStatus], first: int, second: int) -> int:
